@@ -1,0 +1,38 @@
+package io.holdfast.consensus;
+
+import io.holdfast.platform.FileExtent;
+import java.util.List;
+import java.util.function.Consumer;
+import org.agrona.DirectBuffer;
+
+/** What a {@link ReplicatedLog} drives. Every call and callback runs on the event loop and takes bounded time. */
+public interface StateMachine {
+    /** The directory that holds every file of the state machine. */
+    String STATE_DIRECTORY = "state";
+
+    /**
+     * Applies a committed entry; a leader's first entry is empty. Returns false if the entry is unfinished, and the log
+     * then passes the same entry again in a later {@code doWork}.
+     */
+    boolean applyEntry(long index, long term, long timestampNs, DirectBuffer buffer, int offset, int length);
+
+    void onRoleChanged(Role role, long term);
+
+    /**
+     * Captures the state between two entries and writes it in the background. {@code onDurable} receives the fsynced
+     * extents that make up the snapshot. They stay unchanged on disk until {@link #retainSnapshot} names a later one.
+     */
+    void startSnapshot(long index, Consumer<List<FileExtent>> onDurable);
+
+    /** Tells that only this snapshot is still needed, so files that only older ones use can be deleted. */
+    void retainSnapshot(List<FileExtent> snapshot);
+
+    /** Drops all state and closes all files, so that the log may replace the content of {@link #STATE_DIRECTORY}. */
+    void discardState(Runnable onDiscarded);
+
+    /**
+     * Loads {@code snapshot}, or the initial state if it is empty, in the background, and removes from {@link
+     * #STATE_DIRECTORY} all that lies outside it. {@code onRestored} receives false if a file is corrupt or missing.
+     */
+    void restoreSnapshot(List<FileExtent> snapshot, Consumer<Boolean> onRestored);
+}

@@ -1,0 +1,25 @@
+package io.holdfast.platform;
+
+import org.agrona.DirectBuffer;
+import org.agrona.MutableDirectBuffer;
+
+/** One byte stream. No method throws on a network error. */
+public interface Connection {
+    /** Returns the byte count read, 0 if none is available, or -1 at end of stream or on an error. */
+    int read(MutableDirectBuffer buffer, int offset, int length);
+
+    /** Returns the byte count accepted, or -1 on an error. A short write causes one later {@code onWritable}. */
+    int write(DirectBuffer buffer, int offset, int length);
+
+    /** Turns the level-triggered {@code onReadable} calls on or off. They start on. */
+    void setReadEnabled(boolean enabled);
+
+    /** Caps the kernel's send buffer. */
+    void setSendBufferSize(int byteCount);
+
+    /** Returns the peer's IP address as text. */
+    String getRemoteHost();
+
+    /** Closes the connection after the bytes already accepted. No handler call follows. Idempotent. */
+    void close();
+}

@@ -1,0 +1,32 @@
+package io.holdfast.platform;
+
+import java.util.List;
+
+/**
+ * A node's data directory. Paths are relative, with '/' separators; parent directories are created as needed. Calls
+ * block, so after start-up they belong in a {@link Worker.Task}. Failures throw {@link java.io.UncheckedIOException}.
+ */
+public interface Disk {
+    /** Opens {@code path} for buffered I/O, and creates it if it is missing. */
+    DiskFile openFile(String path);
+
+    /**
+     * Opens {@code path} for I/O that bypasses the page cache where the file system allows it. Positions, lengths and
+     * buffer addresses must be multiples of {@link DiskFile#BLOCK_SIZE}.
+     */
+    DiskFile openDirectFile(String path);
+
+    boolean hasFile(String path);
+
+    /** Returns the sorted file names in {@code directory}, or none if it is missing. */
+    List<String> listFiles(String directory);
+
+    /** Atomically replaces {@code targetPath}. */
+    void renameFile(String sourcePath, String targetPath);
+
+    /** Deletes {@code path} if it exists. */
+    void deleteFile(String path);
+
+    /** Makes the creations, renames and deletions in {@code directory} durable. "" is the data directory itself. */
+    void syncDirectory(String directory);
+}

@@ -1,0 +1,26 @@
+package io.holdfast.platform;
+
+import java.util.Locale;
+
+/** Identity of one end of a link, printed as {@code matcher-3}. */
+public record NodeId(Kind kind, int index) {
+    /** The kinds of process that may open a link. */
+    public enum Kind {
+        MATCHER,
+        GATEWAY,
+        OPERATOR
+    }
+
+    public static NodeId ofMatcher(int index) {
+        return new NodeId(Kind.MATCHER, index);
+    }
+
+    public static NodeId ofGateway(int index) {
+        return new NodeId(Kind.GATEWAY, index);
+    }
+
+    @Override
+    public String toString() {
+        return kind.name().toLowerCase(Locale.ROOT) + "-" + index;
+    }
+}

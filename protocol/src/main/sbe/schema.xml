@@ -1,0 +1,543 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" package="io.holdfast.protocol.sbe" id="1" version="1"
+                   byteOrder="littleEndian">
+  <types>
+    <composite name="messageHeader">
+      <type name="blockLength" primitiveType="uint16"/>
+      <type name="templateId" primitiveType="uint16"/>
+      <type name="schemaId" primitiveType="uint16"/>
+      <type name="version" primitiveType="uint16"/>
+    </composite>
+    <composite name="Text">
+      <type name="length" primitiveType="uint8"/>
+      <type name="varData" primitiveType="uint8" length="0" characterEncoding="ISO-8859-1"/>
+    </composite>
+    <composite name="Payload">
+      <type name="length" primitiveType="uint32" maxValue="1048576"/>
+      <type name="varData" primitiveType="uint8" length="0"/>
+    </composite>
+    <!-- A boolean. -->
+    <enum name="Flag" encodingType="uint8">
+      <validValue name="FALSE">0</validValue>
+      <validValue name="TRUE">1</validValue>
+    </enum>
+    <!-- The protocol version of a FIX session. -->
+    <enum name="FixVersion" encodingType="uint8">
+      <validValue name="FIX_4_4">0</validValue>
+      <validValue name="FIX_4_2">1</validValue>
+      <validValue name="FIX_5_0_SP2">2</validValue>
+    </enum>
+    <!-- NONE marks an unsolicited report. -->
+    <enum name="RequestType" encodingType="uint8">
+      <validValue name="NONE">0</validValue>
+      <validValue name="NEW_ORDER">1</validValue>
+      <validValue name="CANCEL">2</validValue>
+      <validValue name="REPLACE">3</validValue>
+      <validValue name="STATUS">4</validValue>
+      <validValue name="MASS_CANCEL">5</validValue>
+      <validValue name="MASS_STATUS">6</validValue>
+    </enum>
+    <!-- OrdType(40). -->
+    <enum name="OrderType" encodingType="uint8">
+      <validValue name="NONE">0</validValue>
+      <validValue name="MARKET">1</validValue>
+      <validValue name="LIMIT">2</validValue>
+    </enum>
+    <!-- TimeInForce(59). -->
+    <enum name="TimeInForce" encodingType="uint8">
+      <validValue name="DAY">0</validValue>
+      <validValue name="GOOD_TILL_CANCEL">1</validValue>
+      <validValue name="IMMEDIATE_OR_CANCEL">2</validValue>
+      <validValue name="FILL_OR_KILL">3</validValue>
+    </enum>
+    <!-- ExecutionReport, OrderCancelReject or OrderMassCancelReport. -->
+    <enum name="ReportKind" encodingType="uint8">
+      <validValue name="EXECUTION">0</validValue>
+      <validValue name="CANCEL_REJECT">1</validValue>
+      <validValue name="MASS_CANCEL">2</validValue>
+    </enum>
+    <!-- Why a request was refused or an order was cancelled. It selects the reject code and Text(58). -->
+    <enum name="Reason" encodingType="uint8">
+      <validValue name="NONE">0</validValue>
+      <validValue name="UNKNOWN_SYMBOL">1</validValue>
+      <validValue name="INSTRUMENT_HALTED">2</validValue>
+      <validValue name="INVALID_PRICE">3</validValue>
+      <validValue name="INVALID_QUANTITY">4</validValue>
+      <validValue name="UNSUPPORTED_SIDE">5</validValue>
+      <validValue name="UNSUPPORTED_ORDER_TYPE">6</validValue>
+      <validValue name="UNSUPPORTED_TIME_IN_FORCE">7</validValue>
+      <validValue name="UNSUPPORTED_SCOPE">8</validValue>
+      <validValue name="DUPLICATE_CL_ORD_ID">9</validValue>
+      <validValue name="UNKNOWN_ORDER">10</validValue>
+      <validValue name="ORDER_NOT_OPEN">11</validValue>
+      <validValue name="ORDER_MISMATCH">12</validValue>
+      <validValue name="QUANTITY_NOT_ABOVE_FILLED">13</validValue>
+      <validValue name="QUANTITY_LIMIT">14</validValue>
+      <validValue name="NOTIONAL_LIMIT">15</validValue>
+      <validValue name="OPEN_ORDER_LIMIT">16</validValue>
+      <validValue name="THROTTLED">17</validValue>
+      <validValue name="EXPIRED">18</validValue>
+      <validValue name="RESENT_UNSEEN">19</validValue>
+      <validValue name="SESSION_DISABLED">20</validValue>
+      <validValue name="READ_ONLY_SESSION">21</validValue>
+      <validValue name="CAPACITY_EXHAUSTED">22</validValue>
+      <validValue name="NO_MATCHING_ORDERS">23</validValue>
+      <validValue name="UNFILLED_REMAINDER">24</validValue>
+      <validValue name="SELF_TRADE">25</validValue>
+      <validValue name="MASS_CANCEL">26</validValue>
+      <validValue name="DISCONNECT">27</validValue>
+      <validValue name="OPERATOR">28</validValue>
+      <validValue name="END_OF_DAY">29</validValue>
+    </enum>
+    <!-- Why a gateway refused a message by itself. -->
+    <enum name="BusinessRejectReason" encodingType="uint8">
+      <validValue name="CLUSTER_UNAVAILABLE">0</validValue>
+      <validValue name="UNSUPPORTED_MESSAGE_TYPE">1</validValue>
+    </enum>
+    <!-- What happens when an incoming order would trade with its own firm. -->
+    <enum name="SelfTradePolicy" encodingType="uint8">
+      <validValue name="ALLOW">0</validValue>
+      <validValue name="CANCEL_INCOMING">1</validValue>
+      <validValue name="CANCEL_RESTING">2</validValue>
+      <validValue name="CANCEL_BOTH">3</validValue>
+    </enum>
+    <!-- NONE: no Logon has this logonId. -->
+    <enum name="LogonOutcome" encodingType="uint8">
+      <validValue name="NONE">0</validValue>
+      <validValue name="ACCEPTED">1</validValue>
+      <validValue name="REFUSED_DISABLED">2</validValue>
+      <validValue name="REFUSED_STALE">3</validValue>
+    </enum>
+    <!-- The state that holdfast status prints. -->
+    <enum name="NodeState" encodingType="uint8">
+      <validValue name="RECOVERING">0</validValue>
+      <validValue name="FOLLOWER">1</validValue>
+      <validValue name="CANDIDATE">2</validValue>
+      <validValue name="LEADER">3</validValue>
+      <validValue name="READY">4</validValue>
+      <validValue name="NO_LEADER">5</validValue>
+    </enum>
+    <!-- NOT_YET: this replica lags or recovers; ask again or elsewhere. -->
+    <enum name="FetchStatus" encodingType="uint8">
+      <validValue name="OK">0</validValue>
+      <validValue name="NOT_YET">1</validValue>
+      <validValue name="STALE_EPOCH">2</validValue>
+    </enum>
+    <!-- The result of an operator command. -->
+    <enum name="CommandOutcome" encodingType="uint8">
+      <validValue name="OK">0</validValue>
+      <validValue name="NOT_LEADER">1</validValue>
+      <validValue name="NOT_FOUND">2</validValue>
+      <validValue name="INVALID">3</validValue>
+      <validValue name="CONFLICT">4</validValue>
+    </enum>
+  </types>
+
+  <!-- ===== Requests: the items of a RequestBatch. One with a stale sessionEpoch uses up its number and does nothing. ===== -->
+
+  <!-- Ignored if inboundSeqNum is below the nextInboundSeqNum of the session; otherwise it raises that number. -->
+  <sbe:message name="OrderRequest" id="1">
+    <field name="sessionId" id="1" type="int32"/>
+    <field name="sessionEpoch" id="2" type="int32"/>
+    <field name="inboundSeqNum" id="3" type="int64"/>
+    <field name="requestType" id="4" type="RequestType"/>
+    <field name="refusal" id="5" type="Reason"
+           description="Not NONE: the engine refuses the request for this reason, unless its ClOrdID is a repeat. An EXPIRED STATUS or MASS_STATUS gets no report."/>
+    <field name="possDup" id="6" type="Flag"/>
+    <field name="possResend" id="7" type="Flag"/>
+    <field name="side" id="8" type="char"
+           description="Side(54), or 0 for both sides in a mass request"/>
+    <field name="orderType" id="9" type="OrderType"/>
+    <field name="timeInForce" id="10" type="TimeInForce"/>
+    <field name="price" id="11" type="int64"
+           description="In units of 1e-8, or 0 if absent"/>
+    <field name="quantity" id="12" type="int64"
+           description="0 if absent or unrepresentable"/>
+    <data name="clOrdId" id="13" type="Text"
+           description="At most 40 bytes"/>
+    <data name="origClOrdId" id="14" type="Text"
+           description="At most 40 bytes. For STATUS it holds OrdStatusReqID(790), for MASS_STATUS MassStatusReqID(584)."/>
+    <data name="symbol" id="15" type="Text"
+           description="At most 32 bytes, empty for all symbols in a mass request"/>
+    <data name="account" id="16" type="Text"
+           description="At most 32 bytes"/>
+  </sbe:message>
+
+  <!-- Takes ownership of a FIX session and reserves the MsgSeqNum of the reply. The result is read from SessionState. -->
+  <sbe:message name="Logon" id="2">
+    <field name="sessionId" id="1" type="int32"/>
+    <field name="logonId" id="2" type="int64"
+           description="Unique per attempt"/>
+    <field name="inboundSeqNum" id="3" type="int64"/>
+    <field name="sendingTimeNs" id="4" type="int64"/>
+    <field name="reset" id="5" type="Flag"/>
+  </sbe:message>
+
+  <!-- Numbers the reports through reportIndex, then one local message if seqNum is not 0. With seqNum 0 it is a watermark. A repeat changes nothing. -->
+  <sbe:message name="SequenceRecord" id="3">
+    <field name="sessionId" id="1" type="int32"/>
+    <field name="sessionEpoch" id="2" type="int32"/>
+    <field name="seqNum" id="3" type="int64"/>
+    <field name="reportIndex" id="4" type="int64"/>
+    <field name="nextInboundSeqNum" id="5" type="int64"
+           description="Every lower inbound number has a durable outcome"/>
+    <field name="deliveredReportIndex" id="6" type="int64"
+           description="Every report through this index was written to the socket of the broker"/>
+    <field name="closesSession" id="7" type="Flag"
+           description="The connection has ended and the owner will number nothing more in this epoch"/>
+    <data name="body" id="8" type="Payload"
+           description="Empty for a session message, else a PendingNotice or BusinessReject"/>
+  </sbe:message>
+
+  <!-- The gateway has fsynced this mark. A later RegisterClient with a lower one has an old disk. -->
+  <sbe:message name="JournalMark" id="4">
+    <field name="mark" id="1" type="int64"/>
+  </sbe:message>
+
+  <!-- Replaces an abandoned request under the same number. -->
+  <sbe:message name="NoOperation" id="5">
+  </sbe:message>
+
+  <!-- ===== Commands: a log entry is a sequence of them, each behind an int32 length. ===== -->
+
+  <!-- Request n is applied only if n is the last applied number plus 1. Numbers start at 1 in each client epoch. -->
+  <sbe:message name="RequestBatch" id="20">
+    <field name="clientId" id="1" type="int32"
+           description="The gateway index"/>
+    <field name="clientEpoch" id="2" type="int32"/>
+    <field name="firstRequestNumber" id="3" type="int64"/>
+    <data name="requests" id="4" type="Payload"
+           description="Requests, each behind an int32 length"/>
+  </sbe:message>
+
+  <!-- Raises the client epoch, unless incarnation is the one already registered. -->
+  <sbe:message name="RegisterClient" id="21">
+    <field name="clientId" id="1" type="int32"/>
+    <field name="incarnation" id="2" type="int64"
+           description="Random for each gateway process"/>
+    <field name="journalMark" id="3" type="int64"
+           description="0 for an empty or corrupt journal"/>
+  </sbe:message>
+
+  <!-- The leader has not heard this gateway within its timeout. Fires cancel-on-disconnect and fences nothing. -->
+  <sbe:message name="ClientLost" id="22">
+    <field name="clientId" id="1" type="int32"/>
+    <field name="clientEpoch" id="2" type="int32"/>
+  </sbe:message>
+
+  <!-- Carries log time and one step of background work. -->
+  <sbe:message name="Tick" id="23">
+  </sbe:message>
+
+  <!-- Adds or updates the session with this senderCompId. A limit of 0 means none. -->
+  <sbe:message name="DefineSession" id="24">
+    <field name="fileFingerprint" id="1" type="int64"
+           description="Hash of the CSV row, or 0 from an operator command. A row whose fingerprint is already stored changes nothing."/>
+    <field name="fixVersion" id="2" type="FixVersion"/>
+    <field name="enabled" id="3" type="Flag"/>
+    <field name="dropCopy" id="4" type="Flag"/>
+    <field name="cancelOnDisconnect" id="5" type="Flag"/>
+    <field name="resetAtEndOfDay" id="6" type="Flag"/>
+    <field name="selfTradePolicy" id="7" type="SelfTradePolicy"/>
+    <field name="maxOrdersPerSecond" id="8" type="int32"/>
+    <field name="maxCancelsPerSecond" id="9" type="int32"/>
+    <field name="maxOpenOrders" id="10" type="int32"/>
+    <field name="maxOrderQuantity" id="11" type="int64"/>
+    <field name="maxOrderNotional" id="12" type="int64"
+           description="In whole currency units"/>
+    <data name="senderCompId" id="13" type="Text"/>
+    <data name="targetCompId" id="14" type="Text"/>
+    <data name="firm" id="15" type="Text"/>
+    <data name="username" id="16" type="Text"/>
+    <data name="passwordHash" id="17" type="Text"/>
+  </sbe:message>
+
+  <!-- Adds or updates the instrument with this symbol. Prices are in units of 1e-8. -->
+  <sbe:message name="DefineInstrument" id="25">
+    <field name="fileFingerprint" id="1" type="int64"/>
+    <field name="tickSize" id="2" type="int64"/>
+    <field name="lotSize" id="3" type="int64"/>
+    <field name="minPrice" id="4" type="int64"/>
+    <field name="maxPrice" id="5" type="int64"/>
+    <field name="maxQuantity" id="6" type="int64"/>
+    <field name="halted" id="7" type="Flag"/>
+    <data name="symbol" id="8" type="Text"/>
+  </sbe:message>
+
+  <!-- Venue-wide settings. The first one ends the initial import, after which gateways are served. -->
+  <sbe:message name="DefineVenue" id="26">
+    <field name="sequenceLease" id="1" type="int64"
+           description="How many local messages an owner may send without a commit"/>
+  </sbe:message>
+
+  <!-- Ends the trading day. A scheduled close at or before the last one changes nothing. -->
+  <sbe:message name="CloseDay" id="27">
+    <field name="scheduledTimeNs" id="1" type="int64"
+           description="0 from an operator"/>
+  </sbe:message>
+
+  <!-- Cancels every open order of a firm. -->
+  <sbe:message name="CancelFirmOrders" id="28">
+    <data name="firm" id="1" type="Text"/>
+  </sbe:message>
+
+  <!-- Sets the numbers of a session that is not logged on. 0 leaves a number as it is. -->
+  <sbe:message name="SetSequenceNumbers" id="29">
+    <field name="sessionId" id="1" type="int32"/>
+    <field name="nextInboundSeqNum" id="2" type="int64"/>
+    <field name="nextOutboundSeqNum" id="3" type="int64"/>
+  </sbe:message>
+
+  <!-- Wraps one other command, so that the leader can answer with a CommandResult once it is applied. -->
+  <sbe:message name="OperatorCommand" id="30">
+    <field name="commandId" id="1" type="int64"/>
+    <data name="payload" id="2" type="Payload"/>
+  </sbe:message>
+
+  <!-- The running report checksum of the leader after an earlier entry. A replica that differs stops. -->
+  <sbe:message name="VerifyChecksum" id="31">
+    <field name="logIndex" id="1" type="int64"/>
+    <field name="checksum" id="2" type="int64"/>
+  </sbe:message>
+
+  <!-- ===== Stored messages: all that is needed to encode a FIX application message. ===== -->
+
+  <!-- A report computed by every replica. Prices are in units of 1e-8. -->
+  <sbe:message name="Report" id="40">
+    <field name="sessionId" id="1" type="int32"
+           description="The session that owns the order, also in a drop copy"/>
+    <field name="inboundSeqNum" id="2" type="int64"
+           description="Of the request that this report answers first, else 0"/>
+    <field name="kind" id="3" type="ReportKind"/>
+    <field name="requestType" id="4" type="RequestType"/>
+    <field name="reason" id="5" type="Reason"/>
+    <field name="execType" id="6" type="char"
+           description="ExecType(150) as in FIX 4.4"/>
+    <field name="ordStatus" id="7" type="char"/>
+    <field name="side" id="8" type="char"/>
+    <field name="orderType" id="9" type="OrderType"/>
+    <field name="timeInForce" id="10" type="TimeInForce"/>
+    <field name="lastInResponse" id="11" type="Flag"
+           description="LastRptRequested(912)"/>
+    <field name="orderId" id="12" type="int64"
+           description="0 if no order exists"/>
+    <field name="execId" id="13" type="int64"/>
+    <field name="tradeId" id="14" type="int64"
+           description="0 unless a fill"/>
+    <field name="transactTimeNs" id="15" type="int64"/>
+    <field name="price" id="16" type="int64"/>
+    <field name="orderQuantity" id="17" type="int64"/>
+    <field name="cumulativeQuantity" id="18" type="int32"/>
+    <field name="leavesQuantity" id="19" type="int32"/>
+    <field name="lastQuantity" id="20" type="int32"/>
+    <field name="lastPrice" id="21" type="int64"/>
+    <field name="averagePrice" id="22" type="int64"/>
+    <data name="clOrdId" id="23" type="Text"/>
+    <data name="origClOrdId" id="24" type="Text"
+           description="Or the echoed request ID, as in OrderRequest"/>
+    <data name="symbol" id="25" type="Text"/>
+    <data name="account" id="26" type="Text"/>
+  </sbe:message>
+
+  <!-- An ExecutionReport with 150=A, 6 or E. Its ExecID is made of sessionId, sessionEpoch and seqNum. -->
+  <sbe:message name="PendingNotice" id="41">
+    <field name="sessionId" id="1" type="int32"/>
+    <field name="sessionEpoch" id="2" type="int32"/>
+    <field name="seqNum" id="3" type="int64"/>
+    <field name="requestType" id="4" type="RequestType"/>
+    <field name="side" id="5" type="char"/>
+    <field name="ordStatus" id="6" type="char"/>
+    <field name="orderId" id="7" type="int64"/>
+    <field name="transactTimeNs" id="8" type="int64"/>
+    <field name="orderQuantity" id="9" type="int64"/>
+    <field name="cumulativeQuantity" id="10" type="int32"/>
+    <field name="leavesQuantity" id="11" type="int32"/>
+    <field name="averagePrice" id="12" type="int64"/>
+    <data name="clOrdId" id="13" type="Text"/>
+    <data name="origClOrdId" id="14" type="Text"/>
+    <data name="symbol" id="15" type="Text"/>
+    <data name="account" id="16" type="Text"/>
+  </sbe:message>
+
+  <!-- A BusinessMessageReject. -->
+  <sbe:message name="BusinessReject" id="42">
+    <field name="refSeqNum" id="1" type="int64"/>
+    <field name="transactTimeNs" id="2" type="int64"/>
+    <field name="reason" id="3" type="BusinessRejectReason"/>
+    <data name="refMsgType" id="4" type="Text"/>
+    <data name="refId" id="5" type="Text"/>
+  </sbe:message>
+
+  <!-- ===== Gateway to matcher. RequestBatch and RegisterClient are also sent as they are, to the leader. ===== -->
+
+  <!-- Sent to every matcher when the link opens and every 50 ms. -->
+  <sbe:message name="GatewayStatus" id="60">
+    <field name="witnessedTerm" id="1" type="int64"
+           description="Term of the highest committed entry that this process has seen, 0 if none"/>
+    <field name="witnessedIndex" id="2" type="int64"/>
+    <field name="hearsMatcher" id="3" type="Flag"
+           description="A message from this matcher arrived recently"/>
+    <field name="directoryVersion" id="4" type="int64"
+           description="The highest SessionDefinition version held"/>
+  </sbe:message>
+
+  <!-- Streams the reports of a session from nextReportIndex on this link, from any replica. 0 ends the stream. -->
+  <sbe:message name="Subscribe" id="61">
+    <field name="sessionId" id="1" type="int32"/>
+    <field name="sessionEpoch" id="2" type="int32"/>
+    <field name="nextReportIndex" id="3" type="int64"/>
+  </sbe:message>
+
+  <!-- Asks for a SessionState. -->
+  <sbe:message name="QuerySession" id="62">
+    <field name="sessionId" id="1" type="int32"/>
+  </sbe:message>
+
+  <!-- Asks any replica for the messages numbered from fromSeqNum through toSeqNum. -->
+  <sbe:message name="FetchResend" id="63">
+    <field name="fetchId" id="1" type="int64"/>
+    <field name="sessionId" id="2" type="int32"/>
+    <field name="sessionEpoch" id="3" type="int32"/>
+    <field name="fromSeqNum" id="4" type="int64"/>
+    <field name="toSeqNum" id="5" type="int64"/>
+  </sbe:message>
+
+  <!-- Asks for the open orders of a session, from which pending notices take their quantities. -->
+  <sbe:message name="FetchOpenOrders" id="64">
+    <field name="fetchId" id="1" type="int64"/>
+    <field name="sessionId" id="2" type="int32"/>
+    <field name="cursor" id="3" type="int64"
+           description="0 to start"/>
+  </sbe:message>
+
+  <!-- ===== Matcher to gateway. ===== -->
+
+  <!-- Sent when the link opens, on a role change, every 50 ms, and by the leader after the reports of each batch of this client. -->
+  <sbe:message name="MatcherStatus" id="80">
+    <field name="state" id="1" type="NodeState"/>
+    <field name="term" id="2" type="int64"/>
+    <field name="appliedTerm" id="3" type="int64"/>
+    <field name="appliedIndex" id="4" type="int64"/>
+    <field name="clientEpoch" id="5" type="int32"
+           description="0 if the client never registered"/>
+    <field name="incarnation" id="6" type="int64"/>
+    <field name="lastRequestNumber" id="7" type="int64"/>
+    <field name="windowBytes" id="8" type="int32"
+           description="Request bytes that the gateway may have uncommitted, 0 until the venue is defined"/>
+    <field name="directoryVersion" id="9" type="int64"/>
+    <field name="sequenceLease" id="10" type="int64"/>
+  </sbe:message>
+
+  <!-- Sent by the leader, in version order, for each session changed after the directoryVersion of the gateway. -->
+  <sbe:message name="SessionDefinition" id="81">
+    <field name="sessionId" id="1" type="int32"
+           description="Dense, from 0"/>
+    <field name="version" id="2" type="int64"/>
+    <data name="definition" id="3" type="Payload"
+           description="A DefineSession"/>
+  </sbe:message>
+
+  <!-- Sent after a Logon to its gateway and the previous owner, when the owner must log the session out, for a stale Subscribe, and for QuerySession. -->
+  <sbe:message name="SessionState" id="82">
+    <field name="sessionId" id="1" type="int32"/>
+    <field name="sessionEpoch" id="2" type="int32"/>
+    <field name="ownerClientId" id="3" type="int32"/>
+    <field name="logonId" id="4" type="int64"
+           description="The latest attempt of the receiving gateway"/>
+    <field name="logonOutcome" id="5" type="LogonOutcome"/>
+    <field name="logoutRequired" id="6" type="Flag"
+           description="A scheduled sequence reset is due"/>
+    <field name="wasReset" id="7" type="Flag"/>
+    <field name="replySeqNum" id="8" type="int64"/>
+    <field name="replyReportIndex" id="9" type="int64"
+           description="The last report numbered before the reply"/>
+    <field name="lastReportIndex" id="10" type="int64"/>
+    <field name="possResendReportIndex" id="11" type="int64"
+           description="Reports above replyReportIndex and through this index carry 97=Y"/>
+    <field name="deliveredReportIndex" id="12" type="int64"/>
+    <field name="deliveryUncertain" id="13" type="Flag"
+           description="The previous connection ended without a closing record"/>
+    <field name="nextInboundSeqNum" id="14" type="int64"/>
+  </sbe:message>
+
+  <!-- One report of a subscription. -->
+  <sbe:message name="ReportDelivery" id="83">
+    <field name="sessionId" id="1" type="int32"/>
+    <field name="reportIndex" id="2" type="int64"/>
+    <data name="report" id="3" type="Payload"/>
+  </sbe:message>
+
+  <!-- Answers FetchResend with at most 64 KiB. A number below nextSeqNum without an item is gap-filled. -->
+  <sbe:message name="ResendBatch" id="84">
+    <field name="fetchId" id="1" type="int64"/>
+    <field name="sessionId" id="2" type="int32"/>
+    <field name="status" id="3" type="FetchStatus"/>
+    <field name="nextSeqNum" id="4" type="int64"/>
+    <data name="items" id="5" type="Payload"
+           description="ResendItems, each behind an int32 length"/>
+  </sbe:message>
+
+  <!-- One resendable message. -->
+  <sbe:message name="ResendItem" id="85">
+    <field name="seqNum" id="1" type="int64"/>
+    <field name="reportIndex" id="2" type="int64"
+           description="0 for a local message"/>
+    <field name="possResend" id="3" type="Flag"/>
+    <data name="message" id="4" type="Payload"
+           description="A Report, PendingNotice or BusinessReject"/>
+  </sbe:message>
+
+  <!-- Answers FetchOpenOrders with at most 64 KiB. -->
+  <sbe:message name="OpenOrders" id="86">
+    <field name="fetchId" id="1" type="int64"/>
+    <field name="sessionId" id="2" type="int32"/>
+    <field name="status" id="3" type="FetchStatus"/>
+    <field name="cursor" id="4" type="int64"
+           description="0 at the end"/>
+    <data name="orders" id="5" type="Payload"
+           description="Reports, each behind an int32 length"/>
+  </sbe:message>
+
+  <!-- ===== Operator links. OperatorCommand is also sent as it is, to the leader. ===== -->
+
+  <!-- Asks a matcher or gateway for a NodeStatus. -->
+  <sbe:message name="QueryNode" id="100">
+  </sbe:message>
+
+  <!-- The state of one node. -->
+  <sbe:message name="NodeStatus" id="101">
+    <field name="state" id="1" type="NodeState"/>
+    <field name="term" id="2" type="int64"/>
+    <field name="leaderIndex" id="3" type="int32"
+           description="-1 if none"/>
+    <field name="commitIndex" id="4" type="int64"/>
+    <field name="appliedIndex" id="5" type="int64"/>
+    <field name="sessionCount" id="6" type="int32"
+           description="Logged on"/>
+    <field name="requestCount" id="7" type="int64"
+           description="Order requests so far"/>
+  </sbe:message>
+
+  <!-- Answers an operator command. -->
+  <sbe:message name="CommandResult" id="102">
+    <field name="commandId" id="1" type="int64"/>
+    <field name="outcome" id="2" type="CommandOutcome"/>
+  </sbe:message>
+
+  <!-- Asks the leader to hand over. -->
+  <sbe:message name="TransferLeadership" id="103">
+    <field name="commandId" id="1" type="int64"/>
+    <field name="targetIndex" id="2" type="int32"
+           description="-1 for the most current follower"/>
+  </sbe:message>
+
+  <!-- Opens the recovery gate of a matcher. -->
+  <sbe:message name="ForceRecovery" id="104">
+    <field name="commandId" id="1" type="int64"/>
+  </sbe:message>
+
+  <!-- Starts a snapshot on a matcher. -->
+  <sbe:message name="TakeSnapshot" id="105">
+    <field name="commandId" id="1" type="int64"/>
+  </sbe:message>
+</sbe:messageSchema>
