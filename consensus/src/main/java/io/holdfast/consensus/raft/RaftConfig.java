@@ -1,0 +1,97 @@
+package io.holdfast.consensus.raft;
+
+import java.net.InetSocketAddress;
+import java.util.List;
+
+/**
+ * Membership and options of one replica.
+ *
+ * @param selfIndex this replica's index in {@code matcherAddresses}
+ * @param matcherAddresses where each of the 1, 3, 5 or 7 members accepts links
+ * @param gatewayCount how many gateways can report to {@link RaftLog#onClientWitness}
+ * @param isNewCluster whether the data directory was formatted for a new cluster, and not for a replacement member;
+ *     it has an effect only until the log has written its first file
+ */
+public record RaftConfig(
+        int selfIndex,
+        List<InetSocketAddress> matcherAddresses,
+        int gatewayCount,
+        boolean isNewCluster,
+        Timing timing,
+        Sizes sizes) {
+    public RaftConfig {
+        matcherAddresses = List.copyOf(matcherAddresses);
+        int memberCount = matcherAddresses.size();
+        if (memberCount % 2 == 0 || memberCount > 7) {
+            throw new IllegalArgumentException("matcherAddresses has " + memberCount + " members, not 1, 3, 5 or 7");
+        }
+        if (selfIndex < 0 || selfIndex >= memberCount) {
+            throw new IllegalArgumentException("selfIndex " + selfIndex + " is outside 0.." + (memberCount - 1));
+        }
+    }
+
+    /** Uses {@link Timing#DEFAULT} and {@link Sizes#DEFAULT}. */
+    public RaftConfig(int selfIndex, List<InetSocketAddress> matcherAddresses, int gatewayCount, boolean isNewCluster) {
+        this(selfIndex, matcherAddresses, gatewayCount, isNewCluster, Timing.DEFAULT, Sizes.DEFAULT);
+    }
+
+    public RaftConfig withTiming(Timing newTiming) {
+        return new RaftConfig(selfIndex, matcherAddresses, gatewayCount, isNewCluster, newTiming, sizes);
+    }
+
+    public RaftConfig withSizes(Sizes newSizes) {
+        return new RaftConfig(selfIndex, matcherAddresses, gatewayCount, isNewCluster, timing, newSizes);
+    }
+
+    public int getMemberCount() {
+        return matcherAddresses.size();
+    }
+
+    public int getMajority() {
+        return getMemberCount() / 2 + 1;
+    }
+
+    /**
+     * Failure detection.
+     *
+     * @param heartbeatIntervalNs the longest time that a leader sends nothing to a follower
+     * @param minTimeoutNs the silence after which a follower suspects the leader on a cluster without jitter
+     * @param maxTimeoutNs the limit of the adaptive timeout
+     */
+    public record Timing(long heartbeatIntervalNs, long minTimeoutNs, long maxTimeoutNs) {
+        public static final Timing DEFAULT = ofMinTimeout(10_000_000);
+
+        public Timing {
+            if (heartbeatIntervalNs <= 0 || minTimeoutNs < 2 * heartbeatIntervalNs || maxTimeoutNs < minTimeoutNs) {
+                throw new IllegalArgumentException("expected 0 < 2 * heartbeatIntervalNs (" + heartbeatIntervalNs
+                        + ") <= minTimeoutNs (" + minTimeoutNs + ") <= maxTimeoutNs (" + maxTimeoutNs + ")");
+            }
+        }
+
+        /** Derives the other values from {@code minTimeoutNs}, which the caller scales by the size of the machine. */
+        public static Timing ofMinTimeout(long minTimeoutNs) {
+            return new Timing(minTimeoutNs / 5, minTimeoutNs, Math.max(400_000_000, 4 * minTimeoutNs));
+        }
+    }
+
+    /**
+     * Memory and disk limits.
+     *
+     * @param maxEntryLength the longest entry that {@link RaftLog#propose} accepts
+     * @param cacheBytes the size of the in-memory ring of recent entries, a power of two
+     * @param segmentBytes the size of one log file, a multiple of 4096
+     * @param snapshotThresholdBytes the log growth that starts a snapshot, unless the last snapshot is larger
+     * @param snapshotBytesPerSecond the rate limit of a snapshot install
+     */
+    public record Sizes(
+            int maxEntryLength,
+            int cacheBytes,
+            int segmentBytes,
+            long snapshotThresholdBytes,
+            long snapshotBytesPerSecond) {
+        public static final Sizes DEFAULT = new Sizes(256 << 10, 64 << 20, 64 << 20, 512L << 20, 200L << 20);
+
+        /** For simulations and warm-up: every limit is reached after a few hundred entries. */
+        public static final Sizes SMALL = new Sizes(8 << 10, 256 << 10, 128 << 10, 256 << 10, 200L << 20);
+    }
+}
