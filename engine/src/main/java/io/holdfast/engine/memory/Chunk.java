@@ -1,0 +1,20 @@
+package io.holdfast.engine.memory;
+
+import java.nio.ByteBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** One unit of allocation, zero-filled when it is taken from a {@link ChunkAllocator}. */
+public final class Chunk {
+    private final ByteBuffer byteBuffer;
+    final UnsafeBuffer buffer;
+
+    Chunk(ByteBuffer byteBuffer) {
+        this.byteBuffer = byteBuffer;
+        this.buffer = new UnsafeBuffer(byteBuffer);
+    }
+
+    /** Returns a view for disk I/O. It is block-aligned if the chunk is off-heap and {@code offset} is aligned. */
+    public ByteBuffer slice(int offset, int length) {
+        return byteBuffer.slice(offset, length);
+    }
+}
