@@ -1,0 +1,105 @@
+package io.holdfast.config;
+
+import io.holdfast.platform.NodeId;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * All that a node needs to know about its cluster. A node's ID is its index in {@code matchers} or {@code gateways}.
+ *
+ * @param clusterId tells this cluster's links and data directories from those of any other
+ * @param secret authenticates every link
+ * @param metricsBindHost where the HTTP endpoints listen
+ * @param spinTime how long an event loop polls without blocking after its last work
+ * @param fixTls TLS on the FIX ports, or null for plain TCP
+ * @param linkTls TLS between nodes, or null for plain TCP
+ */
+public record ClusterConfig(
+        String clusterId,
+        Secret secret,
+        List<MatcherConfig> matchers,
+        List<GatewayConfig> gateways,
+        String metricsBindHost,
+        Duration spinTime,
+        @Nullable TlsSettings fixTls,
+        @Nullable TlsSettings linkTls,
+        MatcherSettings matcherSettings,
+        GatewaySettings gatewaySettings,
+        List<SessionDefinition> sessions,
+        List<InstrumentDefinition> instruments) {
+    public static final String LOOPBACK_HOST = "127.0.0.1";
+
+    public ClusterConfig {
+        matchers = List.copyOf(matchers);
+        gateways = List.copyOf(gateways);
+        sessions = List.copyOf(sessions);
+        instruments = List.copyOf(instruments);
+    }
+
+    /** Creates a configuration without TLS or spinning, and with metrics on loopback. */
+    public ClusterConfig(
+            String clusterId,
+            Secret secret,
+            List<MatcherConfig> matchers,
+            List<GatewayConfig> gateways,
+            MatcherSettings matcherSettings,
+            GatewaySettings gatewaySettings,
+            List<SessionDefinition> sessions,
+            List<InstrumentDefinition> instruments) {
+        this(
+                clusterId,
+                secret,
+                matchers,
+                gateways,
+                LOOPBACK_HOST,
+                Duration.ZERO,
+                null,
+                null,
+                matcherSettings,
+                gatewaySettings,
+                sessions,
+                instruments);
+    }
+
+    public ClusterConfig withDefinitions(
+            List<SessionDefinition> newSessions, List<InstrumentDefinition> newInstruments) {
+        return new ClusterConfig(
+                clusterId,
+                secret,
+                matchers,
+                gateways,
+                metricsBindHost,
+                spinTime,
+                fixTls,
+                linkTls,
+                matcherSettings,
+                gatewaySettings,
+                newSessions,
+                newInstruments);
+    }
+
+    /** Returns the matchers, then the gateways. */
+    public List<NodeId> listNodes() {
+        return Stream.concat(
+                        IntStream.range(0, matchers.size()).mapToObj(NodeId::ofMatcher),
+                        IntStream.range(0, gateways.size()).mapToObj(NodeId::ofGateway))
+                .toList();
+    }
+
+    /** Returns the address at which {@code node} accepts operator links. */
+    public InetSocketAddress getOperatorAddress(NodeId node) {
+        return node.kind() == NodeId.Kind.MATCHER
+                ? matchers.get(node.index()).getAddress()
+                : gateways.get(node.index()).getAdminAddress();
+    }
+
+    public int getMetricsPort(NodeId node) {
+        return node.kind() == NodeId.Kind.MATCHER
+                ? matchers.get(node.index()).metricsPort()
+                : gateways.get(node.index()).metricsPort();
+    }
+}

@@ -1,0 +1,22 @@
+package io.holdfast.config;
+
+import java.time.Duration;
+
+/**
+ * Limits that every gateway applies to broker connections.
+ *
+ * @param logonTimeout how long a new connection may take to send its Logon
+ * @param maxPendingLogons how many connections may be open without a Logon
+ * @param maxFailedLogonsPerMinute how many Logons of one remote host may fail in a minute
+ * @param sendingTimeTolerance how far SendingTime(52) may differ from the gateway's clock
+ * @param slowReaderTimeout how long a broker's socket may accept nothing while output waits
+ */
+public record GatewaySettings(
+        Duration logonTimeout,
+        int maxPendingLogons,
+        int maxFailedLogonsPerMinute,
+        Duration sendingTimeTolerance,
+        Duration slowReaderTimeout) {
+    public static final GatewaySettings DEFAULT =
+            new GatewaySettings(Duration.ofSeconds(10), 4096, 600, Duration.ofSeconds(120), Duration.ofSeconds(10));
+}

@@ -1,0 +1,67 @@
+package io.holdfast.config;
+
+import io.holdfast.protocol.Messages;
+import io.holdfast.protocol.sbe.DefineInstrumentDecoder;
+import io.holdfast.protocol.sbe.DefineInstrumentEncoder;
+import io.holdfast.protocol.sbe.Flag;
+import io.holdfast.protocol.sbe.MessageHeaderDecoder;
+import io.holdfast.protocol.sbe.MessageHeaderEncoder;
+import org.agrona.DirectBuffer;
+import org.agrona.MutableDirectBuffer;
+
+/** One instrument: a row of instruments.csv. Prices are in units of 1e-8. */
+public record InstrumentDefinition(
+        String symbol, long tickSize, long lotSize, long minPrice, long maxPrice, long maxQuantity, boolean halted) {
+    public static final long DEFAULT_MAX_PRICE = 1_000_000 * Messages.PRICE_SCALE;
+    public static final long DEFAULT_MAX_QUANTITY = 1_000_000;
+
+    /** Upper bound on an encoded DefineInstrument. */
+    public static final int MAX_ENCODED_LENGTH = 128;
+
+    /** Creates a trading instrument whose lowest price is one tick. */
+    public InstrumentDefinition(String symbol, long tickSize, long lotSize) {
+        this(symbol, tickSize, lotSize, tickSize, DEFAULT_MAX_PRICE, DEFAULT_MAX_QUANTITY, false);
+    }
+
+    /** Reads the DefineInstrument whose header is at {@code offset}. */
+    public static InstrumentDefinition decodeMessage(DirectBuffer buffer, int offset) {
+        DefineInstrumentDecoder decoder =
+                new DefineInstrumentDecoder().wrapAndApplyHeader(buffer, offset, new MessageHeaderDecoder());
+        return new InstrumentDefinition(
+                decoder.symbol(),
+                decoder.tickSize(),
+                decoder.lotSize(),
+                decoder.minPrice(),
+                decoder.maxPrice(),
+                decoder.maxQuantity(),
+                decoder.halted() == Flag.TRUE);
+    }
+
+    /** Writes a DefineInstrument with the fingerprint of this row, and returns its length, header included. */
+    public int encodeFileRow(MutableDirectBuffer buffer, int offset) {
+        int length = encodeCommand(buffer, offset);
+        new DefineInstrumentEncoder()
+                .wrap(buffer, offset + Messages.HEADER_LENGTH)
+                .fileFingerprint(Fingerprints.computeFingerprint(buffer, offset, length));
+        return length;
+    }
+
+    /** Writes a DefineInstrument without a fingerprint, which always applies, and returns its length, header included. */
+    public int encodeCommand(MutableDirectBuffer buffer, int offset) {
+        DefineInstrumentEncoder encoder = new DefineInstrumentEncoder()
+                .wrapAndApplyHeader(buffer, offset, new MessageHeaderEncoder())
+                .fileFingerprint(0)
+                .tickSize(tickSize)
+                .lotSize(lotSize)
+                .minPrice(minPrice)
+                .maxPrice(maxPrice)
+                .maxQuantity(maxQuantity)
+                .halted(Messages.toFlag(halted))
+                .symbol(symbol);
+        return Messages.HEADER_LENGTH + encoder.encodedLength();
+    }
+
+    public InstrumentDefinition withHalted(boolean newHalted) {
+        return new InstrumentDefinition(symbol, tickSize, lotSize, minPrice, maxPrice, maxQuantity, newHalted);
+    }
+}
