@@ -516,6 +516,15 @@
            description="Logged on"/>
     <field name="requestCount" id="7" type="int64"
            description="Order requests so far"/>
+    <field name="latencyP50Ns" id="8" type="int64"
+           description="Gateway: from a request's arrival to its commit, over the last second or so. 0 without requests, and from a matcher."/>
+    <field name="latencyP99Ns" id="9" type="int64"/>
+    <field name="failoverCount" id="10" type="int32"
+           description="Gateway: leader changes that this process has settled. 0 from a matcher."/>
+    <field name="lastFailoverTimeNs" id="11" type="int64"
+           description="Since the epoch, 0 if none"/>
+    <field name="lastFailoverDurationNs" id="12" type="int64"/>
+    <field name="draining" id="13" type="Flag"/>
   </sbe:message>
 
   <!-- Answers an operator command. -->
@@ -539,5 +548,66 @@
   <!-- Starts a snapshot on a matcher. -->
   <sbe:message name="TakeSnapshot" id="105">
     <field name="commandId" id="1" type="int64"/>
+  </sbe:message>
+
+  <!-- Asks a matcher for a ResultPage of SessionInfo, in sessionId order. -->
+  <sbe:message name="ListSessions" id="106">
+    <field name="commandId" id="1" type="int64"/>
+    <field name="cursor" id="2" type="int64"
+           description="The first sessionId"/>
+  </sbe:message>
+
+  <!-- Asks a matcher for a ResultPage of DefineInstrument, each with the stored fileFingerprint. -->
+  <sbe:message name="ListInstruments" id="107">
+    <field name="commandId" id="1" type="int64"/>
+    <field name="cursor" id="2" type="int64"
+           description="The first instrument index"/>
+  </sbe:message>
+
+  <!-- Asks a matcher for a ResultPage of ReportDelivery: the stored reports of a session, oldest first. -->
+  <sbe:message name="ListReports" id="108">
+    <field name="commandId" id="1" type="int64"/>
+    <field name="cursor" id="2" type="int64"
+           description="The first reportIndex, or 0 for the oldest stored"/>
+    <field name="sessionId" id="3" type="int32"/>
+  </sbe:message>
+
+  <!-- Answers a List request with at most 64 KiB. A request that fails gets a CommandResult instead. -->
+  <sbe:message name="ResultPage" id="109">
+    <field name="commandId" id="1" type="int64"/>
+    <field name="nextCursor" id="2" type="int64"
+           description="0 at the end"/>
+    <data name="items" id="3" type="Payload"
+           description="Messages, each behind an int32 length"/>
+  </sbe:message>
+
+  <!-- The committed state of one FIX session. -->
+  <sbe:message name="SessionInfo" id="110">
+    <field name="sessionId" id="1" type="int32"/>
+    <field name="ownerClientId" id="2" type="int32"
+           description="-1 if it never logged on"/>
+    <field name="loggedOn" id="3" type="Flag"/>
+    <field name="nextInboundSeqNum" id="4" type="int64"/>
+    <field name="nextOutboundSeqNum" id="5" type="int64"
+           description="Counts the reports that are not yet numbered"/>
+    <field name="lastReportIndex" id="6" type="int64"/>
+    <field name="deliveredReportIndex" id="7" type="int64"/>
+    <data name="definition" id="8" type="Payload"
+           description="A DefineSession with the stored fileFingerprint"/>
+  </sbe:message>
+
+  <!-- Tells a matcher or gateway to dial a matcher at a new address until it restarts. -->
+  <sbe:message name="SetMatcherAddress" id="111">
+    <field name="commandId" id="1" type="int64"/>
+    <field name="matcherIndex" id="2" type="int32"/>
+    <field name="port" id="3" type="int32"/>
+    <data name="ipAddress" id="4" type="Text"
+           description="A literal, so that the event loop resolves no name"/>
+  </sbe:message>
+
+  <!-- Tells a gateway to log its sessions out and refuse Logons, or to accept them again. -->
+  <sbe:message name="DrainGateway" id="112">
+    <field name="commandId" id="1" type="int64"/>
+    <field name="draining" id="2" type="Flag"/>
   </sbe:message>
 </sbe:messageSchema>
