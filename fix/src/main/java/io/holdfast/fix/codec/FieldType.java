@@ -1,0 +1,13 @@
+package io.holdfast.fix.codec;
+
+/** The value formats that validation distinguishes. */
+enum FieldType {
+    STRING,
+    INTEGER,
+    DECIMAL,
+    CHARACTER,
+    BOOLEAN,
+    TIMESTAMP,
+    /** Raw bytes, SOH included, whose length is the value of the preceding field. */
+    DATA
+}
