@@ -1,0 +1,47 @@
+package io.holdfast.config;
+
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** How many cores this machine has for how many nodes. The defaults that depend on the machine follow from it. */
+public record MachineProfile(int coreCount, int nodesPerHost) {
+    /** Cores that the workers, the JVM's own threads and the kernel need beside the event loops. */
+    private static final int SPARE_CORE_COUNT = 1;
+
+    private static final Duration DEDICATED_SPIN_TIME = Duration.ofNanos(50_000);
+    private static final Duration SHARED_FAILURE_TIMEOUT_PER_NODE = Duration.ofMillis(40);
+    private static final Duration MAX_SHARED_FAILURE_TIMEOUT = Duration.ofMillis(250);
+
+    /** Assumes that this machine runs as many nodes as the busiest host of the cluster. */
+    public static MachineProfile detectProfile(List<MatcherConfig> matchers, List<GatewayConfig> gateways) {
+        long nodesPerHost = Collections.max(Stream.concat(
+                        matchers.stream().map(MatcherConfig::host),
+                        gateways.stream().map(GatewayConfig::host))
+                .collect(Collectors.groupingBy(Function.identity(), Collectors.counting()))
+                .values());
+        return new MachineProfile(Runtime.getRuntime().availableProcessors(), (int) nodesPerHost);
+    }
+
+    public boolean hasCorePerNode() {
+        return coreCount >= nodesPerHost + SPARE_CORE_COUNT;
+    }
+
+    /** A loop that spins on a shared core takes it from the node that it waits for. */
+    public Duration getSpinTime() {
+        return hasCorePerNode() ? DEDICATED_SPIN_TIME : Duration.ZERO;
+    }
+
+    /** On shared cores a healthy leader is silent for as long as the scheduler runs the other nodes. */
+    public Duration getMinFailureTimeout() {
+        if (hasCorePerNode()) {
+            return MatcherSettings.DEFAULT.minFailureTimeout();
+        }
+        Duration timeout =
+                SHARED_FAILURE_TIMEOUT_PER_NODE.multipliedBy(nodesPerHost).dividedBy(coreCount);
+        return Collections.min(List.of(timeout, MAX_SHARED_FAILURE_TIMEOUT));
+    }
+}

@@ -1,0 +1,110 @@
+package io.holdfast.config.file;
+
+import io.holdfast.config.ClusterConfig;
+import io.holdfast.config.ConfigException;
+import io.holdfast.config.GatewayConfig;
+import io.holdfast.config.MachineProfile;
+import io.holdfast.config.MatcherConfig;
+import io.holdfast.config.Secret;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * A parsed cluster.toml.
+ *
+ * @param config the configuration without sessions and instruments, whose files only {@link #readDefinitions} opens
+ */
+public record ClusterFile(Path path, ClusterConfig config, Path sessionsPath, Path instrumentsPath) {
+    public static final String FILE_NAME = "cluster.toml";
+    public static final List<Integer> MATCHER_COUNTS = List.of(1, 3, 5, 7);
+
+    static final int FORMAT_VERSION = 1;
+    static final String SECRET_FILE_NAME = "cluster.secret";
+    static final String SESSIONS_FILE_NAME = "sessions.csv";
+    static final String INSTRUMENTS_FILE_NAME = "instruments.csv";
+
+    private static final int MIN_SECRET_LENGTH = 32;
+    private static final int MAX_CLUSTER_ID_LENGTH = 64;
+    private static final long MAX_SPIN_TIME_US = 1_000_000;
+    private static final List<String> ROOT_KEYS = List.of(
+            "format_version",
+            "cluster_id",
+            "secret_file",
+            "sessions_file",
+            "instruments_file",
+            "metrics_bind_host",
+            "spin_time_us");
+    private static final List<String> TABLE_NAMES =
+            List.of("matcher", "gateway", "replication", "fix", "trading_day", "fix_tls", "link_tls");
+
+    /** Reads cluster.toml with its secret, sessions and instruments. */
+    public static ClusterConfig readConfig(Path path) {
+        return readFile(path).readDefinitions();
+    }
+
+    /** Reads cluster.toml and its secret. */
+    public static ClusterFile readFile(Path path) {
+        TomlDocument document = new TomlDocument(path);
+        Fields root = document.getRootTable(ROOT_KEYS, TABLE_NAMES);
+        if (root.getLong("format_version", 0, Integer.MAX_VALUE) != FORMAT_VERSION) {
+            throw root.createValueError("format_version", String.valueOf(FORMAT_VERSION));
+        }
+        NodeTables nodeTables = new NodeTables(document);
+        List<MatcherConfig> matchers = nodeTables.readMatchers();
+        List<GatewayConfig> gateways = nodeTables.readGateways();
+        MachineProfile profile = MachineProfile.detectProfile(matchers, gateways);
+        long defaultSpinTimeUs = profile.getSpinTime().toNanos() / 1000;
+        ClusterConfig config = new ClusterConfig(
+                root.getName("cluster_id", MAX_CLUSTER_ID_LENGTH),
+                readSecret(root.getPath("secret_file", SECRET_FILE_NAME)),
+                matchers,
+                gateways,
+                root.getHost("metrics_bind_host", ClusterConfig.LOOPBACK_HOST),
+                Duration.of(root.getLong("spin_time_us", 0, MAX_SPIN_TIME_US, defaultSpinTimeUs), ChronoUnit.MICROS),
+                SettingTables.readTlsSettings(document, "fix_tls"),
+                SettingTables.readTlsSettings(document, "link_tls"),
+                SettingTables.readMatcherSettings(document, profile.getMinFailureTimeout()),
+                SettingTables.readGatewaySettings(document),
+                List.of(),
+                List.of());
+        return new ClusterFile(
+                path,
+                config,
+                root.getPath("sessions_file", SESSIONS_FILE_NAME),
+                root.getPath("instruments_file", INSTRUMENTS_FILE_NAME));
+    }
+
+    /** Returns whether {@code text} can be the value of a {@code host} key. */
+    public static boolean isHost(String text) {
+        return Fields.isHost(text);
+    }
+
+    /** Returns the configuration with the current content of sessions.csv and instruments.csv. */
+    public ClusterConfig readDefinitions() {
+        return config.withDefinitions(
+                SessionsFile.readSessions(sessionsPath), InstrumentsFile.readInstruments(instrumentsPath));
+    }
+
+    public Path getBrokersPath() {
+        return path.resolveSibling(BrokersFile.FILE_NAME);
+    }
+
+    /** Rewrites the host of one matcher, and its {@code bind_host} if that named the old host. */
+    public void replaceMatcherHost(int matcherIndex, String host) {
+        TomlDocument document = new TomlDocument(path);
+        Fields table = new NodeTables(document).listMatcherTables().get(matcherIndex);
+        boolean bindsOldHost = table.getText("bind_host", "").equals(table.getText("host"));
+        document.replaceValues(table, bindsOldHost ? Map.of("host", host, "bind_host", host) : Map.of("host", host));
+    }
+
+    private static Secret readSecret(Path file) {
+        Secret secret = TextFiles.readSecret(file);
+        if (secret.text().length() < MIN_SECRET_LENGTH) {
+            throw new ConfigException(file, 1, "the secret is shorter than " + MIN_SECRET_LENGTH + " characters");
+        }
+        return secret;
+    }
+}

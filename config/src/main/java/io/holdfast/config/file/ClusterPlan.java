@@ -1,0 +1,122 @@
+package io.holdfast.config.file;
+
+import io.holdfast.config.ClusterConfig;
+import io.holdfast.config.GatewayConfig;
+import io.holdfast.config.MatcherConfig;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+
+/**
+ * The size of a new cluster, and the hosts and ports of its nodes. Every port lies in {@code [basePort, basePort +
+ * 500)}. The constructor and {@link #listGateways} throw {@link IllegalArgumentException} for an impossible plan.
+ */
+public record ClusterPlan(
+        int matcherCount,
+        int gatewayCount,
+        int sessionCount,
+        int firmCount,
+        int symbolCount,
+        int basePort,
+        List<String> matcherHosts,
+        List<String> gatewayHosts) {
+    public static final int PORT_COUNT = 500;
+
+    private static final int PORT_BLOCK_SIZE = 100;
+    private static final int MAX_GATEWAY_COUNT = 10_000;
+    private static final int MAX_ROW_COUNT = 250_000;
+
+    public ClusterPlan {
+        if (!ClusterFile.MATCHER_COUNTS.contains(matcherCount)) {
+            throw new IllegalArgumentException("--matchers is " + matcherCount + "; expected 1, 3, 5 or 7");
+        }
+        checkRange("--gateways", gatewayCount, MAX_GATEWAY_COUNT);
+        checkRange("--sessions", sessionCount, MAX_ROW_COUNT);
+        checkRange("--firms", firmCount, MAX_ROW_COUNT);
+        checkRange("--symbols", symbolCount, MAX_ROW_COUNT);
+        checkRange("--base-port", basePort, 65_536 - PORT_COUNT);
+        matcherHosts = checkHosts("--matcher-hosts", matcherHosts);
+        gatewayHosts = checkHosts("--gateway-hosts", gatewayHosts);
+    }
+
+    /** Plans a cluster on loopback. */
+    public ClusterPlan(
+            int matcherCount, int gatewayCount, int sessionCount, int firmCount, int symbolCount, int basePort) {
+        this(
+                matcherCount,
+                gatewayCount,
+                sessionCount,
+                firmCount,
+                symbolCount,
+                basePort,
+                List.of(ClusterConfig.LOOPBACK_HOST),
+                List.of(ClusterConfig.LOOPBACK_HOST));
+    }
+
+    List<MatcherConfig> listMatchers() {
+        return IntStream.range(0, matcherCount)
+                .mapToObj(index -> new MatcherConfig(
+                        matcherHosts.get(index % matcherHosts.size()),
+                        basePort + index,
+                        basePort + matcherCount + index))
+                .toList();
+    }
+
+    /**
+     * Up to 100 gateways get their FIX, admin and metrics ports from offsets 100, 200 and 300. More are packed behind
+     * the matchers' ports, reuse ports across hosts, and go without a metrics port where none is left.
+     */
+    List<GatewayConfig> listGateways() {
+        List<String> hosts = IntStream.range(0, gatewayCount)
+                .mapToObj(index -> gatewayHosts.get(index % gatewayHosts.size()))
+                .toList();
+        List<Integer> slots = gatewayCount <= PORT_BLOCK_SIZE
+                ? IntStream.range(0, gatewayCount).boxed().toList()
+                : numberPerHost(hosts);
+        int blockSize = Math.max(Collections.max(slots) + 1, PORT_BLOCK_SIZE);
+        int firstOffset = blockSize == PORT_BLOCK_SIZE ? PORT_BLOCK_SIZE : 2 * matcherCount;
+        if (firstOffset + 2 * blockSize > PORT_COUNT) {
+            throw new IllegalArgumentException(blockSize + " gateways on one host need more than " + PORT_COUNT
+                    + " ports; list more hosts in --gateway-hosts");
+        }
+        List<GatewayConfig> gateways = new ArrayList<>();
+        for (int index = 0; index < gatewayCount; index++) {
+            int fixPort = basePort + firstOffset + slots.get(index);
+            int metricsPort = fixPort + 2 * blockSize;
+            gateways.add(new GatewayConfig(
+                    hosts.get(index),
+                    fixPort,
+                    fixPort + blockSize,
+                    metricsPort < basePort + PORT_COUNT ? metricsPort : 0));
+        }
+        return gateways;
+    }
+
+    /** Returns, for each element of {@code hosts}, how many earlier elements equal it. */
+    private static List<Integer> numberPerHost(List<String> hosts) {
+        Map<String, Integer> counts = new HashMap<>();
+        List<Integer> slots = new ArrayList<>();
+        for (String host : hosts) {
+            slots.add(counts.merge(host, 1, Integer::sum) - 1);
+        }
+        return slots;
+    }
+
+    private static void checkRange(String option, int value, int maximum) {
+        if (value < 1 || value > maximum) {
+            throw new IllegalArgumentException(option + " is " + value + "; expected 1 to " + maximum);
+        }
+    }
+
+    private static List<String> checkHosts(String option, List<String> hosts) {
+        List<String> strippedHosts = hosts.stream().map(String::strip).toList();
+        if (strippedHosts.isEmpty() || !strippedHosts.stream().allMatch(Fields::isHost)) {
+            throw new IllegalArgumentException(option + " is " + Fields.quoteText(String.join(",", hosts))
+                    + "; expected host names or IP addresses, separated by commas");
+        }
+        return strippedHosts;
+    }
+}

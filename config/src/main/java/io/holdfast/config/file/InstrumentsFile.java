@@ -1,0 +1,89 @@
+package io.holdfast.config.file;
+
+import static io.holdfast.config.InstrumentDefinition.DEFAULT_MAX_PRICE;
+import static io.holdfast.config.InstrumentDefinition.DEFAULT_MAX_QUANTITY;
+
+import io.holdfast.config.InstrumentDefinition;
+import io.holdfast.protocol.Messages;
+import java.math.BigDecimal;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+
+/** The format of instruments.csv. */
+public final class InstrumentsFile {
+    private static final BigDecimal PRICE_SCALE = BigDecimal.valueOf(Messages.PRICE_SCALE);
+    private static final int MAX_PRICE_TEXT_LENGTH = 40;
+    private static final String PRICE_EXPECTATION = "a positive number with a decimal point and at most 8 decimals";
+    private static final CsvFormat FORMAT = new CsvFormat(
+            List.of("symbol", "tick_size", "lot_size"),
+            List.of("min_price", "max_price", "max_quantity", "halted"),
+            TextFiles.Access.EVERYONE);
+
+    private InstrumentsFile() {}
+
+    public static List<InstrumentDefinition> readInstruments(Path file) {
+        return FORMAT.readRows(file, InstrumentsFile::parseInstrument);
+    }
+
+    public static void writeInstruments(Path file, List<InstrumentDefinition> instruments) {
+        FORMAT.writeRows(file, instruments.stream().map(InstrumentsFile::toRow).toList());
+    }
+
+    /** Replaces or appends the row of {@code instrument}. */
+    public static void putInstrument(Path file, InstrumentDefinition instrument) {
+        FORMAT.putRow(file, toRow(instrument));
+    }
+
+    /**
+     * Validates a row that comes from the command line.
+     *
+     * @throws IllegalArgumentException with the column and cause
+     */
+    public static InstrumentDefinition parseRow(Map<String, String> row) {
+        return FORMAT.parseArguments(row, InstrumentsFile::parseInstrument);
+    }
+
+    /** Returns a fixed-point price as decimal text. */
+    public static String formatPrice(long price) {
+        return BigDecimal.valueOf(price).divide(PRICE_SCALE).toPlainString();
+    }
+
+    private static Map<String, String> toRow(InstrumentDefinition instrument) {
+        String tickSize = formatPrice(instrument.tickSize());
+        Map<String, String> row = FORMAT.createRow(instrument.symbol(), tickSize, instrument.lotSize());
+        CsvFormat.putOptional(row, "min_price", formatPrice(instrument.minPrice()), tickSize);
+        CsvFormat.putOptional(row, "max_price", formatPrice(instrument.maxPrice()), formatPrice(DEFAULT_MAX_PRICE));
+        CsvFormat.putOptional(row, "max_quantity", instrument.maxQuantity(), DEFAULT_MAX_QUANTITY);
+        CsvFormat.putOptional(row, "halted", instrument.halted(), false);
+        return row;
+    }
+
+    private static InstrumentDefinition parseInstrument(Fields row) {
+        String symbol = row.getName("symbol", Messages.MAX_SYMBOL_LENGTH);
+        long tickSize = getPrice(row, "tick_size");
+        long minPrice = row.hasValue("min_price") ? getPrice(row, "min_price") : tickSize;
+        long maxPrice = row.hasValue("max_price") ? getPrice(row, "max_price") : DEFAULT_MAX_PRICE;
+        if (maxPrice < Math.max(minPrice, tickSize)) {
+            throw row.createError(
+                    "max_price", "max_price " + formatPrice(maxPrice) + " is below min_price or tick_size");
+        }
+        long maxQuantity = row.getLong("max_quantity", 1, Integer.MAX_VALUE, DEFAULT_MAX_QUANTITY);
+        long lotSize = row.getLong("lot_size", 1, maxQuantity);
+        return new InstrumentDefinition(
+                symbol, tickSize, lotSize, minPrice, maxPrice, maxQuantity, row.getBoolean("halted", false));
+    }
+
+    private static long getPrice(Fields row, String column) {
+        long price = row.getText(column).length() > MAX_PRICE_TEXT_LENGTH
+                ? 0
+                : row.parseValue(
+                        column,
+                        text -> new BigDecimal(text).multiply(PRICE_SCALE).longValueExact(),
+                        PRICE_EXPECTATION);
+        if (price <= 0) {
+            throw row.createValueError(column, PRICE_EXPECTATION);
+        }
+        return price;
+    }
+}

@@ -1,0 +1,80 @@
+package io.holdfast.config.file;
+
+import io.holdfast.config.GatewayConfig;
+import io.holdfast.config.MatcherConfig;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** Reads the {@code [[matcher]]} and {@code [[gateway]]} tables, and checks that no two nodes share an ID or address. */
+final class NodeTables {
+    private static final List<String> MATCHER_KEYS = List.of("id", "host", "bind_host", "port", "metrics_port");
+    private static final List<String> GATEWAY_KEYS =
+            List.of("id", "host", "bind_host", "fix_port", "admin_port", "metrics_port");
+
+    private final TomlDocument document;
+    private final Map<String, Integer> lineNumbersByAddress = new HashMap<>();
+
+    NodeTables(TomlDocument document) {
+        this.document = document;
+    }
+
+    /** Returns the matchers' tables in ID order. */
+    List<Fields> listMatcherTables() {
+        List<Fields> tables = sortById(document.getTables("matcher", MATCHER_KEYS));
+        if (!ClusterFile.MATCHER_COUNTS.contains(tables.size())) {
+            throw tables.getLast().createError("id", "there are " + tables.size() + " matchers; expected 1, 3, 5 or 7");
+        }
+        return tables;
+    }
+
+    List<MatcherConfig> readMatchers() {
+        List<MatcherConfig> matchers = new ArrayList<>();
+        for (Fields table : listMatcherTables()) {
+            String host = table.getHost("host");
+            matchers.add(new MatcherConfig(
+                    host,
+                    table.getHost("bind_host", host),
+                    reservePort(table, "port", table.getPort("port")),
+                    reservePort(table, "metrics_port", table.getOptionalPort("metrics_port"))));
+        }
+        return matchers;
+    }
+
+    List<GatewayConfig> readGateways() {
+        List<GatewayConfig> gateways = new ArrayList<>();
+        for (Fields table : sortById(document.getTables("gateway", GATEWAY_KEYS))) {
+            String host = table.getHost("host");
+            gateways.add(new GatewayConfig(
+                    host,
+                    table.getHost("bind_host", host),
+                    reservePort(table, "fix_port", table.getPort("fix_port")),
+                    reservePort(table, "admin_port", table.getPort("admin_port")),
+                    reservePort(table, "metrics_port", table.getOptionalPort("metrics_port"))));
+        }
+        return gateways;
+    }
+
+    private static List<Fields> sortById(List<Fields> tables) {
+        Map<Long, Fields> tablesById = new TreeMap<>();
+        for (Fields table : tables) {
+            long id = table.getLong("id", 0, tables.size() - 1);
+            Fields previous = tablesById.put(id, table);
+            if (previous != null) {
+                throw table.createError("id", "id " + id + " is already on line " + previous.getLineNumber("id"));
+            }
+        }
+        return List.copyOf(tablesById.values());
+    }
+
+    private int reservePort(Fields table, String key, int port) {
+        String address = table.getHost("host") + ":" + port;
+        Integer firstLineNumber = lineNumbersByAddress.putIfAbsent(address, table.getLineNumber(key));
+        if (port != 0 && firstLineNumber != null) {
+            throw table.createError(key, "the address " + address + " is already on line " + firstLineNumber);
+        }
+        return port;
+    }
+}

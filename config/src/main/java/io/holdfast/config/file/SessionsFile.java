@@ -1,0 +1,129 @@
+package io.holdfast.config.file;
+
+import static io.holdfast.config.SessionDefinition.MAX_NAME_LENGTH;
+
+import io.holdfast.config.PasswordHash;
+import io.holdfast.config.SessionDefinition;
+import io.holdfast.config.SessionLimits;
+import io.holdfast.protocol.sbe.FixVersion;
+import io.holdfast.protocol.sbe.SelfTradePolicy;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+
+/** The format of sessions.csv. */
+public final class SessionsFile {
+    private static final long MAX_LIMIT = 999_999_999_999_999_999L;
+    private static final CsvFormat FORMAT = new CsvFormat(
+            List.of("sender_comp_id", "target_comp_id", "firm", "username", "password_hash"),
+            List.of(
+                    "begin_string",
+                    "enabled",
+                    "drop_copy",
+                    "cancel_on_disconnect",
+                    "reset_at_end_of_day",
+                    "self_trade_prevention",
+                    "max_orders_per_second",
+                    "max_cancels_per_second",
+                    "max_open_orders",
+                    "max_order_quantity",
+                    "max_order_notional"),
+            TextFiles.Access.OWNER);
+    private static final Map<String, FixVersion> FIX_VERSIONS =
+            Map.of("fix.4.2", FixVersion.FIX_4_2, "fix.4.4", FixVersion.FIX_4_4, "fixt.1.1", FixVersion.FIX_5_0_SP2);
+    private static final Map<String, SelfTradePolicy> SELF_TRADE_POLICIES = Map.of(
+            "none", SelfTradePolicy.ALLOW,
+            "cancel_incoming", SelfTradePolicy.CANCEL_INCOMING,
+            "cancel_resting", SelfTradePolicy.CANCEL_RESTING,
+            "cancel_both", SelfTradePolicy.CANCEL_BOTH);
+
+    private SessionsFile() {}
+
+    public static List<SessionDefinition> readSessions(Path file) {
+        return FORMAT.readRows(file, SessionsFile::parseSession);
+    }
+
+    public static void writeSessions(Path file, List<SessionDefinition> sessions) {
+        FORMAT.writeRows(file, sessions.stream().map(SessionsFile::toRow).toList());
+    }
+
+    /** Replaces or appends the row of {@code session}. */
+    public static void putSession(Path file, SessionDefinition session) {
+        FORMAT.putRow(file, toRow(session));
+    }
+
+    /**
+     * Validates a row that comes from the command line.
+     *
+     * @throws IllegalArgumentException with the column and cause
+     */
+    public static SessionDefinition parseRow(Map<String, String> row) {
+        return FORMAT.parseArguments(row, SessionsFile::parseSession);
+    }
+
+    /** Returns the columns of {@code session} that are required or differ from their default. */
+    public static Map<String, String> toRow(SessionDefinition session) {
+        Map<String, String> row = FORMAT.createRow(
+                session.senderCompId(),
+                session.targetCompId(),
+                session.firm(),
+                session.username(),
+                session.passwordHash().toText());
+        SessionLimits limits = session.limits();
+        CsvFormat.putOptional(row, "begin_string", getBeginString(session.fixVersion()), "FIX.4.4");
+        CsvFormat.putOptional(row, "enabled", session.enabled(), true);
+        CsvFormat.putOptional(row, "drop_copy", session.dropCopy(), false);
+        CsvFormat.putOptional(row, "cancel_on_disconnect", session.cancelOnDisconnect(), false);
+        CsvFormat.putOptional(row, "reset_at_end_of_day", session.resetAtEndOfDay(), false);
+        CsvFormat.putOptional(
+                row, "self_trade_prevention", findKey(SELF_TRADE_POLICIES, session.selfTradePolicy()), "none");
+        CsvFormat.putOptional(row, "max_orders_per_second", limits.maxOrdersPerSecond(), 0);
+        CsvFormat.putOptional(row, "max_cancels_per_second", limits.maxCancelsPerSecond(), 0);
+        CsvFormat.putOptional(row, "max_open_orders", limits.maxOpenOrders(), 0);
+        CsvFormat.putOptional(row, "max_order_quantity", limits.maxOrderQuantity(), 0L);
+        CsvFormat.putOptional(row, "max_order_notional", limits.maxOrderNotional(), 0L);
+        return row;
+    }
+
+    public static String getBeginString(FixVersion version) {
+        return findKey(FIX_VERSIONS, version).toUpperCase(Locale.ROOT);
+    }
+
+    private static <T> String findKey(Map<String, T> choices, T value) {
+        return choices.entrySet().stream()
+                .filter(entry -> entry.getValue().equals(value))
+                .findFirst()
+                .orElseThrow()
+                .getKey();
+    }
+
+    private static SessionDefinition parseSession(Fields row) {
+        return new SessionDefinition(
+                row.getName("sender_comp_id", MAX_NAME_LENGTH),
+                row.getName("target_comp_id", MAX_NAME_LENGTH),
+                row.getName("firm", MAX_NAME_LENGTH),
+                row.getName("username", MAX_NAME_LENGTH),
+                parsePasswordHash(row),
+                row.getChoice("begin_string", FIX_VERSIONS, FixVersion.FIX_4_4),
+                row.getBoolean("enabled", true),
+                row.getBoolean("drop_copy", false),
+                row.getBoolean("cancel_on_disconnect", false),
+                row.getBoolean("reset_at_end_of_day", false),
+                row.getChoice("self_trade_prevention", SELF_TRADE_POLICIES, SelfTradePolicy.ALLOW),
+                new SessionLimits(
+                        row.getInt("max_orders_per_second", 0, 0),
+                        row.getInt("max_cancels_per_second", 0, 0),
+                        row.getInt("max_open_orders", 0, 0),
+                        row.getLong("max_order_quantity", 0, MAX_LIMIT, 0),
+                        row.getLong("max_order_notional", 0, MAX_LIMIT, 0)));
+    }
+
+    private static PasswordHash parsePasswordHash(Fields row) {
+        try {
+            return PasswordHash.parseHash(row.getText("password_hash"));
+        } catch (IllegalArgumentException e) {
+            throw row.createError("password_hash", "password_hash is invalid; " + e.getMessage());
+        }
+    }
+}

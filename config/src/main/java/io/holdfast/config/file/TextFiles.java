@@ -1,0 +1,71 @@
+package io.holdfast.config.file;
+
+import io.holdfast.config.ConfigException;
+import io.holdfast.config.Secret;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
+
+/** Reads and atomically writes whole UTF-8 files. */
+public final class TextFiles {
+    private static final int MAX_FILE_SIZE_MIB = 64;
+    private static final int MAX_FILE_SIZE_BYTES = MAX_FILE_SIZE_MIB * 1024 * 1024;
+    private static final String BYTE_ORDER_MARK = "\uFEFF";
+
+    /** Who may read a new file. */
+    public enum Access {
+        OWNER("rw-------"),
+        EVERYONE("rw-r--r--");
+
+        private final String permissions;
+
+        Access(String permissions) {
+            this.permissions = permissions;
+        }
+    }
+
+    private TextFiles() {}
+
+    /** Returns the text of {@code file} without a byte-order mark. */
+    static String readText(Path file) {
+        try (InputStream input = Files.newInputStream(file)) {
+            byte[] bytes = input.readNBytes(MAX_FILE_SIZE_BYTES + 1);
+            if (bytes.length > MAX_FILE_SIZE_BYTES) {
+                throw new ConfigException(file, "is larger than the limit of " + MAX_FILE_SIZE_MIB + " MiB");
+            }
+            String text = new String(bytes, StandardCharsets.UTF_8);
+            if (text.indexOf('\0') >= 0) {
+                throw new ConfigException(file, 1, "is not UTF-8 text; save it with the encoding UTF-8");
+            }
+            return text.startsWith(BYTE_ORDER_MARK) ? text.substring(1) : text;
+        } catch (IOException e) {
+            throw new ConfigException(file, e);
+        }
+    }
+
+    static Secret readSecret(Path file) {
+        return new Secret(readText(file).strip());
+    }
+
+    /** Replaces {@code file} in one step. A file that exists keeps its permissions. */
+    public static void writeText(Path file, String text, Access access) {
+        try {
+            // A temporary file starts as owner-only, so a secret is never readable by others.
+            Path temporaryFile = Files.createTempFile(file.toAbsolutePath().getParent(), ".holdfast", ".tmp");
+            Files.writeString(temporaryFile, text, StandardOpenOption.WRITE, StandardOpenOption.DSYNC);
+            Files.setPosixFilePermissions(
+                    temporaryFile,
+                    Files.exists(file)
+                            ? Files.getPosixFilePermissions(file)
+                            : PosixFilePermissions.fromString(access.permissions));
+            Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+        } catch (IOException e) {
+            throw new ConfigException(file, e);
+        }
+    }
+}
