@@ -1,0 +1,172 @@
+package io.holdfast.fix.venue;
+
+import io.holdfast.fix.codec.FixWriter;
+import io.holdfast.fix.codec.MsgTypes;
+import io.holdfast.fix.codec.Tags;
+import io.holdfast.protocol.Messages;
+import io.holdfast.protocol.sbe.BusinessRejectDecoder;
+import io.holdfast.protocol.sbe.BusinessRejectReason;
+import io.holdfast.protocol.sbe.FixVersion;
+import io.holdfast.protocol.sbe.MessageHeaderDecoder;
+import io.holdfast.protocol.sbe.PendingNoticeDecoder;
+import io.holdfast.protocol.sbe.Reason;
+import io.holdfast.protocol.sbe.ReportDecoder;
+import io.holdfast.protocol.sbe.ReportKind;
+import io.holdfast.protocol.sbe.RequestType;
+import org.agrona.DirectBuffer;
+
+/**
+ * Encodes a stored Report, PendingNotice or BusinessReject, with its SBE header at {@code offset}, as FIX. The body
+ * depends only on the stored message and the version, so a resend equals the original.
+ */
+public final class ReportEncoder {
+    private static final char RESPONSE_TO_CANCEL = '1';
+    private static final char RESPONSE_TO_REPLACE = '2';
+    private static final char MASS_CANCEL_REJECTED = '0';
+    private static final int BUSINESS_REJECT_UNSUPPORTED_TYPE = 3;
+    private static final int BUSINESS_REJECT_UNAVAILABLE = 4;
+
+    private final MessageHeaderDecoder header = new MessageHeaderDecoder();
+    private final ReportDecoder report = new ReportDecoder();
+    private final PendingNoticeDecoder notice = new PendingNoticeDecoder();
+    private final BusinessRejectDecoder businessReject = new BusinessRejectDecoder();
+    private final OrderFields fields = new OrderFields();
+    private final StoredText refMsgType = new StoredText();
+    private final StoredText refId = new StoredText();
+
+    /**
+     * Marks a drop copy with the SenderCompID of the session that owns the order. It is written as OnBehalfOfCompID(115),
+     * a header field that is valid on every message in every version, so call this before {@link #writeBody}.
+     */
+    public static void markDropCopy(FixWriter writer, String originCompId) {
+        writer.putText(Tags.ON_BEHALF_OF_COMP_ID, originCompId);
+    }
+
+    public int getMsgType(DirectBuffer buffer, int offset, FixVersion version) {
+        return switch (wrapMessage(buffer, offset)) {
+            case ReportDecoder.TEMPLATE_ID -> getReportMsgType(version);
+            case PendingNoticeDecoder.TEMPLATE_ID -> MsgTypes.EXECUTION_REPORT;
+            default -> MsgTypes.BUSINESS_MESSAGE_REJECT;
+        };
+    }
+
+    public long getTransactTimeNs(DirectBuffer buffer, int offset) {
+        return switch (wrapMessage(buffer, offset)) {
+            case ReportDecoder.TEMPLATE_ID -> report.transactTimeNs();
+            case PendingNoticeDecoder.TEMPLATE_ID -> notice.transactTimeNs();
+            default -> businessReject.transactTimeNs();
+        };
+    }
+
+    /** Writes the body fields of the message type that {@link #getMsgType} returns. */
+    public void writeBody(FixWriter writer, DirectBuffer buffer, int offset, FixVersion version) {
+        switch (wrapMessage(buffer, offset)) {
+            case ReportDecoder.TEMPLATE_ID -> writeReport(writer, version);
+            case PendingNoticeDecoder.TEMPLATE_ID -> writePendingNotice(writer, version);
+            default -> writeBusinessReject(writer);
+        }
+    }
+
+    /** Wraps the decoder for the stored message, and returns its template ID. */
+    private int wrapMessage(DirectBuffer buffer, int offset) {
+        int templateId = Messages.getTemplateId(buffer, offset);
+        switch (templateId) {
+            case ReportDecoder.TEMPLATE_ID -> report.wrapAndApplyHeader(buffer, offset, header);
+            case PendingNoticeDecoder.TEMPLATE_ID -> notice.wrapAndApplyHeader(buffer, offset, header);
+            case BusinessRejectDecoder.TEMPLATE_ID -> businessReject.wrapAndApplyHeader(buffer, offset, header);
+            default -> throw new IllegalArgumentException("templateId " + templateId + " is not a stored message");
+        }
+        return templateId;
+    }
+
+    private int getReportMsgType(FixVersion version) {
+        return switch (report.kind()) {
+            case CANCEL_REJECT -> MsgTypes.ORDER_CANCEL_REJECT;
+            case MASS_CANCEL ->
+                version == FixVersion.FIX_4_2 ? MsgTypes.EXECUTION_REPORT : MsgTypes.ORDER_MASS_CANCEL_REPORT;
+            default -> MsgTypes.EXECUTION_REPORT;
+        };
+    }
+
+    private void writeReport(FixWriter writer, FixVersion version) {
+        fields.wrapTexts(report.buffer(), report.limit());
+        ReportKind kind = report.kind();
+        if (kind == ReportKind.CANCEL_REJECT) {
+            writeCancelReject(writer, version);
+        } else if (kind != ReportKind.MASS_CANCEL) {
+            ExecutionReportWriter.writeReport(writer, report, fields, version);
+        } else if (version == FixVersion.FIX_4_2) {
+            ExecutionReportWriter.writeFix42MassCancelReport(writer, report, fields);
+        } else {
+            writeMassCancelReport(writer, version);
+        }
+        writer.putTimestamp(Tags.TRANSACT_TIME, report.transactTimeNs());
+        writer.putText(Tags.TEXT, RejectCodes.getText(report.reason()));
+    }
+
+    private void writeCancelReject(FixWriter writer, FixVersion version) {
+        fields.writeIds(writer, report.orderId());
+        fields.writeRequiredOrigClOrdId(writer);
+        writer.putChar(
+                Tags.ORD_STATUS,
+                ExecutionReportWriter.getOrdStatus(report.ordStatus(), ExecutionReportWriter.REJECTED));
+        fields.account.writeOptional(writer, Tags.ACCOUNT);
+        writer.putChar(
+                Tags.CXL_REJ_RESPONSE_TO,
+                report.requestType() == RequestType.REPLACE ? RESPONSE_TO_REPLACE : RESPONSE_TO_CANCEL);
+        writer.putLong(Tags.CXL_REJ_REASON, RejectCodes.getCxlRejReason(report.reason(), version));
+    }
+
+    private void writeMassCancelReport(FixWriter writer, FixVersion version) {
+        // OrderID(37) identifies the mass cancel itself, and the report's unique execId serves for that.
+        fields.writeIds(writer, report.execId());
+        if (version == FixVersion.FIX_5_0_SP2) {
+            writer.putLong(Tags.MASS_ACTION_REPORT_ID, report.execId());
+        }
+        char scope = getMassCancelScope(version);
+        writer.putChar(Tags.MASS_CANCEL_REQUEST_TYPE, scope);
+        boolean isRefused = report.reason() != Reason.NONE;
+        writer.putChar(Tags.MASS_CANCEL_RESPONSE, isRefused ? MASS_CANCEL_REJECTED : scope);
+        int rejectCode = RejectCodes.getMassCancelRejectReason(report.reason(), version);
+        if (isRefused && rejectCode != RejectCodes.NO_CODE) {
+            writer.putLong(Tags.MASS_CANCEL_REJECT_REASON, rejectCode);
+        }
+        fields.symbol.writeOptional(writer, Tags.SYMBOL);
+        if (FieldValues.isDefinedSide(report.side(), version)) {
+            writer.putChar(Tags.SIDE, (char) report.side());
+        }
+    }
+
+    /** {@link RequestTranslator} stores the scope of a refused request. Otherwise the symbol implies it. */
+    private char getMassCancelScope(FixVersion version) {
+        char storedScope = fields.origClOrdId.getChar();
+        if (FieldValues.isDefinedScope(storedScope, version)) {
+            return storedScope;
+        }
+        return fields.symbol.isEmpty() ? FieldValues.SCOPE_ALL : FieldValues.SCOPE_SYMBOL;
+    }
+
+    private void writePendingNotice(FixWriter writer, FixVersion version) {
+        fields.wrapTexts(notice.buffer(), notice.limit());
+        ExecutionReportWriter.writePendingNotice(writer, notice, fields, version);
+        writer.putTimestamp(Tags.TRANSACT_TIME, notice.transactTimeNs());
+        writer.putText(Tags.TEXT, "Matching engine unavailable; the outcome follows when it is back");
+    }
+
+    private void writeBusinessReject(FixWriter writer) {
+        DirectBuffer buffer = businessReject.buffer();
+        refId.wrapField(buffer, refMsgType.wrapField(buffer, businessReject.limit()));
+        boolean isUnsupported = businessReject.reason() == BusinessRejectReason.UNSUPPORTED_MESSAGE_TYPE;
+        writer.putLong(Tags.REF_SEQ_NUM, businessReject.refSeqNum());
+        refMsgType.writeOptional(writer, Tags.REF_MSG_TYPE);
+        refId.writeOptional(writer, Tags.BUSINESS_REJECT_REF_ID);
+        writer.putLong(
+                Tags.BUSINESS_REJECT_REASON,
+                isUnsupported ? BUSINESS_REJECT_UNSUPPORTED_TYPE : BUSINESS_REJECT_UNAVAILABLE);
+        writer.putText(
+                Tags.TEXT,
+                isUnsupported
+                        ? "Unsupported Message Type"
+                        : "Matching engine unavailable; the request was not executed");
+    }
+}

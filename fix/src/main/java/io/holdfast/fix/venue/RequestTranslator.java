@@ -1,0 +1,224 @@
+package io.holdfast.fix.venue;
+
+import io.holdfast.fix.codec.FixMessage;
+import io.holdfast.fix.codec.MsgTypes;
+import io.holdfast.fix.codec.SessionRejectReason;
+import io.holdfast.fix.codec.Tags;
+import io.holdfast.protocol.Messages;
+import io.holdfast.protocol.sbe.FixVersion;
+import io.holdfast.protocol.sbe.MessageHeaderEncoder;
+import io.holdfast.protocol.sbe.OrderRequestEncoder;
+import io.holdfast.protocol.sbe.OrderType;
+import io.holdfast.protocol.sbe.Reason;
+import io.holdfast.protocol.sbe.RequestType;
+import io.holdfast.protocol.sbe.TimeInForce;
+import org.agrona.DirectBuffer;
+import org.agrona.MutableDirectBuffer;
+
+/**
+ * Translates a validated FIX request to an SBE OrderRequest. A business fault travels as the request's refusal, so that
+ * the cluster answers it in order with the session's other requests.
+ */
+public final class RequestTranslator {
+    /** The result for a request with a value that can be neither stored nor echoed. It needs a session Reject. */
+    public static final int REJECTED = -1;
+
+    /** Stands for a field that a request type does not carry. No valid message has tag 0. */
+    private static final int NO_TAG = 0;
+
+    /** Reports hold filled and open quantities as int32. */
+    private static final long MAX_QUANTITY = Integer.MAX_VALUE;
+
+    private final MessageHeaderEncoder headerEncoder = new MessageHeaderEncoder();
+    private final OrderRequestEncoder encoder = new OrderRequestEncoder();
+    private int refTag;
+
+    public static boolean isRequest(int msgType) {
+        return getRequestType(msgType) != RequestType.NONE;
+    }
+
+    /** Returns NONE for a message type that is not a request. */
+    public static RequestType getRequestType(int msgType) {
+        return switch (msgType) {
+            case MsgTypes.NEW_ORDER_SINGLE -> RequestType.NEW_ORDER;
+            case MsgTypes.ORDER_CANCEL_REQUEST -> RequestType.CANCEL;
+            case MsgTypes.ORDER_CANCEL_REPLACE_REQUEST -> RequestType.REPLACE;
+            case MsgTypes.ORDER_STATUS_REQUEST -> RequestType.STATUS;
+            case MsgTypes.ORDER_MASS_CANCEL_REQUEST -> RequestType.MASS_CANCEL;
+            case MsgTypes.ORDER_MASS_STATUS_REQUEST -> RequestType.MASS_STATUS;
+            default -> RequestType.NONE;
+        };
+    }
+
+    /**
+     * Encodes an OrderRequest with its header, in at most {@link Messages#MAX_REQUEST_LENGTH} bytes.
+     *
+     * @param refusal the caller's own reason to refuse, or NONE; it takes precedence over a fault in the message
+     * @return the encoded length, or {@link #REJECTED}
+     */
+    public int translate(
+            FixMessage message,
+            FixVersion version,
+            int sessionId,
+            int sessionEpoch,
+            Reason refusal,
+            MutableDirectBuffer buffer,
+            int offset) {
+        RequestType requestType = getRequestType(message.getMsgType());
+        refTag = findUnrepresentableTag(message, version, requestType);
+        if (refTag != NO_TAG) {
+            return REJECTED;
+        }
+        encoder.wrapAndApplyHeader(buffer, offset, headerEncoder)
+                .sessionId(sessionId)
+                .sessionEpoch(sessionEpoch)
+                .inboundSeqNum(message.getLong(Tags.MSG_SEQ_NUM))
+                .requestType(requestType)
+                .possDup(Messages.toFlag(message.getFlag(Tags.POSS_DUP_FLAG)))
+                .possResend(Messages.toFlag(message.getFlag(Tags.POSS_RESEND)))
+                .side((byte) message.getChar(Tags.SIDE))
+                .orderType(OrderType.NONE)
+                .timeInForce(TimeInForce.DAY)
+                .price(0);
+        Reason fault = encodeRequest(message, requestType);
+        encoder.refusal(refusal != Reason.NONE ? refusal : fault);
+        return Messages.HEADER_LENGTH + encoder.encodedLength();
+    }
+
+    /** Returns SessionRejectReason(373) after {@link #REJECTED}. */
+    public SessionRejectReason getRejectReason() {
+        return SessionRejectReason.VALUE_IS_INCORRECT;
+    }
+
+    /** Returns RefTagID(371) after {@link #REJECTED}. */
+    public int getRefTag() {
+        return refTag;
+    }
+
+    /** Encodes the fields that depend on the request type, and returns the first business fault or NONE. */
+    private Reason encodeRequest(FixMessage message, RequestType requestType) {
+        // INVALID is negative, so an absent or unrepresentable value becomes 0.
+        long quantity = Math.max(0, message.getQuantity(Tags.ORDER_QTY));
+        encoder.quantity(quantity);
+        if (requestType == RequestType.MASS_CANCEL || requestType == RequestType.MASS_STATUS) {
+            return encodeMassRequest(message, requestType);
+        }
+        encodeTexts(message, getSecondIdTag(requestType), true);
+        return requestType == RequestType.NEW_ORDER || requestType == RequestType.REPLACE
+                ? encodeOrderTerms(message, quantity)
+                : Reason.NONE;
+    }
+
+    private Reason encodeOrderTerms(FixMessage message, long quantity) {
+        OrderType orderType = FieldValues.parseOrderType(message.getChar(Tags.ORD_TYPE));
+        TimeInForce timeInForce = FieldValues.parseTimeInForce(message.getChar(Tags.TIME_IN_FORCE));
+        if (timeInForce == null) {
+            // The order type stays NONE, so the reject echoes no terms instead of a TimeInForce that was not sent.
+            return Reason.UNSUPPORTED_TIME_IN_FORCE;
+        }
+        long price = orderType == OrderType.LIMIT ? Math.max(0, message.getPrice(Tags.PRICE)) : 0;
+        encoder.orderType(orderType).timeInForce(timeInForce).price(price);
+        if (!isSupportedSide(message.getChar(Tags.SIDE))) {
+            return Reason.UNSUPPORTED_SIDE;
+        }
+        if (orderType == OrderType.NONE) {
+            return Reason.UNSUPPORTED_ORDER_TYPE;
+        }
+        if (quantity == 0 || quantity > MAX_QUANTITY) {
+            return Reason.INVALID_QUANTITY;
+        }
+        return orderType == OrderType.LIMIT && price == 0 ? Reason.INVALID_PRICE : Reason.NONE;
+    }
+
+    private Reason encodeMassRequest(FixMessage message, RequestType requestType) {
+        boolean isCancel = requestType == RequestType.MASS_CANCEL;
+        long scope = isCancel
+                ? message.getChar(Tags.MASS_CANCEL_REQUEST_TYPE)
+                : message.getLong(Tags.MASS_STATUS_REQ_TYPE) + '0';
+        Reason fault = findMassRequestFault(message, scope);
+        // A refused mass cancel carries its scope in origClOrdId, because the answer must echo it.
+        int secondIdTag =
+                isCancel && fault != Reason.NONE ? Tags.MASS_CANCEL_REQUEST_TYPE : getSecondIdTag(requestType);
+        encodeTexts(message, secondIdTag, scope != FieldValues.SCOPE_ALL);
+        return fault;
+    }
+
+    private static Reason findMassRequestFault(FixMessage message, long scope) {
+        if (scope != FieldValues.SCOPE_SYMBOL && scope != FieldValues.SCOPE_ALL) {
+            return Reason.UNSUPPORTED_SCOPE;
+        }
+        // An empty symbol means all symbols to the engine, so it must not pass for a request about one.
+        if (scope == FieldValues.SCOPE_SYMBOL && !message.hasField(Tags.SYMBOL)) {
+            return Reason.UNKNOWN_SYMBOL;
+        }
+        return !message.hasField(Tags.SIDE) || isSupportedSide(message.getChar(Tags.SIDE))
+                ? Reason.NONE
+                : Reason.UNSUPPORTED_SIDE;
+    }
+
+    private void encodeTexts(FixMessage message, int secondIdTag, boolean includesSymbol) {
+        DirectBuffer source = message.getBuffer();
+        encoder.putClOrdId(source, message.getOffset(Tags.CL_ORD_ID), message.getLength(Tags.CL_ORD_ID));
+        if (secondIdTag == NO_TAG) {
+            encoder.putOrigClOrdId(source, 0, 0);
+        } else {
+            encoder.putOrigClOrdId(source, message.getOffset(secondIdTag), message.getLength(secondIdTag));
+        }
+        encoder.putSymbol(source, message.getOffset(Tags.SYMBOL), includesSymbol ? message.getLength(Tags.SYMBOL) : 0);
+        encoder.putAccount(source, message.getOffset(Tags.ACCOUNT), message.getLength(Tags.ACCOUNT));
+    }
+
+    /** Returns the tag that the origClOrdId field holds for {@code requestType}. */
+    private static int getSecondIdTag(RequestType requestType) {
+        return switch (requestType) {
+            case CANCEL, REPLACE -> Tags.ORIG_CL_ORD_ID;
+            case STATUS -> Tags.ORD_STATUS_REQ_ID;
+            case MASS_STATUS -> Tags.MASS_STATUS_REQ_ID;
+            default -> NO_TAG;
+        };
+    }
+
+    private static boolean isSupportedSide(char side) {
+        return side == FieldValues.SIDE_BUY || side == FieldValues.SIDE_SELL;
+    }
+
+    private static int findUnrepresentableTag(FixMessage message, FixVersion version, RequestType requestType) {
+        if (!isValidId(message, Tags.CL_ORD_ID)) {
+            return Tags.CL_ORD_ID;
+        }
+        int secondIdTag = getSecondIdTag(requestType);
+        if (secondIdTag != NO_TAG && !isValidId(message, secondIdTag)) {
+            return secondIdTag;
+        }
+        if (message.getLength(Tags.SYMBOL) > Messages.MAX_SYMBOL_LENGTH) {
+            return Tags.SYMBOL;
+        }
+        if (message.getLength(Tags.ACCOUNT) > Messages.MAX_ACCOUNT_LENGTH) {
+            return Tags.ACCOUNT;
+        }
+        if (message.hasField(Tags.SIDE) && !FieldValues.isDefinedSide(message.getChar(Tags.SIDE), version)) {
+            return Tags.SIDE;
+        }
+        // parseTimeInForce reads a NUL byte as an absent field.
+        if (message.hasField(Tags.TIME_IN_FORCE) && message.getChar(Tags.TIME_IN_FORCE) == 0) {
+            return Tags.TIME_IN_FORCE;
+        }
+        boolean hasUndefinedScope = requestType == RequestType.MASS_CANCEL
+                && !FieldValues.isDefinedScope(message.getChar(Tags.MASS_CANCEL_REQUEST_TYPE), version);
+        return hasUndefinedScope ? Tags.MASS_CANCEL_REQUEST_TYPE : NO_TAG;
+    }
+
+    private static boolean isValidId(FixMessage message, int tag) {
+        int length = message.getLength(tag);
+        if (length > Messages.MAX_CL_ORD_ID_LENGTH) {
+            return false;
+        }
+        DirectBuffer buffer = message.getBuffer();
+        int offset = message.getOffset(tag);
+        int allBits = 0;
+        for (int index = 0; index < length; index++) {
+            allBits |= buffer.getByte(offset + index);
+        }
+        return allBits >= 0;
+    }
+}

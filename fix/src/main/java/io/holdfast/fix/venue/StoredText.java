@@ -1,0 +1,41 @@
+package io.holdfast.fix.venue;
+
+import io.holdfast.fix.codec.FixWriter;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** A view of one Text field of an SBE message: a length byte, then the value. */
+final class StoredText {
+    private DirectBuffer buffer = new UnsafeBuffer(new byte[0]);
+    private int offset;
+    private int length;
+
+    /** Returns the offset of the next field. */
+    int wrapField(DirectBuffer buffer, int fieldOffset) {
+        this.buffer = buffer;
+        offset = fieldOffset + 1;
+        length = buffer.getByte(fieldOffset) & 0xFF;
+        return offset + length;
+    }
+
+    boolean isEmpty() {
+        return length == 0;
+    }
+
+    /** Returns the value if it is one byte, or else 0. */
+    char getChar() {
+        return length == 1 ? (char) (buffer.getByte(offset) & 0xFF) : 0;
+    }
+
+    void writeOptional(FixWriter writer, int tag) {
+        writer.putBytes(tag, buffer, offset, length);
+    }
+
+    void writeRequired(FixWriter writer, int tag, String placeholder) {
+        if (isEmpty()) {
+            writer.putText(tag, placeholder);
+        } else {
+            writeOptional(writer, tag);
+        }
+    }
+}
