@@ -23,6 +23,9 @@ public interface Environment {
      */
     void requestWakeUp(long deadlineNs);
 
-    /** Stops the node with a non-zero exit code, because continuing could give a wrong answer. */
+    /**
+     * Stops the node with a non-zero exit code, because continuing could give a wrong answer. The call returns, but no
+     * later write reaches the network and no further worker task starts.
+     */
     void stopNode(String reason);
 }

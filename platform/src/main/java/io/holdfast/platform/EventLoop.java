@@ -1,0 +1,223 @@
+package io.holdfast.platform;
+
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The production {@link Environment}: one thread that polls sockets and workers and then calls an {@link Agent}. Only
+ * {@link #execute}, {@link #stop} and {@link #stopNode} may be called from other threads while it runs.
+ */
+public final class EventLoop implements Environment, Executor, AutoCloseable {
+    private static final long MAX_IDLE_NS = 10_000_000;
+    private static final long NANOS_PER_MILLI = 1_000_000;
+    private static final int MAX_COMMANDS_PER_ITERATION = 64;
+
+    /**
+     * Idle strategy. See journal/event-loop.md.
+     *
+     * @param spinNs how long the loop polls without blocking after work and before a requested wake-up. The selector's
+     *     timeout counts whole milliseconds, so a wake-up can be late by 1 ms minus this value.
+     * @param workerSpinNs how long an idle worker polls its queue before it parks
+     */
+    public record Options(long spinNs, long workerSpinNs) {
+        /** Never spins: for small or oversubscribed machines, and for tools. */
+        public static final Options BLOCKING = new Options(0, 0);
+
+        private static final int MIN_CORES_FOR_SPINNING = 8;
+
+        /** Spins only if the machine has cores to spare. */
+        public static Options createDefault() {
+            boolean hasSpareCores = Runtime.getRuntime().availableProcessors() >= MIN_CORES_FOR_SPINNING;
+            return hasSpareCores ? new Options(50_000, 20_000) : BLOCKING;
+        }
+    }
+
+    private final Options options;
+    private final Clock clock = new SystemClock();
+    private final RandomGenerator random = new SecureRandom();
+    private final @Nullable FileDisk disk;
+    private final NioNetwork network;
+    private final List<WorkerThread> workers = new ArrayList<>();
+    private final Queue<Runnable> commands = new ConcurrentLinkedQueue<>();
+    private final AtomicBoolean isBlocked = new AtomicBoolean();
+    private final AtomicReference<@Nullable NodeStoppedException> failure = new AtomicReference<>();
+    private volatile boolean isStopRequested;
+    private long wakeUpDeadlineNs;
+
+    /** Creates a loop without a data directory. */
+    public EventLoop(Options options) {
+        this(null, options);
+    }
+
+    /** Creates {@code dataDirectory} if it is missing, and locks it until {@link #close}. */
+    public EventLoop(@Nullable Path dataDirectory, Options options) {
+        this.options = options;
+        this.disk = dataDirectory == null ? null : new FileDisk(dataDirectory);
+        this.network = new NioNetwork(this, clock);
+        // Seeds the generator now, so that no loop iteration pays for it.
+        random.nextLong();
+    }
+
+    /**
+     * Runs {@code agent} on the calling thread until {@link #stop}. An exception from the agent propagates.
+     *
+     * @throws NodeStoppedException after {@link #stopNode} or a failed worker task
+     */
+    public void run(Agent agent) {
+        long timeoutMs = 0;
+        long lastWorkNs = clock.getNanoTime();
+        while (!isStopRequested) {
+            wakeUpDeadlineNs = Long.MAX_VALUE;
+            int workCount = pollNetwork(timeoutMs) + pollWorkers() + runCommands();
+            if (isStopRequested) {
+                break;
+            }
+            workCount += agent.doWork(clock.getNanoTime());
+            long nowNs = clock.getNanoTime();
+            if (workCount > 0) {
+                lastWorkNs = nowNs;
+            }
+            timeoutMs = workCount > 0 || nowNs - lastWorkNs < options.spinNs() ? 0 : computeTimeoutMs(nowNs);
+        }
+        NodeStoppedException exception = failure.get();
+        if (exception != null) {
+            throw exception;
+        }
+    }
+
+    /** Makes {@link #run} return after its current iteration. */
+    public void stop() {
+        isStopRequested = true;
+        wakeUp();
+    }
+
+    /** Runs {@code command} on the loop before its next {@code doWork}. A stopped loop never runs it. */
+    @Override
+    public void execute(Runnable command) {
+        commands.add(command);
+        wakeUp();
+    }
+
+    /** Closes the sockets, waits for each worker's current task, and releases the data directory. */
+    @Override
+    public void close() {
+        network.close();
+        workers.forEach(WorkerThread::close);
+        if (disk != null) {
+            disk.close();
+        }
+    }
+
+    @Override
+    public Clock getClock() {
+        return clock;
+    }
+
+    @Override
+    public Network getNetwork() {
+        return network;
+    }
+
+    @Override
+    public Disk getDisk() {
+        if (disk == null) {
+            throw new IllegalStateException("this EventLoop was created without a dataDirectory");
+        }
+        return disk;
+    }
+
+    @Override
+    public RandomGenerator getRandom() {
+        return random;
+    }
+
+    @Override
+    public Worker createWorker(String name) {
+        WorkerThread worker = new WorkerThread(name, this, options.workerSpinNs());
+        workers.add(worker);
+        worker.start();
+        return worker;
+    }
+
+    @Override
+    public void requestWakeUp(long deadlineNs) {
+        wakeUpDeadlineNs = Math.min(wakeUpDeadlineNs, deadlineNs);
+    }
+
+    @Override
+    public void stopNode(String reason) {
+        failNode(reason, null);
+    }
+
+    void failNode(String reason, @Nullable Throwable cause) {
+        failure.compareAndSet(null, new NodeStoppedException(reason, cause));
+        stop();
+    }
+
+    /** After a failure the current iteration still ends normally, but must not reach a socket or start a task. */
+    boolean hasFailed() {
+        return failure.get() != null;
+    }
+
+    /** Interrupts a blocking poll. The caller publishes its work first; a running loop costs it no system call. */
+    void wakeUp() {
+        if (isBlocked.get() && isBlocked.compareAndSet(true, false)) {
+            network.wakeUp();
+        }
+    }
+
+    private long computeTimeoutMs(long nowNs) {
+        long spinEndNs = nowNs + options.spinNs();
+        if (wakeUpDeadlineNs <= spinEndNs) {
+            return 0;
+        }
+        return Math.ceilDiv(Math.min(wakeUpDeadlineNs - spinEndNs, MAX_IDLE_NS), NANOS_PER_MILLI);
+    }
+
+    private int pollNetwork(long timeoutMs) {
+        if (timeoutMs == 0) {
+            return network.poll(0);
+        }
+        // The flag is set before the queues are checked, so a producer either is seen here or sees the flag.
+        isBlocked.set(true);
+        int eventCount = network.poll(hasPendingWork() ? 0 : timeoutMs);
+        isBlocked.set(false);
+        return eventCount;
+    }
+
+    private boolean hasPendingWork() {
+        for (int i = 0; i < workers.size(); i++) {
+            if (workers.get(i).hasCompletions()) {
+                return true;
+            }
+        }
+        return isStopRequested || !commands.isEmpty();
+    }
+
+    private int pollWorkers() {
+        int completionCount = 0;
+        for (int i = 0; i < workers.size(); i++) {
+            completionCount += workers.get(i).runCompletions();
+        }
+        return completionCount;
+    }
+
+    private int runCommands() {
+        int commandCount = 0;
+        Runnable command;
+        while (commandCount < MAX_COMMANDS_PER_ITERATION && (command = commands.poll()) != null) {
+            command.run();
+            commandCount++;
+        }
+        return commandCount;
+    }
+}

@@ -1,0 +1,207 @@
+package io.holdfast.platform;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.Files;
+import java.nio.file.OpenOption;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.FileAttribute;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
+import org.agrona.CloseHelper;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A data directory on the file system, with owner-only files and an exclusive lock. Thread-safe. */
+public final class FileDisk implements Disk, AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(FileDisk.class);
+    private static final String LOCK_FILE = ".lock";
+    private static final int LOCK_ATTEMPT_COUNT = 100;
+    private static final long LOCK_RETRY_DELAY_NS = 20_000_000;
+    private static final FileAttribute<?> FILE_MODE =
+            PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------"));
+    private static final FileAttribute<?> DIRECTORY_MODE =
+            PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------"));
+
+    private final Path root;
+    private final FileChannel lockChannel;
+    private final Set<ChannelFile> openFiles = ConcurrentHashMap.newKeySet();
+
+    /** Creates {@code dataDirectory} if it is missing, and locks it until {@link #close}. */
+    public FileDisk(Path dataDirectory) {
+        root = dataDirectory.toAbsolutePath().normalize();
+        try {
+            createDirectory(root);
+            lockChannel = FileChannel.open(root.resolve(LOCK_FILE), Set.of(CREATE, WRITE), FILE_MODE);
+            if (!acquireLock(lockChannel)) {
+                lockChannel.close();
+                throw new DataDirectoryException("data directory " + root + " is in use by another process");
+            }
+        } catch (IOException e) {
+            throw describeFailure("open data directory", root, e);
+        }
+    }
+
+    @Override
+    public DiskFile openFile(String path) {
+        Path file = resolvePath(path);
+        try {
+            return openChannelFile(file, Set.of(CREATE, READ, WRITE), false);
+        } catch (IOException e) {
+            throw describeFailure("open", file, e);
+        }
+    }
+
+    @Override
+    public DiskFile openDirectFile(String path) {
+        Path file = resolvePath(path);
+        try {
+            // The JDK demands alignment to the file system's block size, which can exceed BLOCK_SIZE.
+            if (DiskFile.BLOCK_SIZE % Files.getFileStore(root).getBlockSize() == 0) {
+                return openChannelFile(file, Set.of(CREATE, READ, WRITE, findDirectOption()), true);
+            }
+        } catch (IOException | UnsupportedOperationException | ReflectiveOperationException e) {
+            LOG.debug("O_DIRECT is not available for {}: {}", file, e.toString());
+        }
+        return openFile(path);
+    }
+
+    @Override
+    public boolean hasFile(String path) {
+        return Files.isRegularFile(resolvePath(path));
+    }
+
+    @Override
+    public List<String> listFiles(String directory) {
+        Path path = resolvePath(directory);
+        if (Files.notExists(path)) {
+            return List.of();
+        }
+        try (Stream<Path> entries = Files.list(path)) {
+            return entries.filter(Files::isRegularFile)
+                    .map(entry -> entry.getFileName().toString())
+                    .filter(name -> !name.equals(LOCK_FILE))
+                    .sorted()
+                    .toList();
+        } catch (IOException e) {
+            throw describeFailure("list", path, e);
+        }
+    }
+
+    @Override
+    public void renameFile(String sourcePath, String targetPath) {
+        Path target = resolvePath(targetPath);
+        try {
+            createParentDirectory(target);
+            Files.move(resolvePath(sourcePath), target, StandardCopyOption.ATOMIC_MOVE);
+        } catch (IOException e) {
+            throw describeFailure("rename " + sourcePath + " to", target, e);
+        }
+    }
+
+    @Override
+    public void deleteFile(String path) {
+        Path file = resolvePath(path);
+        try {
+            Files.deleteIfExists(file);
+        } catch (IOException e) {
+            throw describeFailure("delete", file, e);
+        }
+    }
+
+    @Override
+    public void syncDirectory(String directory) {
+        Path path = resolvePath(directory);
+        try {
+            if (!Files.notExists(path)) {
+                forceDirectory(path);
+            }
+        } catch (IOException e) {
+            throw describeFailure("sync", path, e);
+        }
+    }
+
+    /** Closes the files that are still open, and releases the lock. */
+    @Override
+    public void close() {
+        CloseHelper.quietCloseAll(List.copyOf(openFiles));
+        CloseHelper.quietClose(lockChannel);
+    }
+
+    static UncheckedIOException describeFailure(String operation, Path path, IOException cause) {
+        return new UncheckedIOException("cannot " + operation + " " + path + ": " + cause, cause);
+    }
+
+    /** Retries for 2 s, because the kernel frees a killed process's memory before it releases its locks. */
+    private static boolean acquireLock(FileChannel channel) throws IOException {
+        try {
+            for (int attempt = 0; attempt < LOCK_ATTEMPT_COUNT; attempt++) {
+                if (channel.tryLock() != null) {
+                    return true;
+                }
+                LockSupport.parkNanos(LOCK_RETRY_DELAY_NS);
+            }
+            return false;
+        } catch (OverlappingFileLockException e) {
+            return false;
+        }
+    }
+
+    /** Uses reflection, because javac's warning for a reference to {@code jdk.unsupported} cannot be suppressed. */
+    private static OpenOption findDirectOption() throws ReflectiveOperationException {
+        return (OpenOption) Class.forName("com.sun.nio.file.ExtendedOpenOption")
+                .getField("DIRECT")
+                .get(null);
+    }
+
+    /** Syncs each new directory's parent, so that a file synced in it cannot vanish together with the directory. */
+    private static void createDirectory(Path directory) throws IOException {
+        Path parent = directory.getParent();
+        if (parent != null && !Files.isDirectory(directory)) {
+            createDirectory(parent);
+            Files.createDirectories(directory, DIRECTORY_MODE);
+            forceDirectory(parent);
+        }
+    }
+
+    private static void createParentDirectory(Path file) throws IOException {
+        Path parent = file.getParent();
+        if (parent != null) {
+            createDirectory(parent);
+        }
+    }
+
+    private static void forceDirectory(Path directory) throws IOException {
+        try (FileChannel channel = FileChannel.open(directory, READ)) {
+            channel.force(true);
+        }
+    }
+
+    private DiskFile openChannelFile(Path file, Set<OpenOption> options, boolean isDirect) throws IOException {
+        createParentDirectory(file);
+        ChannelFile opened =
+                new ChannelFile(file, FileChannel.open(file, options, FILE_MODE), isDirect, openFiles::remove);
+        openFiles.add(opened);
+        return opened;
+    }
+
+    /** File names can come from a peer's snapshot, so none may leave the data directory. */
+    private Path resolvePath(String path) {
+        Path resolved = root.resolve(path).normalize();
+        if (!resolved.startsWith(root)) {
+            throw new IllegalArgumentException("path " + path + " is outside the data directory " + root);
+        }
+        return resolved;
+    }
+}

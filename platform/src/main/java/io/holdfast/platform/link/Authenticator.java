@@ -1,0 +1,134 @@
+package io.holdfast.platform.link;
+
+import static java.nio.ByteOrder.LITTLE_ENDIAN;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.holdfast.platform.NodeId;
+import java.nio.ByteBuffer;
+import java.security.GeneralSecurityException;
+import java.security.MessageDigest;
+import java.util.Arrays;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import javax.crypto.Mac;
+import javax.crypto.spec.SecretKeySpec;
+
+/**
+ * Encodes and checks the two handshake messages.
+ *
+ * <pre>
+ * hello: magic (4) | wire version (4) | node kind (4) | node index (4) | cluster ID (64, zero-padded) | nonce (16)
+ * proof: HMAC-SHA256(secret, sender's role | dialer's hello | acceptor's hello), or zeros to refuse the peer's proof
+ * </pre>
+ */
+final class Authenticator {
+    static final int WIRE_VERSION = 1;
+
+    /** The magic number and the version, which every future version keeps. */
+    static final int PREAMBLE_LENGTH = 8;
+
+    static final int HELLO_LENGTH = 96;
+    static final int PROOF_LENGTH = 32;
+
+    private static final int MAGIC = 0x4B4C4648;
+    private static final int VERSION_OFFSET = 4;
+    private static final int KIND_OFFSET = 8;
+    private static final int INDEX_OFFSET = 12;
+    private static final int CLUSTER_ID_OFFSET = 16;
+    private static final int NONCE_OFFSET = CLUSTER_ID_OFFSET + ClusterCredentials.MAX_CLUSTER_ID_BYTES;
+    private static final String ALGORITHM = "HmacSHA256";
+
+    /** The index in this list is the wire code. */
+    private static final List<NodeId.Kind> KINDS =
+            List.of(NodeId.Kind.MATCHER, NodeId.Kind.GATEWAY, NodeId.Kind.OPERATOR);
+
+    /** The peer must not get a link. The message names the cause and holds no secret. */
+    static final class RefusedException extends Exception {
+        private static final long serialVersionUID = 1L;
+
+        RefusedException(String reason) {
+            super(reason, null, false, false);
+        }
+    }
+
+    private final NodeId localId;
+    private final String clusterId;
+    private final byte[] paddedClusterId;
+    private final RandomGenerator random;
+    private final Mac mac;
+
+    Authenticator(NodeId localId, ClusterCredentials credentials, RandomGenerator random) {
+        this.localId = localId;
+        this.clusterId = credentials.clusterId();
+        this.paddedClusterId = Arrays.copyOf(clusterId.getBytes(UTF_8), ClusterCredentials.MAX_CLUSTER_ID_BYTES);
+        this.random = random;
+        try {
+            mac = Mac.getInstance(ALGORITHM);
+            mac.init(new SecretKeySpec(credentials.secret(), ALGORITHM));
+        } catch (GeneralSecurityException e) {
+            throw new IllegalStateException(ALGORITHM + " is not available", e);
+        }
+        // Loads the digest classes before the event loop runs.
+        mac.doFinal();
+    }
+
+    byte[] createHello() {
+        return ByteBuffer.allocate(HELLO_LENGTH)
+                .order(LITTLE_ENDIAN)
+                .putInt(MAGIC)
+                .putInt(WIRE_VERSION)
+                .putInt(KINDS.indexOf(localId.kind()))
+                .putInt(localId.index())
+                .put(paddedClusterId)
+                .putLong(random.nextLong())
+                .putLong(random.nextLong())
+                .array();
+    }
+
+    static void checkMagic(byte[] hello) throws RefusedException {
+        if (readInt(hello, 0) != MAGIC) {
+            throw new RefusedException("the peer does not speak the link protocol, or only one end uses TLS");
+        }
+    }
+
+    static void checkVersion(byte[] hello) throws RefusedException {
+        int version = readInt(hello, VERSION_OFFSET);
+        if (version != WIRE_VERSION) {
+            throw new RefusedException("the peer has wire format version " + version + ", expected " + WIRE_VERSION);
+        }
+    }
+
+    /** Returns the identity that {@code hello} claims. */
+    NodeId decodePeer(byte[] hello) throws RefusedException {
+        byte[] peerClusterId = Arrays.copyOfRange(hello, CLUSTER_ID_OFFSET, NONCE_OFFSET);
+        if (!Arrays.equals(peerClusterId, paddedClusterId)) {
+            String printableId = new String(peerClusterId, UTF_8).trim().replaceAll("\\P{Print}", "?");
+            throw new RefusedException("the peer belongs to cluster " + printableId + ", expected " + clusterId);
+        }
+        int kind = readInt(hello, KIND_OFFSET);
+        int index = readInt(hello, INDEX_OFFSET);
+        if (kind < 0 || kind >= KINDS.size() || index < 0) {
+            throw new RefusedException("the peer has an invalid node ID: kind=" + kind + ", index=" + index);
+        }
+        NodeId peer = new NodeId(KINDS.get(kind), index);
+        if (peer.equals(localId)) {
+            throw new RefusedException("the peer has this node's ID " + localId);
+        }
+        return peer;
+    }
+
+    /** The role is signed too, so that a proof cannot be reflected to its sender. */
+    byte[] createProof(boolean isFromDialer, byte[] dialerHello, byte[] acceptorHello) {
+        mac.update((byte) (isFromDialer ? 'D' : 'A'));
+        mac.update(dialerHello);
+        return mac.doFinal(acceptorHello);
+    }
+
+    boolean isProofValid(byte[] proof, boolean isFromDialer, byte[] dialerHello, byte[] acceptorHello) {
+        return MessageDigest.isEqual(proof, createProof(isFromDialer, dialerHello, acceptorHello));
+    }
+
+    private static int readInt(byte[] message, int offset) {
+        return ByteBuffer.wrap(message).order(LITTLE_ENDIAN).getInt(offset);
+    }
+}

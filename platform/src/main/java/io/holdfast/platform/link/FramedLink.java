@@ -1,0 +1,246 @@
+package io.holdfast.platform.link;
+
+import static java.nio.ByteOrder.LITTLE_ENDIAN;
+
+import io.holdfast.platform.Connection;
+import io.holdfast.platform.ConnectionHandler;
+import io.holdfast.platform.Environment;
+import io.holdfast.platform.NodeId;
+import org.agrona.BitUtil;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
+
+/** An authenticated connection. A frame is a little-endian int32 length and the message; length -1 is a keep-alive. */
+final class FramedLink implements Link, ConnectionHandler {
+    static final int PREFIX_LENGTH = Integer.BYTES;
+
+    private static final int KEEP_ALIVE = -1;
+    private static final int KEEP_ALIVES_PER_TIMEOUT = 8;
+
+    /** Bounds the messages that one link dispatches in one loop iteration. */
+    private static final int MAX_READ_BYTES = 128 * 1024;
+
+    private final Environment environment;
+    private final Connection connection;
+    private final NodeId peer;
+    private final LinkHandler handler;
+    private final long livenessTimeoutNs;
+    private final SendQueue sendQueue;
+    private final UnsafeBuffer prefix = new UnsafeBuffer(new byte[PREFIX_LENGTH]);
+    private final UnsafeBuffer input;
+    private int inputStart;
+    private int inputEnd;
+    private boolean isInputStalled;
+    private boolean isWriteBlocked;
+    private boolean hasReceived;
+    private long lastReceiveNs;
+    private long nextKeepAliveNs;
+    private @Nullable String closeReason;
+
+    FramedLink(
+            Environment environment,
+            Connection connection,
+            NodeId peer,
+            LinkHandler handler,
+            LinkTransport.Options options) {
+        this.environment = environment;
+        this.connection = connection;
+        this.peer = peer;
+        this.handler = handler;
+        this.livenessTimeoutNs = options.livenessTimeoutNs();
+        this.sendQueue = new SendQueue(options.initialBufferBytes(), options.maxSendBufferBytes());
+        this.input = new UnsafeBuffer(new byte[options.initialBufferBytes()]);
+        this.lastReceiveNs = environment.getClock().getNanoTime();
+        this.nextKeepAliveNs = lastReceiveNs;
+    }
+
+    @Override
+    public NodeId getPeer() {
+        return peer;
+    }
+
+    @Override
+    public boolean isOpen() {
+        return closeReason == null;
+    }
+
+    @Override
+    public boolean offer(DirectBuffer buffer, int offset, int length) {
+        if (!startFrame(length)) {
+            return false;
+        }
+        sendQueue.appendBytes(buffer, offset, length);
+        return true;
+    }
+
+    @Override
+    public boolean offer(
+            DirectBuffer header,
+            int headerOffset,
+            int headerLength,
+            DirectBuffer body,
+            int bodyOffset,
+            int bodyLength) {
+        if (!startFrame(headerLength + bodyLength)) {
+            return false;
+        }
+        sendQueue.appendBytes(header, headerOffset, headerLength);
+        sendQueue.appendBytes(body, bodyOffset, bodyLength);
+        return true;
+    }
+
+    @Override
+    public int getQueuedBytes() {
+        return sendQueue.getSize();
+    }
+
+    @Override
+    public void flush() {
+        if (sendQueue.getSize() == 0 || isWriteBlocked || !isOpen()) {
+            return;
+        }
+        boolean isWritten = sendQueue.writeTo(connection);
+        isWriteBlocked = sendQueue.getSize() > 0;
+        if (!isWritten) {
+            close("write failed");
+        }
+    }
+
+    @Override
+    public void close(String reason) {
+        if (!isOpen()) {
+            return;
+        }
+        closeReason = reason;
+        if (!isWriteBlocked) {
+            sendQueue.writeTo(connection);
+        }
+        connection.close();
+        environment.requestWakeUp(environment.getClock().getNanoTime());
+    }
+
+    @Override
+    public void onReadable() {
+        if (isInputStalled || !isOpen()) {
+            return;
+        }
+        int byteCount = connection.read(input, inputEnd, Math.min(input.capacity() - inputEnd, MAX_READ_BYTES));
+        if (byteCount < 0) {
+            close("connection closed by the peer");
+        } else if (byteCount > 0) {
+            inputEnd += byteCount;
+            hasReceived = true;
+            dispatchMessages();
+        }
+    }
+
+    @Override
+    public void onWritable() {
+        isWriteBlocked = false;
+        flush();
+    }
+
+    @Override
+    public String toString() {
+        return "link to " + peer;
+    }
+
+    /** Offers an unconsumed message again, and returns the count of messages consumed. */
+    int retryStalledInput() {
+        return isInputStalled ? dispatchMessages() : 0;
+    }
+
+    void checkTimers(long nowNs) {
+        if (!hasReceived && nowNs - lastReceiveNs >= livenessTimeoutNs) {
+            // This process may have been paused since its last poll, with the peer's bytes waiting in the socket.
+            onReadable();
+        }
+        if (hasReceived || isInputStalled) {
+            hasReceived = false;
+            lastReceiveNs = nowNs;
+        } else if (nowNs - lastReceiveNs >= livenessTimeoutNs) {
+            close("nothing received for " + (nowNs - lastReceiveNs) / 1_000_000 + " ms");
+        }
+        if (nowNs >= nextKeepAliveNs && sendQueue.getSize() == 0 && sendQueue.reserveBytes(PREFIX_LENGTH)) {
+            nextKeepAliveNs = nowNs + livenessTimeoutNs / KEEP_ALIVES_PER_TIMEOUT;
+            appendPrefix(KEEP_ALIVE);
+            flush();
+        }
+    }
+
+    /** Tells the handler if the link is closed, and returns whether it did. */
+    boolean reportIfClosed() {
+        if (closeReason == null) {
+            return false;
+        }
+        handler.onLinkClosed(this, closeReason);
+        return true;
+    }
+
+    private boolean startFrame(int length) {
+        if (length < 0 || length > MAX_MESSAGE_LENGTH) {
+            throw new IllegalArgumentException("message length is " + length + ", expected 0 to " + MAX_MESSAGE_LENGTH);
+        }
+        if (!isOpen() || !sendQueue.reserveBytes(PREFIX_LENGTH + length)) {
+            return false;
+        }
+        appendPrefix(length);
+        return true;
+    }
+
+    private void appendPrefix(int value) {
+        prefix.putInt(0, value, LITTLE_ENDIAN);
+        sendQueue.appendBytes(prefix, 0, PREFIX_LENGTH);
+    }
+
+    private int dispatchMessages() {
+        int messageCount = 0;
+        int incompleteFrameLength = PREFIX_LENGTH;
+        while (isOpen() && inputEnd - inputStart >= PREFIX_LENGTH) {
+            int length = input.getInt(inputStart, LITTLE_ENDIAN);
+            if (length == KEEP_ALIVE) {
+                inputStart += PREFIX_LENGTH;
+            } else if (length < 0 || length > MAX_MESSAGE_LENGTH) {
+                close("invalid frame length " + length);
+            } else if (inputEnd - inputStart < PREFIX_LENGTH + length) {
+                incompleteFrameLength += length;
+                break;
+            } else if (handler.onMessage(this, input, inputStart + PREFIX_LENGTH, length)) {
+                inputStart += PREFIX_LENGTH + length;
+                messageCount++;
+            } else {
+                setInputStalled(true);
+                return messageCount;
+            }
+        }
+        if (isOpen()) {
+            setInputStalled(false);
+            compactInput(incompleteFrameLength);
+        }
+        return messageCount;
+    }
+
+    private void setInputStalled(boolean isStalled) {
+        if (isInputStalled != isStalled) {
+            isInputStalled = isStalled;
+            connection.setReadEnabled(!isStalled);
+        }
+    }
+
+    /** Moves the incomplete frame to the front. The buffer grows to fit that frame, or if the last read filled it. */
+    private void compactInput(int frameLength) {
+        int remainingBytes = inputEnd - inputStart;
+        int readCapacity = inputEnd == input.capacity() ? Math.min(2 * inputEnd, MAX_READ_BYTES) : 0;
+        int requiredCapacity = Math.max(frameLength, readCapacity);
+        if (requiredCapacity > input.capacity()) {
+            byte[] larger = new byte[BitUtil.findNextPositivePowerOfTwo(requiredCapacity)];
+            input.getBytes(inputStart, larger, 0, remainingBytes);
+            input.wrap(larger);
+        } else if (inputStart > 0 && remainingBytes > 0) {
+            System.arraycopy(input.byteArray(), inputStart, input.byteArray(), 0, remainingBytes);
+        }
+        inputStart = 0;
+        inputEnd = remainingBytes;
+    }
+}

@@ -1,0 +1,71 @@
+package io.holdfast.platform.link;
+
+import io.holdfast.platform.Connection;
+import org.agrona.BitUtil;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** A ring of unsent bytes that starts small and grows on demand, so that an idle link costs little memory. */
+final class SendQueue {
+    private final int maxBytes;
+    private final UnsafeBuffer ring;
+    private int head;
+    private int size;
+
+    SendQueue(int initialBytes, int maxBytes) {
+        this.maxBytes = maxBytes;
+        this.ring = new UnsafeBuffer(new byte[BitUtil.findNextPositivePowerOfTwo(initialBytes)]);
+    }
+
+    int getSize() {
+        return size;
+    }
+
+    /** Makes room for {@code length} more bytes, or returns false if they would exceed the limit. */
+    boolean reserveBytes(int length) {
+        if (length > maxBytes - size) {
+            return false;
+        }
+        if (length > ring.capacity() - size) {
+            byte[] larger = new byte[BitUtil.findNextPositivePowerOfTwo(size + length)];
+            int firstLength = getContiguousLength();
+            ring.getBytes(head, larger, 0, firstLength);
+            ring.getBytes(0, larger, firstLength, size - firstLength);
+            ring.wrap(larger);
+            head = 0;
+        }
+        return true;
+    }
+
+    void appendBytes(DirectBuffer source, int offset, int length) {
+        int tail = (head + size) & (ring.capacity() - 1);
+        int firstLength = Math.min(length, ring.capacity() - tail);
+        ring.putBytes(tail, source, offset, firstLength);
+        if (firstLength < length) {
+            ring.putBytes(0, source, offset + firstLength, length - firstLength);
+        }
+        size += length;
+    }
+
+    /** Writes until the queue is empty or a write is short. Returns false on a connection error. */
+    boolean writeTo(Connection connection) {
+        while (size > 0) {
+            int length = getContiguousLength();
+            int byteCount = connection.write(ring, head, length);
+            if (byteCount < 0) {
+                return false;
+            }
+            size -= byteCount;
+            // An empty ring restarts at 0, which keeps the working set in the CPU cache.
+            head = size == 0 ? 0 : (head + byteCount) & (ring.capacity() - 1);
+            if (byteCount < length) {
+                break;
+            }
+        }
+        return true;
+    }
+
+    private int getContiguousLength() {
+        return Math.min(size, ring.capacity() - head);
+    }
+}
