@@ -294,7 +294,7 @@
     <data name="payload" id="2" type="Payload"/>
   </sbe:message>
 
-  <!-- The running report checksum of the leader after an earlier entry. A replica that differs stops. -->
+  <!-- The running report checksum of the leader after an earlier entry. It starts a round of ChecksumVote, after which a replica that differs stops. -->
   <sbe:message name="VerifyChecksum" id="31">
     <field name="logIndex" id="1" type="int64"/>
     <field name="checksum" id="2" type="int64"/>
@@ -609,5 +609,13 @@
   <sbe:message name="DrainGateway" id="112">
     <field name="commandId" id="1" type="int64"/>
     <field name="draining" id="2" type="Flag"/>
+  </sbe:message>
+
+  <!-- ===== Matcher to matcher, beside the messages of the replicated log. ===== -->
+
+  <!-- The report checksum of the sender after the latest entry that starts with a VerifyChecksum. Repeated every second. -->
+  <sbe:message name="ChecksumVote" id="140">
+    <field name="logIndex" id="1" type="int64"/>
+    <field name="checksum" id="2" type="int64"/>
   </sbe:message>
 </sbe:messageSchema>
