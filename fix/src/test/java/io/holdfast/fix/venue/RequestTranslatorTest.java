@@ -1,0 +1,135 @@
+package io.holdfast.fix.venue;
+
+import static io.holdfast.fix.codec.Frames.ORDER;
+import static io.holdfast.fix.codec.Frames.parseMessage;
+import static io.holdfast.protocol.sbe.FixVersion.FIX_4_4;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.holdfast.fix.codec.SessionRejectReason;
+import io.holdfast.protocol.Messages;
+import io.holdfast.protocol.sbe.FixVersion;
+import io.holdfast.protocol.sbe.Flag;
+import io.holdfast.protocol.sbe.OrderRequestDecoder;
+import io.holdfast.protocol.sbe.OrderType;
+import io.holdfast.protocol.sbe.Reason;
+import io.holdfast.protocol.sbe.RequestType;
+import io.holdfast.protocol.sbe.TimeInForce;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class RequestTranslatorTest {
+    private final RequestTranslator translator = new RequestTranslator();
+    private final UnsafeBuffer buffer = StoredMessages.createBuffer();
+
+    @Test
+    void translatesEveryField() {
+        int length = translateRequest("G", "97=Y|" + ORDER + "41=A0|59=4|1=ACC|", FIX_4_4, Reason.NONE);
+        OrderRequestDecoder request = StoredMessages.decodeRequest(buffer);
+
+        assertThat(request.sessionId()).isEqualTo(12);
+        assertThat(request.sessionEpoch()).isEqualTo(3);
+        assertThat(request.inboundSeqNum()).isEqualTo(7);
+        assertThat(request.requestType()).isEqualTo(RequestType.REPLACE);
+        assertThat(request.refusal()).isEqualTo(Reason.NONE);
+        assertThat(request.possDup()).isEqualTo(Flag.FALSE);
+        assertThat(request.possResend()).isEqualTo(Flag.TRUE);
+        assertThat(request.side()).isEqualTo((byte) '1');
+        assertThat(request.orderType()).isEqualTo(OrderType.LIMIT);
+        assertThat(request.timeInForce()).isEqualTo(TimeInForce.FILL_OR_KILL);
+        assertThat(request.price()).isEqualTo(1_025_000_000);
+        assertThat(request.quantity()).isEqualTo(100);
+        assertThat(readTexts(request)).isEqualTo("A1/A0/SYM0001/ACC");
+        assertThat(request.limit()).isEqualTo(length);
+    }
+
+    @ParameterizedTest
+    @CsvSource(textBlock = """
+                    D,  54=1|40=1|38=200.00|44=0.000000001|,  NONE
+                    D,  54=1|40=2|38=1|,                      INVALID_PRICE
+                    D,  54=1|40=2|38=1|44=0.000000001|,       INVALID_PRICE
+                    D,  54=1|40=2|38=1|44=184467440738|,      INVALID_PRICE
+                    G,  54=1|40=2|38=1|44=-1|,                INVALID_PRICE
+                    D,  54=1|40=1|,                           INVALID_QUANTITY
+                    D,  54=1|40=1|38=1.5|,                    INVALID_QUANTITY
+                    D,  54=1|40=1|38=-1|,                     INVALID_QUANTITY
+                    D,  54=1|40=1|38=4294967297|,             INVALID_QUANTITY
+                    D,  54=1|40=1|38=18446744073709551617|,   INVALID_QUANTITY
+                    D,  54=8|40=1|38=1|,                      UNSUPPORTED_SIDE
+                    D,  54=1|40=3|38=1|,                      UNSUPPORTED_ORDER_TYPE
+                    D,  54=1|40=1|38=1|59=6|,                 UNSUPPORTED_TIME_IN_FORCE
+                    F,  54=1|38=1.5|,                         NONE
+                    q,  530=7|54=2|,                          NONE
+                    q,  530=7|54=8|,                          UNSUPPORTED_SIDE
+                    q,  530=1|,                               UNKNOWN_SYMBOL
+                    q,  530=3|,                               UNSUPPORTED_SCOPE
+                    AF, 585=1|,                               UNKNOWN_SYMBOL
+                    AF, 585=65543|,                           UNSUPPORTED_SCOPE
+                    """)
+    void storesBusinessFaultAsRefusal(String msgType, String fields, Reason expected) {
+        translateRequest(msgType, fields, FIX_4_4, Reason.NONE);
+        assertThat(StoredMessages.decodeRequest(buffer).refusal()).isEqualTo(expected);
+    }
+
+    @Test
+    void prefersRefusalOfCaller() {
+        translateRequest("D", "54=8|", FIX_4_4, Reason.THROTTLED);
+        assertThat(StoredMessages.decodeRequest(buffer).refusal()).isEqualTo(Reason.THROTTLED);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "H, 11=A|55=S|54=1|790=R|, A/R/S/",
+        "q, 11=A|530=1|55=S|, A//S/",
+        "q, 11=A|530=7|55=[N/A]|, A///",
+        "AF, 584=R|585=7|, /R//"
+    })
+    void storesTextsByRequestType(String msgType, String fields, String expected) {
+        translateRequest(msgType, fields, FIX_4_4, Reason.NONE);
+        assertThat(readTexts(StoredMessages.decodeRequest(buffer))).isEqualTo(expected);
+    }
+
+    @Test
+    void carriesScopeOfRefusedMassCancelToItsReport() {
+        translateRequest("q", "11=A|530=3|", FIX_4_4, Reason.NONE);
+        assertThat(new QuickFixOracle().encodeAndValidate(StoredMessages.createRefusal(buffer), FIX_4_4, ""))
+                .contains("|530=3|531=0|532=0|");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"F, 11, 40", "F, 41, 40", "H, 790, 40", "AF, 584, 40", "D, 55, 32", "D, 1, 32"})
+    void rejectsTextAboveItsLimit(String msgType, int tag, int maxLength) {
+        String field = tag + "=" + "x".repeat(maxLength);
+
+        assertThat(translateRequest(msgType, field + "|", FIX_4_4, Reason.NONE))
+                .isBetween(maxLength, Messages.MAX_REQUEST_LENGTH);
+        assertRejected(translateRequest(msgType, field + "x|", FIX_4_4, Reason.NONE), tag);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "D, 11=caf\u00e9|, FIX_4_4, 11",
+        "D, 54=Z|, FIX_4_4, 54",
+        "D, 54=B|, FIX_4_2, 54",
+        "D, 59=\0|, FIX_4_4, 59",
+        "q, 530=8|, FIX_4_4, 530"
+    })
+    void rejectsValueThatCannotBeEchoed(String msgType, String fields, FixVersion version, int expectedTag) {
+        assertRejected(translateRequest(msgType, fields, version, Reason.NONE), expectedTag);
+    }
+
+    private void assertRejected(int result, int expectedTag) {
+        assertThat(result).isEqualTo(RequestTranslator.REJECTED);
+        assertThat(translator.getRejectReason()).isEqualTo(SessionRejectReason.VALUE_IS_INCORRECT);
+        assertThat(translator.getRefTag()).isEqualTo(expectedTag);
+    }
+
+    private int translateRequest(String msgType, String fields, FixVersion version, Reason refusal) {
+        return translator.translate(parseMessage(msgType, fields), version, 12, 3, refusal, buffer, 0);
+    }
+
+    private static String readTexts(OrderRequestDecoder request) {
+        return String.join("/", request.clOrdId(), request.origClOrdId(), request.symbol(), request.account());
+    }
+}
