@@ -1,0 +1,145 @@
+package io.holdfast.engine.matching;
+
+import io.holdfast.engine.matching.table.HashIndex;
+import io.holdfast.engine.matching.table.RecordPool;
+import io.holdfast.engine.matching.table.RecordTable;
+import io.holdfast.engine.memory.StateMemory;
+import io.holdfast.protocol.sbe.Reason;
+import io.holdfast.protocol.sbe.TimeInForce;
+import java.util.function.IntPredicate;
+import org.agrona.collections.Hashing;
+
+/**
+ * Makes a bulk cancel take effect in constant time. A barrier is a fresh OrderID: every open order in its scope with a
+ * lower ID is logically cancelled, and is closed by a sweep or by the first request that reaches it. A later barrier
+ * overwrites an earlier one of the same scope, so a test takes constant time however many are pending.
+ */
+final class CancelBarriers {
+    private static final int SESSION_RECORD_SIZE = 64;
+    private static final int INSTRUMENT_RECORD_SIZE = 32;
+
+    // In both kinds of record.
+    private static final int BUY_BARRIER = 0;
+    private static final int SELL_BARRIER = 8;
+
+    private static final int SESSION_AND_INSTRUMENT = 16;
+
+    private static final int DISCONNECT_BARRIER = 16;
+    private static final int OPERATOR_BARRIER = 24;
+    private static final int UNSWEPT_BARRIER = 32;
+
+    private final RecordTable sessionRecords;
+    private final RecordPool instrumentRecords;
+    private final HashIndex instrumentIndex;
+    private final Orders orders;
+    private final Counters counters;
+
+    private final IntPredicate hasLookupKey = this::hasLookupKey;
+    private long lookupKey;
+    private long earliestBarrier;
+    private Reason earliestReason = Reason.NONE;
+
+    CancelBarriers(StateMemory memory, Orders orders, Counters counters) {
+        this.sessionRecords = new RecordTable(memory.getRegion("matching.barriers"), SESSION_RECORD_SIZE);
+        this.instrumentRecords = new RecordPool(memory.getRegion("matching.symbolBarriers"), INSTRUMENT_RECORD_SIZE);
+        this.instrumentIndex = new HashIndex(memory, "matching.symbolBarriers");
+        this.orders = orders;
+        this.counters = counters;
+    }
+
+    /** {@code instrument} is an instrument index, or 0 for all. */
+    void addMassCancelBarrier(int sessionId, int instrument, byte side, long barrier) {
+        RecordTable table = instrument == 0 ? sessionRecords : instrumentRecords;
+        int record = instrument == 0 ? sessionId : findOrCreateInstrumentRecord(sessionId, instrument);
+        if (FixCodes.selectsSide(side, true)) {
+            table.putLong(record, BUY_BARRIER, barrier);
+        }
+        if (FixCodes.selectsSide(side, false)) {
+            table.putLong(record, SELL_BARRIER, barrier);
+        }
+        setUnsweptBarrier(sessionId, barrier);
+    }
+
+    void addDisconnectBarrier(int sessionId) {
+        addSessionBarrier(sessionId, DISCONNECT_BARRIER);
+    }
+
+    void addOperatorBarrier(int sessionId) {
+        addSessionBarrier(sessionId, OPERATOR_BARRIER);
+    }
+
+    void addEndOfDayBarrier(int sessionId) {
+        setUnsweptBarrier(sessionId, counters.getEndOfDayBarrier());
+    }
+
+    /** Returns the session's latest barrier, or 0 if no logically cancelled order of the session can be open. */
+    long getUnsweptBarrier(int sessionId) {
+        return sessionRecords.getLong(sessionId, UNSWEPT_BARRIER);
+    }
+
+    /** Records that no open order is covered by a barrier up to {@code barrier}. */
+    void markSwept(int sessionId, long barrier) {
+        if (getUnsweptBarrier(sessionId) == barrier) {
+            setUnsweptBarrier(sessionId, 0);
+        }
+    }
+
+    /** Returns the reason of the earliest barrier that covers an open order, or NONE. */
+    Reason getCancelReason(int sessionId, int order) {
+        return getUnsweptBarrier(sessionId) == 0 ? Reason.NONE : findEarliestReason(sessionId, order);
+    }
+
+    private Reason findEarliestReason(int sessionId, int order) {
+        earliestBarrier = Long.MAX_VALUE;
+        earliestReason = Reason.NONE;
+        long orderId = orders.getOrderId(order);
+        int sideBarrier = orders.isBuy(order) ? BUY_BARRIER : SELL_BARRIER;
+        testBarrier(orderId, sessionRecords.getLong(sessionId, sideBarrier), Reason.MASS_CANCEL);
+        testBarrier(orderId, sessionRecords.getLong(sessionId, OPERATOR_BARRIER), Reason.OPERATOR);
+        int instrumentRecord = findInstrumentRecord(sessionId, orders.getInstrumentIndex(order));
+        if (instrumentRecord != 0) {
+            testBarrier(orderId, instrumentRecords.getLong(instrumentRecord, sideBarrier), Reason.MASS_CANCEL);
+        }
+        if (orders.getTimeInForce(order) != TimeInForce.GOOD_TILL_CANCEL) {
+            testBarrier(orderId, sessionRecords.getLong(sessionId, DISCONNECT_BARRIER), Reason.DISCONNECT);
+            testBarrier(orderId, counters.getEndOfDayBarrier(), Reason.END_OF_DAY);
+        }
+        return earliestReason;
+    }
+
+    private void testBarrier(long orderId, long barrier, Reason reason) {
+        if (orderId < barrier && barrier < earliestBarrier) {
+            earliestBarrier = barrier;
+            earliestReason = reason;
+        }
+    }
+
+    private void addSessionBarrier(int sessionId, int offset) {
+        long barrier = counters.allocateOrderId();
+        sessionRecords.putLong(sessionId, offset, barrier);
+        setUnsweptBarrier(sessionId, barrier);
+    }
+
+    private void setUnsweptBarrier(int sessionId, long barrier) {
+        sessionRecords.putLong(sessionId, UNSWEPT_BARRIER, barrier);
+    }
+
+    private int findInstrumentRecord(int sessionId, int instrument) {
+        lookupKey = Hashing.compoundKey(sessionId, instrument);
+        return instrumentIndex.findHandle(Hashing.hash(lookupKey), hasLookupKey);
+    }
+
+    private int findOrCreateInstrumentRecord(int sessionId, int instrument) {
+        int record = findInstrumentRecord(sessionId, instrument);
+        if (record == 0) {
+            record = instrumentRecords.allocateRecord();
+            instrumentRecords.putLong(record, SESSION_AND_INSTRUMENT, lookupKey);
+            instrumentIndex.addHandle(Hashing.hash(lookupKey), record);
+        }
+        return record;
+    }
+
+    private boolean hasLookupKey(int record) {
+        return instrumentRecords.getLong(record, SESSION_AND_INSTRUMENT) == lookupKey;
+    }
+}

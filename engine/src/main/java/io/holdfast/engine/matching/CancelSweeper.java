@@ -1,0 +1,48 @@
+package io.holdfast.engine.matching;
+
+import io.holdfast.engine.matching.table.RecordTable;
+import io.holdfast.engine.memory.StateMemory;
+
+/**
+ * Closes the orders that {@link CancelBarriers} cover, in passes over a session's resting orders. All barriers that
+ * arrive during one pass share the next.
+ */
+final class CancelSweeper {
+    private static final int RECORD_SIZE = 16;
+    /** The latest barrier when the pass started, or 0 between passes. */
+    private static final int PASS_BARRIER = 0;
+
+    private static final int CURSOR = 8;
+
+    private final RecordTable passes;
+    private final MatchingState state;
+    private final OrderCloser closer;
+
+    CancelSweeper(StateMemory memory, MatchingState state, OrderCloser closer) {
+        this.passes = new RecordTable(memory.getRegion("matching.cancelSweeps"), RECORD_SIZE);
+        this.state = state;
+        this.closer = closer;
+    }
+
+    boolean hasWork(int sessionId) {
+        return state.barriers.getUnsweptBarrier(sessionId) != 0;
+    }
+
+    /** Visits one order, or ends the pass. Requires {@link #hasWork}. */
+    void sweepNextOrder(int sessionId) {
+        long barrier = passes.getLong(sessionId, PASS_BARRIER);
+        int order = passes.getInt(sessionId, CURSOR);
+        if (barrier == 0) {
+            barrier = state.barriers.getUnsweptBarrier(sessionId);
+            order = state.sessionOrders.getFirstOrder(sessionId);
+            passes.putLong(sessionId, PASS_BARRIER, barrier);
+        }
+        if (order != 0 && state.orders.getOrderId(order) < barrier) {
+            passes.putInt(sessionId, CURSOR, state.sessionOrders.getNextOrder(order));
+            closer.applyBarriers(sessionId, order);
+        } else {
+            passes.putLong(sessionId, PASS_BARRIER, 0);
+            state.barriers.markSwept(sessionId, barrier);
+        }
+    }
+}

@@ -1,0 +1,99 @@
+package io.holdfast.engine.matching;
+
+import io.holdfast.engine.matching.table.HashIndex;
+import io.holdfast.engine.matching.table.Text;
+import io.holdfast.engine.matching.table.TextPool;
+import io.holdfast.engine.memory.PagedRegion;
+import io.holdfast.engine.memory.StateMemory;
+import java.util.function.IntPredicate;
+
+/**
+ * The ClOrdIDs in use, by session. The owner of each stored text is its order. For a request without an order (a mass
+ * cancel, or a refused cancel or replace) it is the complement of the day.
+ */
+final class ClOrdIds {
+    private final PagedRegion seed;
+    private final TextPool texts;
+    private final HashIndex index;
+    private final Orders orders;
+    private final Counters counters;
+
+    private final Text storedText = new Text();
+    private final IntPredicate hasLookupKey = this::hasLookupKey;
+    private Text lookupText = storedText;
+    private int lookupSessionId;
+
+    ClOrdIds(StateMemory memory, TextPool texts, Orders orders, Counters counters) {
+        this.seed = memory.getRegion("matching.clOrdIds.seed");
+        this.texts = texts;
+        this.index = new HashIndex(memory, "matching.clOrdIds");
+        this.orders = orders;
+        this.counters = counters;
+    }
+
+    /** Mixes a value that brokers don't know into the hash seed, which is fixed once the first ClOrdID is stored. */
+    void addSeedEntropy(long entropy) {
+        if (texts.getNextHandle(0) == 0) {
+            seed.putLong(0, Text.mixWords(seed.getLong(0) + entropy + 1, 0xD6E8FEB86659FD93L));
+        }
+    }
+
+    int getCount() {
+        return index.getEntryCount();
+    }
+
+    boolean isFull() {
+        return texts.isFull();
+    }
+
+    int computeHash(int sessionId, Text text) {
+        return text.computeHash(seed.getLong(0), sessionId);
+    }
+
+    /** Returns the handle of a ClOrdID, which may be {@linkplain #isReleased released}, or 0. */
+    int findClOrdId(int sessionId, Text text, int hash) {
+        lookupSessionId = sessionId;
+        lookupText = text;
+        return index.findHandle(hash, hasLookupKey);
+    }
+
+    /** Stores an unused ClOrdID, and makes it the latest of {@code order} unless that is 0. */
+    void addClOrdId(int sessionId, Text text, int hash, int order) {
+        int clOrdId = texts.addText(sessionId, text, order != 0 ? order : ~counters.getDay());
+        index.addHandle(hash, clOrdId);
+        if (order != 0) {
+            orders.setClOrdId(order, clOrdId);
+        }
+    }
+
+    /** Returns 0 if {@code clOrdId} is 0 or names no order. */
+    int getOrder(int clOrdId) {
+        return clOrdId == 0 ? 0 : Math.max(0, texts.getOwner(clOrdId));
+    }
+
+    /** Tells whether the ClOrdID is left over from an earlier day and may be used again. */
+    boolean isReleased(int clOrdId) {
+        int owner = texts.getOwner(clOrdId);
+        return owner > 0 ? orders.wasClosedBefore(owner, counters.getDay()) : owner < 0 && ~owner < counters.getDay();
+    }
+
+    /** Hides a released ClOrdID from lookups. Its text stays, because a mass status may still report its order. */
+    void removeFromIndex(int clOrdId) {
+        index.removeHandle(computeHash(texts.getSessionId(clOrdId), texts.loadText(clOrdId, storedText)), clOrdId);
+    }
+
+    /** Frees the ClOrdID after {@code cursor} if it is released. Returns the next cursor; 0 is the start and the end. */
+    int reclaimNextClOrdId(int cursor) {
+        int clOrdId = texts.getNextHandle(cursor);
+        if (clOrdId != 0 && isReleased(clOrdId)) {
+            removeFromIndex(clOrdId);
+            texts.freeText(clOrdId);
+        }
+        return clOrdId;
+    }
+
+    private boolean hasLookupKey(int clOrdId) {
+        return texts.getSessionId(clOrdId) == lookupSessionId
+                && texts.loadText(clOrdId, storedText).equals(lookupText);
+    }
+}

@@ -1,0 +1,37 @@
+package io.holdfast.engine.matching;
+
+import io.holdfast.engine.matching.table.Text;
+
+/** An instrument's definition and its two books in {@link PriceLevels}. Indexes start at 1; 0 stands for none. */
+record Instrument(
+        int index,
+        Text symbol,
+        long fileFingerprint,
+        long tickSize,
+        long lotSize,
+        long minPrice,
+        long maxPrice,
+        long maxQuantity,
+        boolean halted,
+        int bidBook,
+        int askBook) {
+
+    int getBook(boolean isBuy) {
+        return isBuy ? bidBook : askBook;
+    }
+
+    /** Returns the non-negative key of a price in one side's book. The best price has the lowest key. */
+    long toLevelKey(boolean isBuy, long price) {
+        long ticks = price / tickSize;
+        return isBuy ? Long.MAX_VALUE - ticks : ticks;
+    }
+
+    boolean isValidPrice(long price) {
+        return price > 0 && price >= minPrice && price <= maxPrice && price % tickSize == 0;
+    }
+
+    /** Reports hold executed quantities in 32 bits, which caps {@code maxQuantity}. */
+    boolean isValidQuantity(long quantity) {
+        return quantity > 0 && quantity <= Math.min(maxQuantity, Integer.MAX_VALUE) && quantity % lotSize == 0;
+    }
+}

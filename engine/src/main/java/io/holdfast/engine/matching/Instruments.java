@@ -1,0 +1,151 @@
+package io.holdfast.engine.matching;
+
+import io.holdfast.engine.matching.table.RecordPool;
+import io.holdfast.engine.matching.table.Text;
+import io.holdfast.engine.matching.table.TextPool;
+import io.holdfast.engine.memory.StateMemory;
+import io.holdfast.protocol.Messages;
+import io.holdfast.protocol.sbe.CommandOutcome;
+import io.holdfast.protocol.sbe.DefineInstrumentDecoder;
+import io.holdfast.protocol.sbe.DefineInstrumentEncoder;
+import io.holdfast.protocol.sbe.Flag;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
+
+/** The instrument definitions: replicated records, and a heap copy of them for lookups. */
+final class Instruments {
+    private static final int RECORD_SIZE = 64;
+    private static final int FILE_FINGERPRINT = 0;
+    private static final int TICK_SIZE = 8;
+    private static final int LOT_SIZE = 16;
+    private static final int MIN_PRICE = 24;
+    private static final int MAX_PRICE = 32;
+    private static final int MAX_QUANTITY = 40;
+    private static final int HALTED = 48;
+    private static final int SYMBOL = 52;
+    private static final int BID_BOOK = 56;
+    private static final int ASK_BOOK = 60;
+
+    private final RecordPool records;
+    private final TextPool texts;
+    private final PriceLevels levels;
+    private final List<Instrument> instruments = new ArrayList<>();
+    private final Map<Text, Instrument> instrumentsBySymbol = new HashMap<>();
+
+    Instruments(StateMemory memory, TextPool texts, PriceLevels levels) {
+        this.records = new RecordPool(memory.getRegion("matching.instruments"), RECORD_SIZE);
+        this.texts = texts;
+        this.levels = levels;
+        for (int index = 1; index <= records.getHighestRecord(); index++) {
+            loadInstrument(index);
+        }
+    }
+
+    int getCount() {
+        return instruments.size();
+    }
+
+    Instrument getInstrument(int index) {
+        return instruments.get(index - 1);
+    }
+
+    @Nullable
+    Instrument findInstrument(Text symbol) {
+        return instrumentsBySymbol.get(symbol);
+    }
+
+    CommandOutcome defineInstrument(DefineInstrumentDecoder definition) {
+        Text symbol = new Text();
+        int symbolOffset = definition.sbeRewind().limit();
+        int symbolLength = symbol.decodeField(definition.buffer(), symbolOffset, Messages.MAX_SYMBOL_LENGTH);
+        if (symbol.isEmpty() || symbolLength != symbol.getLength() || !hasValidLimits(definition)) {
+            return CommandOutcome.INVALID;
+        }
+        Instrument existing = findInstrument(symbol);
+        if (existing == null) {
+            if (getCount() == Orders.MAX_INSTRUMENT_INDEX) {
+                return CommandOutcome.CONFLICT;
+            }
+            storeDefinition(createRecord(symbol), definition);
+        } else if (definition.fileFingerprint() == 0 || definition.fileFingerprint() != existing.fileFingerprint()) {
+            // Level keys are in ticks.
+            if (definition.tickSize() != existing.tickSize() && hasRestingOrders(existing)) {
+                return CommandOutcome.CONFLICT;
+            }
+            storeDefinition(existing.index(), definition);
+        }
+        return CommandOutcome.OK;
+    }
+
+    void encodeInstrument(int index, DefineInstrumentEncoder encoder) {
+        Instrument instrument = getInstrument(index);
+        UnsafeBuffer symbolField = new UnsafeBuffer(new byte[1 + Text.MAX_LENGTH]);
+        instrument.symbol().encodeField(symbolField, 0);
+        encoder.fileFingerprint(instrument.fileFingerprint())
+                .tickSize(instrument.tickSize())
+                .lotSize(instrument.lotSize())
+                .minPrice(instrument.minPrice())
+                .maxPrice(instrument.maxPrice())
+                .maxQuantity(instrument.maxQuantity())
+                .halted(Messages.toFlag(instrument.halted()))
+                .putSymbol(symbolField, 1, instrument.symbol().getLength());
+    }
+
+    private static boolean hasValidLimits(DefineInstrumentDecoder definition) {
+        return definition.tickSize() > 0
+                && definition.lotSize() > 0
+                && definition.minPrice() >= 0
+                && definition.maxPrice() >= Math.max(definition.minPrice(), definition.tickSize())
+                && definition.maxQuantity() >= definition.lotSize();
+    }
+
+    private boolean hasRestingOrders(Instrument instrument) {
+        return levels.getBestLevel(instrument.bidBook()) != 0 || levels.getBestLevel(instrument.askBook()) != 0;
+    }
+
+    private int createRecord(Text symbol) {
+        int index = records.allocateRecord();
+        records.putInt(index, SYMBOL, texts.addText(0, symbol, index));
+        records.putInt(index, BID_BOOK, levels.createBook());
+        records.putInt(index, ASK_BOOK, levels.createBook());
+        return index;
+    }
+
+    private void storeDefinition(int index, DefineInstrumentDecoder definition) {
+        // An operator's change keeps the fingerprint, so that importing the unchanged file does not undo it.
+        if (definition.fileFingerprint() != 0) {
+            records.putLong(index, FILE_FINGERPRINT, definition.fileFingerprint());
+        }
+        records.putLong(index, TICK_SIZE, definition.tickSize());
+        records.putLong(index, LOT_SIZE, definition.lotSize());
+        records.putLong(index, MIN_PRICE, definition.minPrice());
+        records.putLong(index, MAX_PRICE, definition.maxPrice());
+        records.putLong(index, MAX_QUANTITY, definition.maxQuantity());
+        records.putInt(index, HALTED, definition.halted() == Flag.TRUE ? 1 : 0);
+        loadInstrument(index);
+    }
+
+    private void loadInstrument(int index) {
+        Instrument instrument = new Instrument(
+                index,
+                texts.loadText(records.getInt(index, SYMBOL), new Text()),
+                records.getLong(index, FILE_FINGERPRINT),
+                records.getLong(index, TICK_SIZE),
+                records.getLong(index, LOT_SIZE),
+                records.getLong(index, MIN_PRICE),
+                records.getLong(index, MAX_PRICE),
+                records.getLong(index, MAX_QUANTITY),
+                records.getInt(index, HALTED) != 0,
+                records.getInt(index, BID_BOOK),
+                records.getInt(index, ASK_BOOK));
+        if (instrumentsBySymbol.put(instrument.symbol(), instrument) == null) {
+            instruments.add(instrument);
+        } else {
+            instruments.set(index - 1, instrument);
+        }
+    }
+}

@@ -1,0 +1,178 @@
+package io.holdfast.engine.matching;
+
+import io.holdfast.engine.memory.StateMemory;
+import io.holdfast.protocol.sbe.CommandOutcome;
+import io.holdfast.protocol.sbe.DefineInstrumentDecoder;
+import io.holdfast.protocol.sbe.DefineInstrumentEncoder;
+import io.holdfast.protocol.sbe.DefineSessionDecoder;
+import io.holdfast.protocol.sbe.OrderRequestDecoder;
+
+/**
+ * The deterministic matching state machine: the same calls on the same {@link StateMemory} give the same reports.
+ * Bulk cancels take effect at once, and their reports follow from {@link #runBackgroundStep}.
+ */
+public final class MatchingEngine {
+    /** How many orders one step visits. Replicas must agree on it, because it decides the order of reports. */
+    private static final int QUANTUM = 256;
+
+    /** Freeing a record writes no report, so a step can free more records than it can cancel orders. */
+    private static final int RECLAIMED_RECORDS_PER_ORDER = 4;
+
+    private final MatchingState state;
+    private final ReportWriter reports;
+    private final OrderMatcher matcher;
+    private final SweepScheduler sweeps;
+    private final RequestHandler handler;
+    private final MemoryReclaimer reclaimer;
+    private final OpenOrderScanner scanner;
+    private final Request request = new Request();
+    private final int quantum;
+
+    private boolean isRequestUnanswered;
+
+    /** {@code memory} is new or restored from a snapshot. */
+    public MatchingEngine(StateMemory memory, ReportSink sink) {
+        this(memory, sink, QUANTUM);
+    }
+
+    MatchingEngine(StateMemory memory, ReportSink sink, int quantum) {
+        this.quantum = quantum;
+        state = new MatchingState(memory);
+        reports = new ReportWriter(state, sink);
+        OrderCloser closer = new OrderCloser(state, reports);
+        matcher = new OrderMatcher(state, closer, reports);
+        sweeps = new SweepScheduler(memory, state, closer, reports, quantum);
+        handler = new RequestHandler(state, closer, matcher, sweeps, reports);
+        reclaimer = new MemoryReclaimer(memory, state);
+        scanner = new OpenOrderScanner(state, reclaimer, reports);
+    }
+
+    /** Adds or updates a session. IDs are dense from 0. Only the fixed-size fields of {@code definition} are read. */
+    public void defineSession(int sessionId, int firmId, DefineSessionDecoder definition) {
+        state.policies.defineSession(sessionId, firmId, definition);
+        state.clOrdIds.addSeedEntropy(definition.fileFingerprint());
+    }
+
+    /** Returns INVALID for inconsistent limits, and CONFLICT for a new tick size while orders rest. */
+    public CommandOutcome defineInstrument(DefineInstrumentDecoder definition) {
+        return state.instruments.defineInstrument(definition);
+    }
+
+    public int getInstrumentCount() {
+        return state.instruments.getCount();
+    }
+
+    /** Encodes the definition with {@code index}, counted from 0, into an {@code encoder} that is already wrapped. */
+    public void encodeInstrument(int index, DefineInstrumentEncoder encoder) {
+        state.instruments.encodeInstrument(index + 1, encoder);
+    }
+
+    /**
+     * Applies a request, or ignores it if its session is undefined. {@code decoder} is not used after the call.
+     *
+     * @return false if it is unfinished: the caller must then call {@link #resumeRequest} until that returns true, and
+     *     neither change state nor start a snapshot in between
+     */
+    public boolean onOrderRequest(OrderRequestDecoder decoder, long timestampNs) {
+        if (isRequestUnanswered || matcher.hasTaker()) {
+            throw new IllegalStateException(
+                    "the request with inboundSeqNum " + request.inboundSeqNum + " is unfinished");
+        }
+        request.decodeRequest(decoder);
+        isRequestUnanswered = state.policies.isDefined(request.sessionId);
+        state.clOrdIds.addSeedEntropy(timestampNs);
+        reports.setTimestamp(timestampNs);
+        return resumeRequest();
+    }
+
+    /** Runs one more step of the current request, and tells whether it is finished. */
+    public boolean resumeRequest() {
+        if (isRequestUnanswered) {
+            if (isLimitedByUnsweptOrders()) {
+                sweeps.startSweep(request.sessionId);
+                return false;
+            }
+            isRequestUnanswered = false;
+            handler.handleRequest(request);
+        }
+        matcher.matchTaker(quantum);
+        return !matcher.hasTaker();
+    }
+
+    /** Cancels the session's open orders except GTC, if its policy asks for that. */
+    public void cancelOnDisconnect(int sessionId) {
+        if (state.policies.isDefined(sessionId)
+                && state.policies.cancelsOnDisconnect(sessionId)
+                && hasRestingOrders(sessionId)) {
+            state.barriers.addDisconnectBarrier(sessionId);
+            sweeps.scheduleSweep(sessionId);
+        }
+    }
+
+    public void cancelFirmOrders(int firmId) {
+        for (int sessionId = 0; state.policies.isDefined(sessionId); sessionId++) {
+            if (state.policies.getFirmId(sessionId) == firmId && hasRestingOrders(sessionId)) {
+                state.barriers.addOperatorBarrier(sessionId);
+                sweeps.scheduleSweep(sessionId);
+            }
+        }
+    }
+
+    /** Expires the day orders and releases every ClOrdID except those of open GTC orders. */
+    public void closeDay() {
+        state.counters.startNextDay();
+        for (int sessionId = 0; state.policies.isDefined(sessionId); sessionId++) {
+            if (hasRestingOrders(sessionId)) {
+                state.barriers.addEndOfDayBarrier(sessionId);
+                sweeps.scheduleSweep(sessionId);
+            }
+        }
+        reclaimer.startReclaiming();
+    }
+
+    public boolean hasBackgroundWork() {
+        return sweeps.hasWork() || reclaimer.hasWork();
+    }
+
+    /** Does one quantum of background work. Every replica must call it at the same positions in the log. */
+    public void runBackgroundStep(long timestampNs) {
+        if (sweeps.hasWork()) {
+            reports.setTimestamp(timestampNs);
+            sweeps.runQuantum();
+        } else {
+            reclaimer.reclaimRecords(quantum * RECLAIMED_RECORDS_PER_ORDER);
+        }
+    }
+
+    /**
+     * Sends up to {@code maxReportCount} open orders of a session to {@code target}, as status reports with ExecID 0. It
+     * changes no state. A scan may repeat an order, and misses none that rests from its start to its end.
+     *
+     * @param cursor 0 to start, then the previous result
+     * @return 0 at the end
+     */
+    public long scanOpenOrders(int sessionId, long cursor, int maxReportCount, long timestampNs, ReportSink target) {
+        return scanner.scanOpenOrders(sessionId, cursor, maxReportCount, timestampNs, target);
+    }
+
+    /** Includes the orders of a bulk cancel until they are reported. */
+    public long getRestingOrderCount() {
+        return state.counters.getRestingOrderCount();
+    }
+
+    /** Includes the ClOrdIDs of an earlier day until they are reclaimed. */
+    public long getClOrdIdCount() {
+        return state.clOrdIds.getCount();
+    }
+
+    private boolean hasRestingOrders(int sessionId) {
+        return state.sessionOrders.getOrderCount(sessionId) != 0;
+    }
+
+    /** The open-order count includes logically cancelled orders, which must not cause a refusal. */
+    private boolean isLimitedByUnsweptOrders() {
+        return state.isAtOpenOrderLimit(request.sessionId)
+                && request.isRestingOrder()
+                && state.barriers.getUnsweptBarrier(request.sessionId) != 0;
+    }
+}

@@ -1,0 +1,37 @@
+package io.holdfast.engine.matching;
+
+import io.holdfast.engine.matching.table.TextPool;
+import io.holdfast.engine.memory.StateMemory;
+
+/** The tables that the matching logic shares. Constructing them writes nothing, so the memory may be a restored one. */
+final class MatchingState {
+    final Counters counters;
+    /** Accounts, symbols and request IDs. */
+    final TextPool texts;
+
+    final SessionPolicies policies;
+    final Instruments instruments;
+    final Orders orders;
+    final ClOrdIds clOrdIds;
+    final OrderBooks books;
+    final SessionOrders sessionOrders;
+    final CancelBarriers barriers;
+
+    MatchingState(StateMemory memory) {
+        TextPool clOrdIdTexts = new TextPool(memory.getRegion("matching.clOrdIds.texts"));
+        PriceLevels levels = new PriceLevels(memory);
+        counters = new Counters(memory.getRegion("matching.counters"));
+        texts = new TextPool(memory.getRegion("matching.texts"));
+        policies = new SessionPolicies(memory);
+        instruments = new Instruments(memory, texts, levels);
+        orders = new Orders(memory, clOrdIdTexts, texts);
+        clOrdIds = new ClOrdIds(memory, clOrdIdTexts, orders, counters);
+        books = new OrderBooks(orders, levels, instruments);
+        sessionOrders = new SessionOrders(memory, orders, counters);
+        barriers = new CancelBarriers(memory, orders, counters);
+    }
+
+    boolean isAtOpenOrderLimit(int sessionId) {
+        return policies.isAtOpenOrderLimit(sessionId, sessionOrders.getOrderCount(sessionId));
+    }
+}

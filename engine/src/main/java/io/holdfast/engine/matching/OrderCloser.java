@@ -1,0 +1,45 @@
+package io.holdfast.engine.matching;
+
+import io.holdfast.protocol.sbe.Reason;
+import io.holdfast.protocol.sbe.TimeInForce;
+
+/** The one way by which an accepted order leaves the open state. */
+final class OrderCloser {
+    private final MatchingState state;
+    private final Orders orders;
+    private final ReportWriter reports;
+
+    OrderCloser(MatchingState state, ReportWriter reports) {
+        this.state = state;
+        this.orders = state.orders;
+        this.reports = reports;
+    }
+
+    /** Closes an open order. The caller reports it. */
+    void closeOrder(int sessionId, int order, byte status, Reason reason) {
+        state.books.removeOrder(order);
+        state.sessionOrders.removeOrder(sessionId, order);
+        // A day order that is swept after the close still belongs to the day that ended.
+        boolean belongsToEarlierDay = orders.getOrderId(order) < state.counters.getEndOfDayBarrier()
+                && orders.getTimeInForce(order) != TimeInForce.GOOD_TILL_CANCEL;
+        orders.closeOrder(order, status, reason, state.counters.getDay() - (belongsToEarlierDay ? 1 : 0));
+    }
+
+    /** Cancels or expires an open order without a request for it, and reports that. */
+    void cancelOrder(int sessionId, int order, Reason reason) {
+        closeOrder(sessionId, order, reason == Reason.END_OF_DAY ? FixCodes.EXPIRED : FixCodes.CANCELED, reason);
+        reports.reportClosedOrder(order);
+    }
+
+    /** Cancels {@code order} if a barrier covers it, and tells whether it is open afterwards. */
+    boolean applyBarriers(int sessionId, int order) {
+        if (!orders.isOpen(order)) {
+            return false;
+        }
+        Reason reason = state.barriers.getCancelReason(sessionId, order);
+        if (reason != Reason.NONE) {
+            cancelOrder(sessionId, order, reason);
+        }
+        return reason == Reason.NONE;
+    }
+}

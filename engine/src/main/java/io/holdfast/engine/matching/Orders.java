@@ -1,0 +1,215 @@
+package io.holdfast.engine.matching;
+
+import io.holdfast.engine.matching.table.RecordPool;
+import io.holdfast.engine.matching.table.Text;
+import io.holdfast.engine.matching.table.TextPool;
+import io.holdfast.engine.memory.StateMemory;
+import io.holdfast.protocol.sbe.OrderType;
+import io.holdfast.protocol.sbe.Reason;
+import io.holdfast.protocol.sbe.TimeInForce;
+
+/** Every order of the day, open, closed or rejected, in one cache line each. An order is named by its handle. */
+final class Orders {
+    static final int PREVIOUS_IN_LEVEL = 48;
+    static final int NEXT_IN_LEVEL = 52;
+    static final int PREVIOUS_IN_SESSION = 56;
+    static final int NEXT_IN_SESSION = 60;
+
+    private static final int RECORD_SIZE = 64;
+    private static final int ORDER_ID = 0;
+    private static final int PRICE = 8;
+    private static final int AVERAGE_PRICE = 16;
+    private static final int QUANTITY = 24;
+    private static final int FILLED_QUANTITY = 28;
+    private static final int AVERAGE_PRICE_REMAINDER = 32;
+    private static final int CL_ORD_ID = 36;
+    private static final int ACCOUNT = 40;
+    private static final int ATTRIBUTES = 44;
+
+    // A closed order is in no level, so its level links hold these.
+    private static final int CLOSING_DAY = PREVIOUS_IN_LEVEL;
+    private static final int REASON_AND_STATUS = NEXT_IN_LEVEL;
+
+    // The bit fields of ATTRIBUTES. The low byte is the side.
+    private static final int ORDER_TYPE_SHIFT = 8;
+    private static final int TIME_IN_FORCE_SHIFT = 10;
+    private static final int OPEN_FLAG = 1 << 12;
+    private static final int INSTRUMENT_SHIFT = 13;
+    private static final int ENUM_MASK = 3;
+
+    static final int MAX_INSTRUMENT_INDEX = -1 >>> INSTRUMENT_SHIFT;
+
+    private final RecordPool records;
+    private final TextPool clOrdIdTexts;
+    private final TextPool texts;
+
+    Orders(StateMemory memory, TextPool clOrdIdTexts, TextPool texts) {
+        this.records = new RecordPool(memory.getRegion("matching.orders"), RECORD_SIZE);
+        this.clOrdIdTexts = clOrdIdTexts;
+        this.texts = texts;
+    }
+
+    static boolean canRest(OrderType orderType, TimeInForce timeInForce) {
+        return orderType == OrderType.LIMIT
+                && (timeInForce == TimeInForce.DAY || timeInForce == TimeInForce.GOOD_TILL_CANCEL);
+    }
+
+    /** Creates an open order. The caller must then give it a ClOrdID. */
+    int createOrder(Request request, long orderId, int instrumentIndex) {
+        int order = records.allocateRecord();
+        int attributes = Byte.toUnsignedInt(request.side)
+                | request.orderType.value() << ORDER_TYPE_SHIFT
+                | request.timeInForce.value() << TIME_IN_FORCE_SHIFT
+                | OPEN_FLAG
+                | instrumentIndex << INSTRUMENT_SHIFT;
+        records.putLong(order, ORDER_ID, orderId);
+        records.putInt(order, ATTRIBUTES, attributes);
+        setTerms(order, request);
+        return order;
+    }
+
+    /** Sets the price and quantity, and the account if the request has one. */
+    void setTerms(int order, Request request) {
+        records.putLong(order, PRICE, request.price);
+        records.putInt(order, QUANTITY, request.quantity <= Integer.MAX_VALUE ? (int) request.quantity : 0);
+        if (!request.account.isEmpty()) {
+            texts.freeText(records.getInt(order, ACCOUNT));
+            records.putInt(order, ACCOUNT, texts.addText(request.sessionId, request.account, order));
+        }
+    }
+
+    void setClOrdId(int order, int clOrdId) {
+        records.putInt(order, CL_ORD_ID, clOrdId);
+    }
+
+    /** Keeps {@code average * filled + remainder} equal to the executed notional, which itself may need 94 bits. */
+    void addFill(int order, int quantity, long price) {
+        int filledQuantity = records.addInt(order, FILLED_QUANTITY, quantity);
+        long average = getAveragePrice(order);
+        if (filledQuantity == quantity) {
+            records.putLong(order, AVERAGE_PRICE, price);
+        } else if (price != average || records.getInt(order, AVERAGE_PRICE_REMAINDER) != 0) {
+            long quotient = Math.floorDiv(price - average, filledQuantity);
+            long remainder = (long) Math.floorMod(price - average, filledQuantity) * quantity
+                    + records.getInt(order, AVERAGE_PRICE_REMAINDER);
+            records.putLong(order, AVERAGE_PRICE, average + quotient * quantity + remainder / filledQuantity);
+            records.putInt(order, AVERAGE_PRICE_REMAINDER, (int) (remainder % filledQuantity));
+        }
+    }
+
+    /** Closes an order that is in no level. Its ClOrdIDs are released once {@code day} is over. */
+    void closeOrder(int order, byte status, Reason reason, int day) {
+        records.putInt(order, ATTRIBUTES, getAttributes(order) & ~OPEN_FLAG);
+        records.putInt(order, CLOSING_DAY, day);
+        records.putInt(order, REASON_AND_STATUS, reason.value() << Byte.SIZE | status);
+    }
+
+    void freeOrder(int order) {
+        texts.freeText(records.getInt(order, ACCOUNT));
+        records.freeRecord(order);
+    }
+
+    int getHighestOrder() {
+        return records.getHighestRecord();
+    }
+
+    boolean isAllocated(int order) {
+        return order > 0 && order <= getHighestOrder() && records.getInt(order, CL_ORD_ID) != 0;
+    }
+
+    boolean isOpen(int order) {
+        return (getAttributes(order) & OPEN_FLAG) != 0;
+    }
+
+    boolean wasClosedBefore(int order, int day) {
+        return !isOpen(order) && records.getInt(order, CLOSING_DAY) < day;
+    }
+
+    /** Returns OrdStatus(39). */
+    byte getStatus(int order) {
+        if (!isOpen(order)) {
+            return (byte) records.getInt(order, REASON_AND_STATUS);
+        }
+        return getFilledQuantity(order) == 0 ? FixCodes.NEW : FixCodes.STATUS_PARTIALLY_FILLED;
+    }
+
+    /** Returns why the order was rejected, cancelled or expired. */
+    Reason getClosingReason(int order) {
+        return isOpen(order)
+                ? Reason.NONE
+                : Reason.get((short) (records.getInt(order, REASON_AND_STATUS) >>> Byte.SIZE));
+    }
+
+    /** Returns 0 for a rejected order. */
+    long getOrderId(int order) {
+        return records.getLong(order, ORDER_ID);
+    }
+
+    int getSessionId(int order) {
+        return clOrdIdTexts.getSessionId(records.getInt(order, CL_ORD_ID));
+    }
+
+    /** Returns 0 for an order that was rejected with an unknown symbol. */
+    int getInstrumentIndex(int order) {
+        return getAttributes(order) >>> INSTRUMENT_SHIFT;
+    }
+
+    byte getSide(int order) {
+        return (byte) getAttributes(order);
+    }
+
+    boolean isBuy(int order) {
+        return getSide(order) == FixCodes.BUY;
+    }
+
+    OrderType getOrderType(int order) {
+        return OrderType.get((short) (getAttributes(order) >>> ORDER_TYPE_SHIFT & ENUM_MASK));
+    }
+
+    TimeInForce getTimeInForce(int order) {
+        return TimeInForce.get((short) (getAttributes(order) >>> TIME_IN_FORCE_SHIFT & ENUM_MASK));
+    }
+
+    long getPrice(int order) {
+        return records.getLong(order, PRICE);
+    }
+
+    /** Returns the average execution price, rounded down. */
+    long getAveragePrice(int order) {
+        return records.getLong(order, AVERAGE_PRICE);
+    }
+
+    int getQuantity(int order) {
+        return records.getInt(order, QUANTITY);
+    }
+
+    int getFilledQuantity(int order) {
+        return records.getInt(order, FILLED_QUANTITY);
+    }
+
+    int getLeavesQuantity(int order) {
+        return isOpen(order) ? getQuantity(order) - getFilledQuantity(order) : 0;
+    }
+
+    /** Loads the latest ClOrdID of the order's chain. */
+    Text loadClOrdId(int order, Text target) {
+        return clOrdIdTexts.loadText(records.getInt(order, CL_ORD_ID), target);
+    }
+
+    Text loadAccount(int order, Text target) {
+        return texts.loadText(records.getInt(order, ACCOUNT), target);
+    }
+
+    /** {@code link} is one of the four PREVIOUS_IN and NEXT_IN constants. */
+    int getLink(int order, int link) {
+        return records.getInt(order, link);
+    }
+
+    void setLink(int order, int link, int target) {
+        records.putInt(order, link, target);
+    }
+
+    private int getAttributes(int order) {
+        return records.getInt(order, ATTRIBUTES);
+    }
+}

@@ -1,0 +1,191 @@
+package io.holdfast.engine.matching;
+
+import io.holdfast.engine.matching.table.RecordPool;
+import io.holdfast.engine.memory.StateMemory;
+
+/**
+ * The non-empty price levels of every book, ordered by a non-negative key. A book is a path-compressed trie with 8
+ * children per node: it needs no rebalancing, and no choice of prices makes it deeper than one node per 3 key bits.
+ * A child is a node if positive, the negation of a level if negative, and absent if 0. Every node has 2 or more.
+ */
+final class PriceLevels {
+    static final int FIRST_ORDER = 8;
+    static final int LAST_ORDER = 12;
+
+    private static final int LEVEL_SIZE = 16;
+    private static final int LEVEL_KEY = 0;
+
+    private static final int NODE_SIZE = 64;
+    private static final int DIGIT_BITS = 3;
+    private static final int CHILDREN_SIZE = Integer.BYTES << DIGIT_BITS;
+    /** Any key that was below the node. Only its bits above the node's digit are used. */
+    private static final int PREFIX = 32;
+
+    private static final int DIGIT_SHIFT = 40;
+    private static final int CHILD_MASK = 44;
+
+    // A book is a record of the node pool, so that its root is updated like any child.
+    private static final int ROOT = 0;
+    private static final int BEST_LEVEL = 4;
+    private static final int BEST_KEY = 8;
+
+    private final RecordPool levels;
+    private final RecordPool nodes;
+
+    PriceLevels(StateMemory memory) {
+        levels = new RecordPool(memory.getRegion("matching.levels"), LEVEL_SIZE);
+        nodes = new RecordPool(memory.getRegion("matching.levelNodes"), NODE_SIZE);
+    }
+
+    int createBook() {
+        return nodes.allocateRecord();
+    }
+
+    /** Returns the level with the lowest key, or 0 if the book is empty. */
+    int getBestLevel(int book) {
+        return nodes.getInt(book, BEST_LEVEL);
+    }
+
+    boolean hasLevelUpTo(int book, long maxKey) {
+        return getBestLevel(book) != 0 && nodes.getLong(book, BEST_KEY) <= maxKey;
+    }
+
+    long getKey(int level) {
+        return levels.getLong(level, LEVEL_KEY);
+    }
+
+    /** {@code end} is {@link #FIRST_ORDER} or {@link #LAST_ORDER}. */
+    int getOrder(int level, int end) {
+        return levels.getInt(level, end);
+    }
+
+    void setOrder(int level, int end, int order) {
+        levels.putInt(level, end, order);
+    }
+
+    /** Returns the level with the next higher key, or 0. */
+    int findNextLevel(int book, int level) {
+        return findLevelAbove(nodes.getInt(book, ROOT), getKey(level));
+    }
+
+    int findOrCreateLevel(int book, long key) {
+        int parent = book;
+        int slot = ROOT;
+        int child = nodes.getInt(book, ROOT);
+        while (child > 0 && comparePrefix(child, key) == 0) {
+            parent = child;
+            slot = getSlot(child, key);
+            child = nodes.getInt(parent, slot);
+        }
+        if (child < 0 && getKey(-child) == key) {
+            return -child;
+        }
+        int level = levels.allocateRecord();
+        levels.putLong(level, LEVEL_KEY, key);
+        if (child != 0) {
+            int node = createParentNode(child, key);
+            nodes.putInt(parent, slot, node);
+            addChild(node, key, -level);
+        } else if (parent == book) {
+            nodes.putInt(book, ROOT, -level);
+        } else {
+            addChild(parent, key, -level);
+        }
+        if (!hasLevelUpTo(book, key)) {
+            setBestLevel(book, level);
+        }
+        return level;
+    }
+
+    void removeLevel(int book, int level) {
+        long key = getKey(level);
+        int parent = book;
+        int slot = ROOT;
+        int node = nodes.getInt(book, ROOT);
+        if (node == -level) {
+            nodes.putInt(book, ROOT, 0);
+        } else {
+            for (int child; (child = nodes.getInt(node, getSlot(node, key))) != -level; node = child) {
+                parent = node;
+                slot = getSlot(node, key);
+            }
+            nodes.putInt(parent, slot, removeChild(node, key));
+        }
+        if (getBestLevel(book) == level) {
+            setBestLevel(book, findFirstLevel(nodes.getInt(book, ROOT)));
+        }
+        levels.freeRecord(level);
+    }
+
+    /** Returns a node above {@code child} that branches at the highest digit in which {@code key} differs from it. */
+    private int createParentNode(int child, long key) {
+        long childKey = child < 0 ? getKey(-child) : nodes.getLong(child, PREFIX);
+        int highestDifferingBit = Long.SIZE - 1 - Long.numberOfLeadingZeros(childKey ^ key);
+        int node = nodes.allocateRecord();
+        nodes.putLong(node, PREFIX, key);
+        nodes.putInt(node, DIGIT_SHIFT, highestDifferingBit / DIGIT_BITS * DIGIT_BITS);
+        addChild(node, childKey, child);
+        return node;
+    }
+
+    private void addChild(int node, long key, int child) {
+        int slot = getSlot(node, key);
+        nodes.putInt(node, slot, child);
+        nodes.addInt(node, CHILD_MASK, 1 << slot);
+    }
+
+    /** Returns what replaces {@code node} in its parent: itself, or its only remaining child. */
+    private int removeChild(int node, long key) {
+        int slot = getSlot(node, key);
+        nodes.putInt(node, slot, 0);
+        if (Integer.bitCount(nodes.addInt(node, CHILD_MASK, -(1 << slot))) > 1) {
+            return node;
+        }
+        int remainingChild = getFirstChild(node);
+        nodes.freeRecord(node);
+        return remainingChild;
+    }
+
+    private int findFirstLevel(int subtree) {
+        int child = subtree;
+        while (child > 0) {
+            child = getFirstChild(child);
+        }
+        return -child;
+    }
+
+    private int findLevelAbove(int subtree, long key) {
+        if (subtree <= 0) {
+            return subtree != 0 && getKey(-subtree) > key ? -subtree : 0;
+        }
+        int comparison = comparePrefix(subtree, key);
+        if (comparison != 0) {
+            return comparison > 0 ? findFirstLevel(subtree) : 0;
+        }
+        int level = 0;
+        for (int slot = getSlot(subtree, key); level == 0 && slot < CHILDREN_SIZE; slot += Integer.BYTES) {
+            level = findLevelAbove(nodes.getInt(subtree, slot), key);
+        }
+        return level;
+    }
+
+    private void setBestLevel(int book, int level) {
+        nodes.putInt(book, BEST_LEVEL, level);
+        nodes.putLong(book, BEST_KEY, level == 0 ? 0 : getKey(level));
+    }
+
+    /** Bit n of the child mask stands for the child at byte offset n. */
+    private int getFirstChild(int node) {
+        return nodes.getInt(node, Integer.numberOfTrailingZeros(nodes.getInt(node, CHILD_MASK)));
+    }
+
+    private int comparePrefix(int node, long key) {
+        int shift = nodes.getInt(node, DIGIT_SHIFT) + DIGIT_BITS;
+        return Long.compare(nodes.getLong(node, PREFIX) >>> shift, key >>> shift);
+    }
+
+    /** Returns the byte offset of the child that holds {@code key}. */
+    private int getSlot(int node, long key) {
+        return ((int) (key >>> nodes.getInt(node, DIGIT_SHIFT)) * Integer.BYTES) & (CHILDREN_SIZE - 1);
+    }
+}

@@ -1,0 +1,72 @@
+package io.holdfast.engine.matching;
+
+import io.holdfast.engine.matching.table.Text;
+import io.holdfast.protocol.Messages;
+import io.holdfast.protocol.sbe.Flag;
+import io.holdfast.protocol.sbe.OrderRequestDecoder;
+import io.holdfast.protocol.sbe.OrderType;
+import io.holdfast.protocol.sbe.Reason;
+import io.holdfast.protocol.sbe.RequestType;
+import io.holdfast.protocol.sbe.TimeInForce;
+import org.agrona.DirectBuffer;
+
+/** A reusable copy of the current {@code OrderRequest}, whose order fields are all safe to store and to echo. */
+final class Request {
+    final Text clOrdId = new Text();
+    final Text origClOrdId = new Text();
+    final Text symbol = new Text();
+    final Text account = new Text();
+
+    int sessionId;
+    long inboundSeqNum;
+    RequestType type = RequestType.NONE;
+    Reason refusal = Reason.NONE;
+    boolean isPossDup;
+    boolean isPossResend;
+    byte side;
+    OrderType orderType = OrderType.NONE;
+    TimeInForce timeInForce = TimeInForce.DAY;
+    boolean hasUnknownTimeInForce;
+    long price;
+    long quantity;
+
+    /** A text exceeded its maximum length, so it must not be used as a key. */
+    boolean isTruncated;
+
+    void decodeRequest(OrderRequestDecoder decoder) {
+        sessionId = decoder.sessionId();
+        inboundSeqNum = decoder.inboundSeqNum();
+        type = decoder.requestType();
+        refusal = decoder.refusal();
+        if (refusal == Reason.SBE_UNKNOWN || refusal == Reason.NULL_VAL) {
+            refusal = Reason.CAPACITY_EXHAUSTED;
+        }
+        isPossDup = decoder.possDupRaw() == Flag.TRUE.value();
+        isPossResend = decoder.possResendRaw() == Flag.TRUE.value();
+        side = decoder.side();
+        orderType = decoder.orderTypeRaw() <= OrderType.LIMIT.value() ? decoder.orderType() : OrderType.NONE;
+        hasUnknownTimeInForce = decoder.timeInForceRaw() > TimeInForce.FILL_OR_KILL.value();
+        timeInForce = hasUnknownTimeInForce ? TimeInForce.DAY : decoder.timeInForce();
+        price = orderType == OrderType.MARKET ? 0 : Math.max(0, decoder.price());
+        quantity = Math.max(0, decoder.quantity());
+
+        isTruncated = false;
+        DirectBuffer buffer = decoder.buffer();
+        int offset = decoder.sbeRewind().limit();
+        offset = decodeText(clOrdId, buffer, offset, Messages.MAX_CL_ORD_ID_LENGTH);
+        offset = decodeText(origClOrdId, buffer, offset, Messages.MAX_CL_ORD_ID_LENGTH);
+        offset = decodeText(symbol, buffer, offset, Messages.MAX_SYMBOL_LENGTH);
+        decodeText(account, buffer, offset, Messages.MAX_ACCOUNT_LENGTH);
+    }
+
+    /** Tells whether this is a new order whose remainder would rest in the book. */
+    boolean isRestingOrder() {
+        return type == RequestType.NEW_ORDER && Orders.canRest(orderType, timeInForce);
+    }
+
+    private int decodeText(Text text, DirectBuffer buffer, int offset, int maxLength) {
+        int declaredLength = text.decodeField(buffer, offset, maxLength);
+        isTruncated |= declaredLength != text.getLength();
+        return offset + 1 + declaredLength;
+    }
+}

@@ -1,0 +1,80 @@
+package io.holdfast.engine.matching;
+
+import static io.holdfast.engine.matching.Orders.NEXT_IN_SESSION;
+import static io.holdfast.engine.matching.Orders.PREVIOUS_IN_SESSION;
+
+import io.holdfast.engine.matching.table.RecordTable;
+import io.holdfast.engine.memory.StateMemory;
+
+/**
+ * The resting orders of each session, in OrderID order. A removed order keeps its forward link, so a cursor that
+ * points at it still reaches every later order that was resting then, until {@link MemoryReclaimer} frees orders.
+ */
+final class SessionOrders {
+    private static final int RECORD_SIZE = 16;
+    private static final int FIRST_ORDER = 0;
+    private static final int LAST_ORDER = 4;
+    private static final int ORDER_COUNT = 8;
+
+    /** The backward link of a first order. It is not 0, which marks an order that never rested. */
+    private static final int NO_PREVIOUS_ORDER = -1;
+
+    private final RecordTable lists;
+    private final Orders orders;
+    private final Counters counters;
+
+    SessionOrders(StateMemory memory, Orders orders, Counters counters) {
+        this.lists = new RecordTable(memory.getRegion("matching.sessionOrders"), RECORD_SIZE);
+        this.orders = orders;
+        this.counters = counters;
+    }
+
+    int getOrderCount(int sessionId) {
+        return lists.getInt(sessionId, ORDER_COUNT);
+    }
+
+    int getFirstOrder(int sessionId) {
+        return lists.getInt(sessionId, FIRST_ORDER);
+    }
+
+    int getNextOrder(int order) {
+        return orders.getLink(order, NEXT_IN_SESSION);
+    }
+
+    /** Does nothing if the order is listed already, as after a replace. */
+    void addOrder(int sessionId, int order) {
+        if (orders.getLink(order, PREVIOUS_IN_SESSION) == 0) {
+            int last = getOrderCount(sessionId) == 0 ? NO_PREVIOUS_ORDER : lists.getInt(sessionId, LAST_ORDER);
+            linkNeighbors(sessionId, last, order);
+            lists.putInt(sessionId, LAST_ORDER, order);
+            addToCounts(sessionId, 1);
+        }
+    }
+
+    /** Does nothing if the open order never rested. */
+    void removeOrder(int sessionId, int order) {
+        int previous = orders.getLink(order, PREVIOUS_IN_SESSION);
+        if (previous != 0) {
+            linkNeighbors(sessionId, previous, getNextOrder(order));
+            addToCounts(sessionId, -1);
+        }
+    }
+
+    private void linkNeighbors(int sessionId, int previous, int next) {
+        if (previous == NO_PREVIOUS_ORDER) {
+            lists.putInt(sessionId, FIRST_ORDER, next);
+        } else {
+            orders.setLink(previous, NEXT_IN_SESSION, next);
+        }
+        if (next == 0) {
+            lists.putInt(sessionId, LAST_ORDER, previous);
+        } else {
+            orders.setLink(next, PREVIOUS_IN_SESSION, previous);
+        }
+    }
+
+    private void addToCounts(int sessionId, int delta) {
+        lists.addInt(sessionId, ORDER_COUNT, delta);
+        counters.addRestingOrders(delta);
+    }
+}

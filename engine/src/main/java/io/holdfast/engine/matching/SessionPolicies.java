@@ -1,0 +1,98 @@
+package io.holdfast.engine.matching;
+
+import io.holdfast.engine.matching.table.RecordTable;
+import io.holdfast.engine.matching.table.TextPool;
+import io.holdfast.engine.memory.StateMemory;
+import io.holdfast.protocol.Messages;
+import io.holdfast.protocol.sbe.DefineSessionDecoder;
+import io.holdfast.protocol.sbe.Flag;
+import io.holdfast.protocol.sbe.SelfTradePolicy;
+
+/** What each session may do. Session IDs are dense, from 0. A limit of 0 or less means none. */
+final class SessionPolicies {
+    private static final int RECORD_SIZE = 32;
+    private static final int FLAGS = 0;
+    private static final int FIRM_ID = 4;
+    private static final int SELF_TRADE_POLICY = 8;
+    private static final int MAX_OPEN_ORDERS = 12;
+    private static final int MAX_ORDER_QUANTITY = 16;
+    private static final int MAX_ORDER_NOTIONAL = 24;
+
+    private static final int DEFINED = 1;
+    private static final int ENABLED = 2;
+    private static final int DROP_COPY = 4;
+    private static final int CANCEL_ON_DISCONNECT = 8;
+
+    private final RecordTable records;
+
+    SessionPolicies(StateMemory memory) {
+        records = new RecordTable(memory.getRegion("matching.policies"), RECORD_SIZE);
+    }
+
+    void defineSession(int sessionId, int firmId, DefineSessionDecoder definition) {
+        if (sessionId > TextPool.MAX_SESSION_ID || (sessionId != 0 && !isDefined(sessionId - 1))) {
+            throw new IllegalArgumentException("sessionId must be dense from 0: " + sessionId);
+        }
+        int flags = DEFINED
+                | (definition.enabled() == Flag.TRUE ? ENABLED : 0)
+                | (definition.dropCopy() == Flag.TRUE ? DROP_COPY : 0)
+                | (definition.cancelOnDisconnect() == Flag.TRUE ? CANCEL_ON_DISCONNECT : 0);
+        records.putInt(sessionId, FLAGS, flags);
+        records.putInt(sessionId, FIRM_ID, firmId);
+        records.putInt(sessionId, SELF_TRADE_POLICY, definition.selfTradePolicyRaw());
+        records.putInt(sessionId, MAX_OPEN_ORDERS, definition.maxOpenOrders());
+        records.putLong(sessionId, MAX_ORDER_QUANTITY, definition.maxOrderQuantity());
+        records.putLong(sessionId, MAX_ORDER_NOTIONAL, definition.maxOrderNotional());
+    }
+
+    boolean isDefined(int sessionId) {
+        return sessionId >= 0 && sessionId <= TextPool.MAX_SESSION_ID && hasFlag(sessionId, DEFINED);
+    }
+
+    boolean isEnabled(int sessionId) {
+        return hasFlag(sessionId, ENABLED);
+    }
+
+    boolean isDropCopy(int sessionId) {
+        return hasFlag(sessionId, DROP_COPY);
+    }
+
+    boolean cancelsOnDisconnect(int sessionId) {
+        return hasFlag(sessionId, CANCEL_ON_DISCONNECT);
+    }
+
+    int getFirmId(int sessionId) {
+        return records.getInt(sessionId, FIRM_ID);
+    }
+
+    SelfTradePolicy getSelfTradePolicy(int sessionId) {
+        return SelfTradePolicy.get((short) records.getInt(sessionId, SELF_TRADE_POLICY));
+    }
+
+    boolean isAtOpenOrderLimit(int sessionId, int openOrderCount) {
+        int limit = records.getInt(sessionId, MAX_OPEN_ORDERS);
+        return limit > 0 && openOrderCount >= limit;
+    }
+
+    boolean exceedsQuantityLimit(int sessionId, long quantity) {
+        long limit = records.getLong(sessionId, MAX_ORDER_QUANTITY);
+        return limit > 0 && quantity > limit;
+    }
+
+    /** Compares in 128 bits. {@code price} and {@code quantity} are not negative. */
+    boolean exceedsNotionalLimit(int sessionId, long price, long quantity) {
+        long limit = records.getLong(sessionId, MAX_ORDER_NOTIONAL);
+        if (limit <= 0) {
+            return false;
+        }
+        long notionalHigh = Math.multiplyHigh(price, quantity);
+        long limitHigh = Math.multiplyHigh(limit, Messages.PRICE_SCALE);
+        return notionalHigh != limitHigh
+                ? notionalHigh > limitHigh
+                : Long.compareUnsigned(price * quantity, limit * Messages.PRICE_SCALE) > 0;
+    }
+
+    private boolean hasFlag(int sessionId, int flag) {
+        return (records.getInt(sessionId, FLAGS) & flag) != 0;
+    }
+}

@@ -1,0 +1,148 @@
+package io.holdfast.engine.matching.table;
+
+import io.holdfast.engine.memory.StateMemory;
+import java.util.function.IntPredicate;
+
+/**
+ * Maps 32-bit hashes to handles; the caller compares the keys. It uses linear hashing, so an insertion splits at most
+ * one bucket. A bucket is one cache line, and a split needs no key because each entry holds its hash.
+ */
+public final class HashIndex {
+    private static final int BUCKET_SIZE = 64;
+    private static final int ENTRIES_PER_BUCKET = 7;
+    private static final int OVERFLOW_BUCKET = 56;
+    private static final int BUCKET_ENTRY_COUNT = 60;
+
+    private static final int HEADER = 0;
+    private static final int SPLIT_COUNT = 0;
+    private static final int ENTRY_COUNT = 4;
+
+    private final RecordTable homeBuckets;
+    private final RecordPool overflowBuckets;
+    private final long[] splitEntries = new long[ENTRIES_PER_BUCKET];
+
+    public HashIndex(StateMemory memory, String name) {
+        homeBuckets = new RecordTable(memory.getRegion(name + ".buckets"), BUCKET_SIZE);
+        overflowBuckets = new RecordPool(memory.getRegion(name + ".overflow"), BUCKET_SIZE);
+    }
+
+    public int getEntryCount() {
+        return homeBuckets.getInt(HEADER, ENTRY_COUNT);
+    }
+
+    /** Returns a handle that was added with {@code hash} and satisfies {@code hasKey}, or 0. */
+    public int findHandle(int hash, IntPredicate hasKey) {
+        RecordTable table = homeBuckets;
+        int bucket = getHomeBucket(hash);
+        do {
+            int count = table.getInt(bucket, BUCKET_ENTRY_COUNT);
+            for (int slot = 0; slot < count; slot++) {
+                long entry = table.getLong(bucket, slot * Long.BYTES);
+                if ((int) (entry >>> Integer.SIZE) == hash && hasKey.test((int) entry)) {
+                    return (int) entry;
+                }
+            }
+            bucket = table.getInt(bucket, OVERFLOW_BUCKET);
+            table = overflowBuckets;
+        } while (bucket != 0);
+        return 0;
+    }
+
+    public void addHandle(int hash, int handle) {
+        insertEntry(toEntry(hash, handle));
+        // Half-full buckets on average leave about 1 lookup in 10 with a second cache line to read.
+        if (2L * homeBuckets.addInt(HEADER, ENTRY_COUNT, 1) > (long) ENTRIES_PER_BUCKET * getBucketCount()) {
+            splitNextBucket();
+        }
+    }
+
+    /** Does nothing if the entry is absent. */
+    public void removeHandle(int hash, int handle) {
+        long entry = toEntry(hash, handle);
+        RecordTable table = homeBuckets;
+        int bucket = getHomeBucket(hash);
+        if (removeFromBucket(table, bucket, entry)) {
+            return;
+        }
+        for (int next; (next = table.getInt(bucket, OVERFLOW_BUCKET)) != 0; bucket = next, table = overflowBuckets) {
+            if (removeFromBucket(overflowBuckets, next, entry)) {
+                if (overflowBuckets.getInt(next, BUCKET_ENTRY_COUNT) == 0) {
+                    table.putInt(bucket, OVERFLOW_BUCKET, overflowBuckets.getInt(next, OVERFLOW_BUCKET));
+                    overflowBuckets.freeRecord(next);
+                }
+                return;
+            }
+        }
+    }
+
+    private boolean removeFromBucket(RecordTable table, int bucket, long entry) {
+        int lastSlot = table.getInt(bucket, BUCKET_ENTRY_COUNT) - 1;
+        for (int slot = 0; slot <= lastSlot; slot++) {
+            if (table.getLong(bucket, slot * Long.BYTES) == entry) {
+                table.putLong(bucket, slot * Long.BYTES, table.getLong(bucket, lastSlot * Long.BYTES));
+                table.putInt(bucket, BUCKET_ENTRY_COUNT, lastSlot);
+                homeBuckets.addInt(HEADER, ENTRY_COUNT, -1);
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private void insertEntry(long entry) {
+        RecordTable table = homeBuckets;
+        int bucket = getHomeBucket((int) (entry >>> Integer.SIZE));
+        int count;
+        while ((count = table.getInt(bucket, BUCKET_ENTRY_COUNT)) == ENTRIES_PER_BUCKET) {
+            int next = table.getInt(bucket, OVERFLOW_BUCKET);
+            if (next == 0) {
+                next = overflowBuckets.allocateRecord();
+                table.putInt(bucket, OVERFLOW_BUCKET, next);
+            }
+            bucket = next;
+            table = overflowBuckets;
+        }
+        table.putLong(bucket, count * Long.BYTES, entry);
+        table.putInt(bucket, BUCKET_ENTRY_COUNT, count + 1);
+    }
+
+    private void splitNextBucket() {
+        int bucketCount = getBucketCount();
+        homeBuckets.addInt(HEADER, SPLIT_COUNT, 1);
+        int overflow = reinsertEntries(homeBuckets, 1 + bucketCount - Integer.highestOneBit(bucketCount));
+        while (overflow != 0) {
+            int next = reinsertEntries(overflowBuckets, overflow);
+            overflowBuckets.freeRecord(overflow);
+            overflow = next;
+        }
+    }
+
+    /** Empties a bucket, inserts its entries again and returns its former overflow bucket. */
+    private int reinsertEntries(RecordTable table, int bucket) {
+        int count = table.getInt(bucket, BUCKET_ENTRY_COUNT);
+        int overflow = table.getInt(bucket, OVERFLOW_BUCKET);
+        for (int slot = 0; slot < count; slot++) {
+            splitEntries[slot] = table.getLong(bucket, slot * Long.BYTES);
+        }
+        table.putInt(bucket, BUCKET_ENTRY_COUNT, 0);
+        table.putInt(bucket, OVERFLOW_BUCKET, 0);
+        for (int slot = 0; slot < count; slot++) {
+            insertEntry(splitEntries[slot]);
+        }
+        return overflow;
+    }
+
+    private int getBucketCount() {
+        return 1 + homeBuckets.getInt(HEADER, SPLIT_COUNT);
+    }
+
+    private int getHomeBucket(int hash) {
+        int bucketCount = getBucketCount();
+        int mask = -1 >>> Integer.numberOfLeadingZeros(bucketCount);
+        int index = hash & mask;
+        return 1 + (index < bucketCount ? index : index & (mask >>> 1));
+    }
+
+    private static long toEntry(int hash, int handle) {
+        return (long) hash << Integer.SIZE | handle;
+    }
+}

@@ -1,0 +1,37 @@
+package io.holdfast.engine.matching.table;
+
+import io.holdfast.engine.memory.PagedRegion;
+
+/** Allocates records from a free list. A free record is zero except for its first four bytes. */
+public final class RecordPool extends RecordTable {
+    private static final int HEADER = 0;
+    private static final int FIRST_FREE = 0;
+    private static final int HIGHEST_RECORD = 4;
+    private static final int NEXT_FREE = 0;
+
+    public RecordPool(PagedRegion region, int recordSize) {
+        super(region, recordSize);
+    }
+
+    /** Returns the positive handle of a zeroed record. */
+    public int allocateRecord() {
+        int record = getInt(HEADER, FIRST_FREE);
+        if (record == 0) {
+            return addInt(HEADER, HIGHEST_RECORD, 1);
+        }
+        putInt(HEADER, FIRST_FREE, getInt(record, NEXT_FREE));
+        putInt(record, NEXT_FREE, 0);
+        return record;
+    }
+
+    public void freeRecord(int record) {
+        clearRecord(record);
+        putInt(record, NEXT_FREE, getInt(HEADER, FIRST_FREE));
+        putInt(HEADER, FIRST_FREE, record);
+    }
+
+    /** Returns the highest handle ever allocated. */
+    public int getHighestRecord() {
+        return getInt(HEADER, HIGHEST_RECORD);
+    }
+}

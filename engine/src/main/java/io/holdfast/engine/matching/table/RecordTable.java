@@ -1,0 +1,51 @@
+package io.holdfast.engine.matching.table;
+
+import io.holdfast.engine.memory.PagedRegion;
+
+/** An array of fixed-size records, all zero until written. A field is addressed by its byte offset. */
+public sealed class RecordTable permits RecordPool {
+    private final PagedRegion region;
+    private final int recordShift;
+
+    /** {@code recordSize} is a power of two, so that no record crosses a page, or a cache line if it fits in one. */
+    public RecordTable(PagedRegion region, int recordSize) {
+        if (Integer.bitCount(recordSize) != 1) {
+            throw new IllegalArgumentException("recordSize must be a power of two: " + recordSize);
+        }
+        this.region = region;
+        this.recordShift = Integer.numberOfTrailingZeros(recordSize);
+    }
+
+    public final int getInt(int record, int offset) {
+        return region.getInt(toAddress(record, offset));
+    }
+
+    public final void putInt(int record, int offset, int value) {
+        region.putInt(toAddress(record, offset), value);
+    }
+
+    /** Adds {@code delta} to a field and returns the sum. */
+    public final int addInt(int record, int offset, int delta) {
+        int sum = getInt(record, offset) + delta;
+        putInt(record, offset, sum);
+        return sum;
+    }
+
+    public final long getLong(int record, int offset) {
+        return region.getLong(toAddress(record, offset));
+    }
+
+    public final void putLong(int record, int offset, long value) {
+        region.putLong(toAddress(record, offset), value);
+    }
+
+    final void clearRecord(int record) {
+        for (int offset = 0; offset < 1 << recordShift; offset += Long.BYTES) {
+            putLong(record, offset, 0);
+        }
+    }
+
+    private long toAddress(int record, int offset) {
+        return ((long) record << recordShift) + offset;
+    }
+}
