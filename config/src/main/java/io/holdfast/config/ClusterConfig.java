@@ -1,6 +1,7 @@
 package io.holdfast.config;
 
 import io.holdfast.platform.NodeId;
+import io.holdfast.platform.link.ClusterCredentials;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
@@ -90,11 +91,23 @@ public record ClusterConfig(
                 .toList();
     }
 
-    /** Returns the address at which {@code node} accepts operator links. */
+    public List<NodeId> listNodes(NodeId.Kind kind) {
+        return listNodes().stream().filter(node -> node.kind() == kind).toList();
+    }
+
+    /** Returns the address at which {@code node} accepts operator links. It is unresolved, so this never blocks. */
     public InetSocketAddress getOperatorAddress(NodeId node) {
+        int index = node.index();
         return node.kind() == NodeId.Kind.MATCHER
-                ? matchers.get(node.index()).getAddress()
-                : gateways.get(node.index()).getAdminAddress();
+                ? InetSocketAddress.createUnresolved(
+                        matchers.get(index).host(), matchers.get(index).port())
+                : InetSocketAddress.createUnresolved(
+                        gateways.get(index).host(), gateways.get(index).adminPort());
+    }
+
+    /** Reads the key stores if links use TLS. */
+    public ClusterCredentials createCredentials() {
+        return new ClusterCredentials(clusterId, secret.toBytes(), linkTls == null ? null : linkTls.createContext());
     }
 
     public int getMetricsPort(NodeId node) {

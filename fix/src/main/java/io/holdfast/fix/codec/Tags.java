@@ -39,6 +39,7 @@ public final class Tags {
     public static final int TRANSACT_TIME = 60;
     public static final int SIGNATURE = 89;
     public static final int SIGNATURE_LENGTH = 93;
+    public static final int RAW_DATA = 96;
     public static final int POSS_RESEND = 97;
     public static final int ENCRYPT_METHOD = 98;
     public static final int CXL_REJ_REASON = 102;
@@ -49,6 +50,7 @@ public final class Tags {
     public static final int ON_BEHALF_OF_COMP_ID = 115;
     public static final int ON_BEHALF_OF_SUB_ID = 116;
     public static final int ORIG_SENDING_TIME = 122;
+    public static final int GAP_FILL_FLAG = 123;
     public static final int DELIVER_TO_COMP_ID = 128;
     public static final int DELIVER_TO_SUB_ID = 129;
     public static final int RESET_SEQ_NUM_FLAG = 141;

@@ -1,0 +1,23 @@
+package io.holdfast.fix.session;
+
+/** Why a broker's connection was closed. */
+public enum DisconnectReason {
+    CLOSED_BY_BROKER,
+    LOGOUT_BY_BROKER,
+    LOGOUT_BY_VENUE,
+    PROTOCOL_ERROR,
+    HEARTBEAT_TIMEOUT,
+    SLOW_READER,
+    TAKEN_OVER,
+    LEASE_EXHAUSTED,
+    INVALID_LOGON,
+    BAD_CREDENTIALS,
+    TOO_MANY_FAILED_LOGONS,
+    TOO_MANY_PENDING_LOGONS,
+    ALREADY_LOGGED_ON,
+    SESSION_DISABLED,
+    REFUSED_BY_CLUSTER,
+    LOGON_TIMEOUT,
+    NO_MAJORITY,
+    DRAINING
+}

@@ -1,0 +1,368 @@
+package io.holdfast.fix.session;
+
+import static io.holdfast.fix.codec.SessionRejectReason.COMP_ID_PROBLEM;
+import static io.holdfast.fix.codec.SessionRejectReason.REQUIRED_TAG_MISSING;
+import static io.holdfast.fix.codec.SessionRejectReason.SENDING_TIME_ACCURACY_PROBLEM;
+import static io.holdfast.fix.codec.SessionRejectReason.VALUE_IS_INCORRECT;
+
+import io.holdfast.fix.codec.FixFramer;
+import io.holdfast.fix.codec.FixMessage;
+import io.holdfast.fix.codec.MsgTypes;
+import io.holdfast.fix.codec.SessionRejectReason;
+import io.holdfast.fix.codec.Tags;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
+
+/** The session protocol of one connection, from the reply to its Logon until it is closed. */
+public final class FixSession {
+    private static final long LOGOUT_REPLY_TIMEOUT_NS = 1_000_000_000L;
+
+    private final SessionHost host;
+    private final SessionIdentity identity;
+    private final SessionRules rules;
+    private final LogonRequest logon;
+    private final SessionMessages messages;
+    private final InboundSequence inbound;
+    private final HeartbeatTimer timer;
+    private State state = State.ACTIVE;
+    private DisconnectReason endReason = DisconnectReason.LOGOUT_BY_BROKER;
+    private @Nullable String logoutText;
+    private @Nullable LogonRequest resetLogon;
+    private long logoutSentNs;
+    private long nowNs;
+
+    private enum State {
+        ACTIVE,
+        /** Input has stopped; the Logout or the reset follows once every request is answered. */
+        ENDING,
+        AWAITING_LOGOUT,
+        ENDED
+    }
+
+    public FixSession(
+            SessionHost host,
+            SessionIdentity identity,
+            SessionRules rules,
+            LogonRequest logon,
+            long nextInboundSeqNum,
+            long nowNs) {
+        this.host = host;
+        this.identity = identity;
+        this.rules = rules;
+        this.logon = logon;
+        this.nowNs = nowNs;
+        messages = new SessionMessages(host, identity.getVersion());
+        inbound = new InboundSequence(nextInboundSeqNum);
+        timer = new HeartbeatTimer(logon.heartbeatSeconds(), nowNs);
+    }
+
+    public long getNextInboundSeqNum() {
+        return inbound.getNextSeqNum();
+    }
+
+    public boolean canAcceptMessage() {
+        return state == State.ACTIVE || state == State.AWAITING_LOGOUT;
+    }
+
+    /** Tells whether application messages may still be sent, which is until the venue's Logout. */
+    public boolean canSendMessage() {
+        return state == State.ACTIVE || state == State.ENDING;
+    }
+
+    /** Tells whether {@code message} is a resend that fills the gap before this connection's Logon. */
+    public boolean isResentFromEarlierConnection(FixMessage message) {
+        return message.getFlag(Tags.POSS_DUP_FLAG) && message.getLong(Tags.MSG_SEQ_NUM) < logon.seqNum();
+    }
+
+    /** Answers the Logon, with a Logout if it cannot be accepted, and starts the recovery of both directions. */
+    public void answerLogon() {
+        long replySeqNum = host.getNextOutboundSeqNum();
+        String problem = findLogonProblem(replySeqNum);
+        if (problem != null) {
+            endReason = DisconnectReason.INVALID_LOGON;
+            messages.sendLogout(problem);
+            endSession();
+            return;
+        }
+        boolean hasGap = logon.seqNum() > inbound.getNextSeqNum();
+        if (!hasGap) {
+            inbound.advanceTo(logon.seqNum() + 1);
+        }
+        messages.sendLogon(logon, inbound.getNextSeqNum());
+        if (logon.nextExpectedSeqNum() != 0 && logon.nextExpectedSeqNum() < replySeqNum) {
+            host.resendMessages(logon.nextExpectedSeqNum(), replySeqNum);
+        }
+        if (hasGap) {
+            inbound.queueHandled(logon.seqNum());
+            inbound.startRecovery(logon.seqNum(), nowNs);
+            // Tag 789 in the reply is itself the request for a resend.
+            if (logon.nextExpectedSeqNum() == 0) {
+                messages.sendResendRequest(inbound.getNextSeqNum());
+            }
+        }
+    }
+
+    /** Handles {@code message}, parsed from the {@code length} bytes at {@code offset} of its buffer. */
+    public void onMessage(FixMessage message, int offset, int length, long nowNs, long epochNs) {
+        this.nowNs = nowNs;
+        timer.onReceived(nowNs);
+        if (state == State.AWAITING_LOGOUT) {
+            onMessageAfterLogout(message);
+        } else if (checkHeader(message, epochNs)) {
+            sequenceMessage(message, offset, length, epochNs);
+            processQueuedMessages();
+        }
+    }
+
+    public void onOversizedMessage() {
+        logOut(
+                "BodyLength exceeds the limit of " + FixFramer.MAX_MESSAGE_LENGTH + " bytes",
+                DisconnectReason.PROTOCOL_ERROR);
+    }
+
+    public void onMessageSent(long nowNs) {
+        timer.onSent(nowNs);
+    }
+
+    /** Runs the timers. The inbound ones stand still while the gateway holds back reads. */
+    public void onTimer(long nowNs, boolean inputSuspended) {
+        this.nowNs = nowNs;
+        if (state == State.AWAITING_LOGOUT && nowNs - logoutSentNs >= LOGOUT_REPLY_TIMEOUT_NS) {
+            endSession();
+        }
+        if (state != State.ACTIVE) {
+            return;
+        }
+        if (inputSuspended) {
+            timer.onReceived(nowNs);
+        }
+        if (inbound.hasRecoveryTimedOut(nowNs, inputSuspended)) {
+            logOut(
+                    "Timed out waiting for the resend of MsgSeqNum " + inbound.getNextSeqNum(),
+                    DisconnectReason.PROTOCOL_ERROR);
+            return;
+        }
+        switch (timer.pollAction(nowNs)) {
+            case NONE -> {}
+            case HEARTBEAT -> messages.sendHeartbeat(null);
+            case TEST_REQUEST -> messages.sendTestRequest();
+            case DISCONNECT -> host.disconnect(DisconnectReason.HEARTBEAT_TIMEOUT, false);
+        }
+    }
+
+    /** Logs the broker out once its requests are answered. */
+    public void logOut(@Nullable String text, DisconnectReason reason) {
+        if (state == State.ACTIVE) {
+            logoutText = text;
+            endReason = reason;
+            state = State.ENDING;
+        }
+    }
+
+    /** Completes a logout or a reset that waited for answers. Returns true while it still waits. */
+    public boolean continueEnding(long nowNs) {
+        if (state != State.ENDING || host.hasUnansweredRequests()) {
+            return state == State.ENDING;
+        }
+        if (resetLogon != null) {
+            state = State.ENDED;
+            host.restartSession(resetLogon);
+            return false;
+        }
+        messages.sendLogout(logoutText);
+        if (endReason == DisconnectReason.LOGOUT_BY_BROKER) {
+            endSession();
+        } else {
+            state = State.AWAITING_LOGOUT;
+            logoutSentNs = nowNs;
+        }
+        return false;
+    }
+
+    public void rejectMessage(FixMessage message, SessionRejectReason reason, int refTag) {
+        messages.sendReject(message, reason, refTag);
+    }
+
+    private @Nullable String findLogonProblem(long replySeqNum) {
+        if (logon.problem() != null) {
+            return logon.problem();
+        }
+        if (logon.seqNum() < inbound.getNextSeqNum()) {
+            return describeLowSeqNum(logon.seqNum());
+        }
+        if (logon.nextExpectedSeqNum() > replySeqNum) {
+            return "NextExpectedMsgSeqNum too high, expecting at most " + replySeqNum + " but received "
+                    + logon.nextExpectedSeqNum();
+        }
+        return null;
+    }
+
+    private void onMessageAfterLogout(FixMessage message) {
+        if (message.getMsgType() == MsgTypes.LOGOUT) {
+            consumeIfExpected(message);
+            endSession();
+        }
+    }
+
+    /** Checks what must hold whatever the message's number is. Returns false if the session ends over it. */
+    private boolean checkHeader(FixMessage message, long epochNs) {
+        long seqNum = message.getLong(Tags.MSG_SEQ_NUM);
+        if (!message.hasBeginString(identity.getVersion())) {
+            logOut("Incorrect BeginString", DisconnectReason.PROTOCOL_ERROR);
+        } else if (seqNum < 0 || seqNum > InboundSequence.MAX_SEQ_NUM) {
+            logOut("Received message without a valid MsgSeqNum", DisconnectReason.PROTOCOL_ERROR);
+        } else if (!identity.matchesCompIds(message) && hasCompIds(message)) {
+            rejectAndLogOut(message, COMP_ID_PROBLEM, SessionMessages.NO_TAG);
+        } else if (rules.isInaccurate(message.getTimestampNs(Tags.SENDING_TIME), epochNs)) {
+            rejectAndLogOut(message, SENDING_TIME_ACCURACY_PROBLEM, Tags.SENDING_TIME);
+        }
+        return state == State.ACTIVE;
+    }
+
+    private static boolean hasCompIds(FixMessage message) {
+        return message.getLength(Tags.SENDER_COMP_ID) > 0 && message.getLength(Tags.TARGET_COMP_ID) > 0;
+    }
+
+    private void sequenceMessage(FixMessage message, int offset, int length, long epochNs) {
+        int msgType = message.getMsgType();
+        long seqNum = message.getLong(Tags.MSG_SEQ_NUM);
+        if (msgType == MsgTypes.LOGON && message.getFlag(Tags.RESET_SEQ_NUM_FLAG)) {
+            resetLogon = LogonRequest.decodeLogon(message, identity.getVersion(), rules, epochNs);
+            state = State.ENDING;
+        } else if (msgType == MsgTypes.SEQUENCE_RESET && !message.getFlag(Tags.GAP_FILL_FLAG)) {
+            if (validateMessage(message)) {
+                applySequenceReset(message);
+            }
+        } else if (seqNum == inbound.getNextSeqNum()) {
+            processMessage(message);
+        } else if (msgType == MsgTypes.LOGOUT && !message.getFlag(Tags.POSS_DUP_FLAG)) {
+            logOut(null, DisconnectReason.LOGOUT_BY_BROKER);
+        } else if (seqNum > inbound.getNextSeqNum()) {
+            onHighSeqNum(message, offset, length);
+        } else if (message.getFlag(Tags.POSS_DUP_FLAG)) {
+            checkOrigSendingTime(message);
+        } else {
+            logOut(describeLowSeqNum(seqNum), DisconnectReason.PROTOCOL_ERROR);
+        }
+    }
+
+    private void onHighSeqNum(FixMessage message, int offset, int length) {
+        long seqNum = message.getLong(Tags.MSG_SEQ_NUM);
+        if (message.getMsgType() == MsgTypes.RESEND_REQUEST) {
+            // Served at once: a broker that waits for it before filling its own gap would otherwise deadlock.
+            if (validateMessage(message)) {
+                serveResendRequest(message);
+            }
+            inbound.queueHandled(seqNum);
+        } else {
+            inbound.queueMessage(seqNum, message.getBuffer(), offset, length);
+        }
+        requestResend(seqNum);
+    }
+
+    private void requestResend(long receivedSeqNum) {
+        if (!inbound.isRecovering()) {
+            inbound.startRecovery(receivedSeqNum, nowNs);
+            messages.sendResendRequest(inbound.getNextSeqNum());
+        }
+    }
+
+    private void processQueuedMessages() {
+        while (state == State.ACTIVE && inbound.getFirstQueuedSeqNum() != 0) {
+            byte[] queued = inbound.pollExpected();
+            if (queued == null) {
+                if (inbound.getFirstQueuedSeqNum() != 0) {
+                    requestResend(inbound.getFirstQueuedSeqNum());
+                }
+                return;
+            }
+            if (queued.length > 0 && rules.queuedMessage().parse(new UnsafeBuffer(queued), 0, queued.length)) {
+                processMessage(rules.queuedMessage());
+            } else {
+                inbound.advanceTo(inbound.getNextSeqNum() + 1);
+            }
+        }
+    }
+
+    private void processMessage(FixMessage message) {
+        inbound.advanceTo(inbound.getNextSeqNum() + 1);
+        if (!validateMessage(message) || (message.getFlag(Tags.POSS_DUP_FLAG) && !checkOrigSendingTime(message))) {
+            return;
+        }
+        switch (message.getMsgType()) {
+            case MsgTypes.HEARTBEAT, MsgTypes.REJECT, MsgTypes.BUSINESS_MESSAGE_REJECT -> {}
+            case MsgTypes.TEST_REQUEST -> messages.sendHeartbeat(message);
+            case MsgTypes.RESEND_REQUEST -> serveResendRequest(message);
+            case MsgTypes.SEQUENCE_RESET -> applySequenceReset(message);
+            case MsgTypes.LOGOUT -> logOut(null, DisconnectReason.LOGOUT_BY_BROKER);
+            case MsgTypes.LOGON -> logOut("Already logged on", DisconnectReason.PROTOCOL_ERROR);
+            default -> host.onApplicationMessage(message);
+        }
+    }
+
+    private boolean validateMessage(FixMessage message) {
+        SessionRejectReason reason = rules.validator().validate(message, identity.getVersion());
+        if (reason != null) {
+            messages.sendReject(message, reason, rules.validator().getRefTag());
+        }
+        return reason == null;
+    }
+
+    private boolean checkOrigSendingTime(FixMessage message) {
+        if (message.getMsgType() == MsgTypes.SEQUENCE_RESET) {
+            return true;
+        }
+        if (!message.hasField(Tags.ORIG_SENDING_TIME)) {
+            messages.sendReject(message, REQUIRED_TAG_MISSING, Tags.ORIG_SENDING_TIME);
+            return false;
+        }
+        if (message.getTimestampNs(Tags.ORIG_SENDING_TIME) > message.getTimestampNs(Tags.SENDING_TIME)) {
+            rejectAndLogOut(message, SENDING_TIME_ACCURACY_PROBLEM, Tags.ORIG_SENDING_TIME);
+            return false;
+        }
+        return true;
+    }
+
+    private void applySequenceReset(FixMessage message) {
+        long newSeqNum = message.getLong(Tags.NEW_SEQ_NO);
+        if (newSeqNum < inbound.getNextSeqNum() || newSeqNum > InboundSequence.MAX_SEQ_NUM) {
+            messages.sendReject(message, VALUE_IS_INCORRECT, Tags.NEW_SEQ_NO);
+        } else {
+            inbound.advanceTo(newSeqNum);
+        }
+    }
+
+    private void serveResendRequest(FixMessage message) {
+        long lastSeqNum = host.getNextOutboundSeqNum() - 1;
+        long beginSeqNum = message.getLong(Tags.BEGIN_SEQ_NO);
+        long endSeqNum = message.getLong(Tags.END_SEQ_NO);
+        if (beginSeqNum < 1 || beginSeqNum > lastSeqNum) {
+            messages.sendReject(message, VALUE_IS_INCORRECT, Tags.BEGIN_SEQ_NO);
+        } else if (endSeqNum != 0 && endSeqNum < beginSeqNum) {
+            messages.sendReject(message, VALUE_IS_INCORRECT, Tags.END_SEQ_NO);
+        } else {
+            host.resendMessages(beginSeqNum, endSeqNum == 0 ? lastSeqNum : Math.min(endSeqNum, lastSeqNum));
+        }
+    }
+
+    private void rejectAndLogOut(FixMessage message, SessionRejectReason reason, int refTag) {
+        consumeIfExpected(message);
+        messages.sendReject(message, reason, refTag);
+        logOut(reason.getText(), DisconnectReason.PROTOCOL_ERROR);
+    }
+
+    private void consumeIfExpected(FixMessage message) {
+        if (message.getLong(Tags.MSG_SEQ_NUM) == inbound.getNextSeqNum()) {
+            inbound.advanceTo(inbound.getNextSeqNum() + 1);
+        }
+    }
+
+    private String describeLowSeqNum(long seqNum) {
+        return "MsgSeqNum too low, expecting " + inbound.getNextSeqNum() + " but received " + seqNum;
+    }
+
+    private void endSession() {
+        state = State.ENDED;
+        host.disconnect(endReason, true);
+    }
+}

@@ -1,0 +1,88 @@
+package io.holdfast.fix.session;
+
+import java.util.Map;
+import java.util.TreeMap;
+import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
+
+/** The next expected inbound number, and the messages that arrived ahead of a gap. */
+final class InboundSequence {
+    /** Leaves room for increments, so that no sequence arithmetic overflows. */
+    static final long MAX_SEQ_NUM = 999_999_999_999_999L;
+
+    private static final int MAX_QUEUED_BYTES = 256 * 1024;
+    private static final int QUEUE_ENTRY_OVERHEAD = 80;
+    private static final long RECOVERY_TIMEOUT_NS = 10_000_000_000L;
+
+    private final TreeMap<Long, byte[]> queued = new TreeMap<>();
+    private int queuedBytes;
+    private long nextSeqNum;
+    private long requestedThrough;
+    private long progressSeqNum;
+    private long progressNs;
+
+    InboundSequence(long nextSeqNum) {
+        this.nextSeqNum = nextSeqNum;
+    }
+
+    long getNextSeqNum() {
+        return nextSeqNum;
+    }
+
+    void advanceTo(long seqNum) {
+        nextSeqNum = seqNum;
+    }
+
+    boolean isRecovering() {
+        return nextSeqNum <= requestedThrough;
+    }
+
+    /** Notes that the numbers below {@code receivedSeqNum} have been asked for. */
+    void startRecovery(long receivedSeqNum, long nowNs) {
+        requestedThrough = receivedSeqNum - 1;
+        progressNs = nowNs;
+    }
+
+    boolean hasRecoveryTimedOut(long nowNs, boolean inputSuspended) {
+        if (inputSuspended || nextSeqNum != progressSeqNum) {
+            progressSeqNum = nextSeqNum;
+            progressNs = nowNs;
+        }
+        return isRecovering() && nowNs - progressNs > RECOVERY_TIMEOUT_NS;
+    }
+
+    /** Keeps a copy of a message if the bound allows. One that is dropped comes again with the resend. */
+    void queueMessage(long seqNum, DirectBuffer buffer, int offset, int length) {
+        byte[] copy = new byte[length];
+        buffer.getBytes(offset, copy);
+        queueCopy(seqNum, copy);
+    }
+
+    /** Queues an empty message in place of one that was handled on arrival and only uses up its number. */
+    void queueHandled(long seqNum) {
+        queueCopy(seqNum, new byte[0]);
+    }
+
+    private void queueCopy(long seqNum, byte[] copy) {
+        if (queuedBytes < MAX_QUEUED_BYTES && queued.putIfAbsent(seqNum, copy) == null) {
+            queuedBytes += copy.length + QUEUE_ENTRY_OVERHEAD;
+        }
+    }
+
+    /** Removes and returns the queued message with the expected number, and drops those that a gap fill skipped. */
+    byte @Nullable [] pollExpected() {
+        while (!queued.isEmpty() && queued.firstKey() <= nextSeqNum) {
+            Map.Entry<Long, byte[]> first = queued.pollFirstEntry();
+            queuedBytes -= first.getValue().length + QUEUE_ENTRY_OVERHEAD;
+            if (first.getKey() == nextSeqNum) {
+                return first.getValue();
+            }
+        }
+        return null;
+    }
+
+    /** Returns the lowest queued number, or 0. */
+    long getFirstQueuedSeqNum() {
+        return queued.isEmpty() ? 0 : queued.firstKey();
+    }
+}

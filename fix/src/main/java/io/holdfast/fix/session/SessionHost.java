@@ -1,0 +1,29 @@
+package io.holdfast.fix.session;
+
+import io.holdfast.fix.codec.FixMessage;
+import io.holdfast.fix.codec.FixWriter;
+
+/** What a {@link FixSession} needs from the gateway. */
+public interface SessionHost {
+    /** Starts a session message under the next outbound number. {@link #sendMessage} must follow. */
+    FixWriter beginMessage(int msgType);
+
+    void sendMessage();
+
+    long getNextOutboundSeqNum();
+
+    /** Handles a valid application message that is next in sequence. */
+    void onApplicationMessage(FixMessage message);
+
+    /** Resends numbers that were all assigned, after the output that precedes this call. */
+    void resendMessages(long beginSeqNum, long endSeqNum);
+
+    /** Tells whether a request still waits for its first response. */
+    boolean hasUnansweredRequests();
+
+    /** Ends this session once its output is written, and logs on again over the same connection. */
+    void restartSession(LogonRequest logon);
+
+    /** Closes the connection. {@code afterOutput} lets the messages already numbered leave first. */
+    void disconnect(DisconnectReason reason, boolean afterOutput);
+}

@@ -1,0 +1,99 @@
+package io.holdfast.fix.session;
+
+import io.holdfast.fix.codec.FixMessage;
+import io.holdfast.fix.codec.FixWriter;
+import io.holdfast.fix.codec.MsgTypes;
+import io.holdfast.fix.codec.SessionRejectReason;
+import io.holdfast.fix.codec.Tags;
+import io.holdfast.protocol.sbe.FixVersion;
+import org.jspecify.annotations.Nullable;
+
+/** Encodes the session messages that the venue sends. */
+final class SessionMessages {
+    /** For a Reject that blames no single field. */
+    static final int NO_TAG = Integer.MIN_VALUE;
+
+    private static final char APPL_VER_ID_FIX_5_0_SP2 = '9';
+
+    /** Pairs of routing tags that swap places in a Reject. */
+    private static final int[] ROUTING_TAGS = {
+        Tags.ON_BEHALF_OF_COMP_ID, Tags.DELIVER_TO_COMP_ID,
+        Tags.ON_BEHALF_OF_SUB_ID, Tags.DELIVER_TO_SUB_ID,
+        Tags.ON_BEHALF_OF_LOCATION_ID, Tags.DELIVER_TO_LOCATION_ID
+    };
+
+    private final SessionHost host;
+    private final FixVersion version;
+
+    SessionMessages(SessionHost host, FixVersion version) {
+        this.host = host;
+        this.version = version;
+    }
+
+    void sendLogon(LogonRequest logon, long nextInboundSeqNum) {
+        FixWriter writer = host.beginMessage(MsgTypes.LOGON);
+        writer.putLong(Tags.ENCRYPT_METHOD, 0);
+        writer.putLong(Tags.HEART_BT_INT, logon.heartbeatSeconds());
+        if (logon.reset()) {
+            writer.putFlag(Tags.RESET_SEQ_NUM_FLAG, true);
+        }
+        if (logon.nextExpectedSeqNum() != 0) {
+            writer.putLong(Tags.NEXT_EXPECTED_MSG_SEQ_NUM, nextInboundSeqNum);
+        }
+        if (version == FixVersion.FIX_5_0_SP2) {
+            writer.putChar(Tags.DEFAULT_APPL_VER_ID, APPL_VER_ID_FIX_5_0_SP2);
+        }
+        host.sendMessage();
+    }
+
+    /** Sends a Heartbeat, as the answer to {@code testRequest} if there is one. */
+    void sendHeartbeat(@Nullable FixMessage testRequest) {
+        FixWriter writer = host.beginMessage(MsgTypes.HEARTBEAT);
+        if (testRequest != null) {
+            copyField(testRequest, Tags.TEST_REQ_ID, writer, Tags.TEST_REQ_ID);
+        }
+        host.sendMessage();
+    }
+
+    void sendTestRequest() {
+        long testRequestId = host.getNextOutboundSeqNum();
+        host.beginMessage(MsgTypes.TEST_REQUEST).putLong(Tags.TEST_REQ_ID, testRequestId);
+        host.sendMessage();
+    }
+
+    void sendResendRequest(long beginSeqNum) {
+        FixWriter writer = host.beginMessage(MsgTypes.RESEND_REQUEST);
+        writer.putLong(Tags.BEGIN_SEQ_NO, beginSeqNum);
+        writer.putLong(Tags.END_SEQ_NO, 0);
+        host.sendMessage();
+    }
+
+    void sendLogout(@Nullable String text) {
+        FixWriter writer = host.beginMessage(MsgTypes.LOGOUT);
+        if (text != null) {
+            writer.putText(Tags.TEXT, text);
+        }
+        host.sendMessage();
+    }
+
+    void sendReject(FixMessage rejected, SessionRejectReason reason, int refTag) {
+        FixWriter writer = host.beginMessage(MsgTypes.REJECT);
+        for (int index = 0; index < ROUTING_TAGS.length; index++) {
+            copyField(rejected, ROUTING_TAGS[index], writer, ROUTING_TAGS[index ^ 1]);
+        }
+        writer.putLong(Tags.REF_SEQ_NUM, rejected.getLong(Tags.MSG_SEQ_NUM));
+        if (refTag != NO_TAG) {
+            writer.putLong(Tags.REF_TAG_ID, refTag);
+        }
+        copyField(rejected, Tags.MSG_TYPE, writer, Tags.REF_MSG_TYPE);
+        if (reason.isDefinedIn(version)) {
+            writer.putLong(Tags.SESSION_REJECT_REASON, reason.getCode());
+        }
+        writer.putText(Tags.TEXT, reason.getText());
+        host.sendMessage();
+    }
+
+    private static void copyField(FixMessage source, int sourceTag, FixWriter writer, int targetTag) {
+        writer.putBytes(targetTag, source.getBuffer(), source.getOffset(sourceTag), source.getLength(sourceTag));
+    }
+}

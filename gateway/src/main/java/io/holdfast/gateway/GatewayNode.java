@@ -1,0 +1,175 @@
+package io.holdfast.gateway;
+
+import io.holdfast.config.ClusterConfig;
+import io.holdfast.config.GatewayConfig;
+import io.holdfast.config.Metrics;
+import io.holdfast.gateway.cluster.ClusterClient;
+import io.holdfast.gateway.cluster.ClusterListener;
+import io.holdfast.gateway.journal.RecordStream;
+import io.holdfast.gateway.logon.LogonService;
+import io.holdfast.gateway.metrics.GatewayMetrics;
+import io.holdfast.gateway.session.ActiveSession;
+import io.holdfast.gateway.session.SessionContext;
+import io.holdfast.gateway.session.SessionDirectory;
+import io.holdfast.gateway.session.SessionScheduler;
+import io.holdfast.platform.Agent;
+import io.holdfast.platform.DataDirectory;
+import io.holdfast.platform.Disk;
+import io.holdfast.platform.Environment;
+import io.holdfast.platform.NodeId;
+import io.holdfast.platform.link.Link;
+import io.holdfast.platform.link.LinkTransport;
+import io.holdfast.platform.link.Transport;
+import io.holdfast.protocol.Messages;
+import io.holdfast.protocol.sbe.NodeState;
+import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One gateway. */
+public final class GatewayNode implements Agent {
+    private static final Logger LOG = LoggerFactory.getLogger(GatewayNode.class);
+    private static final int DEFAULT_MAX_IN_FLIGHT_COUNT = 8192;
+    private static final long POLL_INTERVAL_NS = 1_000_000L;
+    private static final long SHUTDOWN_TIMEOUT_NS = 3_000_000_000L;
+
+    private final Environment environment;
+    private final Transport transport;
+    private final RecordStream records;
+    private final ClusterClient client;
+    private final GatewayMetrics metrics;
+    private final SessionDirectory directory = new SessionDirectory();
+    private final SessionContext context;
+    private final LogonService logons;
+    private final SessionScheduler scheduler;
+    private final MatcherMessageRouter router;
+    private @Nullable Runnable onShutdown;
+    private long shutdownDeadlineNs;
+
+    public GatewayNode(ClusterConfig config, int index, Environment environment) {
+        this(config, index, environment, DEFAULT_MAX_IN_FLIGHT_COUNT);
+    }
+
+    /** Creates a gateway with at most {@code maxInFlightCount} uncommitted requests, a power of two from 256. */
+    public GatewayNode(ClusterConfig config, int index, Environment environment, int maxInFlightCount) {
+        this.environment = environment;
+        NodeId nodeId = NodeId.ofGateway(index);
+        DataDirectory.open(environment.getDisk(), config.clusterId(), nodeId);
+        int matcherCount = config.matchers().size();
+        metrics = new GatewayMetrics(environment.getClock());
+        records = new RecordStream(environment);
+        ClusterClient.Options options = new ClusterClient.Options(index, matcherCount, maxInFlightCount);
+        client = new ClusterClient(options, environment, records, new Listener(), metrics);
+        context = new SessionContext(environment, config.gatewaySettings(), client, records, directory, metrics);
+        logons = new LogonService(context, config.gatewaySettings(), environment.getRandom());
+        scheduler = logons.getScheduler();
+        router = new MatcherMessageRouter(context, logons);
+        transport = new LinkTransport(environment, nodeId, config.createCredentials());
+
+        GatewayConfig addresses = config.gateways().get(index);
+        transport.listen(
+                addresses.getAdminBindAddress(), new OperatorService(context, logons, transport, matcherCount));
+        environment.getNetwork().listen(addresses.getFixBindAddress(), logons::acceptConnection);
+        for (int matcherIndex = 0; matcherIndex < matcherCount; matcherIndex++) {
+            transport.dial(
+                    NodeId.ofMatcher(matcherIndex),
+                    config.matchers().get(matcherIndex).getAddress(),
+                    client);
+        }
+    }
+
+    /** Prepares the data directory of a gateway of a brand-new cluster. */
+    public static void formatDisk(ClusterConfig config, int index, Disk disk) {
+        DataDirectory.format(disk, config.clusterId(), NodeId.ofGateway(index));
+    }
+
+    public Metrics getMetrics() {
+        return metrics.registry;
+    }
+
+    /** Logs every session out, and runs {@code onDone} once their closing records are durable or time is up. */
+    public void requestShutdown(Runnable onDone) {
+        onShutdown = onDone;
+        shutdownDeadlineNs = environment.getClock().getNanoTime() + SHUTDOWN_TIMEOUT_NS;
+        logons.setDraining(true, "The gateway is stopping; log on at the backup address");
+    }
+
+    @Override
+    public int doWork(long nowNs) {
+        int workCount = transport.doWork(nowNs);
+        logons.doWork(nowNs);
+        records.doWork(nowNs);
+        // Requests leave before reports are written, because the commit is the longer path.
+        workCount += client.doWork(nowNs);
+        scheduler.doWork(nowNs);
+        workCount += client.transmitRequests();
+        context.resendFetches.doWork(nowNs);
+        context.openOrderFetches.doWork(nowNs);
+        records.doWork(nowNs);
+        transport.flushLinks();
+        if (scheduler.hasWaitingSessions()
+                || context.resendFetches.hasWaitingFetches()
+                || context.openOrderFetches.hasWaitingFetches()) {
+            environment.requestWakeUp(nowNs + POLL_INTERVAL_NS);
+        }
+        publishState(nowNs);
+        finishShutdownIfDue(nowNs);
+        context.expireTime();
+        return workCount;
+    }
+
+    private void publishState(long nowNs) {
+        metrics.updateWindow(nowNs);
+        metrics.uncommittedBytes.setValue(records.getUncommittedBytes());
+        NodeState state = NodeState.NO_LEADER;
+        if (client.getLeaderLink() != null) {
+            state = context.isReady() ? NodeState.READY : NodeState.RECOVERING;
+        }
+        if (state != metrics.registry.getNodeState()) {
+            metrics.registry.setNodeState(state);
+            LOG.info("The gateway is {}", state);
+        }
+    }
+
+    private void finishShutdownIfDue(long nowNs) {
+        Runnable onDone = onShutdown;
+        if (onDone != null && (nowNs - shutdownDeadlineNs >= 0 || (!scheduler.hasSessions() && records.isReleased()))) {
+            onShutdown = null;
+            onDone.run();
+        }
+    }
+
+    private final class Listener implements ClusterListener {
+        @Override
+        public void onLeaderChanged() {
+            scheduler.onLeaderChanged();
+        }
+
+        @Override
+        public void onMatcherMessage(Link link, DirectBuffer buffer, int offset) {
+            if (!router.routeMessage(buffer, offset)) {
+                link.close("unexpected message template " + Messages.getTemplateId(buffer, offset));
+            }
+        }
+
+        @Override
+        public void onLocalMessageCommitted(int sessionId, int sessionEpoch) {
+            ActiveSession session = directory.findActive(sessionId);
+            if (session != null && session.getEpoch() == sessionEpoch) {
+                session.onLocalMessageCommitted();
+            }
+        }
+
+        @Override
+        public void transmitRequests() {
+            logons.transmitLogons();
+            scheduler.transmitRequests();
+        }
+
+        @Override
+        public long getDirectoryVersion() {
+            return directory.getVersion();
+        }
+    }
+}

@@ -1,0 +1,91 @@
+package io.holdfast.gateway;
+
+import io.holdfast.config.SessionDefinition;
+import io.holdfast.gateway.logon.LogonService;
+import io.holdfast.gateway.session.ActiveSession;
+import io.holdfast.gateway.session.SessionContext;
+import io.holdfast.gateway.session.SessionEntry;
+import io.holdfast.protocol.Messages;
+import io.holdfast.protocol.sbe.Flag;
+import io.holdfast.protocol.sbe.MessageHeaderDecoder;
+import io.holdfast.protocol.sbe.OpenOrdersDecoder;
+import io.holdfast.protocol.sbe.ReportDeliveryDecoder;
+import io.holdfast.protocol.sbe.ResendBatchDecoder;
+import io.holdfast.protocol.sbe.SessionDefinitionDecoder;
+import io.holdfast.protocol.sbe.SessionStateDecoder;
+import org.agrona.DirectBuffer;
+
+/** Decodes the matchers' messages and passes each to the session or service that it concerns. */
+final class MatcherMessageRouter {
+    private final SessionContext context;
+    private final LogonService logons;
+    private final MessageHeaderDecoder header = new MessageHeaderDecoder();
+    private final ReportDeliveryDecoder delivery = new ReportDeliveryDecoder();
+    private final SessionStateDecoder state = new SessionStateDecoder();
+    private final SessionDefinitionDecoder definition = new SessionDefinitionDecoder();
+    private final ResendBatchDecoder resendBatch = new ResendBatchDecoder();
+    private final OpenOrdersDecoder openOrders = new OpenOrdersDecoder();
+
+    MatcherMessageRouter(SessionContext context, LogonService logons) {
+        this.context = context;
+        this.logons = logons;
+    }
+
+    /** Returns false for a message that a gateway does not expect. */
+    boolean routeMessage(DirectBuffer buffer, int offset) {
+        switch (Messages.getTemplateId(buffer, offset)) {
+            case ReportDeliveryDecoder.TEMPLATE_ID -> onReport(buffer, offset);
+            case SessionStateDecoder.TEMPLATE_ID -> onSessionState(buffer, offset);
+            case SessionDefinitionDecoder.TEMPLATE_ID -> onSessionDefinition(buffer, offset);
+            case ResendBatchDecoder.TEMPLATE_ID -> {
+                long fetchId =
+                        resendBatch.wrapAndApplyHeader(buffer, offset, header).fetchId();
+                context.resendFetches.onReply(fetchId, buffer, offset, context.getNowNs());
+            }
+            case OpenOrdersDecoder.TEMPLATE_ID -> {
+                long fetchId =
+                        openOrders.wrapAndApplyHeader(buffer, offset, header).fetchId();
+                context.openOrderFetches.onReply(fetchId, buffer, offset, context.getNowNs());
+            }
+            default -> {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private void onReport(DirectBuffer buffer, int offset) {
+        delivery.wrapAndApplyHeader(buffer, offset, header);
+        ActiveSession session = context.directory.findActive(delivery.sessionId());
+        if (session != null) {
+            int reportOffset = delivery.limit() + ReportDeliveryDecoder.reportHeaderLength();
+            session.onReport(delivery.reportIndex(), buffer, reportOffset);
+        }
+    }
+
+    private void onSessionState(DirectBuffer buffer, int offset) {
+        state.wrapAndApplyHeader(buffer, offset, header);
+        SessionEntry entry = context.directory.findEntry(state.sessionId());
+        if (entry == null) {
+            return;
+        }
+        ActiveSession session = entry.getActive();
+        if (session != null && state.sessionEpoch() > session.getEpoch()) {
+            session.onTakenOver();
+        }
+        logons.onSessionState(entry, state);
+        session = entry.getActive();
+        if (session != null && state.sessionEpoch() == session.getEpoch() && state.logoutRequired() == Flag.TRUE) {
+            session.logOut("The venue requires a new Logon");
+        }
+    }
+
+    private void onSessionDefinition(DirectBuffer buffer, int offset) {
+        definition.wrapAndApplyHeader(buffer, offset, header);
+        int definitionOffset = definition.limit() + SessionDefinitionDecoder.definitionHeaderLength();
+        context.directory.defineSession(
+                definition.sessionId(),
+                definition.version(),
+                SessionDefinition.decodeMessage(buffer, definitionOffset));
+    }
+}

@@ -1,0 +1,103 @@
+package io.holdfast.gateway;
+
+import static io.holdfast.protocol.Messages.HEADER_LENGTH;
+
+import io.holdfast.gateway.logon.LogonService;
+import io.holdfast.gateway.session.SessionContext;
+import io.holdfast.platform.NodeId;
+import io.holdfast.platform.link.Link;
+import io.holdfast.platform.link.LinkHandler;
+import io.holdfast.platform.link.Transport;
+import io.holdfast.protocol.Messages;
+import io.holdfast.protocol.sbe.CommandOutcome;
+import io.holdfast.protocol.sbe.CommandResultEncoder;
+import io.holdfast.protocol.sbe.DrainGatewayDecoder;
+import io.holdfast.protocol.sbe.Flag;
+import io.holdfast.protocol.sbe.MessageHeaderDecoder;
+import io.holdfast.protocol.sbe.MessageHeaderEncoder;
+import io.holdfast.protocol.sbe.NodeStatusEncoder;
+import io.holdfast.protocol.sbe.QueryNodeDecoder;
+import io.holdfast.protocol.sbe.SetMatcherAddressDecoder;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** Answers the operator commands that a gateway handles itself. */
+final class OperatorService implements LinkHandler {
+    private final SessionContext context;
+    private final LogonService logons;
+    private final Transport transport;
+    private final int matcherCount;
+    private final UnsafeBuffer reply = new UnsafeBuffer(new byte[HEADER_LENGTH + NodeStatusEncoder.BLOCK_LENGTH]);
+    private final MessageHeaderDecoder headerDecoder = new MessageHeaderDecoder();
+    private final MessageHeaderEncoder headerEncoder = new MessageHeaderEncoder();
+
+    OperatorService(SessionContext context, LogonService logons, Transport transport, int matcherCount) {
+        this.context = context;
+        this.logons = logons;
+        this.transport = transport;
+        this.matcherCount = matcherCount;
+    }
+
+    @Override
+    public void onLinkOpened(Link link) {}
+
+    @Override
+    public void onLinkClosed(Link link, String reason) {}
+
+    @Override
+    public boolean onMessage(Link link, DirectBuffer buffer, int offset, int length) {
+        DirectBuffer message = new UnsafeBuffer(buffer, offset, length);
+        try {
+            int templateId = Messages.getTemplateId(message, 0);
+            switch (templateId) {
+                case QueryNodeDecoder.TEMPLATE_ID -> sendStatus(link);
+                case DrainGatewayDecoder.TEMPLATE_ID -> drainGateway(link, message);
+                case SetMatcherAddressDecoder.TEMPLATE_ID -> setMatcherAddress(link, message);
+                default -> link.close("unexpected message template " + templateId);
+            }
+        } catch (IndexOutOfBoundsException | IllegalArgumentException | IllegalStateException e) {
+            link.close("malformed operator message: " + e.getMessage());
+        }
+        return true;
+    }
+
+    private void sendStatus(Link link) {
+        NodeStatusEncoder status = new NodeStatusEncoder()
+                .wrapAndApplyHeader(reply, 0, headerEncoder)
+                .state(context.metrics.registry.getNodeState())
+                .term(context.client.getTerm())
+                .leaderIndex(context.client.getLeaderIndex())
+                .commitIndex(context.client.getWitnessedIndex())
+                .appliedIndex(context.client.getWitnessedIndex())
+                .draining(Messages.toFlag(logons.isDraining()));
+        context.metrics.encodeStatus(status);
+        link.offer(reply, 0, HEADER_LENGTH + status.encodedLength());
+    }
+
+    private void drainGateway(Link link, DirectBuffer message) {
+        DrainGatewayDecoder command = new DrainGatewayDecoder().wrapAndApplyHeader(message, 0, headerDecoder);
+        logons.setDraining(command.draining() == Flag.TRUE, "The gateway is draining; log on at the backup address");
+        sendResult(link, command.commandId(), CommandOutcome.OK);
+    }
+
+    private void setMatcherAddress(Link link, DirectBuffer message) {
+        SetMatcherAddressDecoder command = new SetMatcherAddressDecoder().wrapAndApplyHeader(message, 0, headerDecoder);
+        boolean exists = command.matcherIndex() >= 0 && command.matcherIndex() < matcherCount;
+        if (exists) {
+            InetSocketAddress address =
+                    new InetSocketAddress(InetAddress.ofLiteral(command.ipAddress()), command.port());
+            transport.dial(NodeId.ofMatcher(command.matcherIndex()), address, context.client);
+        }
+        sendResult(link, command.commandId(), exists ? CommandOutcome.OK : CommandOutcome.NOT_FOUND);
+    }
+
+    private void sendResult(Link link, long commandId, CommandOutcome outcome) {
+        CommandResultEncoder result = new CommandResultEncoder()
+                .wrapAndApplyHeader(reply, 0, headerEncoder)
+                .commandId(commandId)
+                .outcome(outcome);
+        link.offer(reply, 0, HEADER_LENGTH + result.encodedLength());
+    }
+}

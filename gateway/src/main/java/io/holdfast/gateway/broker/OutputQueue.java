@@ -1,0 +1,109 @@
+package io.holdfast.gateway.broker;
+
+import io.holdfast.gateway.buffer.ByteQueue;
+
+/**
+ * The encoded output of one connection. New messages leave in the order in which they were numbered, and a <em>hold</em>
+ * keeps a message and all later ones back until the record stream has released a given position. Resent messages are
+ * queued apart and cut in only between whole messages.
+ */
+public final class OutputQueue {
+    private static final int HOLD_LENGTH = 2 * Long.BYTES;
+
+    private final BrokerSocket socket;
+    private final ByteQueue messages = new ByteQueue(1024);
+    private final ByteQueue resentMessages = new ByteQueue(0);
+    private final ByteQueue holds = new ByteQueue(HOLD_LENGTH * 2);
+
+    /** The message boundary up to which {@code messages} is being written. */
+    private long writeLimit;
+
+    private boolean blocked;
+    private boolean failed;
+    private long progressNs;
+
+    public OutputQueue(BrokerSocket socket) {
+        this.socket = socket;
+    }
+
+    public ByteQueue getMessages() {
+        return messages;
+    }
+
+    public ByteQueue getResentMessages() {
+        return resentMessages;
+    }
+
+    public int getBacklogBytes() {
+        return messages.getSize();
+    }
+
+    public int getHoldCount() {
+        return holds.getSize() / HOLD_LENGTH;
+    }
+
+    public boolean isEmpty() {
+        return messages.isEmpty() && resentMessages.isEmpty();
+    }
+
+    public boolean hasFailed() {
+        return failed;
+    }
+
+    /** Returns how long the socket has accepted nothing while output waited. */
+    public long getStalledNs(long nowNs) {
+        return blocked ? nowNs - progressNs : 0;
+    }
+
+    /** Holds back all that is queued from now on until {@code streamPosition} is released. */
+    public void holdUntil(long streamPosition) {
+        int offset = holds.reserve(HOLD_LENGTH);
+        holds.getBuffer().putLong(offset, messages.getTail());
+        holds.getBuffer().putLong(offset + Long.BYTES, streamPosition);
+        holds.commit(HOLD_LENGTH);
+    }
+
+    public void onWritable() {
+        blocked = false;
+    }
+
+    /** Writes what is released, but no new message at or after {@code barrierPosition}. */
+    public void flush(long releasedStreamPosition, long barrierPosition, long nowNs) {
+        long limit = Math.min(releaseHolds(releasedStreamPosition), barrierPosition);
+        if (!blocked && write(messages, writeLimit, nowNs) && write(resentMessages, resentMessages.getTail(), nowNs)) {
+            writeLimit = Math.max(writeLimit, limit);
+            write(messages, writeLimit, nowNs);
+        }
+    }
+
+    public void shrink() {
+        messages.shrink();
+        resentMessages.shrink();
+        holds.shrink();
+    }
+
+    /** Drops the holds that are released and returns the position of the first that is not. */
+    private long releaseHolds(long releasedStreamPosition) {
+        while (!holds.isEmpty()) {
+            int offset = holds.getHeadOffset();
+            if (holds.getBuffer().getLong(offset + Long.BYTES) > releasedStreamPosition) {
+                return holds.getBuffer().getLong(offset);
+            }
+            holds.consume(HOLD_LENGTH);
+        }
+        return messages.getTail();
+    }
+
+    private boolean write(ByteQueue queue, long limit, long nowNs) {
+        int length = (int) (limit - queue.getHead());
+        if (length == 0) {
+            return true;
+        }
+        int byteCount = socket.write(queue.getBuffer(), queue.getHeadOffset(), length);
+        failed = byteCount < 0;
+        blocked = byteCount < length;
+        progressNs = nowNs;
+        queue.consume(Math.max(0, byteCount));
+        return !blocked;
+    }
+}

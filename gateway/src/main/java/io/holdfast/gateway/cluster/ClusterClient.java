@@ -1,0 +1,297 @@
+package io.holdfast.gateway.cluster;
+
+import static io.holdfast.protocol.Messages.HEADER_LENGTH;
+
+import io.holdfast.gateway.journal.RecordStream;
+import io.holdfast.gateway.metrics.GatewayMetrics;
+import io.holdfast.platform.Environment;
+import io.holdfast.platform.link.Link;
+import io.holdfast.platform.link.LinkHandler;
+import io.holdfast.protocol.Messages;
+import io.holdfast.protocol.sbe.MatcherStatusDecoder;
+import io.holdfast.protocol.sbe.MessageHeaderDecoder;
+import io.holdfast.protocol.sbe.MessageHeaderEncoder;
+import io.holdfast.protocol.sbe.RegisterClientEncoder;
+import io.holdfast.protocol.sbe.SequenceRecordDecoder;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gets each request into the log exactly once and in order. A request keeps its number until a leader reports that
+ * number as applied; each new leader's last applied number therefore settles everything in doubt, and the rest is sent
+ * again under the same numbers.
+ */
+public final class ClusterClient implements LinkHandler, RecordStream.EntryConsumer {
+    /** The record stream's own window, on top of the leader's grant, so that orders cannot starve it. */
+    private static final int RECORD_WINDOW_BYTES = 64 * 1024;
+
+    private final int clientId;
+    private final long incarnation;
+    private final Environment environment;
+    private final RecordStream records;
+    private final ClusterListener listener;
+    private final MatcherLinks matchers;
+    private final InFlightRequests inFlight;
+    private final int recordSlotCount;
+    private final FailoverLog failoverLog;
+    private final MessageHeaderDecoder headerDecoder = new MessageHeaderDecoder();
+    private final MatcherStatusDecoder statusDecoder = new MatcherStatusDecoder();
+    private final SequenceRecordDecoder recordDecoder = new SequenceRecordDecoder();
+    private final UnsafeBuffer registration =
+            new UnsafeBuffer(new byte[HEADER_LENGTH + RegisterClientEncoder.BLOCK_LENGTH]);
+
+    private @Nullable MatcherView leader;
+    private @Nullable Link followedLink;
+    private long followedTerm;
+    private boolean registrationSent;
+    private int clientEpoch;
+    private int windowBytes;
+    private long sequenceLease;
+    private long leaderDirectoryVersion;
+    private long lastProgressNs;
+    private long leaderHeardNs;
+    private long nowNs;
+
+    /** The sizes of a {@link ClusterClient}. {@code maxInFlightCount} is a power of two. */
+    public record Options(int clientId, int matcherCount, int maxInFlightCount) {}
+
+    public ClusterClient(
+            Options options,
+            Environment environment,
+            RecordStream records,
+            ClusterListener listener,
+            GatewayMetrics metrics) {
+        this.environment = environment;
+        this.records = records;
+        this.listener = listener;
+        clientId = options.clientId();
+        incarnation = environment.getRandom().nextLong();
+        matchers = new MatcherLinks(options.matcherCount());
+        inFlight = new InFlightRequests(options.maxInFlightCount());
+        recordSlotCount = options.maxInFlightCount() / 8;
+        failoverLog = new FailoverLog(metrics);
+        new RegisterClientEncoder()
+                .wrapAndApplyHeader(registration, 0, new MessageHeaderEncoder())
+                .clientId(clientId)
+                .incarnation(incarnation)
+                .journalMark(records.getRecoveredMark());
+    }
+
+    public int getClientId() {
+        return clientId;
+    }
+
+    /** Returns the leader's link, or null while there is no leader. */
+    public @Nullable Link getLeaderLink() {
+        return leader == null ? null : followedLink;
+    }
+
+    /** Returns the leader's matcher index, or -1. */
+    public int getLeaderIndex() {
+        return leader == null ? -1 : leader.index;
+    }
+
+    public long getTerm() {
+        return matchers.getHighestLeaderTerm();
+    }
+
+    /** Returns the highest log index known to be committed. */
+    public long getWitnessedIndex() {
+        return matchers.getWitnessedIndex();
+    }
+
+    public long getSequenceLease() {
+        return sequenceLease;
+    }
+
+    /** Returns how long there has been no leader, or 0 if there is one. */
+    public long getLeaderlessNs() {
+        return leader == null ? nowNs - leaderHeardNs : 0;
+    }
+
+    /** Tells whether the gateway holds every session definition that the leader has announced. */
+    public boolean isDirectoryCurrent() {
+        return clientEpoch != 0 && listener.getDirectoryVersion() >= leaderDirectoryVersion;
+    }
+
+    /** Returns a link to a replica for reads, a follower if possible, or null if none has that index applied. */
+    public @Nullable Link selectReplica(long minAppliedIndex) {
+        return matchers.selectReplica(minAppliedIndex, nowNs);
+    }
+
+    public boolean hasWindow() {
+        return inFlight.hasRoom(windowBytes, recordSlotCount);
+    }
+
+    /** Numbers a request, which from now on a matcher may have seen. Only valid inside {@code transmitRequests}. */
+    public long submit(DirectBuffer buffer, int offset, int length) {
+        noteFirstInFlight();
+        return inFlight.add(buffer, offset, length, 0);
+    }
+
+    public boolean isCommitted(long requestNumber) {
+        return requestNumber <= inFlight.getCommittedNumber();
+    }
+
+    /** Resubmits an uncommitted order request as an expiry marker. Whichever version commits first decides. */
+    public void expire(long requestNumber) {
+        inFlight.expire(requestNumber);
+    }
+
+    /** Resubmits a request as a NoOperation, unless it is already committed. */
+    public void abandon(long requestNumber) {
+        if (!isCommitted(requestNumber)) {
+            inFlight.abandon(requestNumber);
+        }
+    }
+
+    @Override
+    public boolean offerRecord(DirectBuffer buffer, int offset, int length, long endPosition) {
+        if (!inFlight.hasRoom(windowBytes + RECORD_WINDOW_BYTES, 0)) {
+            return false;
+        }
+        noteFirstInFlight();
+        inFlight.add(buffer, offset, length, endPosition);
+        return true;
+    }
+
+    /** Follows the leader and transmits to it. */
+    public int doWork(long nowNs) {
+        this.nowNs = nowNs;
+        followLeader();
+        matchers.sendStatusIfDue(listener.getDirectoryVersion(), nowNs);
+        return transmitRequests();
+    }
+
+    /** Transmits the record stream and, once that is drained, the queued requests. Returns the count sent. */
+    public int transmitRequests() {
+        Link link = getLeaderLink();
+        if (link == null) {
+            return 0;
+        }
+        if (clientEpoch == 0) {
+            registrationSent = registrationSent || link.offer(registration, 0, registration.capacity());
+            return 0;
+        }
+        if (records.transmitEntries(this)) {
+            listener.transmitRequests();
+        }
+        int sentCount = inFlight.sendBatches(link);
+        if (sentCount > 0) {
+            link.flush();
+        }
+        failoverLog.logIfSettled(inFlight.getCommittedNumber(), nowNs);
+        return sentCount;
+    }
+
+    @Override
+    public void onLinkOpened(Link link) {
+        MatcherView matcher = matchers.getMatcher(link);
+        matcher.setLink(link, nowNs);
+        matchers.sendStatus(matcher, listener.getDirectoryVersion(), nowNs);
+    }
+
+    @Override
+    public void onLinkClosed(Link link, String reason) {
+        matchers.getMatcher(link).setLink(null, nowNs);
+        followLeader();
+    }
+
+    @Override
+    public boolean onMessage(Link link, DirectBuffer buffer, int offset, int length) {
+        MatcherView matcher = matchers.getMatcher(link);
+        if (Messages.getTemplateId(buffer, offset) == MatcherStatusDecoder.TEMPLATE_ID) {
+            nowNs = environment.getClock().getNanoTime();
+            matcher.heardNs = nowNs;
+            matchers.onStatus(matcher, statusDecoder.wrapAndApplyHeader(buffer, offset, headerDecoder));
+            followLeader();
+        } else {
+            matcher.heardNs = nowNs;
+            listener.onMatcherMessage(link, buffer, offset);
+        }
+        return true;
+    }
+
+    private void followLeader() {
+        MatcherView current = matchers.findLeader(nowNs);
+        leader = current;
+        if (current == null) {
+            return;
+        }
+        if (current.link != followedLink || current.term != followedTerm) {
+            repoint(current);
+        }
+        leaderHeardNs = current.heardNs;
+        windowBytes = current.windowBytes;
+        sequenceLease = current.sequenceLease;
+        leaderDirectoryVersion = current.directoryVersion;
+        if (current.incarnation == incarnation) {
+            confirmRegistration(current.clientEpoch);
+            commitThrough(current.lastRequestNumber);
+        } else if (clientEpoch != 0) {
+            stopOnLostRegistration(current);
+        }
+    }
+
+    private void repoint(MatcherView newLeader) {
+        if (clientEpoch != 0 && newLeader.term != followedTerm) {
+            boolean wasIdle = inFlight.getLastNumber() == inFlight.getCommittedNumber();
+            failoverLog.onRepoint(newLeader, inFlight, wasIdle ? leaderHeardNs : lastProgressNs, nowNs);
+        }
+        followedLink = newLeader.link;
+        followedTerm = newLeader.term;
+        registrationSent = false;
+        inFlight.rewind();
+        listener.onLeaderChanged();
+    }
+
+    private void confirmRegistration(int committedEpoch) {
+        if (clientEpoch == 0) {
+            clientEpoch = committedEpoch;
+            inFlight.setClient(clientId, clientEpoch);
+            records.startMarks(clientEpoch, nowNs);
+        }
+    }
+
+    private void stopOnLostRegistration(MatcherView current) {
+        environment.stopNode("gateway-" + clientId + " registered with client epoch " + clientEpoch
+                + ", but the leader has another process in epoch " + current.clientEpoch);
+    }
+
+    private void commitThrough(long number) {
+        long committedNumber = inFlight.getCommittedNumber();
+        if (number == committedNumber) {
+            return;
+        }
+        if (number < committedNumber) {
+            environment.stopNode("the leader's last request number " + number + " is below the committed number "
+                    + committedNumber + ", so the cluster has lost confirmed entries");
+            return;
+        }
+        for (long next = committedNumber + 1; next <= number; next++) {
+            if (inFlight.getRecordPosition(next) != 0) {
+                commitRecord(next);
+            }
+        }
+        inFlight.commitThrough(number);
+        lastProgressNs = nowNs;
+    }
+
+    private void commitRecord(long number) {
+        records.onCommitted(inFlight.getRecordPosition(number));
+        int offset = inFlight.getOffset(number);
+        if (Messages.getTemplateId(inFlight.getBuffer(), offset) == SequenceRecordDecoder.TEMPLATE_ID) {
+            recordDecoder.wrapAndApplyHeader(inFlight.getBuffer(), offset, headerDecoder);
+            if (recordDecoder.seqNum() != 0) {
+                listener.onLocalMessageCommitted(recordDecoder.sessionId(), recordDecoder.sessionEpoch());
+            }
+        }
+    }
+
+    private void noteFirstInFlight() {
+        if (inFlight.getLastNumber() == inFlight.getCommittedNumber()) {
+            lastProgressNs = nowNs;
+        }
+    }
+}

@@ -1,0 +1,69 @@
+package io.holdfast.gateway.cluster;
+
+import io.holdfast.gateway.metrics.GatewayMetrics;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Times each leader change and counts how its in-doubt orders settled, for one log line and the metrics. */
+final class FailoverLog {
+    private static final Logger LOG = LoggerFactory.getLogger(FailoverLog.class);
+
+    private final GatewayMetrics metrics;
+    private boolean settling;
+    private int leaderIndex;
+    private long term;
+    private long startNs;
+    private long repointNs;
+    private long lastInDoubtNumber;
+    private int committedCount;
+    private int resubmittedCount;
+    private int expiredCount;
+
+    FailoverLog(GatewayMetrics metrics) {
+        this.metrics = metrics;
+    }
+
+    /** Classifies the requests in flight, before the status of {@code leader} is applied to them. */
+    void onRepoint(MatcherView leader, InFlightRequests inFlight, long lastProgressNs, long nowNs) {
+        settling = true;
+        leaderIndex = leader.index;
+        term = leader.term;
+        startNs = lastProgressNs;
+        repointNs = nowNs;
+        lastInDoubtNumber = inFlight.getLastNumber();
+        committedCount = 0;
+        resubmittedCount = 0;
+        expiredCount = 0;
+        for (long number = inFlight.getCommittedNumber() + 1; number <= lastInDoubtNumber; number++) {
+            if (!inFlight.isOrderRequest(number)) {
+                continue;
+            }
+            if (number <= leader.lastRequestNumber) {
+                committedCount++;
+            } else if (inFlight.isExpired(number)) {
+                expiredCount++;
+            } else {
+                resubmittedCount++;
+            }
+        }
+    }
+
+    void logIfSettled(long committedNumber, long nowNs) {
+        if (!settling || committedNumber < lastInDoubtNumber) {
+            return;
+        }
+        settling = false;
+        int inDoubtCount = committedCount + resubmittedCount + expiredCount;
+        metrics.recordFailover(nowNs - startNs, inDoubtCount);
+        LOG.info(
+                "Failover to matcher-{} in term {}: took_us={} repoint_us={} in_doubt={} committed={} resubmitted={} expired={}",
+                leaderIndex,
+                term,
+                (nowNs - startNs) / 1000,
+                (repointNs - startNs) / 1000,
+                inDoubtCount,
+                committedCount,
+                resubmittedCount,
+                expiredCount);
+    }
+}

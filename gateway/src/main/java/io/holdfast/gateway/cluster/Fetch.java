@@ -1,0 +1,19 @@
+package io.holdfast.gateway.cluster;
+
+import org.agrona.DirectBuffer;
+import org.agrona.MutableDirectBuffer;
+
+/** A resumable bulk read from a replica, which a {@link FetchScheduler} runs one batch at a time. */
+public interface Fetch {
+    /** Returns false once the batch is no longer needed. */
+    boolean isNeeded();
+
+    /** Returns the log index that a replica must have applied to serve the batch. */
+    long getMinAppliedIndex();
+
+    /** Encodes the request for the next batch at offset 0 and returns its length. */
+    int encodeRequest(MutableDirectBuffer buffer, long fetchId);
+
+    /** Handles the reply whose header is at {@code offset}. Returns false to have the request repeated. */
+    boolean onReply(DirectBuffer buffer, int offset);
+}

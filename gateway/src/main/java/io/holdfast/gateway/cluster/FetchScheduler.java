@@ -1,0 +1,93 @@
+package io.holdfast.gateway.cluster;
+
+import io.holdfast.platform.link.Link;
+import java.util.ArrayDeque;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
+
+/** Runs bulk reads in turn, a few batches at a time, so that they take a bounded share of the event loop. */
+public final class FetchScheduler {
+    private static final long REPLY_TIMEOUT_NS = 300_000_000L;
+    private static final long RETRY_DELAY_NS = 1_000_000L;
+
+    private final ClusterClient client;
+    private final long pauseNs;
+    private final Slot[] slots;
+    private final ArrayDeque<Fetch> waiting = new ArrayDeque<>();
+    private final UnsafeBuffer request = new UnsafeBuffer(new byte[64]);
+    private long lastFetchId;
+
+    private static final class Slot {
+        private @Nullable Fetch fetch;
+        private long fetchId;
+
+        /** When the reply times out, or, without a fetch, when the slot may be used again. */
+        private long deadlineNs;
+    }
+
+    /** Creates a scheduler with {@code slotCount} batches in flight, each slot resting {@code pauseNs} in between. */
+    public FetchScheduler(ClusterClient client, int slotCount, long pauseNs, long nowNs) {
+        this.client = client;
+        this.pauseNs = pauseNs;
+        slots = new Slot[slotCount];
+        for (int index = 0; index < slotCount; index++) {
+            slots[index] = new Slot();
+            slots[index].deadlineNs = nowNs;
+        }
+    }
+
+    /** Queues the next batch of {@code fetch}, which must have none queued or in flight. */
+    public void schedule(Fetch fetch) {
+        waiting.add(fetch);
+    }
+
+    public boolean hasWaitingFetches() {
+        return !waiting.isEmpty();
+    }
+
+    public void onReply(long fetchId, DirectBuffer buffer, int offset, long nowNs) {
+        for (Slot slot : slots) {
+            Fetch fetch = slot.fetch;
+            if (fetch != null && slot.fetchId == fetchId) {
+                slot.fetch = null;
+                slot.deadlineNs = nowNs + pauseNs;
+                if (fetch.isNeeded() && !fetch.onReply(buffer, offset)) {
+                    slot.deadlineNs += RETRY_DELAY_NS;
+                    waiting.add(fetch);
+                }
+            }
+        }
+    }
+
+    public void doWork(long nowNs) {
+        for (Slot slot : slots) {
+            if (nowNs - slot.deadlineNs >= 0) {
+                if (slot.fetch != null) {
+                    waiting.add(slot.fetch);
+                    slot.fetch = null;
+                }
+                startNext(slot, nowNs);
+            }
+        }
+    }
+
+    private void startNext(Slot slot, long nowNs) {
+        Fetch fetch = waiting.poll();
+        while (fetch != null && !fetch.isNeeded()) {
+            fetch = waiting.poll();
+        }
+        if (fetch == null) {
+            return;
+        }
+        Link link = client.selectReplica(fetch.getMinAppliedIndex());
+        if (link != null && link.offer(request, 0, fetch.encodeRequest(request, ++lastFetchId))) {
+            slot.fetch = fetch;
+            slot.fetchId = lastFetchId;
+            slot.deadlineNs = nowNs + REPLY_TIMEOUT_NS;
+        } else {
+            slot.deadlineNs = nowNs + RETRY_DELAY_NS;
+            waiting.add(fetch);
+        }
+    }
+}

@@ -1,0 +1,150 @@
+package io.holdfast.gateway.cluster;
+
+import static io.holdfast.protocol.Messages.HEADER_LENGTH;
+import static io.holdfast.protocol.Messages.LENGTH_PREFIX_SIZE;
+
+import io.holdfast.gateway.buffer.ByteQueue;
+import io.holdfast.platform.link.Link;
+import io.holdfast.protocol.Messages;
+import io.holdfast.protocol.sbe.MessageHeaderEncoder;
+import io.holdfast.protocol.sbe.NoOperationEncoder;
+import io.holdfast.protocol.sbe.OrderRequestEncoder;
+import io.holdfast.protocol.sbe.Reason;
+import io.holdfast.protocol.sbe.RequestBatchEncoder;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** The requests that have a number and are not known to be committed, kept in the layout of a RequestBatch. */
+final class InFlightRequests {
+    private static final int BATCH_HEADER_LENGTH =
+            HEADER_LENGTH + RequestBatchEncoder.BLOCK_LENGTH + RequestBatchEncoder.requestsHeaderLength();
+
+    private final ByteQueue bytes = new ByteQueue(16 * 1024);
+    private final long[] positions;
+    private final long[] recordPositions;
+    private final boolean[] expired;
+    private final int indexMask;
+    private final UnsafeBuffer batchHeader = new UnsafeBuffer(new byte[BATCH_HEADER_LENGTH]);
+    private final RequestBatchEncoder batchEncoder = new RequestBatchEncoder();
+    private final OrderRequestEncoder orderEncoder = new OrderRequestEncoder();
+    private final NoOperationEncoder noOperationEncoder = new NoOperationEncoder();
+    private final MessageHeaderEncoder headerEncoder = new MessageHeaderEncoder();
+    private long committedNumber;
+    private long sentNumber;
+    private long lastNumber;
+
+    /** Creates the queue for at most {@code maxCount} requests, a power of two. */
+    InFlightRequests(int maxCount) {
+        positions = new long[maxCount];
+        recordPositions = new long[maxCount];
+        expired = new boolean[maxCount];
+        indexMask = maxCount - 1;
+        batchEncoder.wrapAndApplyHeader(batchHeader, 0, headerEncoder);
+    }
+
+    void setClient(int clientId, int clientEpoch) {
+        batchEncoder.clientId(clientId).clientEpoch(clientEpoch);
+    }
+
+    long getCommittedNumber() {
+        return committedNumber;
+    }
+
+    long getLastNumber() {
+        return lastNumber;
+    }
+
+    /** Tells whether less than {@code windowBytes} is in flight and more than {@code reservedCount} slots are free. */
+    boolean hasRoom(int windowBytes, int reservedCount) {
+        return bytes.getSize() < windowBytes && lastNumber - committedNumber + reservedCount < positions.length;
+    }
+
+    /** Adds a request and returns its number. {@code recordPosition} is 0 unless it comes from the record stream. */
+    long add(DirectBuffer buffer, int offset, int length, long recordPosition) {
+        int index = getIndex(++lastNumber);
+        positions[index] = bytes.getTail();
+        recordPositions[index] = recordPosition;
+        expired[index] = false;
+        bytes.appendFrame(buffer, offset, length);
+        return lastNumber;
+    }
+
+    DirectBuffer getBuffer() {
+        return bytes.getBuffer();
+    }
+
+    int getOffset(long number) {
+        return bytes.getOffset(positions[getIndex(number)]) + LENGTH_PREFIX_SIZE;
+    }
+
+    long getRecordPosition(long number) {
+        return recordPositions[getIndex(number)];
+    }
+
+    boolean isOrderRequest(long number) {
+        return Messages.getTemplateId(getBuffer(), getOffset(number)) == OrderRequestEncoder.TEMPLATE_ID;
+    }
+
+    boolean isExpired(long number) {
+        return expired[getIndex(number)];
+    }
+
+    /** Turns an uncommitted order request into an expiry marker for its next transmission. */
+    void expire(long number) {
+        orderEncoder.wrap(bytes.getBuffer(), getOffset(number) + HEADER_LENGTH).refusal(Reason.EXPIRED);
+        expired[getIndex(number)] = true;
+    }
+
+    /** Turns an uncommitted request into a NoOperation for its next transmission. */
+    void abandon(long number) {
+        noOperationEncoder.wrapAndApplyHeader(bytes.getBuffer(), getOffset(number), headerEncoder);
+    }
+
+    void commitThrough(long number) {
+        committedNumber = number;
+        sentNumber = Math.max(sentNumber, number);
+        bytes.consumeTo(getEndPosition(number));
+    }
+
+    /** Makes every uncommitted request due for transmission again, in order and under the same number. */
+    void rewind() {
+        sentNumber = committedNumber;
+    }
+
+    /** Sends the requests that are due, in as few batches as fit, and returns their count. */
+    int sendBatches(Link link) {
+        long firstSentNumber = sentNumber;
+        while (sentNumber < lastNumber) {
+            long start = getEndPosition(sentNumber);
+            long through = findBatchEnd(start);
+            int length = (int) (getEndPosition(through) - start);
+            batchEncoder.firstRequestNumber(sentNumber + 1);
+            batchHeader.putInt(BATCH_HEADER_LENGTH - RequestBatchEncoder.requestsHeaderLength(), length);
+            if (!link.offer(batchHeader, 0, BATCH_HEADER_LENGTH, bytes.getBuffer(), bytes.getOffset(start), length)) {
+                break;
+            }
+            sentNumber = through;
+        }
+        return (int) (sentNumber - firstSentNumber);
+    }
+
+    private long findBatchEnd(long startPosition) {
+        long limit = startPosition + Messages.MAX_BATCH_LENGTH - BATCH_HEADER_LENGTH;
+        if (bytes.getTail() <= limit) {
+            return lastNumber;
+        }
+        long through = sentNumber + 1;
+        while (getEndPosition(through + 1) <= limit) {
+            through++;
+        }
+        return through;
+    }
+
+    private long getEndPosition(long number) {
+        return number == lastNumber ? bytes.getTail() : positions[getIndex(number + 1)];
+    }
+
+    private int getIndex(long number) {
+        return (int) number & indexMask;
+    }
+}

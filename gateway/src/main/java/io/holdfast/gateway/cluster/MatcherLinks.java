@@ -1,0 +1,103 @@
+package io.holdfast.gateway.cluster;
+
+import io.holdfast.platform.link.Link;
+import io.holdfast.protocol.Messages;
+import io.holdfast.protocol.sbe.GatewayStatusEncoder;
+import io.holdfast.protocol.sbe.MatcherStatusDecoder;
+import io.holdfast.protocol.sbe.MessageHeaderEncoder;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
+
+/** The gateway's view of all matchers: which one leads, which can serve reads, and what each must hear from it. */
+final class MatcherLinks {
+    private static final long STATUS_INTERVAL_NS = 50_000_000L;
+
+    private final MatcherView[] matchers;
+    private final UnsafeBuffer statusBuffer =
+            new UnsafeBuffer(new byte[Messages.HEADER_LENGTH + GatewayStatusEncoder.BLOCK_LENGTH]);
+    private final GatewayStatusEncoder statusEncoder = new GatewayStatusEncoder();
+    private long highestLeaderTerm;
+    private long witnessedTerm;
+    private long witnessedIndex;
+    private long statusSentNs;
+    private int readCursor;
+
+    MatcherLinks(int matcherCount) {
+        matchers = new MatcherView[matcherCount];
+        for (int index = 0; index < matcherCount; index++) {
+            matchers[index] = new MatcherView(index);
+        }
+        statusEncoder.wrapAndApplyHeader(statusBuffer, 0, new MessageHeaderEncoder());
+    }
+
+    MatcherView getMatcher(Link link) {
+        return matchers[link.getPeer().index()];
+    }
+
+    long getWitnessedIndex() {
+        return witnessedIndex;
+    }
+
+    long getHighestLeaderTerm() {
+        return highestLeaderTerm;
+    }
+
+    void onStatus(MatcherView matcher, MatcherStatusDecoder status) {
+        matcher.update(status);
+        if (status.appliedIndex() > witnessedIndex) {
+            witnessedIndex = status.appliedIndex();
+            witnessedTerm = status.appliedTerm();
+        }
+    }
+
+    /** Returns the leader of the highest term that ever had one. A candidate's term does not count. */
+    @Nullable
+    MatcherView findLeader(long nowNs) {
+        MatcherView leader = null;
+        for (MatcherView matcher : matchers) {
+            if (matcher.isLeader(nowNs) && matcher.term >= highestLeaderTerm) {
+                highestLeaderTerm = matcher.term;
+                leader = matcher;
+            }
+        }
+        return leader;
+    }
+
+    /** Returns the link of the next follower that has applied {@code minAppliedIndex}, or else the leader's. */
+    @Nullable
+    Link selectReplica(long minAppliedIndex, long nowNs) {
+        Link leaderLink = null;
+        for (int attempt = 0; attempt < matchers.length; attempt++) {
+            readCursor = (readCursor + 1) % matchers.length;
+            MatcherView matcher = matchers[readCursor];
+            if (matcher.canServeReads(minAppliedIndex, nowNs)) {
+                if (!matcher.isLeader(nowNs)) {
+                    return matcher.link;
+                }
+                leaderLink = matcher.link;
+            }
+        }
+        return leaderLink;
+    }
+
+    void sendStatusIfDue(long directoryVersion, long nowNs) {
+        if (nowNs - statusSentNs >= STATUS_INTERVAL_NS) {
+            statusSentNs = nowNs;
+            for (MatcherView matcher : matchers) {
+                sendStatus(matcher, directoryVersion, nowNs);
+            }
+        }
+    }
+
+    void sendStatus(MatcherView matcher, long directoryVersion, long nowNs) {
+        Link link = matcher.link;
+        if (link != null) {
+            statusEncoder
+                    .witnessedTerm(witnessedTerm)
+                    .witnessedIndex(witnessedIndex)
+                    .hearsMatcher(Messages.toFlag(matcher.isHeard(nowNs)))
+                    .directoryVersion(directoryVersion);
+            link.offer(statusBuffer, 0, statusBuffer.capacity());
+        }
+    }
+}

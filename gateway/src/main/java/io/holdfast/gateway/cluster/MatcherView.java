@@ -1,0 +1,62 @@
+package io.holdfast.gateway.cluster;
+
+import io.holdfast.platform.link.Link;
+import io.holdfast.protocol.sbe.MatcherStatusDecoder;
+import io.holdfast.protocol.sbe.NodeState;
+import org.jspecify.annotations.Nullable;
+
+/** One matcher's link and its latest MatcherStatus. */
+final class MatcherView {
+    /** Five missed status intervals. Failover does not depend on it: a new leader announces itself. */
+    private static final long SILENCE_TIMEOUT_NS = 250_000_000L;
+
+    final int index;
+
+    @Nullable
+    Link link;
+
+    NodeState state = NodeState.RECOVERING;
+    long heardNs;
+    long term;
+    long appliedIndex;
+    int clientEpoch;
+    long incarnation;
+    long lastRequestNumber;
+    int windowBytes;
+    long directoryVersion;
+    long sequenceLease;
+
+    MatcherView(int index) {
+        this.index = index;
+    }
+
+    void setLink(@Nullable Link link, long nowNs) {
+        this.link = link;
+        state = NodeState.RECOVERING;
+        heardNs = nowNs;
+    }
+
+    void update(MatcherStatusDecoder status) {
+        state = status.state();
+        term = status.term();
+        appliedIndex = status.appliedIndex();
+        clientEpoch = status.clientEpoch();
+        incarnation = status.incarnation();
+        lastRequestNumber = status.lastRequestNumber();
+        windowBytes = status.windowBytes();
+        directoryVersion = status.directoryVersion();
+        sequenceLease = status.sequenceLease();
+    }
+
+    boolean isHeard(long nowNs) {
+        return link != null && nowNs - heardNs < SILENCE_TIMEOUT_NS;
+    }
+
+    boolean isLeader(long nowNs) {
+        return state == NodeState.LEADER && windowBytes > 0 && isHeard(nowNs);
+    }
+
+    boolean canServeReads(long minAppliedIndex, long nowNs) {
+        return state != NodeState.RECOVERING && appliedIndex >= minAppliedIndex && isHeard(nowNs);
+    }
+}

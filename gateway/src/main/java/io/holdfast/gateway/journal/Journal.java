@@ -1,0 +1,150 @@
+package io.holdfast.gateway.journal;
+
+import static io.holdfast.gateway.journal.JournalFile.CHUNK_HEADER_LENGTH;
+import static io.holdfast.gateway.journal.JournalFile.FIRST_CHUNK_OFFSET;
+
+import io.holdfast.platform.Environment;
+import io.holdfast.platform.Worker;
+import java.nio.ByteBuffer;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** Runs the journal's writes, one at a time, and its read-back on a worker. */
+final class Journal {
+    static final int MAX_APPEND_LENGTH = JournalFile.MAX_CHUNK_LENGTH - CHUNK_HEADER_LENGTH;
+
+    private final Worker worker;
+    private final JournalFile file;
+    private final JournalFile.Content recovered;
+    private final WriteTask write = new WriteTask();
+    private final ReadTask read = new ReadTask();
+    private long durableMark;
+    private long durablePosition;
+    private long endOffset;
+
+    Journal(Environment environment) {
+        worker = environment.createWorker("journal");
+        file = new JournalFile(environment.getDisk());
+        recovered = file.recover(JournalFile.allocateChunk());
+        durableMark = recovered.mark();
+        durablePosition = recovered.endPosition();
+        endOffset = recovered.endOffset();
+    }
+
+    JournalFile.Content getRecovered() {
+        return recovered;
+    }
+
+    long getDurableMark() {
+        return durableMark;
+    }
+
+    /** Returns the stream position through which entries are on disk or were committed before they got there. */
+    long getDurablePosition() {
+        return durablePosition;
+    }
+
+    boolean isBusy() {
+        return write.running || read.running;
+    }
+
+    boolean hasChunks() {
+        return endOffset > FIRST_CHUNK_OFFSET;
+    }
+
+    /** Appends whole entries that start at {@code streamPosition}. */
+    void append(long streamPosition, DirectBuffer entries, int offset, int length) {
+        entries.getBytes(offset, write.chunk.array(), CHUNK_HEADER_LENGTH, length);
+        write.chunk.clear().limit(CHUNK_HEADER_LENGTH + length);
+        write.start(durableMark, endOffset + CHUNK_HEADER_LENGTH + length, streamPosition + length);
+    }
+
+    void writeMark(long mark) {
+        write.start(mark, endOffset, durablePosition);
+    }
+
+    /** Drops every chunk. The caller has seen all of them committed. */
+    void clear() {
+        read.nextOffset = FIRST_CHUNK_OFFSET;
+        write.start(durableMark, FIRST_CHUNK_OFFSET, durablePosition);
+    }
+
+    DirectBuffer getReadBuffer() {
+        return read.view;
+    }
+
+    /**
+     * Returns the offset in {@link #getReadBuffer} of the entry at {@code streamPosition}, or -1 while it is being
+     * read. Positions must be asked for in rising order.
+     */
+    int findEntry(long streamPosition) {
+        if (read.running) {
+            return -1;
+        }
+        if (streamPosition < read.endPosition) {
+            return CHUNK_HEADER_LENGTH + (int) (streamPosition - JournalFile.getChunkPosition(read.chunk));
+        }
+        read.running = true;
+        worker.submit(read);
+        return -1;
+    }
+
+    private final class WriteTask implements Worker.Task {
+        private final ByteBuffer chunk = JournalFile.allocateChunk();
+        private boolean running;
+        private long mark;
+        private long previousEndOffset;
+        private long nextEndOffset;
+        private long endPosition;
+
+        void start(long mark, long nextEndOffset, long endPosition) {
+            this.mark = mark;
+            this.nextEndOffset = nextEndOffset;
+            this.endPosition = endPosition;
+            previousEndOffset = endOffset;
+            running = true;
+            worker.submit(this);
+        }
+
+        @Override
+        public void run() {
+            if (nextEndOffset > previousEndOffset) {
+                file.writeChunk(chunk, previousEndOffset, endPosition - (chunk.limit() - CHUNK_HEADER_LENGTH));
+            }
+            file.writeHeader(mark, nextEndOffset);
+            if (nextEndOffset < previousEndOffset) {
+                file.deleteChunks();
+            }
+        }
+
+        @Override
+        public void onComplete() {
+            durableMark = mark;
+            durablePosition = endPosition;
+            endOffset = nextEndOffset;
+            running = false;
+        }
+    }
+
+    private final class ReadTask implements Worker.Task {
+        private final ByteBuffer chunk = JournalFile.allocateChunk();
+        private final UnsafeBuffer view = new UnsafeBuffer(chunk);
+        private boolean running;
+        private long nextOffset = FIRST_CHUNK_OFFSET;
+        private long endPosition;
+
+        @Override
+        public void run() {
+            if (!file.readChunk(chunk, nextOffset)) {
+                throw new IllegalStateException("the journal chunk at offset " + nextOffset + " is corrupt");
+            }
+        }
+
+        @Override
+        public void onComplete() {
+            nextOffset += chunk.limit();
+            endPosition = JournalFile.getChunkPosition(chunk) + chunk.limit() - CHUNK_HEADER_LENGTH;
+            running = false;
+        }
+    }
+}

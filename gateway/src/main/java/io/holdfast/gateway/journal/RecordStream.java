@@ -1,0 +1,161 @@
+package io.holdfast.gateway.journal;
+
+import static io.holdfast.protocol.Messages.HEADER_LENGTH;
+import static io.holdfast.protocol.Messages.LENGTH_PREFIX_SIZE;
+
+import io.holdfast.gateway.buffer.ByteQueue;
+import io.holdfast.platform.Environment;
+import io.holdfast.protocol.sbe.JournalMarkEncoder;
+import io.holdfast.protocol.sbe.MessageHeaderEncoder;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/**
+ * The gateway's ordered stream of sequence records and held requests. An entry is <em>released</em> once it is
+ * committed or, if the commit is late, journaled. Memory holds only entries that are neither, so an outage of any
+ * length costs disk alone. See docs/sequence-numbers.md.
+ */
+public final class RecordStream {
+    private static final long COMMIT_TIMEOUT_NS = 200_000_000L;
+    private static final long MARK_INTERVAL_NS = 250_000_000L;
+    private static final int MAX_UNRELEASED_BYTES = 4 * 1024 * 1024;
+    private static final long NEVER = Long.MAX_VALUE;
+
+    private final Journal journal;
+    private final ByteQueue unreleased;
+    private final UnsafeBuffer markBuffer = new UnsafeBuffer(new byte[HEADER_LENGTH + JournalMarkEncoder.BLOCK_LENGTH]);
+    private final JournalMarkEncoder markEncoder = new JournalMarkEncoder();
+    private long transmitPosition;
+    private long committedPosition;
+    private long timedPosition;
+    private long timedSinceNs;
+    private long nextMark;
+    private long nextMarkNs;
+    private long markPosition;
+    private long firstMarkPosition = NEVER;
+
+    /** Takes the entries of a {@link RecordStream} in order. */
+    public interface EntryConsumer {
+        /** Returns false to refuse the entry that ends at {@code endPosition}; it is then offered again later. */
+        boolean offerRecord(DirectBuffer buffer, int offset, int length, long endPosition);
+    }
+
+    /** Opens the journal. The entries that it holds become the start of the stream. */
+    public RecordStream(Environment environment) {
+        journal = new Journal(environment);
+        unreleased = new ByteQueue(4096, journal.getRecovered().endPosition());
+        transmitPosition = journal.getRecovered().startPosition();
+        committedPosition = transmitPosition;
+        markEncoder.wrapAndApplyHeader(markBuffer, 0, new MessageHeaderEncoder());
+    }
+
+    /** Returns the journal mark found at start-up, or 0 if the journal was missing or corrupt. */
+    public long getRecoveredMark() {
+        return journal.getRecovered().mark();
+    }
+
+    /** Starts the marks of a client epoch. They exceed those of every earlier epoch, whatever disk wrote them. */
+    public void startMarks(int clientEpoch, long nowNs) {
+        nextMark = ((long) clientEpoch << Integer.SIZE) + 1;
+        nextMarkNs = nowNs;
+    }
+
+    /** Tells whether all that the journal held at start-up, and a mark of this epoch, is committed. */
+    public boolean isRecovered() {
+        return committedPosition >= firstMarkPosition;
+    }
+
+    /** Tells whether producers must wait because neither the cluster nor the disk keeps up. */
+    public boolean isFull() {
+        return unreleased.getSize() >= MAX_UNRELEASED_BYTES;
+    }
+
+    public boolean isReleased() {
+        return unreleased.isEmpty();
+    }
+
+    public long getReleasedPosition() {
+        return unreleased.getHead();
+    }
+
+    public long getUncommittedBytes() {
+        return unreleased.getTail() - committedPosition;
+    }
+
+    /** Appends one request and returns the position at which it ends. */
+    public long append(DirectBuffer buffer, int offset, int length) {
+        unreleased.appendFrame(buffer, offset, length);
+        return unreleased.getTail();
+    }
+
+    /** Offers the entries not yet transmitted to {@code consumer}. Returns true if none is left. */
+    public boolean transmitEntries(EntryConsumer consumer) {
+        while (transmitPosition < unreleased.getTail()) {
+            boolean inMemory = transmitPosition >= unreleased.getHead();
+            DirectBuffer buffer = inMemory ? unreleased.getBuffer() : journal.getReadBuffer();
+            int offset = inMemory ? unreleased.getOffset(transmitPosition) : journal.findEntry(transmitPosition);
+            if (offset < 0) {
+                return false;
+            }
+            int length = buffer.getInt(offset);
+            long endPosition = transmitPosition + LENGTH_PREFIX_SIZE + length;
+            if (!consumer.offerRecord(buffer, offset + LENGTH_PREFIX_SIZE, length, endPosition)) {
+                return false;
+            }
+            transmitPosition = endPosition;
+        }
+        return true;
+    }
+
+    public void onCommitted(long position) {
+        committedPosition = position;
+        releaseEntries();
+    }
+
+    /** Releases what the journal has made durable, and starts its next write. */
+    public void doWork(long nowNs) {
+        releaseEntries();
+        if (committedPosition >= timedPosition) {
+            timedPosition = unreleased.getTail();
+            timedSinceNs = nowNs;
+        }
+        if (nextMark != 0 && journal.getDurableMark() == nextMark) {
+            appendMark();
+        }
+        if (journal.isBusy()) {
+            return;
+        }
+        if (!unreleased.isEmpty() && nowNs - timedSinceNs >= COMMIT_TIMEOUT_NS) {
+            journalEntries();
+        } else if (journal.hasChunks() && committedPosition >= journal.getDurablePosition()) {
+            journal.clear();
+        } else if (nextMark != 0 && nowNs - nextMarkNs >= 0 && committedPosition >= markPosition) {
+            nextMarkNs = nowNs + MARK_INTERVAL_NS;
+            journal.writeMark(nextMark);
+        }
+    }
+
+    private void releaseEntries() {
+        unreleased.consumeTo(Math.max(committedPosition, journal.getDurablePosition()));
+    }
+
+    private void appendMark() {
+        markEncoder.mark(nextMark++);
+        markPosition = append(markBuffer, 0, markBuffer.capacity());
+        firstMarkPosition = Math.min(firstMarkPosition, markPosition);
+    }
+
+    private void journalEntries() {
+        DirectBuffer buffer = unreleased.getBuffer();
+        int offset = unreleased.getHeadOffset();
+        int length = 0;
+        while (length < unreleased.getSize()) {
+            int entryLength = LENGTH_PREFIX_SIZE + buffer.getInt(offset + length);
+            if (length + entryLength > Journal.MAX_APPEND_LENGTH) {
+                break;
+            }
+            length += entryLength;
+        }
+        journal.append(unreleased.getHead(), buffer, offset, length);
+    }
+}

@@ -1,0 +1,282 @@
+package io.holdfast.gateway.logon;
+
+import static io.holdfast.protocol.Messages.HEADER_LENGTH;
+
+import io.holdfast.config.GatewaySettings;
+import io.holdfast.fix.codec.FixMessage;
+import io.holdfast.fix.codec.Tags;
+import io.holdfast.fix.session.DisconnectReason;
+import io.holdfast.fix.session.LogonRequest;
+import io.holdfast.gateway.broker.BrokerSocket;
+import io.holdfast.gateway.session.ActiveSession;
+import io.holdfast.gateway.session.LogonGrant;
+import io.holdfast.gateway.session.SessionContext;
+import io.holdfast.gateway.session.SessionEntry;
+import io.holdfast.gateway.session.SessionScheduler;
+import io.holdfast.platform.Connection;
+import io.holdfast.platform.ConnectionHandler;
+import io.holdfast.platform.link.Link;
+import io.holdfast.protocol.Messages;
+import io.holdfast.protocol.sbe.LogonEncoder;
+import io.holdfast.protocol.sbe.LogonOutcome;
+import io.holdfast.protocol.sbe.MessageHeaderEncoder;
+import io.holdfast.protocol.sbe.QuerySessionEncoder;
+import io.holdfast.protocol.sbe.SessionStateDecoder;
+import java.util.ArrayDeque;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.SequencedSet;
+import java.util.random.RandomGenerator;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Takes each connection from accept to a committed Logon. Reconnect, restart, reset, takeover and fail-back all take
+ * this one path: the cluster decides how the numbering continues.
+ */
+public final class LogonService {
+    private static final Logger LOG = LoggerFactory.getLogger(LogonService.class);
+    private static final long COMMIT_TIMEOUT_NS = 2_000_000_000L;
+
+    /** How long a second Logon waits for the end of the first connection, which its broker may just have closed. */
+    private static final long DUPLICATE_TIMEOUT_NS = 250_000_000L;
+
+    private static final long SCAN_INTERVAL_NS = 10_000_000L;
+
+    /** Bounds the sessions that one commit starts, and so what a logon storm costs the other sessions. */
+    private static final int MAX_LOGONS_IN_FLIGHT = 32;
+
+    private static final int MAX_LOGGED_REFUSALS_PER_SCAN = 4;
+
+    private final SessionContext context;
+    private final SessionScheduler scheduler;
+    private final GatewaySettings settings;
+    private final Authenticator authenticator;
+    private final SequencedSet<PendingLogon> unauthenticated = new LinkedHashSet<>();
+    private final SequencedSet<PendingLogon> authenticated = new LinkedHashSet<>();
+    private final Int2ObjectHashMap<PendingLogon> claims = new Int2ObjectHashMap<>();
+    private final ArrayDeque<PendingLogon> transmitQueue = new ArrayDeque<>();
+    private final FixMessage socketMessage = new FixMessage();
+    private final FixMessage logonMessage = new FixMessage();
+    private final UnsafeBuffer request = new UnsafeBuffer(new byte[64]);
+    private final MessageHeaderEncoder headerEncoder = new MessageHeaderEncoder();
+    private final long firstLogonId;
+    private long lastLogonId;
+    private long lastScanNs;
+    private int inFlightCount;
+    private int loggedRefusalCount;
+    private boolean draining;
+
+    public LogonService(SessionContext context, GatewaySettings settings, RandomGenerator random) {
+        this.context = context;
+        this.settings = settings;
+        scheduler = new SessionScheduler(context, this::restartLogon);
+        authenticator = new Authenticator(settings.maxFailedLogonsPerMinute());
+        firstLogonId = random.nextLong() >>> 2;
+        lastLogonId = firstLogonId;
+    }
+
+    public SessionScheduler getScheduler() {
+        return scheduler;
+    }
+
+    public boolean isDraining() {
+        return draining;
+    }
+
+    /** Starts or ends draining, during which every session is logged out and no Logon is accepted. */
+    public void setDraining(boolean draining, String logoutText) {
+        this.draining = draining;
+        if (draining) {
+            List.copyOf(authenticated).forEach(pending -> refuseLogon(pending, DisconnectReason.DRAINING));
+            scheduler.logOutAll(logoutText);
+        }
+    }
+
+    public ConnectionHandler acceptConnection(Connection connection) {
+        // Evicting the oldest keeps idle connections from locking out a broker that logs on at once.
+        if (unauthenticated.size() >= settings.maxPendingLogons()) {
+            refuseLogon(unauthenticated.getFirst(), DisconnectReason.TOO_MANY_PENDING_LOGONS);
+        }
+        PendingLogon pending = new PendingLogon(this, connection, socketMessage);
+        pending.deadlineNs = context.getNowNs() + settings.logonTimeout().toNanos();
+        unauthenticated.add(pending);
+        return pending.socket;
+    }
+
+    /** Submits the Logons that are ready, within the cluster client's window. */
+    public void transmitLogons() {
+        while (!transmitQueue.isEmpty() && inFlightCount < MAX_LOGONS_IN_FLIGHT && context.client.hasWindow()) {
+            PendingLogon pending = transmitQueue.remove();
+            // A connection that waited in the backlog of a paused gateway is usually closed by now.
+            pending.socket.onReadable();
+            if (!pending.done && pending.claim != null) {
+                submitLogon(pending, pending.claim);
+            }
+        }
+    }
+
+    /** Handles the state of a session that has no newer active epoch here. */
+    public void onSessionState(SessionEntry entry, SessionStateDecoder state) {
+        PendingLogon pending = claims.get(entry.getSessionId());
+        boolean isOwner = state.ownerClientId() == context.client.getClientId();
+        boolean isAccepted = state.logonOutcome() == LogonOutcome.ACCEPTED && isOwner;
+        if (pending == null || pending.claim == null || pending.logonId != state.logonId()) {
+            if (isAccepted && isOwnLogonId(state.logonId()) && entry.claimEpoch(state.sessionEpoch())) {
+                context.recordWriter.closeUnusedEpoch(entry.getSessionId(), LogonGrant.decodeGrant(state));
+            }
+        } else if (isAccepted && entry.claimEpoch(state.sessionEpoch())) {
+            removePending(pending);
+            scheduler.startSession(entry, pending.socket, pending.claim.request(), LogonGrant.decodeGrant(state));
+        } else {
+            refuseLogon(pending, DisconnectReason.REFUSED_BY_CLUSTER);
+        }
+    }
+
+    public void doWork(long nowNs) {
+        if (nowNs - lastScanNs < SCAN_INTERVAL_NS) {
+            return;
+        }
+        lastScanNs = nowNs;
+        loggedRefusalCount = 0;
+        if (!unauthenticated.isEmpty() || !authenticated.isEmpty()) {
+            List.copyOf(unauthenticated).forEach(pending -> continueLogon(pending, nowNs));
+            List.copyOf(authenticated).forEach(pending -> continueLogon(pending, nowNs));
+        }
+    }
+
+    void onLogonReceived(PendingLogon pending, byte[] logon) {
+        startCommitWait(pending);
+        pending.unverifiedLogon = logon;
+        continueLogon(pending, pending.receivedNs);
+    }
+
+    void refuseLogon(PendingLogon pending, DisconnectReason reason) {
+        if (pending.done) {
+            return;
+        }
+        removePending(pending);
+        if (pending.requestNumber != 0) {
+            context.client.abandon(pending.requestNumber);
+        }
+        context.metrics.recordDisconnect(reason);
+        if (pending.received && loggedRefusalCount++ < MAX_LOGGED_REFUSALS_PER_SCAN) {
+            LOG.info("Refused a Logon of {} from {}: {}", pending.sessionName, pending.socket.getRemoteHost(), reason);
+        }
+        pending.socket.close();
+    }
+
+    private void restartLogon(BrokerSocket socket, SessionEntry entry, LogonRequest logon) {
+        PendingLogon pending = new PendingLogon(this, socket);
+        startCommitWait(pending);
+        claimSession(pending, new PendingLogon.Claim(entry, logon));
+    }
+
+    private void startCommitWait(PendingLogon pending) {
+        pending.received = true;
+        pending.receivedNs = context.getNowNs();
+        pending.deadlineNs = pending.receivedNs + COMMIT_TIMEOUT_NS;
+    }
+
+    private void continueLogon(PendingLogon pending, long nowNs) {
+        if (pending.done) {
+            return;
+        }
+        if (nowNs - pending.deadlineNs >= 0) {
+            refuseLogon(pending, pending.received ? DisconnectReason.NO_MAJORITY : DisconnectReason.LOGON_TIMEOUT);
+        } else if (pending.unverifiedLogon != null) {
+            if (context.isReady()) {
+                verifyLogon(pending, pending.unverifiedLogon);
+            }
+        } else if (pending.claim != null && pending.logonId == 0) {
+            queueIfSessionIsFree(pending, pending.claim.entry(), nowNs);
+        } else if (pending.claim != null && pending.requestNumber != 0) {
+            queryOutcomeIfCommitted(pending, pending.claim.entry());
+        }
+    }
+
+    private void verifyLogon(PendingLogon pending, byte[] bytes) {
+        pending.unverifiedLogon = null;
+        logonMessage.parse(new UnsafeBuffer(bytes), 0, bytes.length);
+        SessionEntry entry = context.directory.findEntry(logonMessage.getString(Tags.SENDER_COMP_ID));
+        if (entry == null) {
+            refuseLogon(pending, DisconnectReason.INVALID_LOGON);
+            return;
+        }
+        pending.sessionName = entry.getDefinition().senderCompId();
+        DisconnectReason refusal =
+                authenticator.findRefusal(logonMessage, entry, pending.socket.getRemoteHost(), context.getNowNs());
+        if (refusal != null) {
+            refuseLogon(pending, refusal);
+            return;
+        }
+        LogonRequest logon = LogonRequest.decodeLogon(
+                logonMessage, entry.getDefinition().fixVersion(), context.rules, context.getEpochNs());
+        claimSession(pending, new PendingLogon.Claim(entry, logon));
+    }
+
+    private void claimSession(PendingLogon pending, PendingLogon.Claim claim) {
+        pending.claim = claim;
+        unauthenticated.remove(pending);
+        authenticated.add(pending);
+        if (draining) {
+            refuseLogon(pending, DisconnectReason.DRAINING);
+        } else {
+            queueIfSessionIsFree(pending, claim.entry(), context.getNowNs());
+        }
+    }
+
+    private void queueIfSessionIsFree(PendingLogon pending, SessionEntry entry, long nowNs) {
+        ActiveSession active = entry.getActive();
+        boolean isClaimed = claims.containsKey(entry.getSessionId());
+        if (active == null && !isClaimed) {
+            pending.logonId = ++lastLogonId;
+            claims.put(entry.getSessionId(), pending);
+            transmitQueue.add(pending);
+        } else if ((active == null || active.isConnected()) && nowNs - pending.receivedNs >= DUPLICATE_TIMEOUT_NS) {
+            refuseLogon(pending, DisconnectReason.ALREADY_LOGGED_ON);
+        }
+    }
+
+    private void submitLogon(PendingLogon pending, PendingLogon.Claim claim) {
+        LogonEncoder logon = new LogonEncoder()
+                .wrapAndApplyHeader(request, 0, headerEncoder)
+                .sessionId(claim.entry().getSessionId())
+                .logonId(pending.logonId)
+                .inboundSeqNum(claim.request().seqNum())
+                .sendingTimeNs(claim.request().sendingTimeNs())
+                .reset(Messages.toFlag(claim.request().reset()));
+        pending.requestNumber = context.client.submit(request, 0, HEADER_LENGTH + logon.encodedLength());
+        inFlightCount++;
+    }
+
+    /** The SessionState that answers a Logon is lost if the leader fails right after the commit. */
+    private void queryOutcomeIfCommitted(PendingLogon pending, SessionEntry entry) {
+        Link leaderLink = context.client.getLeaderLink();
+        if (leaderLink != null && context.client.isCommitted(pending.requestNumber)) {
+            QuerySessionEncoder query = new QuerySessionEncoder()
+                    .wrapAndApplyHeader(request, 0, headerEncoder)
+                    .sessionId(entry.getSessionId());
+            leaderLink.offer(request, 0, HEADER_LENGTH + query.encodedLength());
+        }
+    }
+
+    /** An earlier process of this gateway may have sent numbers in its epoch, so only this process's may be closed. */
+    private boolean isOwnLogonId(long logonId) {
+        return logonId > firstLogonId && logonId <= lastLogonId;
+    }
+
+    private void removePending(PendingLogon pending) {
+        pending.done = true;
+        unauthenticated.remove(pending);
+        authenticated.remove(pending);
+        if (pending.claim != null && pending.logonId != 0) {
+            claims.remove(pending.claim.entry().getSessionId());
+        }
+        if (pending.requestNumber != 0) {
+            inFlightCount--;
+        }
+    }
+}

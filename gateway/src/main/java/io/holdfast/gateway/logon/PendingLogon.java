@@ -1,0 +1,83 @@
+package io.holdfast.gateway.logon;
+
+import io.holdfast.fix.codec.FixMessage;
+import io.holdfast.fix.codec.MsgTypes;
+import io.holdfast.fix.session.DisconnectReason;
+import io.holdfast.fix.session.LogonRequest;
+import io.holdfast.gateway.broker.BrokerSocket;
+import io.holdfast.gateway.broker.SocketListener;
+import io.holdfast.gateway.session.SessionEntry;
+import io.holdfast.platform.Connection;
+import org.jspecify.annotations.Nullable;
+
+/** A connection whose Logon is not yet committed. {@link LogonService} drives it. */
+final class PendingLogon implements SocketListener {
+    final BrokerSocket socket;
+
+    /** When the current wait ends: for the Logon, and after that for its commit. */
+    long deadlineNs;
+
+    long receivedNs;
+    boolean received;
+
+    /** The Logon's bytes while they wait for the session directory. */
+    byte @Nullable [] unverifiedLogon;
+
+    @Nullable
+    Claim claim;
+
+    /** For log lines. Never text from the broker. */
+    String sessionName = "an unknown session";
+
+    long logonId;
+    long requestNumber;
+    boolean done;
+
+    private final LogonService service;
+
+    /** An authenticated Logon. */
+    record Claim(SessionEntry entry, LogonRequest request) {}
+
+    PendingLogon(LogonService service, Connection connection, FixMessage scratchMessage) {
+        this.service = service;
+        socket = new BrokerSocket(connection, scratchMessage, this);
+    }
+
+    PendingLogon(LogonService service, BrokerSocket socket) {
+        this.service = service;
+        this.socket = socket;
+        socket.setListener(this);
+    }
+
+    @Override
+    public boolean canAcceptMessage() {
+        return !received;
+    }
+
+    @Override
+    public void onMessage(FixMessage message, int offset, int length) {
+        if (message.getMsgType() == MsgTypes.LOGON) {
+            byte[] bytes = new byte[length];
+            message.getBuffer().getBytes(offset, bytes);
+            service.onLogonReceived(this, bytes);
+        } else {
+            service.refuseLogon(this, DisconnectReason.INVALID_LOGON);
+        }
+    }
+
+    @Override
+    public void onGarbledInput(boolean oversized) {
+        service.refuseLogon(this, DisconnectReason.INVALID_LOGON);
+    }
+
+    @Override
+    public void onInputSuspended() {}
+
+    @Override
+    public void onWritable() {}
+
+    @Override
+    public void onClosedByBroker() {
+        service.refuseLogon(this, DisconnectReason.CLOSED_BY_BROKER);
+    }
+}

@@ -1,0 +1,97 @@
+package io.holdfast.gateway.metrics;
+
+import io.holdfast.config.Metrics;
+import io.holdfast.fix.session.DisconnectReason;
+import io.holdfast.platform.Clock;
+import io.holdfast.protocol.sbe.NodeStatusEncoder;
+import java.util.EnumMap;
+import java.util.Locale;
+import java.util.Map;
+import org.HdrHistogram.Histogram;
+
+/** What a gateway exports, and the recent figures that {@code holdfast status} shows. */
+public final class GatewayMetrics {
+    private static final long WINDOW_NS = 1_000_000_000L;
+    private static final long MAX_LATENCY_NS = 60 * WINDOW_NS;
+
+    public final Metrics registry = new Metrics();
+    public final Metrics.Gauge loggedOnSessions = registry.addGauge("gateway_sessions", "Sessions logged on.");
+    public final Metrics.Gauge queuedBytes =
+            registry.addGauge("gateway_queued_request_bytes", "Requests that wait for their first response.");
+    public final Metrics.Gauge uncommittedBytes =
+            registry.addGauge("gateway_uncommitted_record_bytes", "Sequence records that are not yet committed.");
+    public final Metrics.Counter requests = registry.addCounter("gateway_requests", "Order requests received.");
+    public final Metrics.Counter reports = registry.addCounter("gateway_reports", "Reports sent, without resends.");
+    public final Metrics.Counter resentMessages = registry.addCounter("gateway_resent_messages", "Messages resent.");
+    public final Metrics.Counter pendingNotices =
+            registry.addCounter("gateway_pending_notices", "Requests that got a pending notice.");
+    public final Metrics.Counter unavailableRejects =
+            registry.addCounter("gateway_unavailable_rejects", "Requests refused for lack of a majority.");
+    public final Metrics.Counter throttledRequests =
+            registry.addCounter("gateway_throttled_requests", "Requests above their session's rate limit.");
+
+    private final Metrics.Counter failovers = registry.addCounter("gateway_failovers", "Leader changes settled.");
+    private final Metrics.Histogram failoverDuration = registry.addHistogram(
+            "gateway_failover_seconds", "From the old leader's last answer until nothing was in doubt.");
+    private final Metrics.Counter inDoubtOrders =
+            registry.addCounter("gateway_in_doubt_orders", "Orders in flight at a leader change.");
+    private final Metrics.Histogram responseLatency =
+            registry.addHistogram("gateway_response_seconds", "From a request's arrival to its first report.");
+    private final Map<DisconnectReason, Metrics.Counter> disconnects = new EnumMap<>(DisconnectReason.class);
+    private final Histogram recentLatency = new Histogram(1_000, MAX_LATENCY_NS, 2);
+    private final Clock clock;
+    private long windowStartNs;
+    private long recentP50Ns;
+    private long recentP99Ns;
+    private long lastFailoverTimeNs;
+    private long lastFailoverDurationNs;
+
+    public GatewayMetrics(Clock clock) {
+        this.clock = clock;
+    }
+
+    public void recordResponse(long latencyNs) {
+        responseLatency.recordDuration(latencyNs);
+        recentLatency.recordValue(Math.clamp(latencyNs, 0, MAX_LATENCY_NS));
+    }
+
+    public void recordFailover(long durationNs, int inDoubtCount) {
+        failovers.increment();
+        failoverDuration.recordDuration(durationNs);
+        inDoubtOrders.add(inDoubtCount);
+        lastFailoverTimeNs = clock.getEpochNanos();
+        lastFailoverDurationNs = durationNs;
+    }
+
+    public void recordDisconnect(DisconnectReason reason) {
+        disconnects.computeIfAbsent(reason, this::addDisconnectCounter).increment();
+    }
+
+    /** Closes the latency window once a second. */
+    public void updateWindow(long nowNs) {
+        if (nowNs - windowStartNs >= WINDOW_NS) {
+            windowStartNs = nowNs;
+            recentP50Ns = recentLatency.getValueAtPercentile(50);
+            recentP99Ns = recentLatency.getValueAtPercentile(99);
+            recentLatency.reset();
+        }
+    }
+
+    public void encodeStatus(NodeStatusEncoder status) {
+        status.sessionCount((int) loggedOnSessions.getValue())
+                .requestCount(requests.getValue())
+                .latencyP50Ns(recentP50Ns)
+                .latencyP99Ns(recentP99Ns)
+                .failoverCount((int) failovers.getValue())
+                .lastFailoverTimeNs(lastFailoverTimeNs)
+                .lastFailoverDurationNs(lastFailoverDurationNs);
+    }
+
+    private Metrics.Counter addDisconnectCounter(DisconnectReason reason) {
+        return registry.addCounter(
+                "gateway_disconnects",
+                "Broker connections closed.",
+                "reason",
+                reason.name().toLowerCase(Locale.ROOT));
+    }
+}

@@ -1,0 +1,87 @@
+package io.holdfast.gateway.order;
+
+import io.holdfast.gateway.buffer.ByteQueue;
+import io.holdfast.gateway.cluster.ClusterClient;
+import io.holdfast.protocol.Messages;
+import org.agrona.MutableDirectBuffer;
+
+/** One session's OrderRequests from arrival until their first response, oldest first. The transmitted ones lead. */
+public final class RequestQueue {
+    private static final int ARRIVAL_OFFSET = 0;
+    private static final int REQUEST_NUMBER_OFFSET = 8;
+    private static final int SEQ_NUM_OFFSET = 16;
+    private static final int LENGTH_OFFSET = 24;
+    private static final int ENTRY_HEADER_LENGTH = 28;
+
+    private final ByteQueue entries = new ByteQueue(1024);
+    private long transmitPosition;
+
+    public MutableDirectBuffer getBuffer() {
+        return entries.getBuffer();
+    }
+
+    public int getSizeBytes() {
+        return entries.getSize();
+    }
+
+    public boolean isEmpty() {
+        return entries.isEmpty();
+    }
+
+    public boolean hasUntransmitted() {
+        return transmitPosition < entries.getTail();
+    }
+
+    /** Returns the offset at which to encode the next request. */
+    public int reserveRequest() {
+        return entries.reserve(ENTRY_HEADER_LENGTH + Messages.MAX_REQUEST_LENGTH) + ENTRY_HEADER_LENGTH;
+    }
+
+    /** Adds the request that was encoded at the reserved offset. */
+    public void addRequest(int length, long seqNum, long nowNs) {
+        int offset = entries.getOffset(entries.getTail());
+        getBuffer().putLong(offset + ARRIVAL_OFFSET, nowNs);
+        getBuffer().putLong(offset + REQUEST_NUMBER_OFFSET, 0);
+        getBuffer().putLong(offset + SEQ_NUM_OFFSET, seqNum);
+        getBuffer().putInt(offset + LENGTH_OFFSET, length);
+        entries.commit(ENTRY_HEADER_LENGTH + length);
+    }
+
+    public void transmitNext(ClusterClient client) {
+        int offset = entries.getOffset(transmitPosition);
+        int length = getBuffer().getInt(offset + LENGTH_OFFSET);
+        long requestNumber = client.submit(getBuffer(), offset + ENTRY_HEADER_LENGTH, length);
+        getBuffer().putLong(offset + REQUEST_NUMBER_OFFSET, requestNumber);
+        transmitPosition += ENTRY_HEADER_LENGTH + length;
+    }
+
+    public long getHeadArrivalNs() {
+        return getBuffer().getLong(entries.getHeadOffset() + ARRIVAL_OFFSET);
+    }
+
+    /** Returns the oldest request's number, or 0 if it has not been transmitted. */
+    public long getHeadRequestNumber() {
+        return getBuffer().getLong(entries.getHeadOffset() + REQUEST_NUMBER_OFFSET);
+    }
+
+    public long getHeadSeqNum() {
+        return getBuffer().getLong(entries.getHeadOffset() + SEQ_NUM_OFFSET);
+    }
+
+    public int getHeadOffset() {
+        return entries.getHeadOffset() + ENTRY_HEADER_LENGTH;
+    }
+
+    public int getHeadLength() {
+        return getBuffer().getInt(entries.getHeadOffset() + LENGTH_OFFSET);
+    }
+
+    public void removeHead() {
+        entries.consume(ENTRY_HEADER_LENGTH + getHeadLength());
+        transmitPosition = Math.max(transmitPosition, entries.getHead());
+    }
+
+    public void shrink() {
+        entries.shrink();
+    }
+}

@@ -1,0 +1,386 @@
+package io.holdfast.gateway.session;
+
+import io.holdfast.fix.codec.FixMessage;
+import io.holdfast.fix.codec.FixWriter;
+import io.holdfast.fix.codec.Tags;
+import io.holdfast.fix.session.DisconnectReason;
+import io.holdfast.fix.session.FixSession;
+import io.holdfast.fix.session.LogonRequest;
+import io.holdfast.fix.session.SessionHost;
+import io.holdfast.fix.session.SessionIdentity;
+import io.holdfast.fix.venue.RequestTranslator;
+import io.holdfast.gateway.broker.BrokerSocket;
+import io.holdfast.gateway.broker.OutputQueue;
+import io.holdfast.gateway.broker.SocketListener;
+import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One epoch of a FIX session: from its committed Logon until its connection is gone, its requests have settled and its
+ * closing record is appended. It joins the socket, the session protocol, the order flow and the numbering.
+ */
+public final class ActiveSession implements SocketListener, SessionHost {
+    private static final Logger LOG = LoggerFactory.getLogger(ActiveSession.class);
+    private static final int PAUSE_BACKLOG_BYTES = 128 * 1024;
+    private static final int RESUME_BACKLOG_BYTES = 32 * 1024;
+    private static final int MAX_INPUT_BACKLOG_BYTES = 1024 * 1024;
+    private static final int MAX_HELD_MESSAGES = 1024;
+    private static final int LEASE_RESERVE_DIVISOR = 16;
+    private static final long WATERMARK_INTERVAL_NS = 500_000_000L;
+
+    /** Membership of the scheduler's queues. */
+    boolean queuedForWork;
+
+    boolean queuedForTransmit;
+
+    private final SessionContext context;
+    private final SessionScheduler scheduler;
+    private final SessionEntry entry;
+    private final LogonGrant grant;
+    private final SessionIdentity identity;
+    private final BrokerSocket socket;
+    private final OutputQueue output;
+    private final DeliveryTracker delivery;
+    private final OutboundSequence outbound;
+    private final OrderFlow flow;
+    private final Resender resender;
+    private final ReportSubscription subscription;
+    private final FixSession protocol;
+    private State state = State.CONNECTED;
+    private @Nullable DisconnectReason closeReason;
+    private @Nullable LogonRequest restartLogon;
+    private boolean ordersLoaded;
+    private long nextWatermarkNs;
+
+    private enum State {
+        CONNECTED,
+        /** The socket is closed or handed on; requests are still settling. */
+        SETTLING,
+        FINISHED
+    }
+
+    ActiveSession(
+            SessionContext context,
+            SessionScheduler scheduler,
+            SessionEntry entry,
+            BrokerSocket socket,
+            LogonRequest logon,
+            LogonGrant grant) {
+        this.context = context;
+        this.scheduler = scheduler;
+        this.entry = entry;
+        this.socket = socket;
+        this.grant = grant;
+        long nowNs = context.getNowNs();
+        identity = entry.createIdentity();
+        output = new OutputQueue(socket);
+        delivery = new DeliveryTracker(grant, nowNs);
+        flow = new OrderFlow(context, entry, grant);
+        protocol = new FixSession(this, identity, context.rules, logon, grant.nextInboundSeqNum(), nowNs);
+        MessageEncoder encoder = new MessageEncoder(context, entry.getSessionId(), identity);
+        outbound = new OutboundSequence(
+                context, entry.getSessionId(), grant, encoder, output, delivery, this::getDurableInboundSeqNum);
+        resender = new Resender(context, this, encoder, output, delivery);
+        subscription = new ReportSubscription(context, entry.getSessionId(), grant.sessionEpoch());
+        ordersLoaded = grant.lastReportIndex() == 0;
+        nextWatermarkNs = nowNs + WATERMARK_INTERVAL_NS;
+        if (logon.nextExpectedSeqNum() == grant.replySeqNum()) {
+            delivery.onRecovered(grant.replyReportIndex());
+        }
+    }
+
+    void start() {
+        socket.setListener(this);
+        protocol.answerLogon();
+        socket.processInput();
+    }
+
+    int getSessionId() {
+        return entry.getSessionId();
+    }
+
+    public int getEpoch() {
+        return grant.sessionEpoch();
+    }
+
+    public boolean isConnected() {
+        return state == State.CONNECTED;
+    }
+
+    boolean isFinished() {
+        return state == State.FINISHED;
+    }
+
+    /** Logs the broker out once its requests are answered. */
+    public void logOut(String text) {
+        protocol.logOut(text, DisconnectReason.LOGOUT_BY_VENUE);
+        scheduler.scheduleWork(this);
+    }
+
+    /** Ends an epoch that a later Logon has fenced. The new owner asks the broker for whatever was not applied. */
+    public void onTakenOver() {
+        disconnect(DisconnectReason.TAKEN_OVER, false);
+        flow.removeAll();
+    }
+
+    public void onLocalMessageCommitted() {
+        outbound.onLocalMessageCommitted();
+    }
+
+    /** Numbers and queues a report if it is the next one. Any other is a repeat, or comes again after a pause. */
+    public void onReport(long reportIndex, DirectBuffer buffer, int offset) {
+        if (reportIndex != outbound.getReportIndex() + 1 || !subscription.isOpen() || !canSendReports()) {
+            return;
+        }
+        outbound.sendReport(buffer, offset);
+        flow.onReport(reportIndex, buffer, offset);
+        context.metrics.reports.increment();
+        onOutputQueued();
+        if (output.getBacklogBytes() >= PAUSE_BACKLOG_BYTES) {
+            flushOutput();
+            if (output.getBacklogBytes() >= PAUSE_BACKLOG_BYTES) {
+                subscription.close();
+            }
+        }
+    }
+
+    void onLeaderChanged() {
+        subscription.close();
+        resumeSubscription();
+    }
+
+    /** Transmits up to {@code maxCount} requests. Returns true if more are queued. */
+    boolean transmitRequests(int maxCount) {
+        flow.transmitRequests(maxCount);
+        return flow.hasUntransmitted();
+    }
+
+    /** Does what has become possible. Returns true while the session waits for something that sends it no event. */
+    boolean doWork() {
+        if (state == State.FINISHED) {
+            return false;
+        }
+        flow.respondToLateRequests(outbound);
+        if (state == State.SETTLING) {
+            return continueSettling();
+        }
+        if (socket.isInputSuspended()) {
+            socket.processInput();
+        }
+        boolean isEnding = protocol.continueEnding(context.getNowNs());
+        flushOutput();
+        while (resender.continueResend()) {
+            flushOutput();
+        }
+        resumeSubscription();
+        if (state == State.CONNECTED && output.isEmpty() && resender.isIdle()) {
+            closeIfRequested();
+        }
+        return isEnding
+                || state == State.SETTLING
+                || output.getHoldCount() > 0
+                || !resender.isIdle()
+                || flow.isResponseDue();
+    }
+
+    void onTimer(long nowNs) {
+        if (flow.isResponseDue()) {
+            scheduler.scheduleWork(this);
+        }
+        if (state != State.CONNECTED) {
+            return;
+        }
+        if (output.getStalledNs(nowNs) >= context.slowReaderTimeoutNs) {
+            disconnect(DisconnectReason.SLOW_READER, false);
+            return;
+        }
+        protocol.onTimer(nowNs, socket.isInputSuspended());
+        if (!protocol.canAcceptMessage() || !subscription.isOpen()) {
+            scheduler.scheduleWork(this);
+        }
+        if (nowNs - nextWatermarkNs >= 0) {
+            nextWatermarkNs = nowNs + WATERMARK_INTERVAL_NS;
+            runHousekeeping(nowNs);
+        }
+    }
+
+    @Override
+    public boolean canAcceptMessage() {
+        return protocol.canAcceptMessage()
+                && !flow.isFull()
+                && !resender.isFull()
+                && !context.records.isFull()
+                && output.getHoldCount() < MAX_HELD_MESSAGES
+                && output.getBacklogBytes() < MAX_INPUT_BACKLOG_BYTES
+                && outbound.getRemainingLease() > context.client.getSequenceLease() / LEASE_RESERVE_DIVISOR;
+    }
+
+    @Override
+    public void onMessage(FixMessage message, int offset, int length) {
+        protocol.onMessage(message, offset, length, context.getNowNs(), context.getEpochNs());
+        if (!protocol.canAcceptMessage() || context.client.getLeaderLink() == null) {
+            scheduler.scheduleWork(this);
+        }
+    }
+
+    @Override
+    public void onGarbledInput(boolean oversized) {
+        if (oversized) {
+            protocol.onOversizedMessage();
+            scheduler.scheduleWork(this);
+        }
+    }
+
+    @Override
+    public void onInputSuspended() {
+        scheduler.scheduleWork(this);
+    }
+
+    @Override
+    public void onWritable() {
+        output.onWritable();
+        scheduler.scheduleWork(this);
+    }
+
+    @Override
+    public void onClosedByBroker() {
+        disconnect(closeReason == null ? DisconnectReason.CLOSED_BY_BROKER : closeReason, false);
+    }
+
+    @Override
+    public FixWriter beginMessage(int msgType) {
+        return outbound.beginSessionMessage(msgType);
+    }
+
+    @Override
+    public void sendMessage() {
+        outbound.finishSessionMessage();
+        onOutputQueued();
+    }
+
+    @Override
+    public long getNextOutboundSeqNum() {
+        return outbound.getNextSeqNum();
+    }
+
+    @Override
+    public void onApplicationMessage(FixMessage message) {
+        if (!RequestTranslator.isRequest(message.getMsgType())) {
+            int length = context.lateResponder.encodeUnsupportedReject(
+                    message.getLong(Tags.MSG_SEQ_NUM), message.getString(Tags.MSG_TYPE), context.getEpochNs());
+            outbound.sendLocalMessage(context.lateResponder.getResponse(), length);
+            onOutputQueued();
+        } else if (flow.addRequest(message, identity.getVersion(), protocol.isResentFromEarlierConnection(message))) {
+            scheduler.scheduleTransmit(this);
+        } else {
+            protocol.rejectMessage(message, context.translator.getRejectReason(), context.translator.getRefTag());
+        }
+    }
+
+    @Override
+    public void resendMessages(long beginSeqNum, long endSeqNum) {
+        resender.addRange(beginSeqNum, endSeqNum, outbound.appendWatermark());
+        scheduler.scheduleWork(this);
+    }
+
+    @Override
+    public boolean hasUnansweredRequests() {
+        return !flow.isEmpty();
+    }
+
+    @Override
+    public void restartSession(LogonRequest logon) {
+        restartLogon = logon;
+    }
+
+    @Override
+    public void disconnect(DisconnectReason reason, boolean afterOutput) {
+        scheduler.scheduleWork(this);
+        if (afterOutput) {
+            closeReason = reason;
+        } else if (state == State.CONNECTED) {
+            socket.close();
+            context.metrics.recordDisconnect(reason);
+            LOG.info("{} disconnected: {}", entry.getDefinition().senderCompId(), reason);
+            startSettling();
+        }
+    }
+
+    private long getDurableInboundSeqNum() {
+        return flow.getFirstSeqNum(protocol.getNextInboundSeqNum());
+    }
+
+    private boolean canSendReports() {
+        return state == State.CONNECTED && protocol.canSendMessage();
+    }
+
+    private void onOutputQueued() {
+        protocol.onMessageSent(context.getNowNs());
+        scheduler.scheduleWork(this);
+    }
+
+    private void resumeSubscription() {
+        if (!subscription.isOpen() && canSendReports() && output.getBacklogBytes() < RESUME_BACKLOG_BYTES) {
+            subscription.openAt(outbound.getReportIndex() + 1);
+        }
+    }
+
+    private void flushOutput() {
+        if (outbound.getRemainingLease() <= 0) {
+            disconnect(DisconnectReason.LEASE_EXHAUSTED, false);
+        }
+        if (state != State.CONNECTED) {
+            return;
+        }
+        output.flush(context.records.getReleasedPosition(), resender.getBarrierPosition(), context.getNowNs());
+        if (output.hasFailed()) {
+            onClosedByBroker();
+        } else if (output.getBacklogBytes() == 0) {
+            delivery.onWritten(outbound.getReportIndex());
+        }
+    }
+
+    private void closeIfRequested() {
+        if (closeReason != null) {
+            disconnect(closeReason, false);
+        } else if (restartLogon != null) {
+            startSettling();
+            scheduler.restartLogon(socket, entry, restartLogon);
+        }
+    }
+
+    private void runHousekeeping(long nowNs) {
+        if (resender.isIdle()) {
+            delivery.onIdle(nowNs);
+        }
+        if (context.client.getLeaderLink() != null) {
+            outbound.appendWatermarkIfChanged();
+        }
+        if (!ordersLoaded) {
+            ordersLoaded = true;
+            context.openOrderFetches.schedule(new OpenOrderLoader(context, this, flow.getOrders()));
+        }
+        output.shrink();
+        flow.shrink();
+    }
+
+    private void startSettling() {
+        state = State.SETTLING;
+        subscription.close();
+        context.metrics.loggedOnSessions.setValue(context.metrics.loggedOnSessions.getValue() - 1);
+    }
+
+    /** The closing record must follow every request of the epoch, so that cancel-on-disconnect covers them all. */
+    private boolean continueSettling() {
+        flow.removeCommitted();
+        if (!flow.isEmpty()) {
+            return true;
+        }
+        outbound.appendClosingRecord();
+        state = State.FINISHED;
+        entry.setActive(null);
+        return false;
+    }
+}

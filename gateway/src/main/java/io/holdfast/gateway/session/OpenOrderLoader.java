@@ -1,0 +1,67 @@
+package io.holdfast.gateway.session;
+
+import static io.holdfast.protocol.Messages.HEADER_LENGTH;
+import static io.holdfast.protocol.Messages.LENGTH_PREFIX_SIZE;
+
+import io.holdfast.gateway.cluster.Fetch;
+import io.holdfast.gateway.order.OrderCache;
+import io.holdfast.protocol.sbe.FetchOpenOrdersEncoder;
+import io.holdfast.protocol.sbe.FetchStatus;
+import io.holdfast.protocol.sbe.OpenOrdersDecoder;
+import org.agrona.DirectBuffer;
+import org.agrona.MutableDirectBuffer;
+
+/** Fills a session's {@link OrderCache}, in the background, with the orders left open by its earlier connections. */
+final class OpenOrderLoader implements Fetch {
+    private final SessionContext context;
+    private final ActiveSession session;
+    private final OrderCache cache;
+    private final long minAppliedIndex;
+    private long cursor;
+
+    OpenOrderLoader(SessionContext context, ActiveSession session, OrderCache cache) {
+        this.context = context;
+        this.session = session;
+        this.cache = cache;
+        minAppliedIndex = context.client.getWitnessedIndex();
+    }
+
+    @Override
+    public boolean isNeeded() {
+        return session.isConnected();
+    }
+
+    @Override
+    public long getMinAppliedIndex() {
+        return minAppliedIndex;
+    }
+
+    @Override
+    public int encodeRequest(MutableDirectBuffer buffer, long fetchId) {
+        return HEADER_LENGTH
+                + new FetchOpenOrdersEncoder()
+                        .wrapAndApplyHeader(buffer, 0, context.headerEncoder)
+                        .fetchId(fetchId)
+                        .sessionId(session.getSessionId())
+                        .cursor(cursor)
+                        .encodedLength();
+    }
+
+    @Override
+    public boolean onReply(DirectBuffer buffer, int offset) {
+        OpenOrdersDecoder reply = new OpenOrdersDecoder().wrapAndApplyHeader(buffer, offset, context.headerDecoder);
+        if (reply.status() != FetchStatus.OK) {
+            return false;
+        }
+        int position = reply.limit() + OpenOrdersDecoder.ordersHeaderLength();
+        int limit = position + reply.ordersLength();
+        for (; position < limit; position += LENGTH_PREFIX_SIZE + buffer.getInt(position)) {
+            context.orderTracker.loadOpenOrder(cache, buffer, position + LENGTH_PREFIX_SIZE, context.getNowNs());
+        }
+        cursor = reply.cursor();
+        if (cursor != 0) {
+            context.openOrderFetches.schedule(this);
+        }
+        return true;
+    }
+}

@@ -1,0 +1,123 @@
+package io.holdfast.gateway.session;
+
+import io.holdfast.fix.codec.FixWriter;
+import io.holdfast.gateway.broker.OutputQueue;
+import io.holdfast.protocol.sbe.Flag;
+import io.holdfast.protocol.sbe.SequenceRecordEncoder;
+import java.util.function.LongSupplier;
+import org.agrona.DirectBuffer;
+
+/**
+ * Assigns the outbound MsgSeqNums of one session epoch. A report takes the next number as it is; a local message takes
+ * it together with a sequence record, and is held until that record is released. See docs/sequence-numbers.md.
+ */
+final class OutboundSequence {
+    private final SessionContext context;
+    private final int sessionId;
+    private final LogonGrant grant;
+    private final MessageEncoder encoder;
+    private final OutputQueue output;
+    private final DeliveryTracker delivery;
+    private final LongSupplier durableInboundSeqNum;
+    private long nextSeqNum;
+    private long reportIndex;
+    private long uncommittedLocalCount;
+    private long recordedProgress;
+
+    OutboundSequence(
+            SessionContext context,
+            int sessionId,
+            LogonGrant grant,
+            MessageEncoder encoder,
+            OutputQueue output,
+            DeliveryTracker delivery,
+            LongSupplier durableInboundSeqNum) {
+        this.context = context;
+        this.sessionId = sessionId;
+        this.grant = grant;
+        this.encoder = encoder;
+        this.output = output;
+        this.delivery = delivery;
+        this.durableInboundSeqNum = durableInboundSeqNum;
+        nextSeqNum = grant.replySeqNum();
+        reportIndex = grant.replyReportIndex();
+    }
+
+    long getNextSeqNum() {
+        return nextSeqNum;
+    }
+
+    /** Returns the index of the last report that has a number. */
+    long getReportIndex() {
+        return reportIndex;
+    }
+
+    /** Returns how many more local messages may be sent before a takeover could reuse their numbers. */
+    long getRemainingLease() {
+        return context.client.getSequenceLease() - uncommittedLocalCount;
+    }
+
+    void onLocalMessageCommitted() {
+        uncommittedLocalCount--;
+    }
+
+    void sendReport(DirectBuffer buffer, int offset) {
+        boolean possResend = ++reportIndex <= grant.possResendReportIndex();
+        encoder.writeStoredMessage(output.getMessages(), nextSeqNum++, buffer, offset, false, possResend);
+    }
+
+    FixWriter beginSessionMessage(int msgType) {
+        // The Logon entry is itself the record of the reply.
+        if (nextSeqNum != grant.replySeqNum()) {
+            beginLocalRecord();
+            output.holdUntil(context.recordWriter.appendRecord());
+        }
+        return encoder.beginMessage(output.getMessages(), msgType, nextSeqNum++);
+    }
+
+    void finishSessionMessage() {
+        encoder.finishMessage(output.getMessages());
+    }
+
+    /** Sends the PendingNotice or BusinessReject at the start of {@code body}, which a resend will reproduce. */
+    void sendLocalMessage(DirectBuffer body, int length) {
+        beginLocalRecord();
+        output.holdUntil(context.recordWriter.appendRecord(body, length));
+        encoder.writeStoredMessage(output.getMessages(), nextSeqNum++, body, 0, false, false);
+    }
+
+    /** Records the numbering so far and returns the watermark's position in the record stream. */
+    long appendWatermark() {
+        beginRecord();
+        return context.recordWriter.appendRecord();
+    }
+
+    void appendWatermarkIfChanged() {
+        if (measureProgress() != recordedProgress) {
+            appendWatermark();
+        }
+    }
+
+    void appendClosingRecord() {
+        beginRecord().closesSession(Flag.TRUE);
+        context.recordWriter.appendRecord();
+    }
+
+    private void beginLocalRecord() {
+        uncommittedLocalCount++;
+        beginRecord().seqNum(nextSeqNum);
+    }
+
+    private SequenceRecordEncoder beginRecord() {
+        recordedProgress = measureProgress();
+        return context.recordWriter
+                .beginRecord(sessionId, grant.sessionEpoch(), reportIndex)
+                .nextInboundSeqNum(durableInboundSeqNum.getAsLong())
+                .deliveredReportIndex(delivery.getDeliveredReportIndex());
+    }
+
+    /** Sums the three values of a watermark. Each only rises, so the sum changes exactly when one of them does. */
+    private long measureProgress() {
+        return reportIndex + durableInboundSeqNum.getAsLong() + delivery.getDeliveredReportIndex();
+    }
+}

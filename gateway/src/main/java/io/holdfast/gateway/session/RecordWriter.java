@@ -1,0 +1,49 @@
+package io.holdfast.gateway.session;
+
+import io.holdfast.gateway.journal.RecordStream;
+import io.holdfast.protocol.Messages;
+import io.holdfast.protocol.sbe.Flag;
+import io.holdfast.protocol.sbe.MessageHeaderEncoder;
+import io.holdfast.protocol.sbe.SequenceRecordEncoder;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** Encodes SequenceRecords and appends them to the record stream. */
+public final class RecordWriter {
+    private final RecordStream records;
+    private final UnsafeBuffer buffer = new UnsafeBuffer(new byte[2 * Messages.MAX_REQUEST_LENGTH]);
+    private final SequenceRecordEncoder encoder = new SequenceRecordEncoder();
+    private final MessageHeaderEncoder headerEncoder = new MessageHeaderEncoder();
+
+    RecordWriter(RecordStream records) {
+        this.records = records;
+    }
+
+    /** Closes an epoch whose Logon was committed after its connection had gone. */
+    public void closeUnusedEpoch(int sessionId, LogonGrant grant) {
+        beginRecord(sessionId, grant.sessionEpoch(), grant.replyReportIndex()).closesSession(Flag.TRUE);
+        appendRecord();
+    }
+
+    /** Starts a watermark, whose other fields the caller may then set. */
+    SequenceRecordEncoder beginRecord(int sessionId, int sessionEpoch, long reportIndex) {
+        return encoder.wrapAndApplyHeader(buffer, 0, headerEncoder)
+                .sessionId(sessionId)
+                .sessionEpoch(sessionEpoch)
+                .seqNum(0)
+                .reportIndex(reportIndex)
+                .nextInboundSeqNum(0)
+                .deliveredReportIndex(0)
+                .closesSession(Flag.FALSE);
+    }
+
+    /** Appends the record without a body and returns its end position in the stream. */
+    long appendRecord() {
+        return appendRecord(buffer, 0);
+    }
+
+    long appendRecord(DirectBuffer body, int bodyLength) {
+        encoder.putBody(body, 0, bodyLength);
+        return records.append(buffer, 0, Messages.HEADER_LENGTH + encoder.encodedLength());
+    }
+}

@@ -1,0 +1,167 @@
+package io.holdfast.gateway.session;
+
+import static io.holdfast.protocol.Messages.HEADER_LENGTH;
+import static io.holdfast.protocol.Messages.LENGTH_PREFIX_SIZE;
+
+import io.holdfast.gateway.broker.OutputQueue;
+import io.holdfast.gateway.buffer.ByteQueue;
+import io.holdfast.gateway.cluster.Fetch;
+import io.holdfast.protocol.sbe.FetchResendEncoder;
+import io.holdfast.protocol.sbe.FetchStatus;
+import io.holdfast.protocol.sbe.Flag;
+import io.holdfast.protocol.sbe.ResendBatchDecoder;
+import io.holdfast.protocol.sbe.ResendItemDecoder;
+import java.util.ArrayDeque;
+import org.agrona.DirectBuffer;
+import org.agrona.MutableDirectBuffer;
+
+/**
+ * Serves one connection's ResendRequests in order. It holds one batch at a time and fetches the next only when the
+ * socket has taken it, so a resend of any length runs in constant memory at the broker's pace.
+ */
+final class Resender implements Fetch {
+    private static final int MAX_QUEUED_RANGES = 16;
+
+    /** New messages wait behind a resend for this long, and then pass between its batches. */
+    private static final long MAX_BARRIER_NS = 1_000_000_000L;
+
+    private final SessionContext context;
+    private final ActiveSession session;
+    private final MessageEncoder encoder;
+    private final OutputQueue output;
+    private final DeliveryTracker delivery;
+    private final ArrayDeque<Range> ranges = new ArrayDeque<>(1);
+    private final FetchResendEncoder request = new FetchResendEncoder();
+    private final ResendBatchDecoder batch = new ResendBatchDecoder();
+    private final ResendItemDecoder item = new ResendItemDecoder();
+    private boolean fetching;
+    private long lastReportIndex;
+
+    /** One request. It starts when the output before it is written and its watermark is released. */
+    private static final class Range {
+        private long nextSeqNum;
+        private long endSeqNum;
+        private long outputPosition;
+        private long watermarkPosition;
+        private long requestedNs;
+    }
+
+    Resender(
+            SessionContext context,
+            ActiveSession session,
+            MessageEncoder encoder,
+            OutputQueue output,
+            DeliveryTracker delivery) {
+        this.context = context;
+        this.session = session;
+        this.encoder = encoder;
+        this.output = output;
+        this.delivery = delivery;
+    }
+
+    boolean isIdle() {
+        return ranges.isEmpty();
+    }
+
+    boolean isFull() {
+        return ranges.size() >= MAX_QUEUED_RANGES;
+    }
+
+    void addRange(long beginSeqNum, long endSeqNum, long watermarkPosition) {
+        Range range = new Range();
+        range.nextSeqNum = beginSeqNum;
+        range.endSeqNum = endSeqNum;
+        range.outputPosition = output.getMessages().getTail();
+        range.watermarkPosition = watermarkPosition;
+        range.requestedNs = context.getNowNs();
+        ranges.add(range);
+    }
+
+    /** Returns the output position from which new messages must wait for the resend. */
+    long getBarrierPosition() {
+        Range range = ranges.peek();
+        return range == null || context.getNowNs() - range.requestedNs >= MAX_BARRIER_NS
+                ? Long.MAX_VALUE
+                : range.outputPosition;
+    }
+
+    /** Moves on once the socket has taken the current batch. Returns true if a range was completed. */
+    boolean continueResend() {
+        Range range = ranges.peek();
+        if (range == null || fetching || !output.getResentMessages().isEmpty()) {
+            return false;
+        }
+        delivery.onRecovered(lastReportIndex);
+        if (range.nextSeqNum > range.endSeqNum) {
+            ranges.remove();
+            return true;
+        }
+        if (output.getMessages().getHead() >= range.outputPosition
+                && context.records.getReleasedPosition() >= range.watermarkPosition) {
+            fetching = true;
+            context.resendFetches.schedule(this);
+        }
+        return false;
+    }
+
+    @Override
+    public boolean isNeeded() {
+        return session.isConnected();
+    }
+
+    @Override
+    public long getMinAppliedIndex() {
+        return 0;
+    }
+
+    @Override
+    public int encodeRequest(MutableDirectBuffer buffer, long fetchId) {
+        Range range = ranges.element();
+        request.wrapAndApplyHeader(buffer, 0, context.headerEncoder)
+                .fetchId(fetchId)
+                .sessionId(session.getSessionId())
+                .sessionEpoch(session.getEpoch())
+                .fromSeqNum(range.nextSeqNum)
+                .toSeqNum(range.endSeqNum);
+        return HEADER_LENGTH + request.encodedLength();
+    }
+
+    @Override
+    public boolean onReply(DirectBuffer buffer, int offset) {
+        FetchStatus status =
+                batch.wrapAndApplyHeader(buffer, offset, context.headerDecoder).status();
+        if (status == FetchStatus.STALE_EPOCH) {
+            session.onTakenOver();
+        }
+        if (status != FetchStatus.OK) {
+            return false;
+        }
+        Range range = ranges.element();
+        int position = batch.limit() + ResendBatchDecoder.itemsHeaderLength();
+        int limit = position + batch.itemsLength();
+        for (; position < limit; position += LENGTH_PREFIX_SIZE + buffer.getInt(position)) {
+            resendItem(range, buffer, position + LENGTH_PREFIX_SIZE);
+        }
+        fillGap(range, batch.nextSeqNum());
+        fetching = false;
+        return true;
+    }
+
+    private void resendItem(Range range, DirectBuffer buffer, int offset) {
+        item.wrapAndApplyHeader(buffer, offset, context.headerDecoder);
+        fillGap(range, item.seqNum());
+        int messageOffset = item.limit() + ResendItemDecoder.messageHeaderLength();
+        ByteQueue queue = output.getResentMessages();
+        encoder.writeStoredMessage(
+                queue, range.nextSeqNum++, buffer, messageOffset, true, item.possResend() == Flag.TRUE);
+        lastReportIndex = Math.max(lastReportIndex, item.reportIndex());
+        context.metrics.resentMessages.increment();
+    }
+
+    private void fillGap(Range range, long newSeqNum) {
+        if (newSeqNum > range.nextSeqNum) {
+            encoder.writeGapFill(output.getResentMessages(), range.nextSeqNum, newSeqNum);
+            range.nextSeqNum = newSeqNum;
+        }
+    }
+}

@@ -1,0 +1,96 @@
+package io.holdfast.gateway.session;
+
+import io.holdfast.config.GatewaySettings;
+import io.holdfast.fix.codec.FixWriter;
+import io.holdfast.fix.session.SessionRules;
+import io.holdfast.fix.venue.ReportEncoder;
+import io.holdfast.fix.venue.RequestTranslator;
+import io.holdfast.gateway.cluster.ClusterClient;
+import io.holdfast.gateway.cluster.FetchScheduler;
+import io.holdfast.gateway.journal.RecordStream;
+import io.holdfast.gateway.metrics.GatewayMetrics;
+import io.holdfast.gateway.order.OrderCache;
+import io.holdfast.gateway.order.OrderTracker;
+import io.holdfast.platform.Clock;
+import io.holdfast.platform.Environment;
+import io.holdfast.protocol.sbe.MessageHeaderDecoder;
+import io.holdfast.protocol.sbe.MessageHeaderEncoder;
+
+/** The services and codecs that all sessions of one event loop share. */
+public final class SessionContext {
+    private static final int RESEND_FETCH_COUNT = 2;
+    private static final long OPEN_ORDER_FETCH_PAUSE_NS = 2_000_000L;
+
+    public final ClusterClient client;
+    public final GatewayMetrics metrics;
+    public final SessionDirectory directory;
+    public final SessionRules rules;
+    public final FetchScheduler resendFetches;
+    public final FetchScheduler openOrderFetches;
+    public final RecordWriter recordWriter;
+
+    final RecordStream records;
+    final long slowReaderTimeoutNs;
+    final OrderCache.Shared orderCacheShared;
+    final LateResponder lateResponder;
+    final OrderTracker orderTracker = new OrderTracker();
+    final RequestTranslator translator = new RequestTranslator();
+    final ReportEncoder reportEncoder = new ReportEncoder();
+    final FixWriter writer = new FixWriter();
+    final MessageHeaderDecoder headerDecoder = new MessageHeaderDecoder();
+    final MessageHeaderEncoder headerEncoder = new MessageHeaderEncoder();
+
+    private final Clock clock;
+    private boolean timeIsCurrent;
+    private long nowNs;
+    private long epochNs;
+
+    public SessionContext(
+            Environment environment,
+            GatewaySettings settings,
+            ClusterClient client,
+            RecordStream records,
+            SessionDirectory directory,
+            GatewayMetrics metrics) {
+        this.client = client;
+        this.records = records;
+        this.directory = directory;
+        this.metrics = metrics;
+        clock = environment.getClock();
+        rules = new SessionRules(settings.sendingTimeTolerance().toNanos());
+        slowReaderTimeoutNs = settings.slowReaderTimeout().toNanos();
+        orderCacheShared = new OrderCache.Shared(environment.getRandom().nextLong());
+        resendFetches = new FetchScheduler(client, RESEND_FETCH_COUNT, 0, clock.getNanoTime());
+        openOrderFetches = new FetchScheduler(client, 1, OPEN_ORDER_FETCH_PAUSE_NS, clock.getNanoTime());
+        recordWriter = new RecordWriter(records);
+        lateResponder = new LateResponder(client, records, orderTracker, metrics);
+    }
+
+    /** Tells whether Logons can be served: the journal is committed and the session definitions have arrived. */
+    public boolean isReady() {
+        return records.isRecovered() && client.isDirectoryCurrent();
+    }
+
+    /** Makes the next time query read the clock. Called at the end of each event loop iteration. */
+    public void expireTime() {
+        timeIsCurrent = false;
+    }
+
+    public long getNowNs() {
+        refreshTime();
+        return nowNs;
+    }
+
+    public long getEpochNs() {
+        refreshTime();
+        return epochNs;
+    }
+
+    private void refreshTime() {
+        if (!timeIsCurrent) {
+            timeIsCurrent = true;
+            nowNs = clock.getNanoTime();
+            epochNs = clock.getEpochNanos();
+        }
+    }
+}

@@ -1,0 +1,59 @@
+package io.holdfast.gateway.session;
+
+import io.holdfast.config.SessionDefinition;
+import io.holdfast.fix.session.SessionIdentity;
+import io.holdfast.gateway.order.RateLimiter;
+import org.jspecify.annotations.Nullable;
+
+/** A configured FIX session, and what outlives its connections at this gateway. */
+public final class SessionEntry {
+    private final int sessionId;
+    private final RateLimiter orderLimiter = new RateLimiter();
+    private final RateLimiter cancelLimiter = new RateLimiter();
+    private SessionDefinition definition;
+    private @Nullable ActiveSession active;
+    private int lastOwnedEpoch;
+
+    SessionEntry(int sessionId, SessionDefinition definition) {
+        this.sessionId = sessionId;
+        this.definition = definition;
+    }
+
+    public int getSessionId() {
+        return sessionId;
+    }
+
+    public SessionDefinition getDefinition() {
+        return definition;
+    }
+
+    public SessionIdentity createIdentity() {
+        return new SessionIdentity(definition.fixVersion(), definition.senderCompId(), definition.targetCompId());
+    }
+
+    /** Returns the epoch in progress, which may outlast its connection by the time that its requests take to settle. */
+    public @Nullable ActiveSession getActive() {
+        return active;
+    }
+
+    void setDefinition(SessionDefinition definition) {
+        this.definition = definition;
+    }
+
+    void setActive(@Nullable ActiveSession active) {
+        this.active = active;
+    }
+
+    /** Notes that this process has handled the Logon of {@code epoch}. Returns false if it already had. */
+    public boolean claimEpoch(int epoch) {
+        boolean isNew = epoch > lastOwnedEpoch;
+        lastOwnedEpoch = Math.max(lastOwnedEpoch, epoch);
+        return isNew;
+    }
+
+    boolean tryAcquireRate(boolean isCancel, long nowNs) {
+        return isCancel
+                ? cancelLimiter.tryAcquire(definition.limits().maxCancelsPerSecond(), nowNs)
+                : orderLimiter.tryAcquire(definition.limits().maxOrdersPerSecond(), nowNs);
+    }
+}

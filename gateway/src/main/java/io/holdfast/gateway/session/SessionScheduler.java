@@ -1,0 +1,124 @@
+package io.holdfast.gateway.session;
+
+import io.holdfast.fix.session.LogonRequest;
+import io.holdfast.gateway.broker.BrokerSocket;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import org.agrona.collections.ArrayListUtil;
+
+/** Gives the active sessions their turns: at the cluster client's window, at their sockets and at their timers. */
+public final class SessionScheduler {
+    /** Requests that one session may transmit before the next one's turn. */
+    private static final int TRANSMIT_QUANTUM = 16;
+
+    private static final long TIMER_SCAN_PERIOD_NS = 50_000_000L;
+    private static final long TIMER_STEP_NS = 1_000_000L;
+
+    private final SessionContext context;
+    private final LogonRestarter restarter;
+    private final ArrayList<ActiveSession> sessions = new ArrayList<>();
+    private final ArrayDeque<ActiveSession> transmitQueue = new ArrayDeque<>();
+    private final ArrayDeque<ActiveSession> workQueue = new ArrayDeque<>();
+    private int timerCursor;
+    private long timerCredit;
+    private long lastTimerNs;
+
+    /** Takes over a connection whose broker has asked for a sequence reset while logged on. */
+    public interface LogonRestarter {
+        void restartLogon(BrokerSocket socket, SessionEntry entry, LogonRequest logon);
+    }
+
+    public SessionScheduler(SessionContext context, LogonRestarter restarter) {
+        this.context = context;
+        this.restarter = restarter;
+    }
+
+    /** Starts the epoch that a committed Logon has granted, and answers that Logon. */
+    public void startSession(SessionEntry entry, BrokerSocket socket, LogonRequest logon, LogonGrant grant) {
+        ActiveSession session = new ActiveSession(context, this, entry, socket, logon, grant);
+        entry.setActive(session);
+        sessions.add(session);
+        context.metrics.loggedOnSessions.setValue(context.metrics.loggedOnSessions.getValue() + 1);
+        session.start();
+    }
+
+    public boolean hasSessions() {
+        return !sessions.isEmpty();
+    }
+
+    public void logOutAll(String text) {
+        List.copyOf(sessions).forEach(session -> session.logOut(text));
+    }
+
+    public void onLeaderChanged() {
+        for (int index = 0; index < sessions.size(); index++) {
+            sessions.get(index).onLeaderChanged();
+        }
+    }
+
+    /** Drains the sessions' queues round-robin into the cluster client's window. */
+    public void transmitRequests() {
+        while (!transmitQueue.isEmpty() && context.client.hasWindow()) {
+            ActiveSession session = transmitQueue.remove();
+            session.queuedForTransmit = session.transmitRequests(TRANSMIT_QUANTUM);
+            if (session.queuedForTransmit) {
+                transmitQueue.add(session);
+            }
+        }
+    }
+
+    /** Tells whether a session waits for something that sends it no event. */
+    public boolean hasWaitingSessions() {
+        return !workQueue.isEmpty();
+    }
+
+    /** Runs the timers that are due, then every session that has work. */
+    public void doWork(long nowNs) {
+        runTimers(nowNs);
+        for (int remaining = workQueue.size(); remaining > 0; remaining--) {
+            ActiveSession session = workQueue.remove();
+            session.queuedForWork = false;
+            if (session.doWork()) {
+                scheduleWork(session);
+            }
+        }
+    }
+
+    void scheduleWork(ActiveSession session) {
+        if (!session.queuedForWork) {
+            session.queuedForWork = true;
+            workQueue.add(session);
+        }
+    }
+
+    void scheduleTransmit(ActiveSession session) {
+        if (!session.queuedForTransmit) {
+            session.queuedForTransmit = true;
+            transmitQueue.add(session);
+        }
+    }
+
+    void restartLogon(BrokerSocket socket, SessionEntry entry, LogonRequest logon) {
+        restarter.restartLogon(socket, entry, logon);
+    }
+
+    /** Visits each session once per scan period, spread evenly so that their heartbeats do not come in one burst. */
+    private void runTimers(long nowNs) {
+        if (nowNs - lastTimerNs < TIMER_STEP_NS) {
+            return;
+        }
+        timerCredit += Math.min(nowNs - lastTimerNs, TIMER_SCAN_PERIOD_NS) * sessions.size();
+        lastTimerNs = nowNs;
+        for (; timerCredit >= TIMER_SCAN_PERIOD_NS && !sessions.isEmpty(); timerCredit -= TIMER_SCAN_PERIOD_NS) {
+            timerCursor = timerCursor < sessions.size() ? timerCursor : 0;
+            ActiveSession session = sessions.get(timerCursor);
+            if (session.isFinished()) {
+                ArrayListUtil.fastUnorderedRemove(sessions, timerCursor);
+            } else {
+                session.onTimer(nowNs);
+                timerCursor++;
+            }
+        }
+    }
+}
