@@ -13,6 +13,7 @@ import io.holdfast.protocol.sbe.MessageHeaderDecoder;
 import io.holdfast.protocol.sbe.MessageHeaderEncoder;
 import io.holdfast.protocol.sbe.RegisterClientEncoder;
 import io.holdfast.protocol.sbe.SequenceRecordDecoder;
+import java.util.Objects;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
@@ -219,7 +220,7 @@ public final class ClusterClient implements LinkHandler, RecordStream.EntryConsu
         if (current == null) {
             return;
         }
-        if (current.link != followedLink || current.term != followedTerm) {
+        if (!Objects.equals(current.link, followedLink) || current.term != followedTerm) {
             repoint(current);
         }
         leaderHeardNs = current.heardNs;
