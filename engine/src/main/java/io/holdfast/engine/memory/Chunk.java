@@ -13,6 +13,10 @@ public final class Chunk {
         this.buffer = new UnsafeBuffer(byteBuffer);
     }
 
+    public UnsafeBuffer getBuffer() {
+        return buffer;
+    }
+
     /** Returns a view for disk I/O. It is block-aligned if the chunk is off-heap and {@code offset} is aligned. */
     public ByteBuffer slice(int offset, int length) {
         return byteBuffer.slice(offset, length);

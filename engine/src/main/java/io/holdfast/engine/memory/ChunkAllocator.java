@@ -1,5 +1,7 @@
 package io.holdfast.engine.memory;
 
+import io.holdfast.platform.Disk;
+import io.holdfast.platform.DiskFile;
 import java.nio.ByteBuffer;
 
 /** Source of zero-filled chunks of one size. Any thread may allocate and free. */
@@ -11,6 +13,11 @@ public interface ChunkAllocator {
     Chunk allocateChunk();
 
     void freeChunk(Chunk chunk);
+
+    /** Opens a file for I/O from chunks. Only off-heap chunks have the alignment that direct I/O needs. */
+    default DiskFile openFile(Disk disk, String path) {
+        return isOffHeap() ? disk.openDirectFile(path) : disk.openFile(path);
+    }
 
     /** Starts background allocation or reclamation if any is due. Runs on the event loop. */
     default void doWork() {}

@@ -1,0 +1,115 @@
+package io.holdfast.engine;
+
+import static io.holdfast.engine.MessageValidator.MALFORMED;
+import static io.holdfast.protocol.Messages.LENGTH_PREFIX_SIZE;
+
+import io.holdfast.protocol.sbe.JournalMarkDecoder;
+import io.holdfast.protocol.sbe.LogonDecoder;
+import io.holdfast.protocol.sbe.MessageHeaderDecoder;
+import io.holdfast.protocol.sbe.NoOperationDecoder;
+import io.holdfast.protocol.sbe.OrderRequestDecoder;
+import io.holdfast.protocol.sbe.RequestBatchDecoder;
+import io.holdfast.protocol.sbe.SequenceRecordDecoder;
+import org.agrona.DirectBuffer;
+
+/** Deduplicates and applies the requests of one RequestBatch in resumable steps. */
+final class BatchApplier {
+    private final EngineState state;
+    private final StepBudget budget;
+    private final EngineListener listener;
+    private final MessageHeaderDecoder header = new MessageHeaderDecoder();
+    private final RequestBatchDecoder batch = new RequestBatchDecoder();
+    private final OrderRequestDecoder order = new OrderRequestDecoder();
+    private final LogonDecoder logon = new LogonDecoder();
+    private final SequenceRecordDecoder record = new SequenceRecordDecoder();
+    private final JournalMarkDecoder mark = new JournalMarkDecoder();
+
+    // Progress in the unfinished batch.
+    private int appliedLength;
+    private int appliedCount;
+    private int orderSessionId;
+    private boolean isOrderUnfinished;
+
+    BatchApplier(EngineState state, StepBudget budget, EngineListener listener) {
+        this.state = state;
+        this.budget = budget;
+        this.listener = listener;
+    }
+
+    /** Returns false if the well-formed batch at {@code offset} is unfinished and must be passed again. */
+    boolean applyBatch(long timestampNs, DirectBuffer buffer, int offset) {
+        batch.wrapAndApplyHeader(buffer, offset, header);
+        int clientId = batch.clientId();
+        if (state.clients.isCurrentEpoch(clientId, batch.clientEpoch())) {
+            int start = batch.limit() + RequestBatchDecoder.requestsHeaderLength();
+            if (!applyRequests(clientId, timestampNs, buffer, start, start + batch.requestsLength())) {
+                return false;
+            }
+        }
+        appliedLength = 0;
+        appliedCount = 0;
+        budget.chargeOperations(1);
+        if (state.clients.getEpoch(clientId) > 0) {
+            listener.onBatchApplied(clientId);
+        }
+        return true;
+    }
+
+    private boolean applyRequests(int clientId, long timestampNs, DirectBuffer buffer, int start, int end) {
+        while (isOrderUnfinished || start + appliedLength < end) {
+            if (budget.isExhausted()) {
+                return false;
+            }
+            budget.chargeOperations(1);
+            if (isOrderUnfinished) {
+                onOrderProgress(state.matching.resumeRequest());
+                continue;
+            }
+            int position = start + appliedLength;
+            int length = MessageValidator.getItemLength(buffer, position, end);
+            if (length == MALFORMED) {
+                state.venue.recordMalformedMessage();
+                break;
+            }
+            if (state.clients.admitRequest(clientId, batch.firstRequestNumber() + appliedCount)) {
+                applyRequest(clientId, timestampNs, buffer, position + LENGTH_PREFIX_SIZE, length);
+            }
+            appliedLength += LENGTH_PREFIX_SIZE + length;
+            appliedCount++;
+        }
+        return true;
+    }
+
+    private void applyRequest(int clientId, long timestampNs, DirectBuffer buffer, int offset, int length) {
+        switch (MessageValidator.getValidTemplateId(buffer, offset, length)) {
+            case OrderRequestDecoder.TEMPLATE_ID ->
+                applyOrder(clientId, timestampNs, order.wrapAndApplyHeader(buffer, offset, header));
+            case LogonDecoder.TEMPLATE_ID ->
+                state.numbering.applyLogon(
+                        clientId, logon.wrapAndApplyHeader(buffer, offset, header), state.venue.getSequenceLease());
+            case SequenceRecordDecoder.TEMPLATE_ID ->
+                state.numbering.applyRecord(clientId, record.wrapAndApplyHeader(buffer, offset, header));
+            case JournalMarkDecoder.TEMPLATE_ID ->
+                state.clients.commitJournalMark(
+                        clientId,
+                        mark.wrapAndApplyHeader(buffer, offset, header).mark());
+            case NoOperationDecoder.TEMPLATE_ID -> {}
+            default -> state.venue.recordMalformedMessage();
+        }
+    }
+
+    private void applyOrder(int clientId, long timestampNs, OrderRequestDecoder request) {
+        orderSessionId = request.sessionId();
+        if (state.numbering.admitRequest(clientId, orderSessionId, request.sessionEpoch(), request.inboundSeqNum())) {
+            state.venue.recordOrderRequest();
+            onOrderProgress(state.matching.onOrderRequest(request, timestampNs));
+        }
+    }
+
+    private void onOrderProgress(boolean isFinished) {
+        isOrderUnfinished = !isFinished;
+        if (isFinished) {
+            state.numbering.cancelOrdersIfDisconnected(orderSessionId);
+        }
+    }
+}

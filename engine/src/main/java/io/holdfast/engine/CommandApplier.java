@@ -1,0 +1,182 @@
+package io.holdfast.engine;
+
+import io.holdfast.engine.session.SessionDirectory;
+import io.holdfast.protocol.sbe.CancelFirmOrdersDecoder;
+import io.holdfast.protocol.sbe.ClientLostDecoder;
+import io.holdfast.protocol.sbe.CloseDayDecoder;
+import io.holdfast.protocol.sbe.CommandOutcome;
+import io.holdfast.protocol.sbe.DefineInstrumentDecoder;
+import io.holdfast.protocol.sbe.DefineSessionDecoder;
+import io.holdfast.protocol.sbe.DefineVenueDecoder;
+import io.holdfast.protocol.sbe.MessageHeaderDecoder;
+import io.holdfast.protocol.sbe.OperatorCommandDecoder;
+import io.holdfast.protocol.sbe.RegisterClientDecoder;
+import io.holdfast.protocol.sbe.SetSequenceNumbersDecoder;
+import io.holdfast.protocol.sbe.TickDecoder;
+import io.holdfast.protocol.sbe.VerifyChecksumDecoder;
+import org.agrona.DirectBuffer;
+
+/** Applies every command except RequestBatch. None of them is on the order path. */
+final class CommandApplier {
+    private static final long MAX_SEQUENCE_LEASE = 1L << 30;
+    /** What a command counts against the step budget, in orders. */
+    private static final int OPERATIONS_PER_COMMAND = 32;
+    /** What a background step or a scan of all sessions counts on top of that. */
+    private static final int OPERATIONS_PER_SCAN = 1024;
+
+    private final EngineState state;
+    private final StepBudget budget;
+    private final EngineListener listener;
+    private final MessageHeaderDecoder header = new MessageHeaderDecoder();
+
+    CommandApplier(EngineState state, StepBudget budget, EngineListener listener) {
+        this.state = state;
+        this.budget = budget;
+        this.listener = listener;
+    }
+
+    /** {@code templateId} is the result of {@link MessageValidator#getValidTemplateId}. */
+    void applyCommand(int templateId, long timestampNs, DirectBuffer buffer, int offset, int length) {
+        budget.chargeOperations(OPERATIONS_PER_COMMAND);
+        switch (templateId) {
+            case TickDecoder.TEMPLATE_ID -> runBackgroundStep(timestampNs);
+            case RegisterClientDecoder.TEMPLATE_ID ->
+                registerClient(new RegisterClientDecoder().wrapAndApplyHeader(buffer, offset, header));
+            case ClientLostDecoder.TEMPLATE_ID ->
+                applyClientLoss(new ClientLostDecoder().wrapAndApplyHeader(buffer, offset, header));
+            case VerifyChecksumDecoder.TEMPLATE_ID ->
+                verifyChecksum(new VerifyChecksumDecoder().wrapAndApplyHeader(buffer, offset, header));
+            case OperatorCommandDecoder.TEMPLATE_ID -> applyOperatorCommand(timestampNs, buffer, offset);
+            default -> applyAdminCommand(templateId, timestampNs, buffer, offset, length);
+        }
+    }
+
+    private void applyOperatorCommand(long timestampNs, DirectBuffer buffer, int offset) {
+        OperatorCommandDecoder command = new OperatorCommandDecoder().wrapAndApplyHeader(buffer, offset, header);
+        int payloadOffset = command.limit() + OperatorCommandDecoder.payloadHeaderLength();
+        int templateId = MessageValidator.getValidTemplateId(buffer, payloadOffset, command.payloadLength());
+        CommandOutcome outcome =
+                applyAdminCommand(templateId, timestampNs, buffer, payloadOffset, command.payloadLength());
+        listener.onCommandApplied(command.commandId(), outcome);
+    }
+
+    /** Applies one of the commands that an operator may send. */
+    private CommandOutcome applyAdminCommand(
+            int templateId, long timestampNs, DirectBuffer buffer, int offset, int length) {
+        return switch (templateId) {
+            case DefineSessionDecoder.TEMPLATE_ID -> defineSession(buffer, offset, length);
+            case DefineInstrumentDecoder.TEMPLATE_ID ->
+                state.matching.defineInstrument(
+                        new DefineInstrumentDecoder().wrapAndApplyHeader(buffer, offset, header));
+            case DefineVenueDecoder.TEMPLATE_ID ->
+                defineVenue(new DefineVenueDecoder().wrapAndApplyHeader(buffer, offset, header));
+            case CloseDayDecoder.TEMPLATE_ID ->
+                closeDay(new CloseDayDecoder().wrapAndApplyHeader(buffer, offset, header), timestampNs);
+            case CancelFirmOrdersDecoder.TEMPLATE_ID ->
+                cancelFirmOrders(new CancelFirmOrdersDecoder().wrapAndApplyHeader(buffer, offset, header));
+            case SetSequenceNumbersDecoder.TEMPLATE_ID ->
+                setSequenceNumbers(new SetSequenceNumbersDecoder().wrapAndApplyHeader(buffer, offset, header));
+            default -> {
+                state.venue.recordMalformedMessage();
+                yield CommandOutcome.INVALID;
+            }
+        };
+    }
+
+    private void runBackgroundStep(long timestampNs) {
+        if (state.matching.hasBackgroundWork()) {
+            budget.chargeOperations(OPERATIONS_PER_SCAN);
+            state.matching.runBackgroundStep(timestampNs);
+        } else if (state.reclaimer.isRunning()) {
+            budget.chargeOperations(OPERATIONS_PER_SCAN);
+            if (state.reclaimer.runStep()) {
+                listener.onDayReclaimed();
+            }
+        }
+    }
+
+    private void registerClient(RegisterClientDecoder command) {
+        int clientId = command.clientId();
+        if (!ClientTable.isValidClientId(clientId)) {
+            state.venue.recordMalformedMessage();
+            return;
+        }
+        if (state.clients.getEpoch(clientId) == 0 || state.clients.getIncarnation(clientId) != command.incarnation()) {
+            budget.chargeOperations(OPERATIONS_PER_SCAN);
+            boolean isJournalTrusted = state.clients.startEpoch(clientId, command.incarnation(), command.journalMark());
+            state.numbering.orphanSessions(clientId, isJournalTrusted);
+        }
+        listener.onClientRegistered(clientId);
+    }
+
+    private void applyClientLoss(ClientLostDecoder command) {
+        if (state.clients.isCurrentEpoch(command.clientId(), command.clientEpoch())) {
+            budget.chargeOperations(OPERATIONS_PER_SCAN);
+            state.numbering.cancelClientOrders(command.clientId());
+        }
+    }
+
+    private void verifyChecksum(VerifyChecksumDecoder command) {
+        long actual = state.venue.findChecksum(command.logIndex()).orElse(command.checksum());
+        if (actual != command.checksum()) {
+            listener.onChecksumMismatch(command.logIndex(), command.checksum(), actual);
+        }
+    }
+
+    private CommandOutcome defineSession(DirectBuffer buffer, int offset, int length) {
+        DefineSessionDecoder command = new DefineSessionDecoder().wrapAndApplyHeader(buffer, offset, header);
+        String senderCompId = command.senderCompId();
+        command.skipTargetCompId();
+        String firm = command.firm();
+        if (senderCompId.isEmpty() || firm.isEmpty() || length > SessionDirectory.MAX_DEFINITION_LENGTH) {
+            return CommandOutcome.INVALID;
+        }
+        int knownId = state.directory.findSessionId(senderCompId);
+        boolean isNew = knownId == SessionDirectory.NOT_FOUND;
+        long fingerprint = command.fileFingerprint();
+        if (isNew || fingerprint == 0 || fingerprint != state.directory.getFingerprint(knownId)) {
+            int sessionId = state.directory.defineSession(senderCompId, firm, buffer, offset, length);
+            if (isNew) {
+                state.numbering.initializeSession(sessionId);
+            }
+            state.matching.defineSession(sessionId, state.directory.getFirmId(sessionId), command.sbeRewind());
+            listener.onSessionDefined(sessionId, state.directory.getVersion(sessionId));
+        }
+        return CommandOutcome.OK;
+    }
+
+    private CommandOutcome defineVenue(DefineVenueDecoder command) {
+        if (command.sequenceLease() < 1 || command.sequenceLease() > MAX_SEQUENCE_LEASE) {
+            return CommandOutcome.INVALID;
+        }
+        state.venue.raiseSequenceLease(command.sequenceLease());
+        return CommandOutcome.OK;
+    }
+
+    private CommandOutcome closeDay(CloseDayDecoder command, long timestampNs) {
+        long scheduledTimeNs = command.scheduledTimeNs();
+        if (scheduledTimeNs == 0 || scheduledTimeNs > state.venue.getLastDayCloseTimeNs()) {
+            budget.chargeOperations(OPERATIONS_PER_SCAN);
+            state.venue.recordDayClose(scheduledTimeNs == 0 ? timestampNs : scheduledTimeNs);
+            state.reclaimer.startPass();
+            state.matching.closeDay();
+            state.numbering.scheduleResets();
+        }
+        return CommandOutcome.OK;
+    }
+
+    private CommandOutcome cancelFirmOrders(CancelFirmOrdersDecoder command) {
+        int firmId = state.directory.findFirmId(command.firm());
+        if (firmId == SessionDirectory.NOT_FOUND) {
+            return CommandOutcome.NOT_FOUND;
+        }
+        budget.chargeOperations(OPERATIONS_PER_SCAN);
+        state.matching.cancelFirmOrders(firmId);
+        return CommandOutcome.OK;
+    }
+
+    private CommandOutcome setSequenceNumbers(SetSequenceNumbersDecoder command) {
+        return state.numbering.setSequenceNumbers(
+                command.sessionId(), command.nextInboundSeqNum(), command.nextOutboundSeqNum());
+    }
+}

@@ -1,0 +1,231 @@
+package io.holdfast.engine;
+
+import io.holdfast.engine.session.SessionSummary;
+import io.holdfast.platform.Agent;
+import io.holdfast.platform.Clock;
+import io.holdfast.platform.Environment;
+import io.holdfast.platform.FileExtent;
+import io.holdfast.platform.Worker;
+import io.holdfast.protocol.Messages;
+import io.holdfast.protocol.sbe.DefineInstrumentEncoder;
+import io.holdfast.protocol.sbe.FetchOpenOrdersDecoder;
+import io.holdfast.protocol.sbe.FetchResendDecoder;
+import io.holdfast.protocol.sbe.MessageHeaderEncoder;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.agrona.DirectBuffer;
+import org.agrona.MutableDirectBuffer;
+
+/**
+ * The replicated state machine. Every method runs on the event loop. Queries see committed state only, and an empty
+ * state during a restore. Each {@code encode} method writes a whole message, header included, and returns its length.
+ */
+public final class Engine implements Agent {
+    private final Clock clock;
+    private final StateLifecycle lifecycle;
+    private final ReportReader reader;
+
+    public Engine(Environment environment, EngineConfig config, EngineListener listener) {
+        Worker readWorker = environment.createWorker("report-reader");
+        this.clock = environment.getClock();
+        this.lifecycle = new StateLifecycle(environment, config, listener, readWorker);
+        this.reader = new ReportReader(environment.getDisk(), readWorker, config, listener);
+    }
+
+    @Override
+    public int doWork(long nowNs) {
+        return lifecycle.doWork(nowNs);
+    }
+
+    /**
+     * Applies a committed entry. Returns false after a bounded amount of work, or while the disk is behind, and must
+     * then be called again with the same entry. Malformed content is skipped and counted.
+     */
+    public boolean applyEntry(long index, long timestampNs, DirectBuffer buffer, int offset, int length) {
+        return lifecycle.getApplier().applyEntry(index, timestampNs, buffer, offset, length);
+    }
+
+    /** Captures the state between two entries. One snapshot runs at a time. */
+    public void startSnapshot(long index, Consumer<List<FileExtent>> onDurable) {
+        lifecycle.startSnapshot(index, onDurable);
+    }
+
+    /** Deletes the files that only older snapshots use. */
+    public void retainSnapshot(List<FileExtent> snapshot) {
+        lifecycle.retainSnapshot(snapshot);
+    }
+
+    /** Frees all state and closes all files. A running snapshot never completes. */
+    public void discardState(Runnable onDiscarded) {
+        lifecycle.discardState(onDiscarded);
+    }
+
+    /** Loads {@code snapshot}, or the initial state if it is empty, and removes every other file of the state. */
+    public void restoreSnapshot(List<FileExtent> snapshot, Consumer<Boolean> onRestored) {
+        lifecycle.restoreSnapshot(snapshot, onRestored);
+    }
+
+    /** Returns 0 if the client never registered. */
+    public int getClientEpoch(int clientId) {
+        return getState().clients.getEpoch(clientId);
+    }
+
+    public long getClientIncarnation(int clientId) {
+        return getState().clients.getIncarnation(clientId);
+    }
+
+    public long getLastRequestNumber(int clientId) {
+        return getState().clients.getLastRequestNumber(clientId);
+    }
+
+    public int getSessionCount() {
+        return getState().directory.getSessionCount();
+    }
+
+    public int countLoggedOnSessions() {
+        return (int) IntStream.range(0, getSessionCount())
+                .filter(getState().sessions::isLoggedOn)
+                .count();
+    }
+
+    /** Returns -1 for an unknown {@code senderCompId}. */
+    public int findSessionId(String senderCompId) {
+        return getState().directory.findSessionId(senderCompId);
+    }
+
+    /** Returns 0 for a session that is unknown or has never logged on. */
+    public int getSessionEpoch(int sessionId) {
+        return getState().sessions.getEpoch(sessionId);
+    }
+
+    public long getDirectoryVersion() {
+        return getState().directory.getDirectoryVersion();
+    }
+
+    /** Returns the session with the lowest version above {@code version}, or -1. */
+    public int findSessionChangedAfter(long version) {
+        return getState().directory.findSessionChangedAfter(version);
+    }
+
+    public long getSessionVersion(int sessionId) {
+        return getState().directory.getVersion(sessionId);
+    }
+
+    public SessionSummary getSessionSummary(int sessionId) {
+        return getState().sessions.getSummary(sessionId);
+    }
+
+    /** Writes the SessionState for {@code clientId}. An unknown session has epoch 0. */
+    public int encodeSessionState(int sessionId, int clientId, MutableDirectBuffer buffer, int offset) {
+        return getState().sessions.encodeState(sessionId, clientId, buffer, offset);
+    }
+
+    /** Writes a SessionDefinition of less than 2 KiB. */
+    public int encodeSessionDefinition(int sessionId, MutableDirectBuffer buffer, int offset) {
+        return getState().directory.encodeDefinition(sessionId, buffer, offset);
+    }
+
+    public int getInstrumentCount() {
+        return getState().matching.getInstrumentCount();
+    }
+
+    /** Writes a DefineInstrument. */
+    public int encodeInstrument(int index, MutableDirectBuffer buffer, int offset) {
+        DefineInstrumentEncoder encoder =
+                new DefineInstrumentEncoder().wrapAndApplyHeader(buffer, offset, new MessageHeaderEncoder());
+        getState().matching.encodeInstrument(index, encoder);
+        return Messages.HEADER_LENGTH + encoder.encodedLength();
+    }
+
+    /** Writes an OpenOrders of at most 64 KiB. */
+    public int encodeOpenOrders(FetchOpenOrdersDecoder request, MutableDirectBuffer buffer, int offset) {
+        return reader.encodeOpenOrders(getState(), request, clock.getEpochNanos(), buffer, offset);
+    }
+
+    /** Returns the lowest report index that is not reclaimed. */
+    public long getFirstReportIndex(int sessionId) {
+        return getState().directory.hasSession(sessionId) ? getState().streams.getFirstReportIndex(sessionId) : 1;
+    }
+
+    public long getLastReportIndex(int sessionId) {
+        return getState().directory.hasSession(sessionId) ? getState().streams.getLastReportIndex(sessionId) : 0;
+    }
+
+    /** Returns whether {@link #readRecentReports} can serve this report, and so every later one. */
+    public boolean isReportInMemory(int sessionId, long reportIndex) {
+        return ReportReader.isInMemory(getState(), sessionId, reportIndex);
+    }
+
+    /** Reads from the memory tail, and returns the index after the last consumed report. */
+    public long readRecentReports(int sessionId, long fromIndex, int maxCount, ReportConsumer consumer) {
+        return reader.readRecentReports(getState(), sessionId, fromIndex, maxCount, consumer);
+    }
+
+    /**
+     * Reads up to 64 KiB of reports in the background; {@code consumer} and then {@code onDone} run after this call.
+     * Returns false, and does nothing, while all readers are busy.
+     */
+    public boolean readStoredReports(int sessionId, long fromIndex, ReportConsumer consumer, Runnable onDone) {
+        ReadSlot slot = reader.findIdleSlot();
+        if (slot != null) {
+            slot.startReportRead(getState(), sessionId, fromIndex, consumer, onDone);
+        }
+        return slot != null;
+    }
+
+    /**
+     * Passes one ResendBatch to {@code consumer}, inside this call if no disk read is needed. Returns false, and does
+     * nothing, while all readers are busy.
+     */
+    public boolean fetchResend(FetchResendDecoder request, MessageConsumer consumer) {
+        ReadSlot slot = reader.findIdleSlot();
+        if (slot != null) {
+            slot.startResend(getState(), request, consumer);
+        }
+        return slot != null;
+    }
+
+    public boolean isVenueDefined() {
+        return getSequenceLease() > 0;
+    }
+
+    public long getSequenceLease() {
+        return getState().venue.getSequenceLease();
+    }
+
+    public long getLastDayCloseTimeNs() {
+        return getState().venue.getLastDayCloseTimeNs();
+    }
+
+    /** While this holds, the leader proposes Ticks, each of which does one bounded step. */
+    public boolean hasBackgroundWork() {
+        return getState().matching.hasBackgroundWork() || getState().reclaimer.isRunning();
+    }
+
+    /** Returns the index of the last finished entry. */
+    public long getAppliedIndex() {
+        return getState().venue.getAppliedIndex();
+    }
+
+    /** Returns the running checksum of the reports through {@link #getAppliedIndex}. */
+    public long getChecksum() {
+        return getState().venue.findChecksum(getAppliedIndex()).orElseThrow();
+    }
+
+    public EngineCounters getCounters() {
+        EngineState state = getState();
+        return new EngineCounters(
+                state.venue.getOrderRequestCount(),
+                state.venue.getReportCount(),
+                state.venue.getMalformedMessageCount(),
+                state.matching.getRestingOrderCount(),
+                state.matching.getClOrdIdCount(),
+                state.memory.getAllocatedBytes(),
+                state.store.getLiveBytes());
+    }
+
+    private EngineState getState() {
+        return lifecycle.getState();
+    }
+}

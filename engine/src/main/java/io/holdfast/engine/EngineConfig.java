@@ -1,0 +1,45 @@
+package io.holdfast.engine;
+
+import io.holdfast.engine.memory.ChunkAllocator;
+import io.holdfast.engine.memory.HugePageAllocator;
+import io.holdfast.engine.snapshot.SnapshotConfig;
+import io.holdfast.engine.store.StoreConfig;
+import io.holdfast.platform.DiskFile;
+import io.holdfast.platform.Environment;
+import java.util.function.Function;
+
+/**
+ * Sizes of an engine. Only the store's segment size and the snapshot's block size must be equal on all replicas.
+ *
+ * @param operationsPerStep the requests plus reports after which {@code applyEntry} yields
+ * @param maxMessagesPerRead at most 180, so that a ResendBatch stays within 64 KiB
+ */
+public record EngineConfig(
+        Function<Environment, ChunkAllocator> allocatorFactory,
+        StoreConfig store,
+        SnapshotConfig snapshot,
+        int operationsPerStep,
+        int maxMessagesPerRead) {
+    private static final int KIB = 1024;
+    private static final int MIB = 1024 * KIB;
+    private static final int READY_CHUNK_COUNT = 32;
+
+    public static EngineConfig forProduction() {
+        return new EngineConfig(
+                environment -> new HugePageAllocator(environment.createWorker("memory"), READY_CHUNK_COUNT),
+                new StoreConfig(64 * MIB, 64 * MIB, 64 * MIB, 128 * KIB),
+                new SnapshotConfig(128 * KIB, 180 * MIB, 512 * MIB),
+                1500,
+                180);
+    }
+
+    /** Returns heap memory and sizes so small that a short run reaches the disk and every limit. */
+    public static EngineConfig forSimulation() {
+        return new EngineConfig(
+                _ -> ChunkAllocator.onHeap(DiskFile.BLOCK_SIZE),
+                new StoreConfig(16 * KIB, 8 * KIB, 32 * KIB, DiskFile.BLOCK_SIZE),
+                new SnapshotConfig(DiskFile.BLOCK_SIZE, 16 * MIB, 64 * KIB),
+                32,
+                8);
+    }
+}

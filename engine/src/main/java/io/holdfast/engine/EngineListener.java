@@ -1,0 +1,30 @@
+package io.holdfast.engine;
+
+import io.holdfast.engine.session.SessionListener;
+import io.holdfast.protocol.sbe.CommandOutcome;
+import org.agrona.DirectBuffer;
+
+/** Receives the engine's events on the event loop of every replica. It may call the engine's queries, and no more. */
+public interface EngineListener extends SessionListener {
+    /** The bytes are valid during the call. A drop copy is a further call with its own session and index. */
+    default void onReportAppended(int sessionId, long reportIndex, DirectBuffer buffer, int offset, int length) {}
+
+    /** Also called for a repeated registration. */
+    default void onClientRegistered(int clientId) {}
+
+    /** Called after the batch's reports, also if none of its requests was new. */
+    default void onBatchApplied(int clientId) {}
+
+    default void onSessionDefined(int sessionId, long version) {}
+
+    default void onCommandApplied(long commandId, CommandOutcome outcome) {}
+
+    /** This replica's reports differ from the leader's, so it must stop. */
+    default void onChecksumMismatch(long logIndex, long expected, long actual) {}
+
+    /** A stored record failed its checksum and was not served. The node must recover from its peers. */
+    default void onStorageCorrupt(String description) {}
+
+    /** The closed day's files are obsolete, and are deleted once a later snapshot is retained. */
+    default void onDayReclaimed() {}
+}

@@ -1,0 +1,41 @@
+package io.holdfast.engine;
+
+import io.holdfast.engine.matching.MatchingEngine;
+import io.holdfast.engine.memory.StateMemory;
+import io.holdfast.engine.session.DayReclaimer;
+import io.holdfast.engine.session.ReportStreams;
+import io.holdfast.engine.session.SequenceRuns;
+import io.holdfast.engine.session.SessionDirectory;
+import io.holdfast.engine.session.SessionNumbering;
+import io.holdfast.engine.session.SessionTable;
+import io.holdfast.engine.store.ReportStore;
+
+/** The components that own one {@link StateMemory}. A restore replaces all of them together. */
+final class EngineState {
+    final StateMemory memory;
+    final ReportStore store;
+    final VenueState venue;
+    final ClientTable clients;
+    final SessionDirectory directory;
+    final ReportStreams streams;
+    final SequenceRuns runs;
+    final SessionTable sessions;
+    final MatchingEngine matching;
+    final SessionNumbering numbering;
+    final DayReclaimer reclaimer;
+
+    EngineState(StateMemory memory, ReportStore store, EngineListener listener) {
+        this.memory = memory;
+        this.store = store;
+        this.venue = new VenueState(memory);
+        this.clients = new ClientTable(memory);
+        this.directory = new SessionDirectory(memory);
+        this.streams = new ReportStreams(memory);
+        this.runs = new SequenceRuns(memory, streams, store.getSegments());
+        this.sessions = new SessionTable(memory, directory, streams);
+        this.matching = new MatchingEngine(memory, new ReportRouter(store, streams, directory, venue, listener));
+        this.numbering =
+                new SessionNumbering(directory, sessions, streams, runs, store, matching::cancelOnDisconnect, listener);
+        this.reclaimer = new DayReclaimer(memory, directory, sessions, streams, runs, store.getSegments());
+    }
+}

@@ -1,0 +1,48 @@
+package io.holdfast.engine;
+
+import static io.holdfast.engine.MessageValidator.MALFORMED;
+import static io.holdfast.protocol.Messages.LENGTH_PREFIX_SIZE;
+
+import io.holdfast.protocol.sbe.RequestBatchDecoder;
+import org.agrona.DirectBuffer;
+
+/** Applies the commands of one log entry in resumable steps. */
+final class EntryApplier {
+    private final VenueState venue;
+    private final StepBudget budget;
+    private final BatchApplier batches;
+    private final CommandApplier commands;
+    private int appliedLength;
+
+    EntryApplier(EngineState state, StepBudget budget, EngineListener listener) {
+        this.venue = state.venue;
+        this.budget = budget;
+        this.batches = new BatchApplier(state, budget, listener);
+        this.commands = new CommandApplier(state, budget, listener);
+    }
+
+    boolean applyEntry(long index, long timestampNs, DirectBuffer buffer, int offset, int length) {
+        budget.startStep();
+        while (appliedLength < length) {
+            if (budget.isExhausted()) {
+                return false;
+            }
+            int commandLength = MessageValidator.getItemLength(buffer, offset + appliedLength, offset + length);
+            if (commandLength == MALFORMED) {
+                venue.recordMalformedMessage();
+                break;
+            }
+            int commandOffset = offset + appliedLength + LENGTH_PREFIX_SIZE;
+            int templateId = MessageValidator.getValidTemplateId(buffer, commandOffset, commandLength);
+            if (templateId != RequestBatchDecoder.TEMPLATE_ID) {
+                commands.applyCommand(templateId, timestampNs, buffer, commandOffset, commandLength);
+            } else if (!batches.applyBatch(timestampNs, buffer, commandOffset)) {
+                return false;
+            }
+            appliedLength += LENGTH_PREFIX_SIZE + commandLength;
+        }
+        appliedLength = 0;
+        venue.recordAppliedEntry(index);
+        return true;
+    }
+}

@@ -1,0 +1,155 @@
+package io.holdfast.engine;
+
+import static io.holdfast.protocol.Messages.HEADER_LENGTH;
+import static io.holdfast.protocol.Messages.LENGTH_PREFIX_SIZE;
+
+import io.holdfast.engine.store.MessageBatch;
+import io.holdfast.platform.Worker;
+import io.holdfast.protocol.Messages;
+import io.holdfast.protocol.sbe.FetchResendDecoder;
+import io.holdfast.protocol.sbe.FetchStatus;
+import io.holdfast.protocol.sbe.MessageHeaderEncoder;
+import io.holdfast.protocol.sbe.ResendBatchEncoder;
+import io.holdfast.protocol.sbe.ResendItemEncoder;
+import java.util.Objects;
+import org.agrona.ExpandableArrayBuffer;
+import org.agrona.MutableDirectBuffer;
+import org.jspecify.annotations.Nullable;
+
+/** One read of the report store at a time: a part of a session's stream, or the answer to a FetchResend. */
+final class ReadSlot implements Worker.Task {
+    private final MessageBatch messages;
+    private final Worker worker;
+    private final EngineListener listener;
+    private final long[] seqNums;
+    private final long[] reportIndexes;
+    private final boolean[] possResendFlags;
+    private final MutableDirectBuffer items = new ExpandableArrayBuffer();
+    private final MutableDirectBuffer reply = new ExpandableArrayBuffer();
+    private final MessageHeaderEncoder header = new MessageHeaderEncoder();
+    private final ResendItemEncoder item = new ResendItemEncoder();
+    private final ResendBatchEncoder batch = new ResendBatchEncoder();
+    private @Nullable Runnable onLoaded;
+
+    ReadSlot(MessageBatch messages, int maxMessageCount, Worker worker, EngineListener listener) {
+        this.messages = messages;
+        this.worker = worker;
+        this.listener = listener;
+        this.seqNums = new long[maxMessageCount];
+        this.reportIndexes = new long[maxMessageCount];
+        this.possResendFlags = new boolean[maxMessageCount];
+    }
+
+    boolean isIdle() {
+        return onLoaded == null;
+    }
+
+    void startReportRead(EngineState state, int sessionId, long fromIndex, ReportConsumer consumer, Runnable onDone) {
+        messages.clear();
+        if (state.directory.hasSession(sessionId) && fromIndex >= state.streams.getFirstReportIndex(sessionId)) {
+            long count = Math.min(seqNums.length, state.streams.getLastReportIndex(sessionId) - fromIndex + 1);
+            for (int i = 0; i < count; i++) {
+                messages.addMessage(state.store, state.streams.getLocator(sessionId, fromIndex + i));
+            }
+        }
+        onLoaded = () -> {
+            deliverReports(sessionId, fromIndex, consumer);
+            onLoaded = null;
+            onDone.run();
+        };
+        worker.submit(this);
+    }
+
+    void startResend(EngineState state, FetchResendDecoder request, MessageConsumer consumer) {
+        long fetchId = request.fetchId();
+        int sessionId = request.sessionId();
+        long fromSeqNum = request.fromSeqNum();
+        FetchStatus status = getResendStatus(state, request);
+        messages.clear();
+        long nextSeqNum = status == FetchStatus.OK ? resolveResend(state, request) : fromSeqNum;
+        onLoaded = () -> {
+            int length = messages.getCorruption() == null
+                    ? encodeResendBatch(fetchId, sessionId, status, nextSeqNum, encodeItems())
+                    : encodeResendBatch(fetchId, sessionId, FetchStatus.NOT_YET, fromSeqNum, 0);
+            consumer.onMessage(reply, 0, length);
+            onLoaded = null;
+        };
+        if (messages.needsDiskRead()) {
+            worker.submit(this);
+        } else {
+            onComplete();
+        }
+    }
+
+    @Override
+    public void run() {
+        messages.readFromDisk();
+    }
+
+    @Override
+    public void onComplete() {
+        String corruption = messages.getCorruption();
+        if (corruption != null) {
+            listener.onStorageCorrupt(corruption);
+        }
+        Objects.requireNonNull(onLoaded).run();
+    }
+
+    private static FetchStatus getResendStatus(EngineState state, FetchResendDecoder request) {
+        int epoch = state.sessions.getEpoch(request.sessionId());
+        if (request.sessionEpoch() < epoch) {
+            return FetchStatus.STALE_EPOCH;
+        }
+        boolean isCommitted = epoch > 0
+                && request.sessionEpoch() == epoch
+                && request.fromSeqNum() < state.sessions.getNextSeqNum(request.sessionId());
+        return isCommitted ? FetchStatus.OK : FetchStatus.NOT_YET;
+    }
+
+    private long resolveResend(EngineState state, FetchResendDecoder request) {
+        long lastSeqNum = Math.min(request.toSeqNum(), state.sessions.getNextSeqNum(request.sessionId()) - 1);
+        return state.runs.resolveRange(
+                request.sessionId(),
+                request.fromSeqNum(),
+                Math.max(request.fromSeqNum(), lastSeqNum + 1),
+                seqNums.length,
+                (seqNum, reportIndex, isPossResend, locator) -> {
+                    seqNums[messages.getMessageCount()] = seqNum;
+                    reportIndexes[messages.getMessageCount()] = reportIndex;
+                    possResendFlags[messages.getMessageCount()] = isPossResend;
+                    messages.addMessage(state.store, locator);
+                });
+    }
+
+    private void deliverReports(int sessionId, long fromIndex, ReportConsumer consumer) {
+        boolean isConsuming = messages.getCorruption() == null;
+        for (int i = 0; i < messages.getMessageCount() && isConsuming; i++) {
+            isConsuming = consumer.onReport(
+                    sessionId, fromIndex + i, messages.getBuffer(), messages.getOffset(i), messages.getLength(i));
+        }
+    }
+
+    private int encodeItems() {
+        int length = 0;
+        for (int i = 0; i < messages.getMessageCount(); i++) {
+            item.wrapAndApplyHeader(items, length + LENGTH_PREFIX_SIZE, header)
+                    .seqNum(seqNums[i])
+                    .reportIndex(reportIndexes[i])
+                    .possResend(Messages.toFlag(possResendFlags[i]))
+                    .putMessage(messages.getBuffer(), messages.getOffset(i), messages.getLength(i));
+            items.putInt(length, HEADER_LENGTH + item.encodedLength());
+            length = item.limit();
+        }
+        return length;
+    }
+
+    private int encodeResendBatch(long fetchId, int sessionId, FetchStatus status, long nextSeqNum, int itemsLength) {
+        batch.wrapAndApplyHeader(reply, 0, header)
+                .fetchId(fetchId)
+                .sessionId(sessionId)
+                .status(status)
+                .nextSeqNum(nextSeqNum)
+                .putItems(items, 0, itemsLength);
+        return batch.limit();
+    }
+}

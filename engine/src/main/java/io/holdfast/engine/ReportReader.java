@@ -1,0 +1,107 @@
+package io.holdfast.engine;
+
+import static io.holdfast.protocol.Messages.HEADER_LENGTH;
+import static io.holdfast.protocol.Messages.LENGTH_PREFIX_SIZE;
+
+import io.holdfast.engine.store.Locator;
+import io.holdfast.engine.store.MessageBatch;
+import io.holdfast.platform.Disk;
+import io.holdfast.platform.Worker;
+import io.holdfast.protocol.Messages;
+import io.holdfast.protocol.sbe.FetchOpenOrdersDecoder;
+import io.holdfast.protocol.sbe.FetchStatus;
+import io.holdfast.protocol.sbe.MessageHeaderEncoder;
+import io.holdfast.protocol.sbe.OpenOrdersEncoder;
+import java.util.List;
+import java.util.stream.Stream;
+import org.agrona.DirectBuffer;
+import org.agrona.ExpandableArrayBuffer;
+import org.agrona.MutableDirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
+
+/** Serves reads of reports and open orders in constant memory. It changes no replicated state. */
+final class ReportReader {
+    private static final int SLOT_COUNT = 4;
+
+    private final int maxMessagesPerRead;
+    private final List<ReadSlot> slots;
+    private final MutableDirectBuffer report = new UnsafeBuffer(new byte[Messages.MAX_REQUEST_LENGTH]);
+    private final MutableDirectBuffer openOrders = new ExpandableArrayBuffer();
+    private int openOrdersLength;
+
+    ReportReader(Disk disk, Worker worker, EngineConfig config, EngineListener listener) {
+        int messageCount = config.maxMessagesPerRead();
+        this.maxMessagesPerRead = messageCount;
+        this.slots = Stream.generate(() -> new MessageBatch(disk, config.store().segmentSize(), messageCount))
+                .limit(SLOT_COUNT)
+                .map(messages -> new ReadSlot(messages, messageCount, worker, listener))
+                .toList();
+    }
+
+    static boolean isInMemory(EngineState state, int sessionId, long reportIndex) {
+        return state.directory.hasSession(sessionId)
+                && reportIndex >= state.streams.getFirstReportIndex(sessionId)
+                && reportIndex <= state.streams.getLastReportIndex(sessionId)
+                && state.store.isInMemory(state.streams.getLocator(sessionId, reportIndex));
+    }
+
+    long readRecentReports(EngineState state, int sessionId, long fromIndex, int maxCount, ReportConsumer consumer) {
+        if (!isInMemory(state, sessionId, fromIndex)) {
+            return fromIndex;
+        }
+        long endIndex = Math.min(fromIndex + maxCount, state.streams.getLastReportIndex(sessionId) + 1);
+        long reportIndex = fromIndex;
+        for (; reportIndex < endIndex; reportIndex++) {
+            long locator = state.streams.getLocator(sessionId, reportIndex);
+            state.store.copyMessage(locator, report, 0);
+            if (!consumer.onReport(sessionId, reportIndex, report, 0, Locator.getMessageLength(locator))) {
+                break;
+            }
+        }
+        return reportIndex;
+    }
+
+    @Nullable
+    ReadSlot findIdleSlot() {
+        for (int i = 0; i < slots.size(); i++) {
+            if (slots.get(i).isIdle()) {
+                return slots.get(i);
+            }
+        }
+        return null;
+    }
+
+    int encodeOpenOrders(
+            EngineState state,
+            FetchOpenOrdersDecoder request,
+            long timestampNs,
+            MutableDirectBuffer buffer,
+            int offset) {
+        int sessionId = request.sessionId();
+        boolean isKnown = state.directory.hasSession(sessionId);
+        openOrdersLength = 0;
+        long cursor = isKnown
+                ? state.matching.scanOpenOrders(
+                        sessionId,
+                        request.cursor(),
+                        maxMessagesPerRead,
+                        timestampNs,
+                        (_, source, sourceOffset, length) -> addOpenOrder(source, sourceOffset, length))
+                : request.cursor();
+        OpenOrdersEncoder encoder = new OpenOrdersEncoder()
+                .wrapAndApplyHeader(buffer, offset, new MessageHeaderEncoder())
+                .fetchId(request.fetchId())
+                .sessionId(sessionId)
+                .status(isKnown ? FetchStatus.OK : FetchStatus.NOT_YET)
+                .cursor(cursor)
+                .putOrders(openOrders, 0, openOrdersLength);
+        return HEADER_LENGTH + encoder.encodedLength();
+    }
+
+    private void addOpenOrder(DirectBuffer buffer, int offset, int length) {
+        openOrders.putInt(openOrdersLength, length);
+        openOrders.putBytes(openOrdersLength + LENGTH_PREFIX_SIZE, buffer, offset, length);
+        openOrdersLength += LENGTH_PREFIX_SIZE + length;
+    }
+}

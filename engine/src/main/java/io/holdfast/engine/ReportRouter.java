@@ -1,0 +1,57 @@
+package io.holdfast.engine;
+
+import io.holdfast.engine.matching.ReportSink;
+import io.holdfast.engine.session.ReportStreams;
+import io.holdfast.engine.session.SessionDirectory;
+import io.holdfast.engine.store.ReportStore;
+import io.holdfast.protocol.Messages;
+import io.holdfast.protocol.sbe.ReportDecoder;
+import io.holdfast.protocol.sbe.RequestType;
+import org.agrona.DirectBuffer;
+import org.agrona.collections.IntArrayList;
+
+/** Stores each report once, and appends it to its session's stream and to those of the firm's drop copies. */
+final class ReportRouter implements ReportSink {
+    private static final byte EXEC_TYPE_ORDER_STATUS = 'I';
+
+    private final ReportStore store;
+    private final ReportStreams streams;
+    private final SessionDirectory directory;
+    private final VenueState venue;
+    private final EngineListener listener;
+    private final ReportDecoder report = new ReportDecoder();
+
+    ReportRouter(
+            ReportStore store,
+            ReportStreams streams,
+            SessionDirectory directory,
+            VenueState venue,
+            EngineListener listener) {
+        this.store = store;
+        this.streams = streams;
+        this.directory = directory;
+        this.venue = venue;
+        this.listener = listener;
+    }
+
+    @Override
+    public void onReport(int sessionId, DirectBuffer buffer, int offset, int length) {
+        long locator = store.appendMessage(buffer, offset, length);
+        venue.recordReport(sessionId, store.getLastRecordChecksum());
+        listener.onReportAppended(sessionId, streams.appendReport(sessionId, locator), buffer, offset, length);
+        IntArrayList copySessions = directory.getDropCopySessions(sessionId);
+        if (!copySessions.isEmpty() && !directory.isDropCopy(sessionId) && !isStatusAnswer(buffer, offset)) {
+            for (int i = 0; i < copySessions.size(); i++) {
+                int copyId = copySessions.getInt(i);
+                listener.onReportAppended(copyId, streams.appendReport(copyId, locator), buffer, offset, length);
+            }
+        }
+    }
+
+    private boolean isStatusAnswer(DirectBuffer buffer, int offset) {
+        report.wrap(buffer, offset + Messages.HEADER_LENGTH, ReportDecoder.BLOCK_LENGTH, ReportDecoder.SCHEMA_VERSION);
+        return report.execType() == EXEC_TYPE_ORDER_STATUS
+                || report.requestType() == RequestType.STATUS
+                || report.requestType() == RequestType.MASS_STATUS;
+    }
+}

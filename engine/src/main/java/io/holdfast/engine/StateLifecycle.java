@@ -1,0 +1,194 @@
+package io.holdfast.engine;
+
+import io.holdfast.engine.memory.ChunkAllocator;
+import io.holdfast.engine.memory.StateMemory;
+import io.holdfast.engine.snapshot.SnapshotFiles;
+import io.holdfast.engine.snapshot.SnapshotReader;
+import io.holdfast.engine.snapshot.SnapshotWriter;
+import io.holdfast.engine.store.ReportStore;
+import io.holdfast.platform.Agent;
+import io.holdfast.platform.Disk;
+import io.holdfast.platform.Environment;
+import io.holdfast.platform.FileExtent;
+import io.holdfast.platform.Worker;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Holds the current {@link EngineState}, and snapshots, discards and restores it. */
+final class StateLifecycle implements Agent {
+    private static final Logger LOG = LoggerFactory.getLogger(StateLifecycle.class);
+
+    private final Environment environment;
+    private final Disk disk;
+    private final EngineConfig config;
+    private final EngineListener listener;
+    private final ChunkAllocator allocator;
+    private final Worker writeWorker;
+    private final Worker readWorker;
+    private final Worker snapshotWorker;
+    private EngineState state;
+    private EntryApplier applier;
+    private @Nullable SnapshotWriter snapshotWriter;
+    /** The newest durable snapshot of the current state's history, or empty. */
+    private List<FileExtent> lastSnapshot = List.of();
+
+    private long lastSnapshotIndex;
+
+    StateLifecycle(Environment environment, EngineConfig config, EngineListener listener, Worker readWorker) {
+        this.environment = environment;
+        this.disk = environment.getDisk();
+        this.config = config;
+        this.listener = listener;
+        this.allocator = config.allocatorFactory().apply(environment);
+        this.writeWorker = environment.createWorker("report-writer");
+        this.readWorker = readWorker;
+        this.snapshotWorker = environment.createWorker("snapshot");
+        setState(createState(new StateMemory(allocator)));
+    }
+
+    EngineState getState() {
+        return state;
+    }
+
+    EntryApplier getApplier() {
+        return applier;
+    }
+
+    @Override
+    public int doWork(long nowNs) {
+        allocator.doWork();
+        state.store.doWork();
+        return snapshotWriter == null ? 0 : snapshotWriter.doWork(nowNs);
+    }
+
+    void startSnapshot(long index, Consumer<List<FileExtent>> onDurable) {
+        if (snapshotWriter != null) {
+            throw new IllegalStateException("a snapshot is already running: index=" + index);
+        }
+        List<FileExtent> existing = lastSnapshot;
+        if (!existing.isEmpty() && index == lastSnapshotIndex) {
+            // Writing the image again would change a file that the log may be sending to a peer.
+            submitTask(snapshotWorker, () -> {}, () -> onDurable.accept(existing));
+            return;
+        }
+        ReportStore store = state.store;
+        List<FileExtent> extents = new ArrayList<>(store.getExtents());
+        snapshotWriter = new SnapshotWriter(
+                environment, snapshotWorker, allocator, config.snapshot(), state.memory, index, image -> {
+                    extents.addFirst(image);
+                    store.startSync(() -> {
+                        snapshotWriter = null;
+                        lastSnapshot = List.copyOf(extents);
+                        lastSnapshotIndex = index;
+                        onDurable.accept(lastSnapshot);
+                    });
+                });
+    }
+
+    /** Deletes on the read worker, so that a read that was started earlier still finds its segment. */
+    void retainSnapshot(List<FileExtent> snapshot) {
+        List<FileExtent> extents = List.copyOf(snapshot);
+        submitTask(readWorker, () -> SnapshotFiles.deleteOlderFiles(disk, extents), () -> {});
+    }
+
+    /** Switches to an empty state at once, and frees the old one after each worker has finished with it. */
+    void discardState(Runnable onDiscarded) {
+        EngineState oldState = state;
+        SnapshotWriter oldWriter = snapshotWriter;
+        oldState.store.stopWriting();
+        if (oldWriter != null) {
+            oldWriter.abort();
+        }
+        snapshotWriter = null;
+        lastSnapshot = List.of();
+        setState(createState(new StateMemory(allocator)));
+        Runnable releaseOldState = () -> {
+            if (oldWriter != null) {
+                oldWriter.closeFile();
+                oldWriter.free();
+            }
+            freeState(oldState);
+        };
+        Runnable drainSnapshotWorker = () -> submitTask(snapshotWorker, releaseOldState, onDiscarded);
+        Runnable drainReadWorker = () -> submitTask(readWorker, () -> {}, drainSnapshotWorker);
+        submitTask(writeWorker, oldState.store::closeFile, drainReadWorker);
+    }
+
+    /** The caller starts no other discard or restore before {@code onRestored}. */
+    void restoreSnapshot(List<FileExtent> snapshot, Consumer<Boolean> onRestored) {
+        List<FileExtent> extents = List.copyOf(snapshot);
+        AtomicReference<@Nullable EngineState> result = new AtomicReference<>();
+        discardState(() -> submitTask(snapshotWorker, () -> result.set(loadState(extents)), () -> {
+            EngineState restored = result.get();
+            if (restored != null) {
+                freeState(state);
+                setState(restored);
+                lastSnapshot = extents;
+                lastSnapshotIndex = restored.venue.getAppliedIndex();
+            }
+            onRestored.accept(restored != null);
+        }));
+    }
+
+    /** Runs on the snapshot worker. Returns null if a file is corrupt or missing. */
+    private @Nullable EngineState loadState(List<FileExtent> snapshot) {
+        StateMemory memory = new StateMemory(allocator);
+        try {
+            if (!snapshot.isEmpty()) {
+                new SnapshotReader(allocator, config.snapshot(), memory).readImage(disk, snapshot.getFirst());
+            }
+            EngineState loaded = createState(memory);
+            List<FileExtent> segments = snapshot.stream().skip(1).toList();
+            if (!Set.copyOf(segments).equals(Set.copyOf(loaded.store.getExtents()))) {
+                throw new IOException("the snapshot's segments are not those that its image names: " + segments);
+            }
+            loaded.store.recoverFiles();
+            SnapshotFiles.deleteOtherFiles(disk, snapshot);
+            return loaded;
+        } catch (IOException e) {
+            LOG.warn("Snapshot cannot be restored: {}", e.getMessage());
+            memory.free();
+            return null;
+        }
+    }
+
+    private EngineState createState(StateMemory memory) {
+        return new EngineState(memory, new ReportStore(memory, allocator, disk, writeWorker, config.store()), listener);
+    }
+
+    private void setState(EngineState newState) {
+        state = newState;
+        applier = new EntryApplier(
+                newState, new StepBudget(newState.venue, config.operationsPerStep(), this::isBackPressured), listener);
+    }
+
+    private boolean isBackPressured() {
+        return state.store.isBackPressured() || (snapshotWriter != null && snapshotWriter.isBackPressured());
+    }
+
+    private static void freeState(EngineState oldState) {
+        oldState.store.free();
+        oldState.memory.free();
+    }
+
+    private static void submitTask(Worker worker, Runnable work, Runnable onComplete) {
+        worker.submit(new Worker.Task() {
+            @Override
+            public void run() {
+                work.run();
+            }
+
+            @Override
+            public void onComplete() {
+                onComplete.run();
+            }
+        });
+    }
+}

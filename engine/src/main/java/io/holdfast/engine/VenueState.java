@@ -1,0 +1,95 @@
+package io.holdfast.engine;
+
+import io.holdfast.engine.memory.LongTable;
+import io.holdfast.engine.memory.StateMemory;
+import java.util.OptionalLong;
+
+/** The venue-wide settings and counters, and the running checksum of the reports with its recent history. */
+final class VenueState {
+    private static final int HISTORY_LENGTH = 4096;
+    private static final long CHECKSUM_MULTIPLIER = 0x9E37_79B9_7F4A_7C15L;
+
+    private static final int CHECKSUM = 0;
+    private static final int REPORT_COUNT = 1;
+    private static final int ORDER_REQUEST_COUNT = 2;
+    private static final int MALFORMED_MESSAGE_COUNT = 3;
+    private static final int APPLIED_INDEX = 4;
+    private static final int SEQUENCE_LEASE = 5;
+    private static final int LAST_DAY_CLOSE_TIME_NS = 6;
+    private static final int COLUMN_COUNT = 7;
+
+    private static final int HISTORY_LOG_INDEX = 0;
+    private static final int HISTORY_CHECKSUM = 1;
+    private static final int HISTORY_COLUMN_COUNT = 2;
+
+    private final LongTable values;
+    private final LongTable history;
+
+    VenueState(StateMemory memory) {
+        this.values = new LongTable(memory, "venue", COLUMN_COUNT);
+        this.history = new LongTable(memory, "checksum-history", HISTORY_COLUMN_COUNT);
+    }
+
+    void recordReport(int sessionId, int recordChecksum) {
+        long input = (long) sessionId << Integer.SIZE | Integer.toUnsignedLong(recordChecksum);
+        long checksum = Long.rotateLeft(values.getValue(0, CHECKSUM), Integer.SIZE - 1) ^ input;
+        values.setValue(0, CHECKSUM, checksum * CHECKSUM_MULTIPLIER);
+        values.addValue(0, REPORT_COUNT, 1);
+    }
+
+    void recordOrderRequest() {
+        values.addValue(0, ORDER_REQUEST_COUNT, 1);
+    }
+
+    void recordMalformedMessage() {
+        values.addValue(0, MALFORMED_MESSAGE_COUNT, 1);
+    }
+
+    void recordAppliedEntry(long logIndex) {
+        values.setValue(0, APPLIED_INDEX, logIndex);
+        history.setValue(logIndex % HISTORY_LENGTH, HISTORY_LOG_INDEX, logIndex);
+        history.setValue(logIndex % HISTORY_LENGTH, HISTORY_CHECKSUM, values.getValue(0, CHECKSUM));
+    }
+
+    /** Returns the checksum after the entry at {@code logIndex}, unless the history no longer has it. */
+    OptionalLong findChecksum(long logIndex) {
+        int row = Math.floorMod(logIndex, HISTORY_LENGTH);
+        return history.getValue(row, HISTORY_LOG_INDEX) == logIndex
+                ? OptionalLong.of(history.getValue(row, HISTORY_CHECKSUM))
+                : OptionalLong.empty();
+    }
+
+    long getAppliedIndex() {
+        return values.getValue(0, APPLIED_INDEX);
+    }
+
+    long getReportCount() {
+        return values.getValue(0, REPORT_COUNT);
+    }
+
+    long getOrderRequestCount() {
+        return values.getValue(0, ORDER_REQUEST_COUNT);
+    }
+
+    long getMalformedMessageCount() {
+        return values.getValue(0, MALFORMED_MESSAGE_COUNT);
+    }
+
+    /** Returns 0 until the venue is defined. */
+    long getSequenceLease() {
+        return values.getValue(0, SEQUENCE_LEASE);
+    }
+
+    /** The lease never shrinks, because an owner may still hold the one that it had at its Logon. */
+    void raiseSequenceLease(long sequenceLease) {
+        values.raiseValue(0, SEQUENCE_LEASE, sequenceLease);
+    }
+
+    long getLastDayCloseTimeNs() {
+        return values.getValue(0, LAST_DAY_CLOSE_TIME_NS);
+    }
+
+    void recordDayClose(long timeNs) {
+        values.raiseValue(0, LAST_DAY_CLOSE_TIME_NS, timeNs);
+    }
+}

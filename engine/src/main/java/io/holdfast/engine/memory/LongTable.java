@@ -1,0 +1,44 @@
+package io.holdfast.engine.memory;
+
+/** Rows of long columns in one region. Every cell starts as zero. */
+public final class LongTable {
+    private final PagedRegion region;
+    private final long columnCount;
+
+    public LongTable(StateMemory memory, String name, int columnCount) {
+        this.region = memory.getRegion(name);
+        this.columnCount = columnCount;
+    }
+
+    public long getValue(long row, int column) {
+        return region.getLong(toAddress(row, column));
+    }
+
+    public void setValue(long row, int column, long value) {
+        region.putLong(toAddress(row, column), value);
+    }
+
+    public boolean getFlag(long row, int column) {
+        return getValue(row, column) != 0;
+    }
+
+    public void setFlag(long row, int column, boolean value) {
+        setValue(row, column, value ? 1 : 0);
+    }
+
+    /** Returns the sum. */
+    public long addValue(long row, int column, long delta) {
+        return region.addLong(toAddress(row, column), delta);
+    }
+
+    /** Sets the cell to the maximum of its value and {@code value}. */
+    public void raiseValue(long row, int column, long value) {
+        if (value > getValue(row, column)) {
+            setValue(row, column, value);
+        }
+    }
+
+    private long toAddress(long row, int column) {
+        return (row * columnCount + column) * Long.BYTES;
+    }
+}

@@ -1,0 +1,101 @@
+package io.holdfast.engine.session;
+
+import io.holdfast.engine.memory.LongTable;
+import io.holdfast.engine.memory.StateMemory;
+import io.holdfast.engine.store.Locator;
+import io.holdfast.engine.store.SegmentTable;
+
+/**
+ * Frees the delivered reports of closed days, one session after another, and marks the segments that hold undelivered
+ * ones. Its steps are driven by the log, so every replica reclaims the same.
+ */
+public final class DayReclaimer {
+    private static final int SESSION_ID = 0;
+    /** The segments below it are marked for the current session. */
+    private static final int MARK_POSITION = 1;
+
+    private static final int COLUMN_COUNT = 2;
+
+    /** A slice takes at most about 10 microseconds. */
+    private static final int SLICES_PER_STEP = 32;
+
+    private static final int REPORTS_PER_SLICE = 2048;
+    private static final int RUNS_PER_SLICE = 64;
+
+    private final LongTable cursor;
+    private final SessionDirectory directory;
+    private final SessionTable table;
+    private final ReportStreams streams;
+    private final SequenceRuns runs;
+    private final SegmentTable segments;
+
+    public DayReclaimer(
+            StateMemory memory,
+            SessionDirectory directory,
+            SessionTable table,
+            ReportStreams streams,
+            SequenceRuns runs,
+            SegmentTable segments) {
+        this.cursor = new LongTable(memory, "reclaim-cursor", COLUMN_COUNT);
+        this.directory = directory;
+        this.table = table;
+        this.streams = streams;
+        this.runs = runs;
+        this.segments = segments;
+    }
+
+    public boolean isRunning() {
+        return segments.isReclaiming();
+    }
+
+    public void startPass() {
+        segments.startReclaimPass();
+        moveToSession(0);
+    }
+
+    /** Returns true if this step finished a pass. */
+    public boolean runStep() {
+        for (int slice = 0; slice < SLICES_PER_STEP && isRunning(); slice++) {
+            int sessionId = (int) cursor.getValue(0, SESSION_ID);
+            if (sessionId == directory.getSessionCount()) {
+                segments.finishReclaimPass();
+                return true;
+            }
+            if (trimReports(sessionId)
+                    && runs.trimRuns(sessionId, RUNS_PER_SLICE) < RUNS_PER_SLICE
+                    && markNextSegment(sessionId)) {
+                moveToSession(sessionId + 1);
+            }
+        }
+        return false;
+    }
+
+    /** Returns true if nothing is left to trim. */
+    private boolean trimReports(int sessionId) {
+        long firstRetainedIndex = Math.min(
+                table.getDeliveredReportIndex(sessionId) + 1,
+                streams.findReportIndex(sessionId, segments.getReclaimPosition()));
+        long sliceEndIndex = streams.getFirstReportIndex(sessionId) + REPORTS_PER_SLICE;
+        streams.trimStream(sessionId, Math.min(firstRetainedIndex, sliceEndIndex));
+        return firstRetainedIndex <= sliceEndIndex;
+    }
+
+    /** Returns true if nothing is left to mark. */
+    private boolean markNextSegment(int sessionId) {
+        long reportIndex = streams.findReportIndex(sessionId, cursor.getValue(0, MARK_POSITION));
+        if (reportIndex > streams.getLastReportIndex(sessionId)) {
+            return true;
+        }
+        long position = Locator.getPosition(streams.getLocator(sessionId, reportIndex));
+        if (position >= segments.getReclaimPosition()) {
+            return true;
+        }
+        cursor.setValue(0, MARK_POSITION, segments.markSegment(position));
+        return false;
+    }
+
+    private void moveToSession(int sessionId) {
+        cursor.setValue(0, SESSION_ID, sessionId);
+        cursor.setValue(0, MARK_POSITION, 0);
+    }
+}

@@ -1,0 +1,51 @@
+package io.holdfast.engine.session;
+
+import io.holdfast.engine.memory.LongListPool;
+import io.holdfast.engine.memory.StateMemory;
+import io.holdfast.engine.store.Locator;
+
+/** Maps each session's report indexes, from 1, to store locators. Positions rise along a stream. */
+public final class ReportStreams {
+    private final LongListPool locators;
+
+    public ReportStreams(StateMemory memory) {
+        this.locators = new LongListPool(memory, "report-streams");
+    }
+
+    /** Returns the lowest index that is not reclaimed. */
+    public long getFirstReportIndex(int sessionId) {
+        return locators.getStartIndex(sessionId) + 1;
+    }
+
+    public long getLastReportIndex(int sessionId) {
+        return locators.getEndIndex(sessionId);
+    }
+
+    public long getLocator(int sessionId, long reportIndex) {
+        return locators.getElement(sessionId, reportIndex - 1);
+    }
+
+    /** Returns the report's index. */
+    public long appendReport(int sessionId, long locator) {
+        return locators.appendElement(sessionId, locator);
+    }
+
+    /** Returns the first retained report at or after {@code position}, or the index after the last report. */
+    long findReportIndex(int sessionId, long position) {
+        long low = getFirstReportIndex(sessionId);
+        long high = getLastReportIndex(sessionId) + 1;
+        while (low < high) {
+            long middle = (low + high) >>> 1;
+            if (Locator.getPosition(getLocator(sessionId, middle)) < position) {
+                low = middle + 1;
+            } else {
+                high = middle;
+            }
+        }
+        return low;
+    }
+
+    void trimStream(int sessionId, long firstReportIndex) {
+        locators.trimList(sessionId, firstReportIndex - 1);
+    }
+}

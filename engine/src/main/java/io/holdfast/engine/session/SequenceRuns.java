@@ -1,0 +1,154 @@
+package io.holdfast.engine.session;
+
+import io.holdfast.engine.memory.LongListPool;
+import io.holdfast.engine.memory.LongTable;
+import io.holdfast.engine.memory.StateMemory;
+import io.holdfast.engine.store.Locator;
+import io.holdfast.engine.store.SegmentTable;
+
+/** Each session's MsgSeqNum ranges that map to consecutive reports or to one stored local message, in rising order. */
+public final class SequenceRuns {
+    private static final int FIRST_SEQ_NUM = 0;
+    /** The first report index, or the locator of a local message. */
+    private static final int TARGET = 1;
+    /** The report count times two, plus one for PossResend. Zero marks a local message. */
+    private static final int COUNT_AND_FLAG = 2;
+
+    private static final int RUN_SIZE = 3;
+
+    private final LongListPool elements;
+    /** The runs below it were dropped by a reset, and wait for the next reclamation. */
+    private final LongTable firstValidRuns;
+
+    private final ReportStreams streams;
+    private final SegmentTable segments;
+
+    /** Receives the resendable messages of a range. {@code reportIndex} is 0 for a local message. */
+    public interface ItemHandler {
+        void onItem(long seqNum, long reportIndex, boolean isPossResend, long locator);
+    }
+
+    public SequenceRuns(StateMemory memory, ReportStreams streams, SegmentTable segments) {
+        this.elements = new LongListPool(memory, "sequence-runs");
+        this.firstValidRuns = new LongTable(memory, "sequence-runs.first-valid", 1);
+        this.streams = streams;
+        this.segments = segments;
+    }
+
+    /**
+     * Passes on at most {@code maxItemCount} messages numbered from {@code fromSeqNum} and below {@code endSeqNum},
+     * and returns the number at which the next call continues.
+     */
+    public long resolveRange(int sessionId, long fromSeqNum, long endSeqNum, int maxItemCount, ItemHandler handler) {
+        int budget = maxItemCount;
+        for (long run = findRun(sessionId, fromSeqNum); run < getEndRun(sessionId); run++) {
+            long firstSeqNum = getField(sessionId, run, FIRST_SEQ_NUM);
+            long target = getField(sessionId, run, TARGET);
+            long countAndFlag = getField(sessionId, run, COUNT_AND_FLAG);
+            long seqNum = Math.max(fromSeqNum, firstSeqNum + countReclaimed(sessionId, run));
+            long runEnd = Math.min(endSeqNum, getEndSeqNum(sessionId, run));
+            if (firstSeqNum >= endSeqNum || budget == 0) {
+                return Math.min(firstSeqNum, endSeqNum);
+            }
+            if (seqNum >= runEnd) {
+                budget--;
+            }
+            for (; seqNum < runEnd; seqNum++, budget--) {
+                if (budget == 0) {
+                    return seqNum;
+                }
+                long reportIndex = countAndFlag == 0 ? 0 : target + seqNum - firstSeqNum;
+                long locator = reportIndex == 0 ? target : streams.getLocator(sessionId, reportIndex);
+                handler.onItem(seqNum, reportIndex, (countAndFlag & 1) != 0, locator);
+            }
+        }
+        return endSeqNum;
+    }
+
+    void addReports(int sessionId, long firstSeqNum, long firstReportIndex, long count, boolean isPossResend) {
+        long flag = isPossResend ? 1 : 0;
+        long last = getEndRun(sessionId) - 1;
+        if (last >= getFirstRun(sessionId)) {
+            long countAndFlag = getField(sessionId, last, COUNT_AND_FLAG);
+            if (countAndFlag != 0
+                    && (countAndFlag & 1) == flag
+                    && getEndSeqNum(sessionId, last) == firstSeqNum
+                    && getField(sessionId, last, TARGET) + (countAndFlag >> 1) == firstReportIndex) {
+                elements.setElement(sessionId, last * RUN_SIZE + COUNT_AND_FLAG, countAndFlag + (count << 1));
+                return;
+            }
+        }
+        addRun(sessionId, firstSeqNum, firstReportIndex, count << 1 | flag);
+    }
+
+    void addLocalMessage(int sessionId, long seqNum, long locator) {
+        addRun(sessionId, seqNum, locator, 0);
+    }
+
+    void dropRuns(int sessionId) {
+        firstValidRuns.setValue(sessionId, 0, getEndRun(sessionId));
+    }
+
+    /** Frees at most {@code maxRunCount} leading runs that resolve to nothing, and returns how many. */
+    int trimRuns(int sessionId, int maxRunCount) {
+        long start = elements.getStartIndex(sessionId) / RUN_SIZE;
+        long limit = Math.min(getEndRun(sessionId), start + maxRunCount);
+        long run = start;
+        while (run < limit
+                && (run < getFirstRun(sessionId) || countReclaimed(sessionId, run) == getLength(sessionId, run))) {
+            run++;
+        }
+        firstValidRuns.raiseValue(sessionId, 0, run);
+        elements.trimList(sessionId, run * RUN_SIZE);
+        return (int) (run - start);
+    }
+
+    /** Returns the first run that ends after {@code seqNum}. */
+    private long findRun(int sessionId, long seqNum) {
+        long low = getFirstRun(sessionId);
+        long high = getEndRun(sessionId);
+        while (low < high) {
+            long middle = (low + high) >>> 1;
+            if (getEndSeqNum(sessionId, middle) <= seqNum) {
+                low = middle + 1;
+            } else {
+                high = middle;
+            }
+        }
+        return low;
+    }
+
+    private long countReclaimed(int sessionId, long run) {
+        long target = getField(sessionId, run, TARGET);
+        if (getField(sessionId, run, COUNT_AND_FLAG) == 0) {
+            return Locator.getPosition(target) < segments.getReclaimPosition() ? 1 : 0;
+        }
+        return Math.clamp(streams.getFirstReportIndex(sessionId) - target, 0, getLength(sessionId, run));
+    }
+
+    private void addRun(int sessionId, long firstSeqNum, long target, long countAndFlag) {
+        elements.appendElement(sessionId, firstSeqNum);
+        elements.appendElement(sessionId, target);
+        elements.appendElement(sessionId, countAndFlag);
+    }
+
+    private long getLength(int sessionId, long run) {
+        return Math.max(1, getField(sessionId, run, COUNT_AND_FLAG) >> 1);
+    }
+
+    private long getEndSeqNum(int sessionId, long run) {
+        return getField(sessionId, run, FIRST_SEQ_NUM) + getLength(sessionId, run);
+    }
+
+    private long getFirstRun(int sessionId) {
+        return firstValidRuns.getValue(sessionId, 0);
+    }
+
+    private long getEndRun(int sessionId) {
+        return elements.getEndIndex(sessionId) / RUN_SIZE;
+    }
+
+    private long getField(int sessionId, long run, int field) {
+        return elements.getElement(sessionId, run * RUN_SIZE + field);
+    }
+}

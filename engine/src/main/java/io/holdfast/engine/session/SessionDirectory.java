@@ -1,0 +1,170 @@
+package io.holdfast.engine.session;
+
+import io.holdfast.engine.memory.LongTable;
+import io.holdfast.engine.memory.PagedRegion;
+import io.holdfast.engine.memory.StateMemory;
+import io.holdfast.protocol.Messages;
+import io.holdfast.protocol.sbe.DefineSessionDecoder;
+import io.holdfast.protocol.sbe.Flag;
+import io.holdfast.protocol.sbe.MessageHeaderDecoder;
+import io.holdfast.protocol.sbe.MessageHeaderEncoder;
+import io.holdfast.protocol.sbe.SessionDefinitionEncoder;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.agrona.DirectBuffer;
+import org.agrona.MutableDirectBuffer;
+import org.agrona.collections.IntArrayList;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** Session definitions and firm IDs. The heap holds only indexes, which the constructor rebuilds. */
+public final class SessionDirectory {
+    public static final int NOT_FOUND = -1;
+    public static final int MAX_DEFINITION_LENGTH = 1536;
+
+    private static final int VERSION = 0;
+    private static final int FINGERPRINT = 1;
+    private static final int DEFINITION_LENGTH = 2;
+    private static final int FIRM_ID = 3;
+    private static final int IS_ENABLED = 4;
+    private static final int IS_DROP_COPY = 5;
+    private static final int RESETS_AT_END_OF_DAY = 6;
+    private static final int COLUMN_COUNT = 8;
+
+    private final LongTable rows;
+    private final PagedRegion definitions;
+    private final NameTable senderCompIds;
+    private final NameTable firms;
+    private final NavigableMap<Long, Integer> sessionIdsByVersion = new TreeMap<>();
+    private final List<IntArrayList> dropCopySessionsByFirm = new ArrayList<>();
+    private final UnsafeBuffer scratch = new UnsafeBuffer(new byte[MAX_DEFINITION_LENGTH]);
+    private final DefineSessionDecoder decoder = new DefineSessionDecoder();
+    private final MessageHeaderDecoder headerDecoder = new MessageHeaderDecoder();
+    private final SessionDefinitionEncoder encoder = new SessionDefinitionEncoder();
+    private final MessageHeaderEncoder headerEncoder = new MessageHeaderEncoder();
+
+    public SessionDirectory(StateMemory memory) {
+        this.rows = new LongTable(memory, "directory.rows", COLUMN_COUNT);
+        this.definitions = memory.getRegion("directory.definitions");
+        this.senderCompIds = new NameTable(memory, "directory.sender-comp-ids");
+        this.firms = new NameTable(memory, "directory.firms");
+        for (int sessionId = 0; sessionId < getSessionCount(); sessionId++) {
+            addToIndexes(sessionId);
+        }
+    }
+
+    public int getSessionCount() {
+        return senderCompIds.getNameCount();
+    }
+
+    public boolean hasSession(int sessionId) {
+        return sessionId >= 0 && sessionId < getSessionCount();
+    }
+
+    public int findSessionId(String senderCompId) {
+        return senderCompIds.findId(senderCompId);
+    }
+
+    public int findFirmId(String firm) {
+        return firms.findId(firm);
+    }
+
+    public long getDirectoryVersion() {
+        return sessionIdsByVersion.isEmpty() ? 0 : sessionIdsByVersion.lastKey();
+    }
+
+    /** Returns the session with the lowest version above {@code version}, or {@link #NOT_FOUND}. */
+    public int findSessionChangedAfter(long version) {
+        Map.Entry<Long, Integer> entry = sessionIdsByVersion.higherEntry(version);
+        return entry == null ? NOT_FOUND : entry.getValue();
+    }
+
+    public long getVersion(int sessionId) {
+        return rows.getValue(sessionId, VERSION);
+    }
+
+    public long getFingerprint(int sessionId) {
+        return rows.getValue(sessionId, FINGERPRINT);
+    }
+
+    public int getFirmId(int sessionId) {
+        return (int) rows.getValue(sessionId, FIRM_ID);
+    }
+
+    public boolean isDropCopy(int sessionId) {
+        return rows.getFlag(sessionId, IS_DROP_COPY);
+    }
+
+    /** Returns the drop-copy sessions of the firm of {@code sessionId}, in ascending order. */
+    public IntArrayList getDropCopySessions(int sessionId) {
+        return dropCopySessionsByFirm.get(getFirmId(sessionId));
+    }
+
+    /** Stores a well-formed DefineSession message under a new version, and returns the session's ID. */
+    public int defineSession(String senderCompId, String firm, DirectBuffer buffer, int offset, int length) {
+        long version = getDirectoryVersion() + 1;
+        int sessionId = senderCompIds.findOrAddId(senderCompId);
+        if (sessionIdsByVersion.remove(getVersion(sessionId)) != null) {
+            getDropCopySessions(sessionId).removeIfInt(id -> id == sessionId);
+        }
+        decoder.wrapAndApplyHeader(buffer, offset, headerDecoder);
+        // An operator's change keeps the fingerprint, so that the unchanged file row does not revert it.
+        if (decoder.fileFingerprint() != 0) {
+            rows.setValue(sessionId, FINGERPRINT, decoder.fileFingerprint());
+        }
+        rows.setValue(sessionId, VERSION, version);
+        rows.setValue(sessionId, DEFINITION_LENGTH, length);
+        rows.setValue(sessionId, FIRM_ID, firms.findOrAddId(firm));
+        rows.setFlag(sessionId, IS_ENABLED, decoder.enabled() == Flag.TRUE);
+        rows.setFlag(sessionId, IS_DROP_COPY, decoder.dropCopy() == Flag.TRUE);
+        rows.setFlag(sessionId, RESETS_AT_END_OF_DAY, decoder.resetAtEndOfDay() == Flag.TRUE);
+        definitions.putBytes((long) sessionId * MAX_DEFINITION_LENGTH, buffer, offset, length);
+        addToIndexes(sessionId);
+        return sessionId;
+    }
+
+    /** Writes a SessionDefinition message, with the stored fingerprint, and returns its length. */
+    public int encodeDefinition(int sessionId, MutableDirectBuffer buffer, int offset) {
+        int length = (int) rows.getValue(sessionId, DEFINITION_LENGTH);
+        definitions.getBytes((long) sessionId * MAX_DEFINITION_LENGTH, scratch, 0, length);
+        scratch.putLong(
+                Messages.HEADER_LENGTH + DefineSessionDecoder.fileFingerprintEncodingOffset(),
+                getFingerprint(sessionId));
+        encoder.wrapAndApplyHeader(buffer, offset, headerEncoder)
+                .sessionId(sessionId)
+                .version(getVersion(sessionId))
+                .putDefinition(scratch, 0, length);
+        return Messages.HEADER_LENGTH + encoder.encodedLength();
+    }
+
+    String getSenderCompId(int sessionId) {
+        return senderCompIds.getName(sessionId);
+    }
+
+    String getFirm(int sessionId) {
+        return firms.getName(getFirmId(sessionId));
+    }
+
+    boolean isEnabled(int sessionId) {
+        return rows.getFlag(sessionId, IS_ENABLED);
+    }
+
+    boolean resetsAtEndOfDay(int sessionId) {
+        return rows.getFlag(sessionId, RESETS_AT_END_OF_DAY);
+    }
+
+    private void addToIndexes(int sessionId) {
+        sessionIdsByVersion.put(getVersion(sessionId), sessionId);
+        while (dropCopySessionsByFirm.size() < firms.getNameCount()) {
+            dropCopySessionsByFirm.add(new IntArrayList());
+        }
+        if (isDropCopy(sessionId)) {
+            IntArrayList sessions = getDropCopySessions(sessionId);
+            sessions.addInt(sessionId);
+            // The order must not depend on whether the list was rebuilt from a snapshot.
+            sessions.sort(null);
+        }
+    }
+}

@@ -1,0 +1,341 @@
+package io.holdfast.engine.session;
+
+import static io.holdfast.engine.session.SessionColumns.CLOSED;
+import static io.holdfast.engine.session.SessionColumns.CONNECTION;
+import static io.holdfast.engine.session.SessionColumns.DELIVERED_REPORT_INDEX;
+import static io.holdfast.engine.session.SessionColumns.EPOCH;
+import static io.holdfast.engine.session.SessionColumns.IS_FROZEN;
+import static io.holdfast.engine.session.SessionColumns.IS_REPLY_PRESET;
+import static io.holdfast.engine.session.SessionColumns.IS_RESET_DUE;
+import static io.holdfast.engine.session.SessionColumns.IS_UNTRUSTED;
+import static io.holdfast.engine.session.SessionColumns.LOGON_ID;
+import static io.holdfast.engine.session.SessionColumns.LOGON_SENDING_TIME_NS;
+import static io.holdfast.engine.session.SessionColumns.NEXT_INBOUND_SEQ_NUM;
+import static io.holdfast.engine.session.SessionColumns.NEXT_SEQ_NUM;
+import static io.holdfast.engine.session.SessionColumns.NUMBERED_REPORT_INDEX;
+import static io.holdfast.engine.session.SessionColumns.OPEN;
+import static io.holdfast.engine.session.SessionColumns.ORPHANED;
+import static io.holdfast.engine.session.SessionColumns.OWNER_CLIENT_ID;
+import static io.holdfast.engine.session.SessionColumns.POSS_RESEND_REPORT_INDEX;
+import static io.holdfast.engine.session.SessionColumns.REFUSED_CLIENT_ID;
+import static io.holdfast.engine.session.SessionColumns.REFUSED_LOGON_ID;
+import static io.holdfast.engine.session.SessionColumns.REFUSED_OUTCOME;
+import static io.holdfast.engine.session.SessionColumns.REPLY_REPORT_INDEX;
+import static io.holdfast.engine.session.SessionColumns.REPLY_SEQ_NUM;
+import static io.holdfast.engine.session.SessionColumns.WAS_DELIVERY_UNCERTAIN;
+import static io.holdfast.engine.session.SessionColumns.WAS_RESET;
+
+import io.holdfast.engine.memory.LongTable;
+import io.holdfast.engine.store.ReportStore;
+import io.holdfast.protocol.sbe.CommandOutcome;
+import io.holdfast.protocol.sbe.Flag;
+import io.holdfast.protocol.sbe.LogonDecoder;
+import io.holdfast.protocol.sbe.LogonOutcome;
+import io.holdfast.protocol.sbe.SequenceRecordDecoder;
+import java.util.function.IntConsumer;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** The transitions of docs/sequence-numbers.md. */
+public final class SessionNumbering {
+    /** Far above any real number, and low enough that no sum of numbers overflows. */
+    public static final long MAX_SEQ_NUM = 1L << 48;
+
+    private final SessionDirectory directory;
+    private final SessionTable table;
+    private final LongTable rows;
+    private final ReportStreams streams;
+    private final SequenceRuns runs;
+    private final ReportStore store;
+    private final IntConsumer cancelOnDisconnect;
+    private final SessionListener listener;
+    private final DirectBuffer body = new UnsafeBuffer(new byte[0]);
+
+    /** {@code cancelOnDisconnect} receives each session that lost its connection, and applies its policy. */
+    public SessionNumbering(
+            SessionDirectory directory,
+            SessionTable table,
+            ReportStreams streams,
+            SequenceRuns runs,
+            ReportStore store,
+            IntConsumer cancelOnDisconnect,
+            SessionListener listener) {
+        this.directory = directory;
+        this.table = table;
+        this.rows = table.rows;
+        this.streams = streams;
+        this.runs = runs;
+        this.store = store;
+        this.cancelOnDisconnect = cancelOnDisconnect;
+        this.listener = listener;
+    }
+
+    public void initializeSession(int sessionId) {
+        rows.setValue(sessionId, OWNER_CLIENT_ID, SessionListener.NO_CLIENT);
+        rows.setValue(sessionId, NEXT_SEQ_NUM, 1);
+        rows.setValue(sessionId, NEXT_INBOUND_SEQ_NUM, 1);
+    }
+
+    /** Returns whether an order request is of the current epoch and not a repeat, and if so uses up its number. */
+    public boolean admitRequest(int clientId, int sessionId, int epoch, long inboundSeqNum) {
+        if (!isCurrentOwner(clientId, sessionId, epoch)
+                || inboundSeqNum < rows.getValue(sessionId, NEXT_INBOUND_SEQ_NUM)
+                || inboundSeqNum > MAX_SEQ_NUM) {
+            return false;
+        }
+        rows.setValue(sessionId, NEXT_INBOUND_SEQ_NUM, inboundSeqNum + 1);
+        return true;
+    }
+
+    /** A closing record overtakes queued orders, so an order may be applied after its session's disconnection. */
+    public void cancelOrdersIfDisconnected(int sessionId) {
+        if (!table.isLoggedOn(sessionId)) {
+            cancelOnDisconnect.accept(sessionId);
+        }
+    }
+
+    public void applyLogon(int clientId, LogonDecoder logon, long sequenceLease) {
+        int sessionId = logon.sessionId();
+        if (!directory.hasSession(sessionId)) {
+            return;
+        }
+        boolean isReset = logon.reset() == Flag.TRUE || rows.getFlag(sessionId, IS_RESET_DUE);
+        if (!directory.isEnabled(sessionId)) {
+            refuseLogon(clientId, logon, LogonOutcome.REFUSED_DISABLED);
+        } else if (isStale(clientId, logon, isReset)) {
+            refuseLogon(clientId, logon, LogonOutcome.REFUSED_STALE);
+        } else {
+            int previousOwnerClientId = table.getOwnerClientId(sessionId);
+            numberReply(clientId, sessionId, isReset, sequenceLease);
+            openConnection(clientId, logon);
+            listener.onLogonApplied(sessionId, clientId, previousOwnerClientId);
+        }
+    }
+
+    public void applyRecord(int clientId, SequenceRecordDecoder record) {
+        int sessionId = record.sessionId();
+        if (!isCurrentOwner(clientId, sessionId, record.sessionEpoch())
+                || rows.getValue(sessionId, CONNECTION) == CLOSED) {
+            return;
+        }
+        if (!rows.getFlag(sessionId, IS_FROZEN)) {
+            if (isRepeat(record)) {
+                return;
+            }
+            if (isConsistent(record)) {
+                advanceFrontier(record);
+            } else {
+                freezeFrontier(clientId, record);
+            }
+        }
+        rows.raiseValue(sessionId, NEXT_INBOUND_SEQ_NUM, Math.min(record.nextInboundSeqNum(), MAX_SEQ_NUM));
+        if (record.closesSession() == Flag.TRUE) {
+            endConnection(sessionId, CLOSED);
+        }
+    }
+
+    /** Handles the new registration of a client, whose connections all ended with its previous process. */
+    public void orphanSessions(int clientId, boolean isJournalTrusted) {
+        for (int sessionId = 0; sessionId < directory.getSessionCount(); sessionId++) {
+            if (table.getOwnerClientId(sessionId) == clientId && rows.getValue(sessionId, CONNECTION) != CLOSED) {
+                endConnection(sessionId, ORPHANED);
+                if (!isJournalTrusted) {
+                    rows.setFlag(sessionId, IS_UNTRUSTED, true);
+                }
+            }
+        }
+    }
+
+    /** Fires cancel-on-disconnect for the open sessions of a client, and leaves them open. */
+    public void cancelClientOrders(int clientId) {
+        for (int sessionId = 0; sessionId < directory.getSessionCount(); sessionId++) {
+            if (table.getOwnerClientId(sessionId) == clientId && table.isLoggedOn(sessionId)) {
+                cancelOnDisconnect.accept(sessionId);
+            }
+        }
+    }
+
+    public void scheduleResets() {
+        for (int sessionId = 0; sessionId < directory.getSessionCount(); sessionId++) {
+            if (directory.resetsAtEndOfDay(sessionId)) {
+                rows.setFlag(sessionId, IS_RESET_DUE, true);
+                notifyIfLogoutRequired(sessionId);
+            }
+        }
+    }
+
+    /** A number of 0 stays as it is. */
+    public CommandOutcome setSequenceNumbers(int sessionId, long nextInboundSeqNum, long nextOutboundSeqNum) {
+        if (!directory.hasSession(sessionId)) {
+            return CommandOutcome.NOT_FOUND;
+        }
+        if (Math.min(nextInboundSeqNum, nextOutboundSeqNum) < 0
+                || Math.max(nextInboundSeqNum, nextOutboundSeqNum) > MAX_SEQ_NUM) {
+            return CommandOutcome.INVALID;
+        }
+        if (table.isLoggedOn(sessionId)) {
+            return CommandOutcome.CONFLICT;
+        }
+        if (nextInboundSeqNum != 0) {
+            rows.setValue(sessionId, NEXT_INBOUND_SEQ_NUM, nextInboundSeqNum);
+        }
+        if (nextOutboundSeqNum != 0) {
+            restartNumbering(sessionId, nextOutboundSeqNum);
+            // Closing an orphaned session keeps a later journal replay from moving the new frontier.
+            rows.setFlag(sessionId, IS_UNTRUSTED, isDeliveryUncertain(sessionId));
+            rows.setValue(sessionId, CONNECTION, CLOSED);
+            rows.setFlag(sessionId, IS_REPLY_PRESET, true);
+            rows.setFlag(sessionId, IS_RESET_DUE, false);
+        }
+        return CommandOutcome.OK;
+    }
+
+    private boolean isCurrentOwner(int clientId, int sessionId, int epoch) {
+        return epoch > 0 && table.getEpoch(sessionId) == epoch && table.getOwnerClientId(sessionId) == clientId;
+    }
+
+    private boolean isStale(int clientId, LogonDecoder logon, boolean isReset) {
+        int sessionId = logon.sessionId();
+        return table.isLoggedOn(sessionId)
+                && table.getOwnerClientId(sessionId) != clientId
+                && (logon.sendingTimeNs() < rows.getValue(sessionId, LOGON_SENDING_TIME_NS)
+                        || (!isReset && logon.inboundSeqNum() < rows.getValue(sessionId, NEXT_INBOUND_SEQ_NUM)));
+    }
+
+    private void refuseLogon(int clientId, LogonDecoder logon, LogonOutcome outcome) {
+        int sessionId = logon.sessionId();
+        rows.setValue(sessionId, REFUSED_OUTCOME, outcome.value());
+        rows.setValue(sessionId, REFUSED_CLIENT_ID, clientId);
+        rows.setValue(sessionId, REFUSED_LOGON_ID, logon.logonId());
+        listener.onLogonApplied(sessionId, clientId, SessionListener.NO_CLIENT);
+    }
+
+    private void numberReply(int clientId, int sessionId, boolean isReset, long sequenceLease) {
+        if (isReset) {
+            restartNumbering(sessionId, 1);
+            rows.setValue(sessionId, NEXT_INBOUND_SEQ_NUM, 1);
+        } else if (!rows.getFlag(sessionId, IS_REPLY_PRESET)) {
+            if (canContinueExactly(clientId, sessionId)) {
+                numberReports(sessionId, streams.getLastReportIndex(sessionId));
+            } else {
+                rows.addValue(sessionId, NEXT_SEQ_NUM, table.countUnnumberedReports(sessionId) + sequenceLease);
+                rows.setValue(sessionId, POSS_RESEND_REPORT_INDEX, streams.getLastReportIndex(sessionId));
+            }
+        }
+        rows.setFlag(sessionId, WAS_RESET, isReset);
+        rows.setFlag(sessionId, WAS_DELIVERY_UNCERTAIN, isDeliveryUncertain(sessionId));
+        rows.setValue(sessionId, REPLY_REPORT_INDEX, rows.getValue(sessionId, NUMBERED_REPORT_INDEX));
+        rows.setValue(sessionId, REPLY_SEQ_NUM, table.getNextSeqNum(sessionId));
+        rows.addValue(sessionId, NEXT_SEQ_NUM, 1);
+    }
+
+    private boolean canContinueExactly(int clientId, int sessionId) {
+        return !rows.getFlag(sessionId, IS_UNTRUSTED)
+                && (rows.getValue(sessionId, CONNECTION) == CLOSED || table.getOwnerClientId(sessionId) == clientId);
+    }
+
+    private boolean isDeliveryUncertain(int sessionId) {
+        return rows.getValue(sessionId, CONNECTION) != CLOSED || rows.getFlag(sessionId, IS_UNTRUSTED);
+    }
+
+    /** Moves the frontier back to the delivered reports, so that the others get new numbers after the reply. */
+    private void restartNumbering(int sessionId, long nextSeqNum) {
+        long possiblyWrittenIndex = isDeliveryUncertain(sessionId)
+                ? streams.getLastReportIndex(sessionId)
+                : rows.getValue(sessionId, NUMBERED_REPORT_INDEX);
+        if (nextSeqNum < table.getNextSeqNum(sessionId)) {
+            runs.dropRuns(sessionId);
+        }
+        rows.raiseValue(sessionId, POSS_RESEND_REPORT_INDEX, possiblyWrittenIndex);
+        rows.setValue(sessionId, NUMBERED_REPORT_INDEX, table.getDeliveredReportIndex(sessionId));
+        rows.setValue(sessionId, NEXT_SEQ_NUM, nextSeqNum);
+    }
+
+    private void openConnection(int clientId, LogonDecoder logon) {
+        int sessionId = logon.sessionId();
+        endConnection(sessionId, OPEN);
+        rows.addValue(sessionId, EPOCH, 1);
+        rows.setValue(sessionId, OWNER_CLIENT_ID, clientId);
+        rows.setValue(sessionId, LOGON_ID, logon.logonId());
+        rows.setValue(sessionId, LOGON_SENDING_TIME_NS, logon.sendingTimeNs());
+        rows.setFlag(sessionId, IS_UNTRUSTED, false);
+        rows.setFlag(sessionId, IS_FROZEN, false);
+        rows.setFlag(sessionId, IS_RESET_DUE, false);
+        rows.setFlag(sessionId, IS_REPLY_PRESET, false);
+        if (rows.getValue(sessionId, REFUSED_CLIENT_ID) == clientId) {
+            rows.setValue(sessionId, REFUSED_OUTCOME, LogonOutcome.NONE.value());
+        }
+    }
+
+    private void endConnection(int sessionId, long nextConnection) {
+        if (table.isLoggedOn(sessionId)) {
+            cancelOnDisconnect.accept(sessionId);
+        }
+        rows.setValue(sessionId, CONNECTION, nextConnection);
+    }
+
+    private boolean isRepeat(SequenceRecordDecoder record) {
+        return record.seqNum() != 0
+                && record.seqNum() < table.getNextSeqNum(record.sessionId())
+                && record.reportIndex() <= rows.getValue(record.sessionId(), NUMBERED_REPORT_INDEX);
+    }
+
+    private boolean isConsistent(SequenceRecordDecoder record) {
+        return record.reportIndex() >= 0
+                && record.reportIndex() <= streams.getLastReportIndex(record.sessionId())
+                && (record.seqNum() == 0 || record.seqNum() == computeSeqNumAfter(record));
+    }
+
+    private long computeSeqNumAfter(SequenceRecordDecoder record) {
+        int sessionId = record.sessionId();
+        return table.getNextSeqNum(sessionId)
+                + Math.max(0, record.reportIndex() - rows.getValue(sessionId, NUMBERED_REPORT_INDEX));
+    }
+
+    private void advanceFrontier(SequenceRecordDecoder record) {
+        int sessionId = record.sessionId();
+        numberReports(sessionId, record.reportIndex());
+        if (record.seqNum() != 0) {
+            rows.addValue(sessionId, NEXT_SEQ_NUM, 1);
+            record.wrapBody(body);
+            if (body.capacity() > 0) {
+                runs.addLocalMessage(sessionId, record.seqNum(), store.appendMessage(body, 0, body.capacity()));
+            }
+        }
+        long numberedIndex = rows.getValue(sessionId, NUMBERED_REPORT_INDEX);
+        rows.raiseValue(sessionId, DELIVERED_REPORT_INDEX, Math.min(record.deliveredReportIndex(), numberedIndex));
+    }
+
+    private void freezeFrontier(int clientId, SequenceRecordDecoder record) {
+        int sessionId = record.sessionId();
+        rows.setFlag(sessionId, IS_FROZEN, true);
+        rows.setFlag(sessionId, IS_UNTRUSTED, true);
+        listener.onSequenceViolation(
+                sessionId,
+                "client " + clientId + " sent seqNum=" + record.seqNum() + " after reportIndex=" + record.reportIndex()
+                        + ", expected seqNum=" + computeSeqNumAfter(record) + " with lastReportIndex="
+                        + streams.getLastReportIndex(sessionId));
+        notifyIfLogoutRequired(sessionId);
+    }
+
+    private void notifyIfLogoutRequired(int sessionId) {
+        if (table.isLogoutRequired(sessionId)) {
+            listener.onLogoutRequired(sessionId, table.getOwnerClientId(sessionId));
+        }
+    }
+
+    private void numberReports(int sessionId, long lastReportIndex) {
+        numberRun(sessionId, Math.min(lastReportIndex, rows.getValue(sessionId, POSS_RESEND_REPORT_INDEX)), true);
+        numberRun(sessionId, lastReportIndex, false);
+    }
+
+    private void numberRun(int sessionId, long lastReportIndex, boolean isPossResend) {
+        long numberedIndex = rows.getValue(sessionId, NUMBERED_REPORT_INDEX);
+        if (lastReportIndex > numberedIndex) {
+            long count = lastReportIndex - numberedIndex;
+            runs.addReports(sessionId, table.getNextSeqNum(sessionId), numberedIndex + 1, count, isPossResend);
+            rows.setValue(sessionId, NUMBERED_REPORT_INDEX, lastReportIndex);
+            rows.addValue(sessionId, NEXT_SEQ_NUM, count);
+        }
+    }
+}

@@ -1,0 +1,124 @@
+package io.holdfast.engine.session;
+
+import static io.holdfast.engine.session.SessionColumns.COLUMN_COUNT;
+import static io.holdfast.engine.session.SessionColumns.CONNECTION;
+import static io.holdfast.engine.session.SessionColumns.DELIVERED_REPORT_INDEX;
+import static io.holdfast.engine.session.SessionColumns.EPOCH;
+import static io.holdfast.engine.session.SessionColumns.IS_FROZEN;
+import static io.holdfast.engine.session.SessionColumns.IS_REPLY_PRESET;
+import static io.holdfast.engine.session.SessionColumns.IS_RESET_DUE;
+import static io.holdfast.engine.session.SessionColumns.LOGON_ID;
+import static io.holdfast.engine.session.SessionColumns.NEXT_INBOUND_SEQ_NUM;
+import static io.holdfast.engine.session.SessionColumns.NEXT_SEQ_NUM;
+import static io.holdfast.engine.session.SessionColumns.NUMBERED_REPORT_INDEX;
+import static io.holdfast.engine.session.SessionColumns.OPEN;
+import static io.holdfast.engine.session.SessionColumns.OWNER_CLIENT_ID;
+import static io.holdfast.engine.session.SessionColumns.POSS_RESEND_REPORT_INDEX;
+import static io.holdfast.engine.session.SessionColumns.REFUSED_CLIENT_ID;
+import static io.holdfast.engine.session.SessionColumns.REFUSED_LOGON_ID;
+import static io.holdfast.engine.session.SessionColumns.REFUSED_OUTCOME;
+import static io.holdfast.engine.session.SessionColumns.REPLY_REPORT_INDEX;
+import static io.holdfast.engine.session.SessionColumns.REPLY_SEQ_NUM;
+import static io.holdfast.engine.session.SessionColumns.WAS_DELIVERY_UNCERTAIN;
+import static io.holdfast.engine.session.SessionColumns.WAS_RESET;
+
+import io.holdfast.engine.memory.LongTable;
+import io.holdfast.engine.memory.StateMemory;
+import io.holdfast.protocol.Messages;
+import io.holdfast.protocol.sbe.LogonOutcome;
+import io.holdfast.protocol.sbe.MessageHeaderEncoder;
+import io.holdfast.protocol.sbe.SessionStateEncoder;
+import org.agrona.MutableDirectBuffer;
+
+/** The numbering rows and their read-only views. {@link SessionNumbering} changes them. */
+public final class SessionTable {
+    final LongTable rows;
+    private final SessionDirectory directory;
+    private final ReportStreams streams;
+    private final SessionStateEncoder encoder = new SessionStateEncoder();
+    private final MessageHeaderEncoder headerEncoder = new MessageHeaderEncoder();
+
+    public SessionTable(StateMemory memory, SessionDirectory directory, ReportStreams streams) {
+        this.rows = new LongTable(memory, "sessions", COLUMN_COUNT);
+        this.directory = directory;
+        this.streams = streams;
+    }
+
+    /** Returns 0 for a session that is unknown or has never logged on. */
+    public int getEpoch(int sessionId) {
+        return directory.hasSession(sessionId) ? (int) rows.getValue(sessionId, EPOCH) : 0;
+    }
+
+    /** Returns the number after the committed frontier. */
+    public long getNextSeqNum(int sessionId) {
+        return rows.getValue(sessionId, NEXT_SEQ_NUM);
+    }
+
+    public boolean isLoggedOn(int sessionId) {
+        return rows.getValue(sessionId, CONNECTION) == OPEN;
+    }
+
+    public SessionSummary getSummary(int sessionId) {
+        return new SessionSummary(
+                sessionId,
+                directory.getSenderCompId(sessionId),
+                directory.getFirm(sessionId),
+                isLoggedOn(sessionId),
+                getOwnerClientId(sessionId),
+                getEpoch(sessionId),
+                rows.getValue(sessionId, NEXT_INBOUND_SEQ_NUM),
+                getNextSeqNum(sessionId)
+                        + (rows.getFlag(sessionId, IS_REPLY_PRESET) ? 0 : countUnnumberedReports(sessionId)),
+                streams.getLastReportIndex(sessionId),
+                getDeliveredReportIndex(sessionId));
+    }
+
+    /** Writes the SessionState message for {@code clientId} and returns its length. */
+    public int encodeState(int sessionId, int clientId, MutableDirectBuffer buffer, int offset) {
+        int length = Messages.HEADER_LENGTH + SessionStateEncoder.BLOCK_LENGTH;
+        buffer.setMemory(offset, length, (byte) 0);
+        encoder.wrapAndApplyHeader(buffer, offset, headerEncoder)
+                .sessionId(sessionId)
+                .ownerClientId(SessionListener.NO_CLIENT);
+        if (directory.hasSession(sessionId)) {
+            encodeLatestAttempt(sessionId, clientId);
+            encoder.sessionEpoch(getEpoch(sessionId))
+                    .ownerClientId(getOwnerClientId(sessionId))
+                    .logoutRequired(Messages.toFlag(isLogoutRequired(sessionId)))
+                    .wasReset(Messages.toFlag(rows.getFlag(sessionId, WAS_RESET)))
+                    .replySeqNum(rows.getValue(sessionId, REPLY_SEQ_NUM))
+                    .replyReportIndex(rows.getValue(sessionId, REPLY_REPORT_INDEX))
+                    .lastReportIndex(streams.getLastReportIndex(sessionId))
+                    .possResendReportIndex(rows.getValue(sessionId, POSS_RESEND_REPORT_INDEX))
+                    .deliveredReportIndex(getDeliveredReportIndex(sessionId))
+                    .deliveryUncertain(Messages.toFlag(rows.getFlag(sessionId, WAS_DELIVERY_UNCERTAIN)))
+                    .nextInboundSeqNum(rows.getValue(sessionId, NEXT_INBOUND_SEQ_NUM));
+        }
+        return length;
+    }
+
+    int getOwnerClientId(int sessionId) {
+        return (int) rows.getValue(sessionId, OWNER_CLIENT_ID);
+    }
+
+    long getDeliveredReportIndex(int sessionId) {
+        return rows.getValue(sessionId, DELIVERED_REPORT_INDEX);
+    }
+
+    long countUnnumberedReports(int sessionId) {
+        return streams.getLastReportIndex(sessionId) - rows.getValue(sessionId, NUMBERED_REPORT_INDEX);
+    }
+
+    boolean isLogoutRequired(int sessionId) {
+        return isLoggedOn(sessionId) && (rows.getFlag(sessionId, IS_RESET_DUE) || rows.getFlag(sessionId, IS_FROZEN));
+    }
+
+    private void encodeLatestAttempt(int sessionId, int clientId) {
+        if (rows.getFlag(sessionId, REFUSED_OUTCOME) && rows.getValue(sessionId, REFUSED_CLIENT_ID) == clientId) {
+            encoder.logonId(rows.getValue(sessionId, REFUSED_LOGON_ID))
+                    .logonOutcome(LogonOutcome.get((short) rows.getValue(sessionId, REFUSED_OUTCOME)));
+        } else if (getEpoch(sessionId) > 0 && getOwnerClientId(sessionId) == clientId) {
+            encoder.logonId(rows.getValue(sessionId, LOGON_ID)).logonOutcome(LogonOutcome.ACCEPTED);
+        }
+    }
+}

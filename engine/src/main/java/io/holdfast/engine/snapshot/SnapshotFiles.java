@@ -1,0 +1,64 @@
+package io.holdfast.engine.snapshot;
+
+import static io.holdfast.engine.store.SegmentFormat.DIRECTORY;
+
+import io.holdfast.engine.store.SegmentFormat;
+import io.holdfast.platform.Disk;
+import io.holdfast.platform.FileExtent;
+import java.io.IOException;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+
+/** Names the snapshot files and removes obsolete files. A snapshot's extents are its image, then its segments. */
+public final class SnapshotFiles {
+    private static final String PATH_PREFIX = DIRECTORY + "/snapshot-";
+    private static final Pattern PATH_PATTERN = Pattern.compile(PATH_PREFIX + "([0-9]{18})\\.dat");
+
+    private SnapshotFiles() {}
+
+    static String getPath(long logIndex) {
+        return PATH_PREFIX + String.format(Locale.ROOT, "%018d.dat", logIndex);
+    }
+
+    static long parseLogIndex(String path) throws IOException {
+        Matcher matcher = PATH_PATTERN.matcher(path);
+        if (!matcher.matches()) {
+            throw new IOException("not the path of a snapshot image: " + path);
+        }
+        return Long.parseLong(matcher.group(1));
+    }
+
+    /** Deletes every file of the state directory that is not part of {@code snapshot}. */
+    public static void deleteOtherFiles(Disk disk, List<FileExtent> snapshot) {
+        deleteFiles(disk, snapshot, _ -> true);
+    }
+
+    /** Deletes the images and segments that precede those of {@code snapshot} and are not part of it. */
+    public static void deleteOlderFiles(Disk disk, List<FileExtent> snapshot) {
+        deleteFiles(
+                disk,
+                snapshot,
+                path -> hasSuccessor(path, PATH_PREFIX, snapshot)
+                        || hasSuccessor(path, SegmentFormat.PATH_PREFIX, snapshot));
+    }
+
+    private static boolean hasSuccessor(String path, String prefix, List<FileExtent> snapshot) {
+        return path.startsWith(prefix)
+                && snapshot.stream()
+                        .map(FileExtent::path)
+                        .anyMatch(other -> other.startsWith(prefix) && other.compareTo(path) > 0);
+    }
+
+    private static void deleteFiles(Disk disk, List<FileExtent> snapshot, Predicate<String> isObsolete) {
+        Set<String> retainedPaths = snapshot.stream().map(FileExtent::path).collect(Collectors.toSet());
+        disk.listFiles(DIRECTORY).stream()
+                .map(name -> DIRECTORY + "/" + name)
+                .filter(path -> !retainedPaths.contains(path) && isObsolete.test(path))
+                .forEach(disk::deleteFile);
+    }
+}

@@ -1,0 +1,109 @@
+package io.holdfast.engine.store;
+
+import io.holdfast.engine.memory.Chunk;
+import io.holdfast.engine.memory.ChunkAllocator;
+import java.util.ArrayList;
+import java.util.List;
+import org.agrona.DirectBuffer;
+import org.agrona.MutableDirectBuffer;
+
+/** The newest bytes of the store. It keeps every unwritten byte, even when that takes it past its target size. */
+final class MemoryTail {
+    private final ChunkAllocator allocator;
+    private final int chunkSize;
+    private final int targetChunkCount;
+    private final List<Chunk> chunks = new ArrayList<>();
+    private long firstChunkPosition;
+    private long startPosition;
+    private long endPosition;
+    private long writtenPosition;
+
+    /** {@code startPosition} is block-aligned, and all that precedes it is on disk. */
+    MemoryTail(ChunkAllocator allocator, int targetSize, long startPosition) {
+        this.allocator = allocator;
+        this.chunkSize = allocator.getChunkSize();
+        this.targetChunkCount = Math.max(1, targetSize / chunkSize);
+        this.firstChunkPosition = startPosition - startPosition % chunkSize;
+        this.startPosition = startPosition;
+        this.endPosition = startPosition;
+        this.writtenPosition = startPosition;
+    }
+
+    long getStartPosition() {
+        return startPosition;
+    }
+
+    long getEndPosition() {
+        return endPosition;
+    }
+
+    /** Returns the block-aligned position below which the disk has every byte. */
+    long getWrittenPosition() {
+        return writtenPosition;
+    }
+
+    void setWrittenPosition(long position) {
+        writtenPosition = position;
+    }
+
+    Chunk getChunk(long position) {
+        return chunks.get(toChunkIndex(position));
+    }
+
+    int toChunkOffset(long position) {
+        return (int) position & (chunkSize - 1);
+    }
+
+    int getBytesToChunkEnd(long position) {
+        return chunkSize - toChunkOffset(position);
+    }
+
+    void appendBytes(DirectBuffer source, int offset, int length) {
+        for (int done = 0; done < length; ) {
+            if (toChunkIndex(endPosition) == chunks.size()) {
+                addChunk();
+            }
+            int count = Math.min(length - done, getBytesToChunkEnd(endPosition));
+            getChunk(endPosition).getBuffer().putBytes(toChunkOffset(endPosition), source, offset + done, count);
+            endPosition += count;
+            done += count;
+        }
+    }
+
+    void getBytes(long position, MutableDirectBuffer target, int offset, int length) {
+        for (int done = 0; done < length; ) {
+            long from = position + done;
+            int count = Math.min(length - done, getBytesToChunkEnd(from));
+            target.putBytes(offset + done, getChunk(from).getBuffer(), toChunkOffset(from), count);
+            done += count;
+        }
+    }
+
+    void free() {
+        chunks.forEach(allocator::freeChunk);
+        chunks.clear();
+    }
+
+    private void addChunk() {
+        while (canEvictChunk(targetChunkCount + 1)) {
+            allocator.freeChunk(evictChunk());
+        }
+        chunks.add(canEvictChunk(targetChunkCount) ? evictChunk() : allocator.allocateChunk());
+    }
+
+    /** The chunk's last record may end in the next chunk, and must be on disk whole. */
+    private boolean canEvictChunk(int minChunkCount) {
+        return chunks.size() >= minChunkCount
+                && firstChunkPosition + chunkSize + RecordFormat.MAX_SIZE <= writtenPosition;
+    }
+
+    private Chunk evictChunk() {
+        firstChunkPosition += chunkSize;
+        startPosition = firstChunkPosition;
+        return chunks.removeFirst();
+    }
+
+    private int toChunkIndex(long position) {
+        return (int) ((position - firstChunkPosition) >> Integer.numberOfTrailingZeros(chunkSize));
+    }
+}

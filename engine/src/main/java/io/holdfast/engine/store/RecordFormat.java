@@ -1,0 +1,42 @@
+package io.holdfast.engine.store;
+
+import io.holdfast.protocol.Messages;
+import java.util.zip.CRC32C;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** One record: an int32 checksum, an int32 length and the message. An instance belongs to one thread at a time. */
+final class RecordFormat {
+    static final int HEADER_SIZE = 8;
+    static final int MAX_SIZE = HEADER_SIZE + Messages.MAX_REQUEST_LENGTH;
+    private static final int CHECKSUM_OFFSET = 0;
+    private static final int LENGTH_OFFSET = 4;
+
+    private final CRC32C crc = new CRC32C();
+
+    static int getSize(long locator) {
+        return HEADER_SIZE + Locator.getMessageLength(locator);
+    }
+
+    /** Writes a record at the start of {@code target}, which wraps an array, and returns its checksum. */
+    int encodeRecord(UnsafeBuffer target, long locator, DirectBuffer message, int messageOffset) {
+        int length = Locator.getMessageLength(locator);
+        target.putBytes(HEADER_SIZE, message, messageOffset, length);
+        int checksum = computeChecksum(target, 0, locator);
+        target.putInt(CHECKSUM_OFFSET, checksum);
+        target.putInt(LENGTH_OFFSET, length);
+        return checksum;
+    }
+
+    boolean isIntact(UnsafeBuffer source, int offset, long locator) {
+        return source.getInt(offset + LENGTH_OFFSET) == Locator.getMessageLength(locator)
+                && source.getInt(offset + CHECKSUM_OFFSET) == computeChecksum(source, offset, locator);
+    }
+
+    /** Includes the position, so that an intact record at another position does not pass. */
+    private int computeChecksum(UnsafeBuffer buffer, int offset, long locator) {
+        crc.reset();
+        crc.update(buffer.byteArray(), offset + HEADER_SIZE, Locator.getMessageLength(locator));
+        return (int) crc.getValue() ^ Long.hashCode(Locator.getPosition(locator));
+    }
+}

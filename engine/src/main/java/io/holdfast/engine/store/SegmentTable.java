@@ -1,0 +1,74 @@
+package io.holdfast.engine.store;
+
+import io.holdfast.engine.memory.LongTable;
+import io.holdfast.engine.memory.StateMemory;
+import java.util.stream.LongStream;
+
+/**
+ * The replicated part of the store: its length, and which segments are live. Reclamation is a mark and sweep: a pass
+ * marks the old segments that are still needed, and the others are dead when it finishes.
+ */
+public final class SegmentTable {
+    private static final int END_POSITION = 0;
+    private static final int RECLAIM_POSITION = 1;
+    private static final int STARTED_PASS = 2;
+    private static final int FINISHED_PASS = 3;
+    private static final int SWEPT_SEGMENT_COUNT = 4;
+    private static final int COLUMN_COUNT = 5;
+
+    private final LongTable header;
+    private final LongTable markPasses;
+    private final int segmentSize;
+
+    SegmentTable(StateMemory memory, int segmentSize) {
+        this.header = new LongTable(memory, "store.header", COLUMN_COUNT);
+        this.markPasses = new LongTable(memory, "store.mark-passes", 1);
+        this.segmentSize = segmentSize;
+    }
+
+    /** Returns the position below which a record survives only in a marked segment. */
+    public long getReclaimPosition() {
+        return header.getValue(0, RECLAIM_POSITION);
+    }
+
+    public boolean isReclaiming() {
+        return header.getValue(0, STARTED_PASS) != header.getValue(0, FINISHED_PASS);
+    }
+
+    /** Starts a pass over all that the store holds now. It supersedes an unfinished one. */
+    public void startReclaimPass() {
+        header.addValue(0, STARTED_PASS, 1);
+        header.setValue(0, RECLAIM_POSITION, getEndPosition());
+    }
+
+    /** Keeps the segment that contains {@code position}, and returns the position at which it ends. */
+    public long markSegment(long position) {
+        long segmentIndex = position / segmentSize;
+        markPasses.setValue(segmentIndex, 0, header.getValue(0, STARTED_PASS));
+        return (segmentIndex + 1) * segmentSize;
+    }
+
+    public void finishReclaimPass() {
+        header.setValue(0, FINISHED_PASS, header.getValue(0, STARTED_PASS));
+        header.setValue(0, SWEPT_SEGMENT_COUNT, getReclaimPosition() / segmentSize);
+    }
+
+    long getEndPosition() {
+        return header.getValue(0, END_POSITION);
+    }
+
+    void setEndPosition(long position) {
+        header.setValue(0, END_POSITION, position);
+    }
+
+    long getSegmentLength(long segmentIndex) {
+        return Math.min(segmentSize, getEndPosition() - segmentIndex * segmentSize);
+    }
+
+    LongStream streamLiveSegments() {
+        long sweptCount = header.getValue(0, SWEPT_SEGMENT_COUNT);
+        long finishedPass = header.getValue(0, FINISHED_PASS);
+        return LongStream.range(0, Math.ceilDiv(getEndPosition(), segmentSize))
+                .filter(index -> index >= sweptCount || markPasses.getValue(index, 0) >= finishedPass);
+    }
+}

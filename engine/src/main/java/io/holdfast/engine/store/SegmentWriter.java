@@ -1,0 +1,127 @@
+package io.holdfast.engine.store;
+
+import io.holdfast.engine.memory.ChunkAllocator;
+import io.holdfast.platform.Disk;
+import io.holdfast.platform.DiskFile;
+import io.holdfast.platform.Worker;
+import java.nio.ByteBuffer;
+import org.agrona.BitUtil;
+import org.jspecify.annotations.Nullable;
+
+/** Writes the memory tail to the segment files, one small write after another, and syncs only on request. */
+final class SegmentWriter implements Worker.Task {
+    private final Disk disk;
+    private final Worker worker;
+    private final ChunkAllocator allocator;
+    private final StoreConfig config;
+    private final MemoryTail tail;
+    private boolean isTaskRunning;
+    private boolean isStopped;
+    private long syncPosition;
+    private @Nullable Runnable onSynced;
+
+    // The running task: it writes taskBytes at taskPosition, and then syncs if isSyncTask.
+    private ByteBuffer taskBytes = ByteBuffer.allocate(0);
+    private long taskPosition;
+    private long taskEndPosition;
+    private boolean isSyncTask;
+
+    // Only the worker thread uses these.
+    private @Nullable DiskFile file;
+    private long fileSegmentIndex;
+    private long firstUnsyncedSegmentIndex;
+
+    SegmentWriter(Disk disk, Worker worker, ChunkAllocator allocator, StoreConfig config, MemoryTail tail) {
+        this.disk = disk;
+        this.worker = worker;
+        this.allocator = allocator;
+        this.config = config;
+        this.tail = tail;
+        this.firstUnsyncedSegmentIndex = tail.getStartPosition() / config.segmentSize();
+    }
+
+    /** Makes all that the tail holds now durable. One request runs at a time. */
+    void requestSync(Runnable onSynced) {
+        this.syncPosition = tail.getEndPosition();
+        this.onSynced = onSynced;
+    }
+
+    void doWork() {
+        if (isTaskRunning || isStopped) {
+            return;
+        }
+        long position = tail.getWrittenPosition();
+        long pendingSize = tail.getEndPosition() - position;
+        if (onSynced == null && pendingSize < config.writeSize()) {
+            return;
+        }
+        if (onSynced == null) {
+            pendingSize -= pendingSize % config.writeSize();
+        }
+        int length = (int) Math.min(pendingSize, tail.getBytesToChunkEnd(position));
+        taskPosition = position;
+        taskEndPosition = position + length;
+        isSyncTask = onSynced != null && taskEndPosition >= syncPosition;
+        // A partial last block is written whole and again later. Its valid prefix is the same both times.
+        taskBytes = length == 0
+                ? ByteBuffer.allocate(0)
+                : tail.getChunk(position)
+                        .slice(tail.toChunkOffset(position), BitUtil.align(length, DiskFile.BLOCK_SIZE));
+        isTaskRunning = true;
+        worker.submit(this);
+    }
+
+    @Override
+    public void run() {
+        for (int offset = 0; offset < taskBytes.capacity(); offset += config.writeSize()) {
+            int length = Math.min(config.writeSize(), taskBytes.capacity() - offset);
+            openSegment(taskPosition / config.segmentSize())
+                    .write(taskBytes.slice(offset, length), taskPosition % config.segmentSize() + offset);
+        }
+        if (isSyncTask) {
+            syncSegments();
+        }
+    }
+
+    @Override
+    public void onComplete() {
+        isTaskRunning = false;
+        tail.setWrittenPosition(taskEndPosition - taskEndPosition % DiskFile.BLOCK_SIZE);
+        Runnable callback = onSynced;
+        if (isSyncTask && callback != null && !isStopped) {
+            onSynced = null;
+            callback.run();
+        }
+        doWork();
+    }
+
+    /** Submits no more tasks. */
+    void stop() {
+        isStopped = true;
+    }
+
+    /** Runs on the worker thread. */
+    void closeFile() {
+        if (file != null) {
+            file.close();
+            file = null;
+        }
+    }
+
+    private void syncSegments() {
+        for (long index = firstUnsyncedSegmentIndex; index * config.segmentSize() < taskEndPosition; index++) {
+            openSegment(index).sync();
+        }
+        firstUnsyncedSegmentIndex = taskEndPosition / config.segmentSize();
+        disk.syncDirectory(SegmentFormat.DIRECTORY);
+    }
+
+    private DiskFile openSegment(long segmentIndex) {
+        if (file == null || fileSegmentIndex != segmentIndex) {
+            closeFile();
+            file = allocator.openFile(disk, SegmentFormat.getPath(segmentIndex));
+            fileSegmentIndex = segmentIndex;
+        }
+        return file;
+    }
+}
