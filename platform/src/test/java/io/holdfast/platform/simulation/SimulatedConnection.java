@@ -1,0 +1,231 @@
+package io.holdfast.platform.simulation;
+
+import io.holdfast.platform.Connection;
+import io.holdfast.platform.ConnectionHandler;
+import java.util.Arrays;
+import org.agrona.DirectBuffer;
+import org.agrona.MutableDirectBuffer;
+
+/**
+ * One end of a byte stream. A write puts its bytes into the peer's buffer at once, and a packet then tells the peer
+ * how far it may read, so the order in which packets arrive does not matter.
+ */
+final class SimulatedConnection implements Connection {
+    private static final int INITIAL_BUFFER_BYTES = 256;
+
+    private final Simulator simulator;
+    private final SimulatedProcess process;
+    private final String remoteHost;
+    private final Runnable dispatcher = this::dispatchEvents;
+    private SimulatedConnection peer;
+    private ConnectionHandler handler;
+    private int sendBufferBytes;
+
+    // Stream positions of the inbound bytes: readPosition <= arrivedPosition <= writePosition.
+    private byte[] inbound = new byte[INITIAL_BUFFER_BYTES];
+    private long bufferStartPosition;
+    private long readPosition;
+    private long arrivedPosition;
+    private long writePosition;
+
+    private boolean isConnected;
+    private boolean isConnectEventDue;
+    private boolean isReadEnabled = true;
+    private boolean isWriteBlocked;
+    private boolean isDispatchQueued;
+    private boolean hasEndOfStream;
+    private boolean isReset;
+    private boolean isSilenced;
+    private boolean isClosed;
+
+    SimulatedConnection(Simulator simulator, SimulatedProcess process, String remoteHost) {
+        this.simulator = simulator;
+        this.process = process;
+        this.remoteHost = remoteHost;
+        this.sendBufferBytes = simulator.getOptions().socketBufferBytes();
+    }
+
+    @Override
+    public int read(MutableDirectBuffer buffer, int offset, int length) {
+        if (isClosed) {
+            return -1;
+        }
+        if (readPosition == arrivedPosition) {
+            return hasEndOfStream || isReset ? -1 : 0;
+        }
+        int byteCount = shortenTransfer((int) Math.min(length, arrivedPosition - readPosition));
+        buffer.putBytes(offset, inbound, (int) (readPosition - bufferStartPosition), byteCount);
+        readPosition += byteCount;
+        peer.queueDispatch();
+        return byteCount;
+    }
+
+    @Override
+    public int write(DirectBuffer buffer, int offset, int length) {
+        if (isClosed || isReset || process.hasEnded()) {
+            return -1;
+        }
+        int byteCount = shortenTransfer(Math.min(length, getWritableBytes()));
+        if (byteCount > 0) {
+            long endPosition = peer.storeBytes(buffer, offset, byteCount);
+            sendPacket(() -> peer.receiveData(endPosition, false));
+        }
+        if (byteCount < length) {
+            isWriteBlocked = true;
+            queueDispatch();
+        }
+        return byteCount;
+    }
+
+    @Override
+    public void setReadEnabled(boolean enabled) {
+        isReadEnabled = enabled;
+        queueDispatch();
+    }
+
+    @Override
+    public void setSendBufferSize(int byteCount) {
+        sendBufferBytes = Math.min(byteCount, simulator.getOptions().socketBufferBytes());
+    }
+
+    @Override
+    public String getRemoteHost() {
+        return remoteHost;
+    }
+
+    @Override
+    public void close() {
+        if (!isClosed && peer != null) {
+            long endPosition = peer.writePosition;
+            sendPacket(() -> peer.receiveData(endPosition, true));
+        }
+        abandon();
+    }
+
+    /** Closes this end without telling the peer. */
+    void abandon() {
+        isClosed = true;
+        process.removeConnection(this);
+        simulator.getNetwork().removeConnection(this);
+    }
+
+    boolean isClosed() {
+        return isClosed;
+    }
+
+    SimulatedNode getNode() {
+        return process.getNode();
+    }
+
+    boolean hasRoute(SimulatedNode source, SimulatedNode target) {
+        return peer != null && getNode().equals(source) && peer.getNode().equals(target);
+    }
+
+    void setHandler(ConnectionHandler handler) {
+        this.handler = handler;
+        queueDispatch();
+    }
+
+    void acceptClient(SimulatedConnection client) {
+        peer = client;
+        client.peer = this;
+        isConnected = true;
+        sendPacket(() -> client.receiveData(0, false));
+    }
+
+    void reset() {
+        isReset = true;
+        arrivedPosition = readPosition;
+        queueDispatch();
+    }
+
+    void silence() {
+        isSilenced = true;
+    }
+
+    private int shortenTransfer(int byteCount) {
+        boolean isShort = byteCount > 1
+                && simulator.getRandom().nextDouble() < simulator.getOptions().shortTransferProbability();
+        return isShort ? simulator.getRandom().nextInt(1, byteCount) : byteCount;
+    }
+
+    private int getWritableBytes() {
+        return isConnected ? (int) Math.max(0, sendBufferBytes - (peer.writePosition - peer.readPosition)) : 0;
+    }
+
+    private long storeBytes(DirectBuffer source, int offset, int length) {
+        if (writePosition - bufferStartPosition + length > inbound.length) {
+            int unreadBytes = (int) (writePosition - readPosition);
+            System.arraycopy(inbound, (int) (readPosition - bufferStartPosition), inbound, 0, unreadBytes);
+            bufferStartPosition = readPosition;
+            if (2 * (unreadBytes + length) > inbound.length) {
+                inbound = Arrays.copyOf(inbound, 4 * (unreadBytes + length));
+            }
+        }
+        source.getBytes(offset, inbound, (int) (writePosition - bufferStartPosition), length);
+        writePosition += length;
+        return writePosition;
+    }
+
+    private void sendPacket(Runnable delivery) {
+        if (!isSilenced) {
+            simulator.getNetwork().sendPacket(getNode(), peer.getNode(), delivery);
+        }
+    }
+
+    private void receiveData(long endPosition, boolean isEndOfStream) {
+        if (isSilenced || isReset) {
+            return;
+        }
+        if (isClosed) {
+            if (!isEndOfStream && getNode().isPoweredOn()) {
+                sendPacket(peer::receiveReset);
+            }
+            return;
+        }
+        isConnectEventDue |= !isConnected;
+        isConnected = true;
+        arrivedPosition = Math.max(arrivedPosition, endPosition);
+        hasEndOfStream |= isEndOfStream;
+        queueDispatch();
+    }
+
+    /** As in Linux, the bytes that arrived before the reset stay readable. */
+    private void receiveReset() {
+        isReset = true;
+        queueDispatch();
+    }
+
+    private boolean isReadable() {
+        return isReadEnabled && !isClosed && (readPosition < arrivedPosition || hasEndOfStream || isReset);
+    }
+
+    private boolean isWritable() {
+        return isWriteBlocked && !isClosed && isConnected && (isReset || getWritableBytes() > 0);
+    }
+
+    private void queueDispatch() {
+        if (!isDispatchQueued && handler != null && (isConnectEventDue || isReadable() || isWritable())) {
+            isDispatchQueued = true;
+            process.execute(dispatcher);
+        }
+    }
+
+    private void dispatchEvents() {
+        if (isConnectEventDue) {
+            isConnectEventDue = false;
+            if (!isClosed) {
+                handler.onConnected();
+            }
+        }
+        if (isWritable()) {
+            isWriteBlocked = false;
+            handler.onWritable();
+        }
+        if (isReadable()) {
+            handler.onReadable();
+        }
+        isDispatchQueued = false;
+        queueDispatch();
+    }
+}

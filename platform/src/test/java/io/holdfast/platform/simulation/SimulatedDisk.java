@@ -1,0 +1,298 @@
+package io.holdfast.platform.simulation;
+
+import io.holdfast.platform.Disk;
+import io.holdfast.platform.DiskFile;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.random.RandomGenerator;
+
+/** An in-memory data directory that knows which writes and directory operations are durable. */
+public final class SimulatedDisk implements Disk {
+    private static final int MAX_OPERATIONS_BEFORE_CRASH = 16;
+
+    /** A copy of all files at one moment, as a backup would hold it. */
+    public static final class Image {
+        private final Map<String, FileContent> files = new TreeMap<>();
+
+        private Image() {}
+    }
+
+    /** A creation has no {@code removedPath}, a deletion no {@code addedPath}; a rename has both and is atomic. */
+    private record DirectoryOperation(String removedPath, String addedPath, FileContent content) {
+        List<String> getDirectories() {
+            return List.of(
+                    getDirectory(removedPath == null ? addedPath : removedPath),
+                    getDirectory(addedPath == null ? removedPath : addedPath));
+        }
+
+        void applyTo(Map<String, FileContent> target) {
+            if (removedPath != null) {
+                target.remove(removedPath);
+            }
+            if (addedPath != null) {
+                target.put(addedPath, content);
+            }
+        }
+    }
+
+    /** Unwinds a worker task whose process has died. It is an Error, so that the task does not catch it. */
+    private static final class CrashError extends Error {
+        private static final long serialVersionUID = 1L;
+
+        CrashError() {
+            super("simulated crash", null, false, false);
+        }
+    }
+
+    private final RandomGenerator random;
+    private final Map<String, FileContent> files = new TreeMap<>();
+    private final Map<String, FileContent> durableFiles = new TreeMap<>();
+    private final List<DirectoryOperation> unsyncedOperations = new ArrayList<>();
+    private long operationsBeforeCrash = Long.MAX_VALUE;
+    private long extraLatencyNs;
+    private boolean isFull;
+
+    /** Creates a disk for a test that needs no {@link Simulator}. */
+    public SimulatedDisk(long seed) {
+        this(new SplittableRandom(seed));
+    }
+
+    SimulatedDisk(RandomGenerator random) {
+        this.random = random;
+    }
+
+    @Override
+    public DiskFile openFile(String path) {
+        return new OpenFile(path, false);
+    }
+
+    @Override
+    public DiskFile openDirectFile(String path) {
+        return new OpenFile(path, true);
+    }
+
+    @Override
+    public boolean hasFile(String path) {
+        return files.containsKey(path);
+    }
+
+    @Override
+    public List<String> listFiles(String directory) {
+        return files.keySet().stream()
+                .filter(path -> getDirectory(path).equals(directory))
+                .map(path -> path.substring(path.lastIndexOf('/') + 1))
+                .toList();
+    }
+
+    @Override
+    public void renameFile(String sourcePath, String targetPath) {
+        applyOperation(new DirectoryOperation(sourcePath, targetPath, getContent(sourcePath)));
+    }
+
+    @Override
+    public void deleteFile(String path) {
+        if (hasFile(path)) {
+            applyOperation(new DirectoryOperation(path, null, null));
+        }
+    }
+
+    @Override
+    public void syncDirectory(String directory) {
+        countOperation();
+        // A rename between directories also needs the earlier operations of the other directory.
+        Set<String> directories = new HashSet<>(Set.of(directory));
+        Deque<DirectoryOperation> syncedOperations = new ArrayDeque<>();
+        for (int i = unsyncedOperations.size() - 1; i >= 0; i--) {
+            List<String> touchedDirectories = unsyncedOperations.get(i).getDirectories();
+            if (touchedDirectories.stream().anyMatch(directories::contains)) {
+                directories.addAll(touchedDirectories);
+                syncedOperations.addFirst(unsyncedOperations.remove(i));
+            }
+        }
+        syncedOperations.forEach(operation -> operation.applyTo(durableFiles));
+    }
+
+    /** Returns the sorted paths of the files in all directories. */
+    public List<String> listAllFiles() {
+        return List.copyOf(files.keySet());
+    }
+
+    /** Drops a random subset of the unsynced sectors and directory operations. Open files become detached. */
+    public void losePower() {
+        unsyncedOperations.stream().filter(_ -> random.nextBoolean()).forEach(kept -> kept.applyTo(durableFiles));
+        Image image = new Image();
+        durableFiles.forEach((path, content) -> image.files.put(path, content.createCopyAfterPowerLoss(random)));
+        restoreImage(image);
+    }
+
+    public Image captureImage() {
+        Image image = new Image();
+        files.forEach((path, content) -> image.files.put(path, content.createCopy()));
+        return image;
+    }
+
+    /** Replaces all files. Call it while the node is not running. */
+    public void restoreImage(Image image) {
+        wipe();
+        image.files.forEach((path, content) -> files.put(path, content.createCopy()));
+        durableFiles.putAll(files);
+    }
+
+    /** Removes all files. Call it while the node is not running. */
+    public void wipe() {
+        files.clear();
+        durableFiles.clear();
+        unsyncedOperations.clear();
+    }
+
+    /** Changes the byte at {@code position} of {@code path} to another value, durably. */
+    public void corruptByte(String path, long position) {
+        FileContent content = getContent(path);
+        if (position >= content.getSize()) {
+            throw new IllegalArgumentException("position " + position + " is beyond the end of " + path);
+        }
+        content.flipBits(position, random.nextInt(1, 256));
+    }
+
+    /** While the disk is full, creating or extending a file fails. */
+    public void setFull(boolean isFull) {
+        this.isFull = isFull;
+    }
+
+    /** Adds {@code extraLatencyNs} to each worker task of the node that starts from now on. */
+    public void setExtraLatencyNs(long extraLatencyNs) {
+        this.extraLatencyNs = extraLatencyNs;
+    }
+
+    long getExtraLatencyNs() {
+        return extraLatencyNs;
+    }
+
+    /** Runs {@code task} up to a random one of its modifying operations, most often an early one. */
+    void runUntilCrash(Runnable task) {
+        operationsBeforeCrash = random.nextInt(random.nextBoolean() ? 3 : MAX_OPERATIONS_BEFORE_CRASH);
+        try {
+            task.run();
+        } catch (CrashError expected) {
+            // The rest of the task never happens.
+        } finally {
+            operationsBeforeCrash = Long.MAX_VALUE;
+        }
+    }
+
+    private static String getDirectory(String path) {
+        return path.substring(0, Math.max(0, path.lastIndexOf('/')));
+    }
+
+    private static UncheckedIOException createFailure(String path, String cause) {
+        return new UncheckedIOException(new IOException(path + ": " + cause));
+    }
+
+    private void countOperation() {
+        if (operationsBeforeCrash-- <= 0) {
+            throw new CrashError();
+        }
+    }
+
+    private void requireFreeSpace(String path) {
+        if (isFull) {
+            throw createFailure(path, "No space left on device");
+        }
+    }
+
+    private FileContent getContent(String path) {
+        if (!hasFile(path)) {
+            throw createFailure(path, "No such file");
+        }
+        return files.get(path);
+    }
+
+    private void applyOperation(DirectoryOperation operation) {
+        countOperation();
+        operation.applyTo(files);
+        unsyncedOperations.add(operation);
+    }
+
+    /** A handle, which keeps its content after a rename or deletion. */
+    private final class OpenFile implements DiskFile {
+        private final String path;
+        private final boolean isDirect;
+        private final FileContent content;
+        private boolean isClosed;
+
+        OpenFile(String path, boolean isDirect) {
+            if (!hasFile(path)) {
+                requireFreeSpace(path);
+                applyOperation(new DirectoryOperation(null, path, new FileContent()));
+            }
+            this.path = path;
+            this.isDirect = isDirect;
+            this.content = getContent(path);
+        }
+
+        @Override
+        public int read(ByteBuffer target, long position) {
+            requireAlignment(target, position);
+            return getOpenContent().read(target, position);
+        }
+
+        @Override
+        public void write(ByteBuffer source, long position) {
+            requireAlignment(source, position);
+            countOperation();
+            if (position + source.remaining() > getSize()) {
+                requireFreeSpace(path);
+            }
+            getOpenContent().write(source, position);
+        }
+
+        @Override
+        public void sync() {
+            countOperation();
+            getOpenContent().sync();
+        }
+
+        @Override
+        public long getSize() {
+            return getOpenContent().getSize();
+        }
+
+        @Override
+        public void truncate(long size) {
+            countOperation();
+            getOpenContent().truncate(size);
+        }
+
+        @Override
+        public void close() {
+            isClosed = true;
+        }
+
+        private FileContent getOpenContent() {
+            if (isClosed) {
+                throw createFailure(path, "the file is closed");
+            }
+            return content;
+        }
+
+        private void requireAlignment(ByteBuffer buffer, long position) {
+            if (!isDirect) {
+                return;
+            }
+            boolean isAddressAligned = !buffer.isDirect() || buffer.alignmentOffset(buffer.position(), BLOCK_SIZE) == 0;
+            if (!isAddressAligned || position % BLOCK_SIZE != 0 || buffer.remaining() % BLOCK_SIZE != 0) {
+                throw createFailure(path, "unaligned direct I/O of " + buffer.remaining() + " bytes at " + position);
+            }
+        }
+    }
+}

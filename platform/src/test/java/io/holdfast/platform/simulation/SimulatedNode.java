@@ -1,0 +1,165 @@
+package io.holdfast.platform.simulation;
+
+import io.holdfast.platform.Agent;
+import io.holdfast.platform.Environment;
+import io.holdfast.platform.simulation.Simulator.Delay;
+import java.time.Instant;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+
+/** One machine: a disk, a wall clock and at most one process. A fault on a node without a process does no harm. */
+public final class SimulatedNode {
+    /** Wall-clock time at the start of every run, a Monday morning. */
+    public static final long START_EPOCH_NS =
+            TimeUnit.SECONDS.toNanos(Instant.parse("2027-01-04T09:00:00Z").getEpochSecond());
+
+    /** The kernel frees a killed process's memory before it closes the sockets. */
+    private static final Delay SOCKET_CLOSE_DELAY = new Delay(0, 200_000_000);
+
+    private final Simulator simulator;
+    private final String name;
+    private final int index;
+    private final Function<Environment, ? extends Agent> agentFactory;
+    private final SimulatedDisk disk;
+    private SimulatedProcess process;
+    private String stopReason;
+    private long wallClockOffsetNs;
+    private boolean isPoweredOn = true;
+
+    SimulatedNode(Simulator simulator, String name, int index, Function<Environment, ? extends Agent> agentFactory) {
+        this.simulator = simulator;
+        this.name = name;
+        this.index = index;
+        this.agentFactory = agentFactory;
+        this.disk = new SimulatedDisk(simulator.splitRandom());
+    }
+
+    public String getName() {
+        return name;
+    }
+
+    public SimulatedDisk getDisk() {
+        return disk;
+    }
+
+    /** Returns true from {@link #start} until the process ends, also while it is paused. */
+    public boolean isRunning() {
+        return process != null;
+    }
+
+    public boolean isPaused() {
+        return process != null && process.isPaused();
+    }
+
+    /** Returns why the last process stopped itself: {@code stopNode}, or an exception in a worker task. */
+    public Optional<String> getStopReason() {
+        return Optional.ofNullable(stopReason);
+    }
+
+    /** Powers the machine on and starts a process on whatever the disk holds. */
+    public void start() {
+        if (process != null) {
+            throw new IllegalStateException(name + " is already running");
+        }
+        isPoweredOn = true;
+        stopReason = null;
+        SimulatedProcess newProcess = new SimulatedProcess(simulator, this);
+        process = newProcess;
+        try {
+            newProcess.setAgent(agentFactory.apply(newProcess));
+        } catch (RuntimeException e) {
+            endProcess(true);
+            throw e;
+        }
+    }
+
+    /** SIGKILL: a worker task may end midway, unsynced writes survive, and the sockets close within 200 ms. */
+    public void kill() {
+        interruptTasks();
+        endProcess(true);
+    }
+
+    /** Power loss: like {@link #kill}, but unsynced writes are lost or torn, and peers hear nothing until a start. */
+    public void powerOff() {
+        interruptTasks();
+        endProcess(false);
+        isPoweredOn = false;
+        disk.losePower();
+    }
+
+    /** SIGSTOP: the loop and the workers stop, while the kernel still accepts connections and data. */
+    public void pause() {
+        if (process != null) {
+            process.setPaused(true);
+        }
+    }
+
+    public void resume() {
+        if (process != null) {
+            process.setPaused(false);
+        }
+    }
+
+    /** Runs {@code command} in the process's next iteration. It is dropped if the process ends first. */
+    public void execute(Runnable command) {
+        if (process != null) {
+            process.execute(command);
+        }
+    }
+
+    /** Makes the wall clock jump by {@code deltaNs}. Monotonic time is not affected. */
+    public void shiftWallClock(long deltaNs) {
+        wallClockOffsetNs += deltaNs;
+    }
+
+    @Override
+    public String toString() {
+        return name;
+    }
+
+    int getIndex() {
+        return index;
+    }
+
+    boolean isPoweredOn() {
+        return isPoweredOn;
+    }
+
+    long getEpochNanos() {
+        return START_EPOCH_NS + wallClockOffsetNs + simulator.getNowNs();
+    }
+
+    long getNextIterationNs() {
+        return process == null ? Long.MAX_VALUE : process.getNextIterationNs();
+    }
+
+    void runIteration() {
+        process.runIteration();
+    }
+
+    void onProcessStopped(String reason) {
+        stopReason = reason;
+        endProcess(true);
+    }
+
+    private void interruptTasks() {
+        if (process != null) {
+            process.interruptTasks();
+        }
+    }
+
+    private void endProcess(boolean shouldCloseSockets) {
+        if (process == null) {
+            return;
+        }
+        SimulatedProcess endedProcess = process;
+        process = null;
+        endedProcess.markEnded();
+        if (shouldCloseSockets) {
+            simulator.schedule(simulator.sampleNs(SOCKET_CLOSE_DELAY), endedProcess::closeConnections);
+        } else {
+            endedProcess.abandonConnections();
+        }
+    }
+}

@@ -1,0 +1,67 @@
+package io.holdfast.platform.simulation;
+
+import io.holdfast.platform.Worker;
+import java.util.ArrayDeque;
+import java.util.Queue;
+
+/** Runs each task at the end of its simulated duration, so that a crash before then loses or interrupts it. */
+final class SimulatedWorker implements Worker {
+    private final Simulator simulator;
+    private final SimulatedProcess process;
+    private final SimulatedDisk disk;
+    private final String name;
+    private final Queue<Task> tasks = new ArrayDeque<>();
+    private boolean isScheduled;
+
+    SimulatedWorker(Simulator simulator, SimulatedProcess process, String name) {
+        this.simulator = simulator;
+        this.process = process;
+        this.disk = process.getNode().getDisk();
+        this.name = name;
+    }
+
+    @Override
+    public void submit(Task task) {
+        if (tasks.size() == MAX_PENDING_TASKS) {
+            throw new IllegalStateException("worker " + name + " already has " + MAX_PENDING_TASKS + " pending tasks");
+        }
+        tasks.add(task);
+        scheduleNextTask();
+    }
+
+    void scheduleNextTask() {
+        if (!isScheduled && !tasks.isEmpty()) {
+            isScheduled = true;
+            long durationNs = simulator.sampleNs(simulator.getOptions().taskDelay()) + disk.getExtraLatencyNs();
+            simulator.schedule(durationNs, this::runNextTask);
+        }
+    }
+
+    /** Models a crash during the current task: only some of its first disk operations happen. */
+    void runPartOfNextTask() {
+        if (!tasks.isEmpty() && !process.isPaused() && !process.hasEnded()) {
+            Task task = tasks.remove();
+            disk.runUntilCrash(() -> runTask(task));
+        }
+    }
+
+    private void runNextTask() {
+        isScheduled = false;
+        if (process.isPaused() || process.hasEnded()) {
+            return;
+        }
+        Task task = tasks.remove();
+        runTask(task);
+        process.execute(task::onComplete);
+        scheduleNextTask();
+    }
+
+    private void runTask(Task task) {
+        try {
+            task.run();
+        } catch (RuntimeException e) {
+            StackTraceElement[] frames = e.getStackTrace();
+            process.stopNode("worker " + name + " failed: " + e + (frames.length > 0 ? " at " + frames[0] : ""));
+        }
+    }
+}
