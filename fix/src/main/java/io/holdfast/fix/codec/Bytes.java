@@ -2,14 +2,20 @@ package io.holdfast.fix.codec;
 
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import org.agrona.DirectBuffer;
 
 /** Scans that read eight bytes at a time. Words are little-endian, so the first byte is the lowest. */
 final class Bytes {
     static final byte SOH = 1;
+    static final long HIGH_BITS = 0x8080_8080_8080_8080L;
 
+    /** Spare bytes after the content of an array, so that a word can start anywhere in it or just after it. */
+    static final int PADDING = 2 * Long.BYTES;
+
+    private static final VarHandle WORDS = MethodHandles.byteArrayViewVarHandle(long[].class, LITTLE_ENDIAN);
     private static final long LOW_BITS = 0x0101_0101_0101_0101L;
-    private static final long HIGH_BITS = 0x8080_8080_8080_8080L;
     private static final long EVEN_BYTES = 0x00FF_00FF_00FF_00FFL;
 
     private Bytes() {}
@@ -18,25 +24,29 @@ final class Bytes {
         return character >= '0' && character <= '9';
     }
 
-    /** Sets the high bit of the first byte that equals {@code value}. A borrow may also mark later bytes. */
-    static long markByte(long word, byte value) {
-        long difference = word ^ (LOW_BITS * (value & 0xFF));
+    /** Sets the high bit of the first SOH. A borrow may also mark later bytes. */
+    private static long markSeparator(long word) {
+        long difference = word ^ (LOW_BITS * SOH);
         return (difference - LOW_BITS) & ~difference & HIGH_BITS;
     }
 
-    /** Returns the index of the first {@code value} from {@code offset}, or {@code limit} if there is none. */
-    static int findByte(DirectBuffer buffer, int offset, int limit, byte value) {
+    static long getWord(byte[] bytes, int index) {
+        return (long) WORDS.get(bytes, index);
+    }
+
+    static void putWord(byte[] bytes, int index, long word) {
+        WORDS.set(bytes, index, word);
+    }
+
+    /** Returns the index of the first SOH from {@code offset}. There must be one before the padding. */
+    static int findSeparator(byte[] bytes, int offset) {
         int index = offset;
-        for (; index <= limit - Long.BYTES; index += Long.BYTES) {
-            long marks = markByte(buffer.getLong(index, LITTLE_ENDIAN), value);
-            if (marks != 0) {
-                return index + (Long.numberOfTrailingZeros(marks) >>> 3);
-            }
+        long marks = markSeparator(getWord(bytes, index));
+        while (marks == 0) {
+            index += Long.BYTES;
+            marks = markSeparator(getWord(bytes, index));
         }
-        while (index < limit && buffer.getByte(index) != value) {
-            index++;
-        }
-        return index;
+        return index + (Long.numberOfTrailingZeros(marks) >>> 3);
     }
 
     /** Returns CheckSum(10) of the bytes from {@code offset} to {@code limit}. */

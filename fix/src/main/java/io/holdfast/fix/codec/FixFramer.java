@@ -95,10 +95,10 @@ public final class FixFramer {
     }
 
     private static int skipToNextCandidate(DirectBuffer buffer, int offset, int limit) {
-        int index = offset;
-        do {
-            index = Bytes.findByte(buffer, index + 1, limit, BEGIN_STRING_PREFIX[0]);
-        } while (matchPrefix(buffer, index, limit, BEGIN_STRING_PREFIX) == MISMATCH);
+        int index = offset + 1;
+        while (matchPrefix(buffer, index, limit, BEGIN_STRING_PREFIX) == MISMATCH) {
+            index++;
+        }
         return offset - index;
     }
 }

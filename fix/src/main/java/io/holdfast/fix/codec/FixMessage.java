@@ -7,8 +7,8 @@ import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
- * A reusable index over the fields of one frame. It copies nothing, so it is valid only while the buffer is unchanged.
- * A getter that takes a tag reads the first occurrence of that tag.
+ * A reusable index over the fields of one frame. A getter that takes a tag reads the first occurrence of that tag. It
+ * scans a padded copy of the frame, which is faster than testing the limit before every word.
  */
 public final class FixMessage {
     /** The result of a numeric getter for a field that is absent, malformed or out of range. */
@@ -26,11 +26,13 @@ public final class FixMessage {
     private final Dictionary dictionary = Dictionary.INSTANCE;
     private final TimestampParser timestampParser = new TimestampParser();
     private final char[] fieldIndexesByTag = new char[Dictionary.MAX_TAG + 1];
+    private final byte[] bytes = new byte[FixFramer.MAX_FRAME_LENGTH + Bytes.PADDING];
     private int[] tags = new int[INITIAL_FIELD_CAPACITY];
     private int[] valueOffsets = new int[INITIAL_FIELD_CAPACITY];
     private int[] valueLimits = new int[INITIAL_FIELD_CAPACITY];
     private int fieldLimit = FIRST_FIELD_INDEX;
     private DirectBuffer buffer = new UnsafeBuffer(new byte[0]);
+    private int frameOffset;
     private int msgType;
 
     /**
@@ -42,12 +44,9 @@ public final class FixMessage {
     public boolean parse(DirectBuffer buffer, int offset, int length) {
         clearFields();
         this.buffer = buffer;
-        int limit = offset + length;
-        int index = length <= FixFramer.MAX_FRAME_LENGTH ? offset : GARBLED;
-        while (index != GARBLED && index < limit) {
-            index = parseField(index, limit);
-        }
-        boolean wellFormed = index != GARBLED
+        frameOffset = offset;
+        boolean wellFormed = length <= FixFramer.MAX_FRAME_LENGTH
+                && parseFields(length)
                 && findField(Tags.BEGIN_STRING) == FIRST_FIELD_INDEX
                 && findField(Tags.BODY_LENGTH) == FIRST_FIELD_INDEX + 1
                 && findField(Tags.MSG_TYPE) == FIRST_FIELD_INDEX + 2
@@ -78,9 +77,9 @@ public final class FixMessage {
         return findField(tag) != ABSENT;
     }
 
-    /** Returns the offset of the value in {@link #getBuffer()}, or 0 if the field is absent. */
+    /** Returns the offset of the value in {@link #getBuffer()}, or that of the frame if the field is absent. */
     public int getOffset(int tag) {
-        return valueOffsets[findField(tag)];
+        return frameOffset + valueOffsets[findField(tag)];
     }
 
     /** Returns the length of the value, or 0 if the field is absent. */
@@ -96,13 +95,13 @@ public final class FixMessage {
     /** Returns a decimal field in units of 1e-8, or {@link #INVALID} unless that is exact. */
     public long getPrice(int tag) {
         int field = findField(tag);
-        return Numbers.parseDecimal(buffer, valueOffsets[field], valueLimits[field], Numbers.PRICE_DECIMALS);
+        return Numbers.parseDecimal(bytes, valueOffsets[field], valueLimits[field], Numbers.PRICE_DECIMALS);
     }
 
     /** Returns a decimal field that is a whole number, such as {@code 200.00}, or {@link #INVALID}. */
     public long getQuantity(int tag) {
         int field = findField(tag);
-        return Numbers.parseDecimal(buffer, valueOffsets[field], valueLimits[field], 0);
+        return Numbers.parseDecimal(bytes, valueOffsets[field], valueLimits[field], 0);
     }
 
     /** Returns the value of a field of one byte, or else 0. */
@@ -122,24 +121,15 @@ public final class FixMessage {
 
     /** Returns the value with one character per byte, or an empty string if the field is absent. Allocates. */
     public String getString(int tag) {
-        byte[] value = new byte[getLength(tag)];
-        buffer.getBytes(getOffset(tag), value);
-        return new String(value, StandardCharsets.ISO_8859_1);
+        int field = findField(tag);
+        return new String(bytes, valueOffsets[field], getLengthAt(field), StandardCharsets.ISO_8859_1);
     }
 
     /** Returns whether the field is present and equals {@code expected}. Not constant-time, so not for secrets. */
     public boolean hasValue(int tag, byte[] expected) {
         int field = findField(tag);
-        if (field == ABSENT || getLengthAt(field) != expected.length) {
-            return false;
-        }
-        int offset = valueOffsets[field];
-        for (int index = 0; index < expected.length; index++) {
-            if (buffer.getByte(offset + index) != expected[index]) {
-                return false;
-            }
-        }
-        return true;
+        return field != ABSENT
+                && Arrays.equals(bytes, valueOffsets[field], valueLimits[field], expected, 0, expected.length);
     }
 
     /** Returns the index after the last field. */
@@ -168,14 +158,14 @@ public final class FixMessage {
     }
 
     long getLongAt(int field) {
-        return Numbers.parseInteger(buffer, valueOffsets[field], valueLimits[field]);
+        return Numbers.parseInteger(bytes, valueOffsets[field], valueLimits[field]);
     }
 
     boolean hasFormatAt(int field, FieldType type) {
         return switch (type) {
             case STRING -> true;
             case INTEGER -> getLongAt(field) != INVALID;
-            case DECIMAL -> Numbers.isDecimal(buffer, valueOffsets[field], valueLimits[field]);
+            case DECIMAL -> Numbers.isDecimal(bytes, valueOffsets[field], valueLimits[field]);
             case CHARACTER -> getLengthAt(field) == 1;
             case BOOLEAN -> getCharAt(field) == 'Y' || getCharAt(field) == 'N';
             case TIMESTAMP -> getTimestampNsAt(field) != INVALID;
@@ -184,11 +174,11 @@ public final class FixMessage {
     }
 
     private char getCharAt(int field) {
-        return getLengthAt(field) == 1 ? (char) (buffer.getByte(valueOffsets[field]) & 0xFF) : 0;
+        return getLengthAt(field) == 1 ? (char) (bytes[valueOffsets[field]] & 0xFF) : 0;
     }
 
     private long getTimestampNsAt(int field) {
-        return timestampParser.parseTimestampNs(buffer, valueOffsets[field], valueLimits[field]);
+        return timestampParser.parseTimestampNs(bytes, valueOffsets[field], valueLimits[field]);
     }
 
     private void clearFields() {
@@ -200,44 +190,44 @@ public final class FixMessage {
         fieldLimit = FIRST_FIELD_INDEX;
     }
 
+    private boolean parseFields(int length) {
+        buffer.getBytes(frameOffset, bytes, 0, length);
+        // This separator ends every scan, also of a frame whose last field has none.
+        bytes[length] = Bytes.SOH;
+        int index = 0;
+        while (index != GARBLED && index < length) {
+            index = parseField(index, length);
+        }
+        return index == length;
+    }
+
     /** Returns the offset of the next field, or GARBLED. */
-    private int parseField(int offset, int limit) {
+    private int parseField(int offset, int frameLength) {
         // A negative tag is well-formed enough to be named in a Reject.
-        boolean negative = buffer.getByte(offset) == '-';
+        boolean negative = bytes[offset] == '-';
         int digitsOffset = negative ? offset + 1 : offset;
-        int index = digitsOffset;
-        int tag = 0;
-        byte character = 0;
-        for (; index < limit; index++) {
-            character = buffer.getByte(index);
-            if (!Bytes.isDigit(character)) {
-                break;
-            }
-            tag = tag * 10 + character - '0';
-        }
-        if (character != '=' || index == digitsOffset || index - digitsOffset > MAX_TAG_DIGITS) {
+        int digitCount = Digits.countDigits(bytes, digitsOffset);
+        if (digitCount == 0 || digitCount > MAX_TAG_DIGITS || bytes[digitsOffset + digitCount] != '=') {
             return GARBLED;
         }
-        tag = negative ? -tag : tag;
-        int valueLimit = findValueLimit(tag, index + 1, limit);
-        if (valueLimit == limit) {
-            return GARBLED;
-        }
-        addField(tag, index + 1, valueLimit);
+        int magnitude = (int) Digits.parseDigits(bytes, digitsOffset, digitCount);
+        int tag = negative ? -magnitude : magnitude;
+        int valueOffset = digitsOffset + digitCount + 1;
+        // The scan starts at the tag, so that the processor need not wait for digitCount.
+        int valueLimit = Dictionary.isStandardTag(tag) && dictionary.getType(tag) == FieldType.DATA
+                ? findDataLimit(tag, valueOffset, frameLength)
+                : Bytes.findSeparator(bytes, offset);
+        addField(tag, valueOffset, valueLimit);
         return valueLimit + 1;
     }
 
     /** A DATA field with an incorrect length ends at its first SOH, so that validation can reject the message. */
-    private int findValueLimit(int tag, int valueOffset, int limit) {
-        if (Dictionary.isStandardTag(tag) && dictionary.getType(tag) == FieldType.DATA) {
-            long length = getDeclaredLength(tag, fieldLimit - 1);
-            if (length >= 0
-                    && length < limit - FixFramer.TRAILER_LENGTH - valueOffset
-                    && buffer.getByte(valueOffset + (int) length) == Bytes.SOH) {
-                return valueOffset + (int) length;
-            }
-        }
-        return Bytes.findByte(buffer, valueOffset, limit, Bytes.SOH);
+    private int findDataLimit(int tag, int valueOffset, int frameLength) {
+        long length = getDeclaredLength(tag, fieldLimit - 1);
+        boolean isCorrect = length >= 0
+                && length < frameLength - FixFramer.TRAILER_LENGTH - valueOffset
+                && bytes[valueOffset + (int) length] == Bytes.SOH;
+        return isCorrect ? valueOffset + (int) length : Bytes.findSeparator(bytes, valueOffset);
     }
 
     private long getDeclaredLength(int dataTag, int previousField) {
@@ -261,11 +251,11 @@ public final class FixMessage {
     }
 
     private int parseMsgType() {
-        int offset = getOffset(Tags.MSG_TYPE);
-        int first = buffer.getByte(offset) & 0xFF;
+        int offset = valueOffsets[findField(Tags.MSG_TYPE)];
+        int first = bytes[offset] & 0xFF;
         return switch (getLength(Tags.MSG_TYPE)) {
             case 1 -> first;
-            case 2 -> first == 0 ? MsgTypes.INVALID : first << Byte.SIZE | (buffer.getByte(offset + 1) & 0xFF);
+            case 2 -> first == 0 ? MsgTypes.INVALID : first << Byte.SIZE | (bytes[offset + 1] & 0xFF);
             default -> MsgTypes.INVALID;
         };
     }

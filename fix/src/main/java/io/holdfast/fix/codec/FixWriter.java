@@ -1,7 +1,5 @@
 package io.holdfast.fix.codec;
 
-import static java.nio.ByteOrder.LITTLE_ENDIAN;
-
 import io.holdfast.protocol.Messages;
 import org.agrona.AsciiEncoding;
 import org.agrona.DirectBuffer;
@@ -11,6 +9,7 @@ import org.agrona.concurrent.UnsafeBuffer;
 /**
  * Encodes one message at a time: {@link #begin}, further header fields, the body, then {@link #finish}. No value can
  * inject a field, because SOH is written as {@code ?}. A field with an empty value is omitted, because FIX forbids it.
+ * A message may not exceed {@link #MAX_ENCODED_LENGTH}.
  */
 public final class FixWriter {
     /** Bounds a venue message: at worst it echoes one whole inbound frame beside its own header and Text(58). */
@@ -19,19 +18,21 @@ public final class FixWriter {
     /** {@link #putText} truncates at this length. */
     public static final int MAX_TEXT_LENGTH = 512;
 
-    /** Every report has a BodyLength of three digits. A body of another size is moved in {@link #finish}. */
-    private static final int RESERVED_LENGTH_DIGITS = 3;
+    /** The body is staged here. {@link #finish} puts the first two fields before it, once their length is known. */
+    private static final int BODY_OFFSET = 32;
 
     private static final byte SOH_REPLACEMENT = '?';
     private static final long[] TAG_PREFIXES = createTagPrefixes();
 
     private final TimestampEncoder timestampEncoder = new TimestampEncoder();
-    private MutableDirectBuffer buffer = new UnsafeBuffer(new byte[0]);
-    private int messageOffset;
-    private int bodyOffset;
+    private final byte[] bytes = new byte[BODY_OFFSET + MAX_ENCODED_LENGTH + Bytes.PADDING];
+    private final UnsafeBuffer stagingBuffer = new UnsafeBuffer(bytes);
+    private MutableDirectBuffer targetBuffer = new UnsafeBuffer(new byte[0]);
+    private int targetOffset;
+    private byte[] headerPrefix = new byte[0];
     private int position;
 
-    /** Starts a message at {@code offset} with the tags 8, 9, 35, 49, 56, 34 and 52. */
+    /** Starts a message with the tags 8, 9, 35, 49, 56, 34 and 52. {@link #finish} writes it at {@code offset}. */
     public void begin(
             MutableDirectBuffer buffer,
             int offset,
@@ -39,45 +40,35 @@ public final class FixWriter {
             int msgType,
             long seqNum,
             long sendingTimeNs) {
-        this.buffer = buffer;
-        messageOffset = offset;
-        buffer.putBytes(offset, header.prefix);
-        bodyOffset = offset + header.prefix.length + RESERVED_LENGTH_DIGITS + 1;
-        position = bodyOffset;
-        beginField(Tags.MSG_TYPE);
+        targetBuffer = buffer;
+        targetOffset = offset;
+        headerPrefix = header.prefix;
+        position = BODY_OFFSET;
+        int index = beginField(Tags.MSG_TYPE);
         if (msgType > 0xFF) {
-            appendByte(msgType >>> Byte.SIZE);
+            bytes[index++] = (byte) (msgType >>> Byte.SIZE);
         }
-        appendByte(msgType);
-        endField();
-        buffer.putBytes(position, header.compIds);
+        bytes[index] = (byte) msgType;
+        endField(index + 1);
+        System.arraycopy(header.compIds, 0, bytes, position, header.compIds.length);
         position += header.compIds.length;
         putLong(Tags.MSG_SEQ_NUM, seqNum);
         putTimestamp(Tags.SENDING_TIME, sendingTimeNs);
     }
 
     public void putLong(int tag, long value) {
-        beginField(tag);
-        appendLong(value);
-        endField();
+        endField(encodeLong(beginField(tag), value));
     }
 
     /** Writes an identifier made of three numbers, such as {@code P7-2-915}. */
     public void putCompositeId(int tag, char prefix, long first, long second, long third) {
-        beginField(tag);
-        appendCharacter(prefix);
-        appendLong(first);
-        appendByte('-');
-        appendLong(second);
-        appendByte('-');
-        appendLong(third);
-        endField();
+        int index = encodeLong(encodeCharacter(beginField(tag), prefix), first);
+        index = encodeLong(encodeCharacter(index, '-'), second);
+        endField(encodeLong(encodeCharacter(index, '-'), third));
     }
 
     public void putChar(int tag, char value) {
-        beginField(tag);
-        appendCharacter(value);
-        endField();
+        endField(encodeCharacter(beginField(tag), value));
     }
 
     public void putFlag(int tag, boolean value) {
@@ -86,25 +77,17 @@ public final class FixWriter {
 
     /** Writes {@code price}, in units of 1e-8, as a decimal without trailing zeros. */
     public void putPrice(int tag, long price) {
-        beginField(tag);
-        if (price < 0) {
-            appendByte('-');
-        }
-        appendLong(Math.abs(price / Messages.PRICE_SCALE));
-        int fraction = (int) Math.abs(price % Messages.PRICE_SCALE);
-        if (fraction != 0) {
-            appendByte('.');
-            appendFraction(fraction);
-        }
-        endField();
+        int index = price < 0 ? encodeCharacter(beginField(tag), '-') : beginField(tag);
+        index = Digits.encodeNumber(bytes, index, Math.abs(price / Messages.PRICE_SCALE));
+        long decimals = Math.abs(price % Messages.PRICE_SCALE);
+        endField(decimals == 0 ? index : Digits.encodeDecimals(bytes, encodeCharacter(index, '.'), decimals));
     }
 
     /** Writes a UTCTimestamp, truncated to milliseconds. */
     public void putTimestamp(int tag, long timeNs) {
-        beginField(tag);
-        timestampEncoder.encodeTimestamp(buffer, position, timeNs);
-        position += TimestampEncoder.ENCODED_LENGTH;
-        endField();
+        int index = beginField(tag);
+        timestampEncoder.encodeTimestamp(bytes, index, timeNs);
+        endField(index + TimestampEncoder.ENCODED_LENGTH);
     }
 
     /** Writes {@code text} as ISO-8859-1. */
@@ -113,83 +96,66 @@ public final class FixWriter {
         if (length == 0) {
             return;
         }
-        beginField(tag);
+        int valueOffset = beginField(tag);
         for (int index = 0; index < length; index++) {
-            appendCharacter(text.charAt(index));
+            encodeCharacter(valueOffset + index, text.charAt(index));
         }
-        endField();
+        endField(valueOffset + length);
     }
 
     public void putBytes(int tag, DirectBuffer source, int offset, int length) {
         if (length == 0) {
             return;
         }
-        beginField(tag);
-        int index = 0;
-        for (; index <= length - Long.BYTES; index += Long.BYTES) {
-            long word = source.getLong(offset + index, LITTLE_ENDIAN);
-            if (Bytes.markByte(word, Bytes.SOH) != 0) {
-                break;
-            }
-            buffer.putLong(position, word, LITTLE_ENDIAN);
-            position += Long.BYTES;
+        int valueOffset = beginField(tag);
+        int valueLimit = valueOffset + length;
+        source.getBytes(offset, bytes, valueOffset, length);
+        endField(valueLimit);
+        int index = Bytes.findSeparator(bytes, valueOffset);
+        while (index < valueLimit) {
+            bytes[index] = SOH_REPLACEMENT;
+            index = Bytes.findSeparator(bytes, index);
         }
-        for (; index < length; index++) {
-            appendCharacter(source.getByte(offset + index) & 0xFF);
-        }
-        endField();
     }
 
-    /** Writes BodyLength(9) and CheckSum(10), and returns the length of the whole message. */
+    /** Adds BodyLength(9) and CheckSum(10), writes the message to its buffer, and returns its length. */
     public int finish() {
-        int bodyLength = position - bodyOffset;
-        int lengthOffset = bodyOffset - 1 - RESERVED_LENGTH_DIGITS;
-        int shift = AsciiEncoding.digitCount(bodyLength) - RESERVED_LENGTH_DIGITS;
-        if (shift != 0) {
-            buffer.putBytes(bodyOffset + shift, buffer, bodyOffset, bodyLength);
+        int bodyLength = position - BODY_OFFSET;
+        int digitCount = AsciiEncoding.digitCount(bodyLength);
+        int lengthOffset = BODY_OFFSET - 1 - digitCount;
+        int messageOffset = lengthOffset - headerPrefix.length;
+        System.arraycopy(headerPrefix, 0, bytes, messageOffset, headerPrefix.length);
+        stagingBuffer.putNaturalIntAscii(lengthOffset, bodyLength);
+        bytes[BODY_OFFSET - 1] = Bytes.SOH;
+        int checksum = Bytes.computeChecksum(stagingBuffer, messageOffset, position);
+        Bytes.putWord(bytes, position - 1, Bytes.encodeTrailer(checksum));
+        int length = position + FixFramer.TRAILER_LENGTH - messageOffset;
+        targetBuffer.putBytes(targetOffset, bytes, messageOffset, length);
+        return length;
+    }
+
+    /** Returns the index of the value, as each encode method returns the index after what it wrote. */
+    private int beginField(int tag) {
+        if (!Dictionary.isStandardTag(tag)) {
+            return encodeCharacter(encodeLong(position, tag), '=');
         }
-        int bodyLimit = position + shift;
-        buffer.putNaturalIntAscii(lengthOffset, bodyLength);
-        buffer.putByte(bodyOffset + shift - 1, Bytes.SOH);
-        int checksum = Bytes.computeChecksum(buffer, messageOffset, bodyLimit);
-        buffer.putLong(bodyLimit - 1, Bytes.encodeTrailer(checksum), LITTLE_ENDIAN);
-        return bodyLimit + FixFramer.TRAILER_LENGTH - messageOffset;
+        long prefix = TAG_PREFIXES[tag];
+        Bytes.putWord(bytes, position, prefix);
+        return position + Long.BYTES - (Long.numberOfLeadingZeros(prefix) >>> 3);
     }
 
-    private void beginField(int tag) {
-        if (Dictionary.isStandardTag(tag)) {
-            // The surplus bytes of the word stay inside the message, because a value and the trailer follow.
-            long prefix = TAG_PREFIXES[tag];
-            buffer.putLong(position, prefix, LITTLE_ENDIAN);
-            position += Long.BYTES - (Long.numberOfLeadingZeros(prefix) >>> 3);
-        } else {
-            appendLong(tag);
-            appendByte('=');
-        }
+    private void endField(int valueLimit) {
+        bytes[valueLimit] = Bytes.SOH;
+        position = valueLimit + 1;
     }
 
-    private void endField() {
-        appendByte(Bytes.SOH);
+    private int encodeLong(int index, long value) {
+        return value < 0 ? index + stagingBuffer.putLongAscii(index, value) : Digits.encodeNumber(bytes, index, value);
     }
 
-    private void appendLong(long value) {
-        position += buffer.putLongAscii(position, value);
-    }
-
-    /** Writes the digits after the point, from the left, until the rest is zero. */
-    private void appendFraction(int fraction) {
-        int scale = (int) Messages.PRICE_SCALE;
-        for (int rest = fraction; rest != 0; rest = rest * 10 % scale) {
-            appendByte('0' + rest * 10 / scale);
-        }
-    }
-
-    private void appendCharacter(int character) {
-        appendByte(character == Bytes.SOH || character > 0xFF ? SOH_REPLACEMENT : character);
-    }
-
-    private void appendByte(int value) {
-        buffer.putByte(position++, (byte) value);
+    private int encodeCharacter(int index, char character) {
+        bytes[index] = character == Bytes.SOH || character > 0xFF ? SOH_REPLACEMENT : (byte) character;
+        return index + 1;
     }
 
     /** Returns {@code tag=} for each standard tag, as a little-endian word. */

@@ -1,76 +1,71 @@
 package io.holdfast.fix.codec;
 
 import io.holdfast.protocol.Messages;
-import org.agrona.DirectBuffer;
 
-/** Parses FIX integers and decimals. A fault is a sentinel, because an exception per bad field would allocate. */
+/**
+ * Parses FIX integers and decimals from a value that SOH follows. A fault is a sentinel, because an exception per bad
+ * field would allocate. INVALID is its own negation, so a sign leaves it unchanged.
+ */
 final class Numbers {
     static final long INVALID = Long.MIN_VALUE;
     static final int PRICE_DECIMALS = Long.toString(Messages.PRICE_SCALE).length() - 1;
 
-    private static final long MAX_BEFORE_DIGIT = Long.MAX_VALUE / 10;
-
     private Numbers() {}
 
     /** Parses an optional minus sign and digits. */
-    static long parseInteger(DirectBuffer buffer, int offset, int limit) {
-        int index = skipSign(buffer, offset, limit);
-        boolean negative = index > offset;
-        long value = index < limit ? 0 : INVALID;
-        for (; index < limit && value != INVALID; index++) {
-            value = appendDigit(value, buffer.getByte(index));
+    static long parseInteger(byte[] bytes, int offset, int limit) {
+        int start = skipSign(bytes, offset);
+        int count = Digits.countDigits(bytes, start);
+        if (count == 0 || start + count != limit) {
+            return INVALID;
         }
-        return negative ? -value : value;
+        long value = Digits.parseDigits(bytes, start, count);
+        return start > offset ? -value : value;
     }
 
     /** Returns the decimal times 10 to the power {@code scale}, or INVALID unless that is an exact long. */
-    static long parseDecimal(DirectBuffer buffer, int offset, int limit, int scale) {
-        if (!isDecimal(buffer, offset, limit)) {
+    static long parseDecimal(byte[] bytes, int offset, int limit, int scale) {
+        int pointIndex = findPoint(bytes, offset, limit);
+        if (pointIndex < 0) {
             return INVALID;
         }
-        int index = skipSign(buffer, offset, limit);
-        boolean negative = index > offset;
-        long value = 0;
-        for (; index < limit && buffer.getByte(index) != '.'; index++) {
-            value = appendDigit(value, buffer.getByte(index));
-        }
-        index++;
-        for (int decimal = 0; decimal < scale; decimal++, index++) {
-            value = appendDigit(value, index < limit ? buffer.getByte(index) : '0');
-        }
-        for (; index < limit; index++) {
-            if (buffer.getByte(index) != '0') {
+        int decimalCount = Math.min(Math.max(limit - pointIndex - 1, 0), scale);
+        for (int index = pointIndex + 1 + decimalCount; index < limit; index++) {
+            if (bytes[index] != '0') {
                 return INVALID;
             }
         }
-        return negative ? -value : value;
+        int start = skipSign(bytes, offset);
+        long value = multiplyAndAdd(
+                Digits.parseDigits(bytes, start, pointIndex - start),
+                Digits.getPowerOfTen(scale),
+                Digits.parseDigits(bytes, pointIndex + 1, decimalCount) * Digits.getPowerOfTen(scale - decimalCount));
+        return start > offset ? -value : value;
     }
 
     /** Checks the syntax alone: an optional minus sign, then at least one digit and at most one point. */
-    static boolean isDecimal(DirectBuffer buffer, int offset, int limit) {
-        int start = skipSign(buffer, offset, limit);
-        int pointCount = 0;
-        for (int index = start; index < limit; index++) {
-            byte character = buffer.getByte(index);
-            if (character == '.') {
-                pointCount++;
-            } else if (!Bytes.isDigit(character)) {
-                return false;
-            }
-        }
-        return pointCount <= 1 && limit - start > pointCount;
+    static boolean isDecimal(byte[] bytes, int offset, int limit) {
+        return findPoint(bytes, offset, limit) >= 0;
     }
 
-    private static int skipSign(DirectBuffer buffer, int offset, int limit) {
-        return offset < limit && buffer.getByte(offset) == '-' ? offset + 1 : offset;
+    /** Returns INVALID if {@code value} is INVALID or the result overflows. The other operands are not negative. */
+    static long multiplyAndAdd(long value, long factor, long addend) {
+        long product = value * factor;
+        return Math.multiplyHigh(value, factor) != 0 || (product | (product + addend)) < 0 ? INVALID : product + addend;
     }
 
-    /** INVALID propagates, also through negation. */
-    private static long appendDigit(long value, int character) {
-        if (!Bytes.isDigit(character) || Long.compareUnsigned(value, MAX_BEFORE_DIGIT) > 0) {
-            return INVALID;
+    /** Returns the index of the point, {@code limit} for a decimal without one, or -1 for a malformed value. */
+    private static int findPoint(byte[] bytes, int offset, int limit) {
+        int start = skipSign(bytes, offset);
+        int pointIndex = start + Digits.countDigits(bytes, start);
+        if (bytes[pointIndex] != '.') {
+            return pointIndex == limit && limit > start ? limit : -1;
         }
-        long result = value * 10 + character - '0';
-        return result < 0 ? INVALID : result;
+        int end = pointIndex + 1 + Digits.countDigits(bytes, pointIndex + 1);
+        return end == limit && limit > start + 1 ? pointIndex : -1;
+    }
+
+    private static int skipSign(byte[] bytes, int offset) {
+        return bytes[offset] == '-' ? offset + 1 : offset;
     }
 }

@@ -1,9 +1,6 @@
 package io.holdfast.fix.codec;
 
-import static java.nio.ByteOrder.LITTLE_ENDIAN;
-
 import java.time.LocalDate;
-import org.agrona.MutableDirectBuffer;
 
 /** Writes a UTCTimestamp in milliseconds, {@code yyyyMMdd-HH:mm:ss.SSS}, and caches the last second written. */
 final class TimestampEncoder {
@@ -16,18 +13,18 @@ final class TimestampEncoder {
     private long dateWord;
     private long timeWord;
 
-    void encodeTimestamp(MutableDirectBuffer buffer, int offset, long timeNs) {
+    void encodeTimestamp(byte[] bytes, int offset, long timeNs) {
         long timeMs = Math.floorDiv(timeNs, 1_000_000);
         long epochSecond = Math.floorDiv(timeMs, 1000);
         if (epochSecond != cachedEpochSecond) {
             cacheSecond(epochSecond);
         }
         int milliseconds = (int) (timeMs - epochSecond * 1000);
-        int fraction = '.' | ('0' + milliseconds / 100) << 8 | (int) encodeDigitPair(milliseconds % 100, 2);
-        buffer.putLong(offset, dateWord, LITTLE_ENDIAN);
-        buffer.putByte(offset + 8, (byte) '-');
-        buffer.putLong(offset + 9, timeWord, LITTLE_ENDIAN);
-        buffer.putInt(offset + 17, fraction, LITTLE_ENDIAN);
+        Bytes.putWord(bytes, offset, dateWord);
+        bytes[offset + 8] = '-';
+        Bytes.putWord(bytes, offset + 9, timeWord);
+        Bytes.putWord(
+                bytes, offset + 17, '.' | ('0' + milliseconds / 100) << 8 | encodeDigitPair(milliseconds % 100, 2));
     }
 
     private void cacheSecond(long epochSecond) {

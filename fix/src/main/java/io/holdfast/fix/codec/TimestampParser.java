@@ -1,11 +1,8 @@
 package io.holdfast.fix.codec;
 
-import static java.nio.ByteOrder.LITTLE_ENDIAN;
-
 import java.time.LocalDate;
 import java.time.Month;
 import java.time.Year;
-import org.agrona.DirectBuffer;
 
 /** Parses a UTCTimestamp, {@code yyyyMMdd-HH:mm:ss} with up to 12 decimals, and caches the last second parsed. */
 final class TimestampParser {
@@ -23,21 +20,21 @@ final class TimestampParser {
     private long cachedSecondOfDay = Numbers.INVALID;
 
     /** Returns nanoseconds since the epoch, clamped to the years 1677 to 2262, or INVALID. */
-    long parseTimestampNs(DirectBuffer buffer, int offset, int limit) {
-        if (limit - offset < SECONDS_LENGTH || buffer.getByte(offset + DATE_LENGTH) != '-') {
+    long parseTimestampNs(byte[] bytes, int offset, int limit) {
+        if (limit - offset < SECONDS_LENGTH || bytes[offset + DATE_LENGTH] != '-') {
             return Numbers.INVALID;
         }
-        long dateWord = buffer.getLong(offset, LITTLE_ENDIAN);
+        long dateWord = Bytes.getWord(bytes, offset);
         if (dateWord != cachedDateWord) {
             cachedDateWord = dateWord;
             cachedEpochDay = parseEpochDay(dateWord);
         }
-        long timeWord = buffer.getLong(offset + TIME_OFFSET, LITTLE_ENDIAN);
+        long timeWord = Bytes.getWord(bytes, offset + TIME_OFFSET);
         if (timeWord != cachedTimeWord) {
             cachedTimeWord = timeWord;
             cachedSecondOfDay = parseSecondOfDay(timeWord);
         }
-        long fractionNs = parseFractionNs(buffer, offset + SECONDS_LENGTH, limit);
+        long fractionNs = parseFractionNs(bytes, offset + SECONDS_LENGTH, limit);
         if (cachedEpochDay == Numbers.INVALID || cachedSecondOfDay == Numbers.INVALID || fractionNs < 0) {
             return Numbers.INVALID;
         }
@@ -70,26 +67,19 @@ final class TimestampParser {
                 : Numbers.INVALID;
     }
 
-    private static long parseFractionNs(DirectBuffer buffer, int offset, int limit) {
+    private static long parseFractionNs(byte[] bytes, int offset, int limit) {
         if (offset == limit) {
             return 0;
         }
         int decimalCount = limit - offset - 1;
-        if (buffer.getByte(offset) != '.' || decimalCount == 0 || decimalCount > MAX_DECIMALS) {
+        if (bytes[offset] != '.' || decimalCount == 0 || decimalCount > MAX_DECIMALS) {
             return Numbers.INVALID;
         }
-        long fraction = 0;
-        for (int index = 0; index < decimalCount; index++) {
-            byte character = buffer.getByte(offset + 1 + index);
-            if (!Bytes.isDigit(character)) {
-                return Numbers.INVALID;
-            }
-            fraction = index < NANOSECOND_DECIMALS ? fraction * 10 + character - '0' : fraction;
-        }
-        for (int index = decimalCount; index < NANOSECOND_DECIMALS; index++) {
-            fraction *= 10;
-        }
-        return fraction;
+        int significantCount = Math.min(decimalCount, NANOSECOND_DECIMALS);
+        return Digits.countDigits(bytes, offset + 1) == decimalCount
+                ? Digits.parseDigits(bytes, offset + 1, significantCount)
+                        * Digits.getPowerOfTen(NANOSECOND_DECIMALS - significantCount)
+                : Numbers.INVALID;
     }
 
     private static int parseDigitPair(long word, int index) {

@@ -66,13 +66,25 @@ class FixWriterTest {
     }
 
     @Test
-    void formatsPricesAsBigDecimalDoes() {
+    void roundTripsPricesAsBigDecimalFormatsThem() {
         SplittableRandom random = new SplittableRandom(1);
         for (int iteration = 0; iteration < 5000; iteration++) {
             long precision = Math.powExact(10L, random.nextInt(10));
             long price = (random.nextLong() >> random.nextInt(64)) / precision * precision;
             String expected = BigDecimal.valueOf(price, 8).stripTrailingZeros().toPlainString();
             assertFields("44=" + expected + "|", output -> output.putPrice(Tags.PRICE, price));
+            assertThat(Frames.parseMessage("D", "44=" + expected + "|").getPrice(Tags.PRICE))
+                    .isEqualTo(price);
+        }
+    }
+
+    @Test
+    void roundTripsEveryGroupOfFourDigitsAtEveryPosition() {
+        for (long group = 0; group < 10_000; group++) {
+            long value = group * 1_0001_0001_0001L;
+            assertFields("7=" + value + "|", output -> output.putLong(Tags.BEGIN_SEQ_NO, value));
+            assertThat(Frames.parseMessage("2", "7=" + value + "|").getLong(Tags.BEGIN_SEQ_NO))
+                    .isEqualTo(value);
         }
     }
 
