@@ -65,7 +65,7 @@ final class RejectCodes {
             case DUPLICATE_CL_ORD_ID -> "Duplicate ClOrdID(11)";
             case UNKNOWN_ORDER -> "Unknown order";
             case ORDER_NOT_OPEN -> "Order is no longer open";
-            case ORDER_MISMATCH -> "Request does not match the order's current ClOrdID, symbol or side";
+            case ORDER_MISMATCH -> "Symbol(55) or Side(54) differs from the order's";
             case QUANTITY_NOT_ABOVE_FILLED -> "OrderQty(38) must be above CumQty(14)";
             case QUANTITY_LIMIT -> "OrderQty(38) exceeds the session's limit";
             case NOTIONAL_LIMIT -> "Order notional exceeds the session's limit";

@@ -118,8 +118,7 @@ public final class ReportEncoder {
     }
 
     private void writeMassCancelReport(FixWriter writer, FixVersion version) {
-        // OrderID(37) identifies the mass cancel itself, and the report's unique execId serves for that.
-        fields.writeIds(writer, report.execId());
+        fields.writeIds(writer, report.orderId());
         if (version == FixVersion.FIX_5_0_SP2) {
             writer.putLong(Tags.MASS_ACTION_REPORT_ID, report.execId());
         }

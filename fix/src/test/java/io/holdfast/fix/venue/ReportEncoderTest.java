@@ -130,7 +130,7 @@ class ReportEncoderTest {
         DirectBuffer refused = createEmptyReport(MASS_CANCEL, RequestType.MASS_CANCEL, Reason.THROTTLED)
                 .buffer();
 
-        assertThat(encodeMessage(accepted, FIX_4_4)).contains("|35=r|", "|11=A2|530=1|531=1|55=SYM|54=2|");
+        assertThat(encodeMessage(accepted, FIX_4_4)).contains("|35=r|", "|37=41|11=A2|530=1|531=1|55=SYM|54=2|");
         assertThat(encodeMessage(accepted, FIX_4_2)).contains("|35=8|", "|37=NONE|11=A2|", "|150=4|");
         assertThat(encodeMessage(refused, FIX_5_0_SP2)).contains("|530=7|531=0|532=99|");
     }
