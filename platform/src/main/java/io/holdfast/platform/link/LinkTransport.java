@@ -5,12 +5,15 @@ import io.holdfast.platform.ConnectionHandler;
 import io.holdfast.platform.Environment;
 import io.holdfast.platform.Network;
 import io.holdfast.platform.NodeId;
+import io.holdfast.platform.RefusalLog;
+import io.holdfast.platform.tls.TlsNetwork;
 import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
+import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 
 /** The {@link Transport} over an {@link Environment}'s network. It keeps at most one link per matcher or gateway. */
@@ -58,10 +61,8 @@ public final class LinkTransport implements Transport {
 
     public LinkTransport(Environment environment, NodeId localId, ClusterCredentials credentials, Options options) {
         this.environment = environment;
-        if (credentials.sslContext() != null) {
-            throw new IllegalArgumentException("sslContext is not supported");
-        }
-        this.network = environment.getNetwork();
+        SSLContext sslContext = credentials.sslContext();
+        this.network = sslContext == null ? environment.getNetwork() : new TlsNetwork(environment, sslContext, true);
         this.options = options;
         this.authenticator = new Authenticator(localId, credentials, environment.getRandom());
         this.refusalLog = new RefusalLog(environment.getClock());

@@ -1,0 +1,277 @@
+package io.holdfast.platform.tls;
+
+import static java.util.Objects.requireNonNull;
+
+import io.holdfast.platform.Connection;
+import io.holdfast.platform.ConnectionHandler;
+import io.holdfast.platform.tls.TlsCodec.HandshakeResult;
+import javax.net.ssl.SSLException;
+import org.agrona.DirectBuffer;
+import org.agrona.MutableDirectBuffer;
+import org.jspecify.annotations.Nullable;
+
+/** The plaintext {@link Connection} over one socket. During the handshake the loop only moves bytes. */
+final class TlsConnection implements Connection, ConnectionHandler {
+    /** Bounds the records that one read decrypts, since a record may be empty. */
+    private static final int MAX_RECORDS_PER_READ = 256;
+
+    private enum State {
+        /** The handshake waits for the socket. */
+        HANDSHAKING,
+        /** A worker owns the codec. */
+        IN_HANDSHAKE_STEP,
+        ESTABLISHED,
+        FAILED,
+        LINGERING,
+        CLOSED
+    }
+
+    private final TlsNetwork network;
+    private final TlsCodec codec;
+    private @Nullable Connection socket;
+    private @Nullable ConnectionHandler handler;
+    private volatile State state = State.HANDSHAKING;
+    private HandshakeResult handshakeResult = HandshakeResult.NEEDS_INPUT;
+    private @Nullable String handshakeFailure;
+    private boolean isReadEnabled = true;
+    private boolean isWriteBlocked;
+    private boolean isDispatching;
+    private boolean isNotificationPending;
+    private long readByteCount;
+
+    TlsConnection(TlsNetwork network, TlsCodec codec) {
+        this.network = network;
+        this.codec = codec;
+    }
+
+    void setSocket(Connection socket) {
+        this.socket = socket;
+    }
+
+    void setHandler(ConnectionHandler handler) {
+        this.handler = handler;
+    }
+
+    @Override
+    public int read(MutableDirectBuffer buffer, int offset, int length) {
+        if (state != State.ESTABLISHED) {
+            return isHandshaking() ? 0 : -1;
+        }
+        int totalBytes = 0;
+        try {
+            for (int i = 0; i < MAX_RECORDS_PER_READ && totalBytes < length && fetchInput(totalBytes); i++) {
+                totalBytes += codec.decrypt(buffer, offset + totalBytes, length - totalBytes);
+            }
+        } catch (SSLException e) {
+            setState(State.FAILED);
+        }
+        readByteCount += totalBytes;
+        requestNotification();
+        return totalBytes == 0 && state == State.FAILED ? -1 : totalBytes;
+    }
+
+    @Override
+    public int write(DirectBuffer buffer, int offset, int length) {
+        int acceptedBytes = 0;
+        try {
+            while (state == State.ESTABLISHED && acceptedBytes < length && !codec.hasOutput()) {
+                acceptedBytes += codec.encrypt(buffer, offset + acceptedBytes, length - acceptedBytes);
+                flushOutput();
+            }
+        } catch (SSLException e) {
+            setState(State.FAILED);
+        }
+        isWriteBlocked |= acceptedBytes < length;
+        return state == State.ESTABLISHED || isHandshaking() ? acceptedBytes : -1;
+    }
+
+    @Override
+    public void setReadEnabled(boolean enabled) {
+        isReadEnabled = enabled;
+        updateReadInterest();
+    }
+
+    @Override
+    public void setSendBufferSize(int byteCount) {
+        getSocket().setSendBufferSize(byteCount);
+    }
+
+    @Override
+    public String getRemoteHost() {
+        return getSocket().getRemoteHost();
+    }
+
+    @Override
+    public void close() {
+        if (state == State.ESTABLISHED) {
+            codec.closeOutput();
+            setState(State.LINGERING);
+            network.startLingering(getSocket());
+            onWritable();
+        } else if (state != State.LINGERING) {
+            closeSocket();
+        }
+    }
+
+    @Override
+    public void onConnected() {
+        startHandshakeStep();
+        requireNonNull(handler).onConnected();
+    }
+
+    @Override
+    public void onReadable() {
+        if (state != State.HANDSHAKING) {
+            dispatchInput();
+            return;
+        }
+        int byteCount = codec.receiveFrom(getSocket());
+        if (byteCount > 0) {
+            startHandshakeStep();
+        } else if (byteCount < 0) {
+            setState(State.FAILED);
+        }
+    }
+
+    @Override
+    public void onWritable() {
+        switch (state) {
+            case HANDSHAKING -> continueHandshake();
+            case ESTABLISHED -> {
+                flushOutput();
+                notifyWritable();
+            }
+            case LINGERING -> {
+                if (!codec.sendTo(getSocket()) || !codec.hasOutput()) {
+                    closeSocket();
+                }
+            }
+            case IN_HANDSHAKE_STEP, FAILED, CLOSED -> {}
+        }
+    }
+
+    private Connection getSocket() {
+        return requireNonNull(socket);
+    }
+
+    private boolean isHandshaking() {
+        return state == State.HANDSHAKING || state == State.IN_HANDSHAKE_STEP;
+    }
+
+    private void setState(State newState) {
+        state = newState;
+        updateReadInterest();
+    }
+
+    private void updateReadInterest() {
+        boolean isHandshakeReading = state == State.HANDSHAKING && !codec.hasOutput();
+        getSocket().setReadEnabled(isHandshakeReading || (state == State.ESTABLISHED && isReadEnabled));
+        requestNotification();
+    }
+
+    private void closeSocket() {
+        state = State.CLOSED;
+        network.closeSocket(getSocket());
+    }
+
+    private void startHandshakeStep() {
+        setState(State.IN_HANDSHAKE_STEP);
+        if (!network.submitHandshakeStep(this::runHandshakeStep, this::finishHandshakeStep)) {
+            failHandshake("too many pending handshakes");
+        }
+    }
+
+    /** Runs on the worker. The JDK also throws unchecked exceptions for some malformed messages. */
+    private void runHandshakeStep() {
+        try {
+            if (state == State.IN_HANDSHAKE_STEP) {
+                handshakeResult = codec.advanceHandshake();
+            }
+        } catch (SSLException | RuntimeException e) {
+            handshakeFailure = String.valueOf(e.getMessage());
+            codec.closeOutput();
+        }
+    }
+
+    private void finishHandshakeStep() {
+        if (state != State.IN_HANDSHAKE_STEP) {
+            return;
+        }
+        if (handshakeFailure == null) {
+            continueHandshake();
+        } else {
+            flushOutput();
+            failHandshake(handshakeFailure);
+        }
+    }
+
+    private void failHandshake(String reason) {
+        network.logFailure(getRemoteHost(), "TLS handshake failed: " + reason);
+        setState(State.FAILED);
+    }
+
+    private void continueHandshake() {
+        if (!codec.sendTo(getSocket())) {
+            setState(State.FAILED);
+        } else if (codec.hasOutput() || handshakeResult == HandshakeResult.NEEDS_INPUT) {
+            setState(State.HANDSHAKING);
+        } else if (handshakeResult == HandshakeResult.NEEDS_FLUSH) {
+            startHandshakeStep();
+        } else {
+            setState(State.ESTABLISHED);
+            notifyWritable();
+        }
+    }
+
+    private void flushOutput() {
+        if (!codec.sendTo(getSocket())) {
+            setState(State.FAILED);
+        }
+    }
+
+    private void notifyWritable() {
+        if (isWriteBlocked && (state == State.FAILED || !codec.hasOutput())) {
+            isWriteBlocked = false;
+            requireNonNull(handler).onWritable();
+        }
+    }
+
+    /** Returns true if there is input to decrypt. Once the caller has bytes, the next socket read waits for an event. */
+    private boolean fetchInput(int decryptedBytes) {
+        if (!codec.hasInput() && decryptedBytes == 0 && codec.receiveFrom(getSocket()) < 0) {
+            setState(State.FAILED);
+        }
+        return codec.hasInput();
+    }
+
+    /** Returns true if the handler has something to read that no socket event will announce. */
+    private boolean hasUnannouncedInput() {
+        return isReadEnabled && (state == State.FAILED || (state == State.ESTABLISHED && codec.hasInput()));
+    }
+
+    /** Calls the handler again while it consumes buffered input, up to the length of one record. */
+    private void dispatchInput() {
+        if (!isReadEnabled || (state != State.ESTABLISHED && state != State.FAILED)) {
+            return;
+        }
+        isDispatching = true;
+        long byteLimit = readByteCount + TlsCodec.MAX_RECORD_BYTES;
+        long previousByteCount;
+        do {
+            previousByteCount = readByteCount;
+            requireNonNull(handler).onReadable();
+        } while (readByteCount > previousByteCount && readByteCount < byteLimit && hasUnannouncedInput());
+        isDispatching = false;
+        requestNotification();
+    }
+
+    private void requestNotification() {
+        if (!isDispatching && !isNotificationPending && hasUnannouncedInput()) {
+            isNotificationPending = true;
+            network.deferCallback(() -> {
+                isNotificationPending = false;
+                dispatchInput();
+            });
+        }
+    }
+}

@@ -1,0 +1,100 @@
+package io.holdfast.platform;
+
+import static io.holdfast.platform.DiskFile.BLOCK_SIZE;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.holdfast.platform.simulation.SimulatedDisk;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+final class DiskTest {
+    private Path directory;
+    private FileDisk disk;
+
+    @BeforeEach
+    void openDisk(@TempDir Path parent) {
+        directory = parent.resolve("data");
+        disk = new FileDisk(directory);
+    }
+
+    @AfterEach
+    void closeDisk() {
+        disk.close();
+    }
+
+    @Test
+    void simulatedDiskAgreesWithTheFileSystem() {
+        assertThat(runRandomOperations(new SimulatedDisk(1))).isEqualTo(runRandomOperations(disk));
+    }
+
+    @Test
+    void readsADirectFileUpToAnUnalignedEnd() {
+        ByteBuffer buffer = ByteBuffer.allocateDirect(4 * BLOCK_SIZE).alignedSlice(BLOCK_SIZE);
+        try (DiskFile file = disk.openDirectFile("log/0")) {
+            file.write(buffer.put(BLOCK_SIZE, (byte) 7).limit(2 * BLOCK_SIZE), 0);
+            file.truncate(BLOCK_SIZE + 10);
+            assertThat(file.read(buffer.clear().put(BLOCK_SIZE, (byte) 0), 0)).isEqualTo(BLOCK_SIZE + 10);
+            assertThat(buffer.get(BLOCK_SIZE)).isEqualTo((byte) 7);
+        }
+    }
+
+    @Test
+    void createsOwnerOnlyFiles() throws IOException {
+        disk.openFile("log/0").close();
+        assertThat(getMode(directory)).isEqualTo("rwx------");
+        assertThat(getMode(directory.resolve("log"))).isEqualTo("rwx------");
+        assertThat(getMode(directory.resolve("log/0"))).isEqualTo("rw-------");
+    }
+
+    @Test
+    void locksTheDirectoryUntilClosed() {
+        assertThatThrownBy(() -> new FileDisk(directory)).hasMessageContaining("is in use");
+        disk.close();
+        disk = new FileDisk(directory);
+    }
+
+    @Test
+    void refusesAPathOutsideTheDirectory() {
+        assertThatThrownBy(() -> disk.openFile("../other")).hasMessageContaining("outside the data directory");
+    }
+
+    private static String getMode(Path path) throws IOException {
+        return PosixFilePermissions.toString(Files.getPosixFilePermissions(path));
+    }
+
+    /** Returns all that the operations observed. */
+    private static List<Object> runRandomOperations(Disk target) {
+        SplittableRandom random = new SplittableRandom(1);
+        List<String> paths = List.of("a", "b", "log/a", "log/b");
+        List<Object> observations = new ArrayList<>();
+        for (int i = 0; i < 1000; i++) {
+            String path = paths.get(random.nextInt(paths.size()));
+            byte[] bytes = new byte[random.nextInt(1, 3 * BLOCK_SIZE)];
+            random.nextBytes(bytes);
+            int position = random.nextInt(3 * BLOCK_SIZE);
+            try (DiskFile file = target.openFile(path)) {
+                switch (random.nextInt(10)) {
+                    case 0 -> target.deleteFile(path);
+                    case 1 -> target.renameFile(path, paths.get(random.nextInt(paths.size())));
+                    case 2 -> file.truncate(position);
+                    case 3, 4, 5 -> file.write(ByteBuffer.wrap(bytes), position);
+                    default -> observations.add(file.read(ByteBuffer.wrap(bytes), position));
+                }
+                observations.add(List.of(ByteBuffer.wrap(bytes), file.getSize(), target.hasFile(path)));
+                observations.add(List.of(target.listFiles(""), target.listFiles("log")));
+            }
+        }
+        return observations;
+    }
+}

@@ -1,0 +1,158 @@
+package io.holdfast.platform.link;
+
+import static io.holdfast.platform.link.Authenticator.HELLO_LENGTH;
+import static io.holdfast.platform.link.Authenticator.PROOF_LENGTH;
+import static io.holdfast.platform.link.LinkFixture.ADDRESS;
+import static io.holdfast.platform.link.LinkFixture.CREDENTIALS;
+import static io.holdfast.platform.link.LinkFixture.GATEWAY;
+import static io.holdfast.platform.link.LinkFixture.MATCHER;
+import static io.holdfast.platform.link.LinkFixture.MILLISECOND_NS;
+import static io.holdfast.platform.link.LinkFixture.SECOND_NS;
+import static java.nio.ByteOrder.LITTLE_ENDIAN;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.holdfast.platform.simulation.ScriptedPeer;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** Malformed and missing input from a scripted peer. */
+final class LinkInputTest {
+    @Test
+    void refusesEverySingleByteChangeOfTheHandshake() {
+        for (int index = 0; index < HELLO_LENGTH + PROOF_LENGTH; index++) {
+            LinkFixture fixture = new LinkFixture(index);
+            ScriptedPeer peer = runHandshake(fixture, index);
+            assertThat(peer.hasReachedEnd()).as("index %d", index).isTrue();
+            assertThat(fixture.matcher.events).as("index %d", index).isEmpty();
+        }
+    }
+
+    @Test
+    void deliversExactlyTheFramesBeforeTheFirstInvalidLength() {
+        for (long seed = 0; seed < 500; seed++) {
+            LinkFixture fixture = new LinkFixture(seed);
+            ScriptedPeer peer = runHandshake(fixture, -1);
+            byte[] stream = createCorruptedStream(fixture);
+            List<byte[]> expectedMessages = new ArrayList<>();
+            boolean isValid = decodeFrames(stream, expectedMessages);
+
+            peer.sendBytes(stream);
+            fixture.simulator.runFor(100 * MILLISECOND_NS);
+
+            assertThat(fixture.matcher.receivedMessages)
+                    .as("seed %d", seed)
+                    .containsExactlyElementsOf(expectedMessages);
+            assertThat(fixture.matcher.hasOpenLink()).as("seed %d", seed).isEqualTo(isValid);
+        }
+    }
+
+    @Test
+    void tellsTheDialerOfAnUnknownVersion() {
+        LinkFixture fixture = new LinkFixture(1);
+        byte[] hello = new Authenticator(MATCHER, CREDENTIALS, fixture.simulator.getRandom()).createHello();
+        hello[4] = 9;
+        startScriptedAcceptor(fixture).sendBytes(Arrays.copyOf(hello, Authenticator.PREAMBLE_LENGTH));
+        fixture.simulator.runFor(10 * MILLISECOND_NS);
+        assertThat(fixture.gateway.transport.getDialFailure(MATCHER))
+                .contains("the peer has wire format version 9, expected 1");
+    }
+
+    @Test
+    void refusesAnAcceptorThatReturnsTheDialersProof() {
+        LinkFixture fixture = new LinkFixture(1);
+        ScriptedPeer acceptor = startScriptedAcceptor(fixture);
+        acceptor.sendBytes(new Authenticator(MATCHER, CREDENTIALS, fixture.simulator.getRandom()).createHello());
+        fixture.simulator.runFor(10 * MILLISECOND_NS);
+        acceptor.sendBytes(Arrays.copyOfRange(acceptor.getReceivedBytes(), HELLO_LENGTH, HELLO_LENGTH + PROOF_LENGTH));
+        fixture.simulator.runFor(10 * MILLISECOND_NS);
+        assertThat(acceptor.hasReachedEnd()).isTrue();
+        assertThat(fixture.gateway.events).isEmpty();
+    }
+
+    @Test
+    void boundsUnauthenticatedConnectionsInCountAndTime() {
+        LinkFixture fixture = new LinkFixture(1);
+        fixture.matcherNode.start();
+        List<ScriptedPeer> peers = Stream.generate(() -> ScriptedPeer.connect(fixture.simulator, ADDRESS))
+                .limit(LinkTransport.MAX_UNAUTHENTICATED_CONNECTIONS + 10)
+                .toList();
+        fixture.simulator.runFor(10 * MILLISECOND_NS);
+        assertThat(peers).filteredOn(ScriptedPeer::hasReachedEnd).hasSize(10);
+
+        fixture.gatewayNode.start();
+        fixture.waitForLink(10 * MILLISECOND_NS);
+        fixture.simulator.runFor(4 * SECOND_NS);
+        assertThat(peers).allMatch(ScriptedPeer::hasReachedEnd);
+    }
+
+    private static ScriptedPeer startScriptedAcceptor(LinkFixture fixture) {
+        ScriptedPeer acceptor = new ScriptedPeer();
+        fixture.simulator
+                .addNode("acceptor", environment -> {
+                    environment.getNetwork().listen(ADDRESS, acceptor::attachConnection);
+                    return _ -> 0;
+                })
+                .start();
+        fixture.gatewayNode.start();
+        return acceptor;
+    }
+
+    /** Dials the matcher, and changes the byte at {@code corruptedIndex} of the dialer's hello and proof, if any. */
+    private static ScriptedPeer runHandshake(LinkFixture fixture, int corruptedIndex) {
+        fixture.matcherNode.start();
+        Authenticator authenticator = new Authenticator(GATEWAY, CREDENTIALS, fixture.simulator.getRandom());
+        ScriptedPeer peer = ScriptedPeer.connect(fixture.simulator, ADDRESS);
+        byte[] hello = authenticator.createHello();
+        peer.sendBytes(flipBit(hello, corruptedIndex));
+        fixture.simulator.runFor(10 * MILLISECOND_NS);
+        byte[] proof = authenticator.createProof(true, hello, peer.getReceivedBytes());
+        peer.sendBytes(flipBit(proof, corruptedIndex - HELLO_LENGTH));
+        fixture.simulator.runFor(10 * MILLISECOND_NS);
+        return peer;
+    }
+
+    private static byte[] flipBit(byte[] message, int index) {
+        byte[] copy = message.clone();
+        if (index >= 0 && index < copy.length) {
+            copy[index] ^= 1;
+        }
+        return copy;
+    }
+
+    private static byte[] createCorruptedStream(LinkFixture fixture) {
+        RandomGenerator random = fixture.simulator.getRandom();
+        ByteBuffer stream = ByteBuffer.allocate(64 * 1024).order(LITTLE_ENDIAN);
+        for (int i = 0; i < 50; i++) {
+            int length = random.nextInt(-1, 1 << random.nextInt(11));
+            stream.putInt(length).put(fixture.createBytes(Math.max(0, length)));
+            if (random.nextInt(30) == 0) {
+                stream.put(stream.position() - Math.max(0, length) - random.nextInt(1, 5), (byte) random.nextInt());
+            }
+        }
+        return Arrays.copyOf(stream.array(), stream.position());
+    }
+
+    /** The reference decoder. Returns false at an invalid length. */
+    private static boolean decodeFrames(byte[] bytes, List<byte[]> messages) {
+        ByteBuffer stream = ByteBuffer.wrap(bytes).order(LITTLE_ENDIAN);
+        while (stream.remaining() >= Integer.BYTES) {
+            int length = stream.getInt();
+            if (length < -1 || length > Link.MAX_MESSAGE_LENGTH) {
+                return false;
+            }
+            if (length > stream.remaining()) {
+                break;
+            }
+            if (length >= 0) {
+                messages.add(new byte[length]);
+                stream.get(messages.getLast());
+            }
+        }
+        return true;
+    }
+}
