@@ -251,7 +251,7 @@ public final class ClusterClient implements LinkHandler, RecordStream.EntryConsu
         if (clientEpoch == 0) {
             clientEpoch = committedEpoch;
             inFlight.setClient(clientId, clientEpoch);
-            records.startMarks(clientEpoch, nowNs);
+            records.startMarks(clientEpoch);
         }
     }
 

@@ -117,7 +117,7 @@ final class JournalFile {
 
     private int computeChecksum(ByteBuffer block) {
         checksum.reset();
-        checksum.update(block.array(), Integer.BYTES, block.limit() - Integer.BYTES);
+        checksum.update(block.position(Integer.BYTES));
         return (int) checksum.getValue();
     }
 }

@@ -55,9 +55,8 @@ public final class RecordStream {
     }
 
     /** Starts the marks of a client epoch. They exceed those of every earlier epoch, whatever disk wrote them. */
-    public void startMarks(int clientEpoch, long nowNs) {
+    public void startMarks(int clientEpoch) {
         nextMark = ((long) clientEpoch << Integer.SIZE) + 1;
-        nextMarkNs = nowNs;
     }
 
     /** Tells whether all that the journal held at start-up, and a mark of this epoch, is committed. */
@@ -129,10 +128,14 @@ public final class RecordStream {
             journalEntries();
         } else if (journal.hasChunks() && committedPosition >= journal.getDurablePosition()) {
             journal.clear();
-        } else if (nextMark != 0 && nowNs - nextMarkNs >= 0 && committedPosition >= markPosition) {
+        } else if (isMarkDue(nowNs)) {
             nextMarkNs = nowNs + MARK_INTERVAL_NS;
             journal.writeMark(nextMark);
         }
+    }
+
+    private boolean isMarkDue(long nowNs) {
+        return nextMark != 0 && (markPosition == 0 || (committedPosition >= markPosition && nowNs - nextMarkNs >= 0));
     }
 
     private void releaseEntries() {

@@ -1,0 +1,137 @@
+package io.holdfast.gateway.journal;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.holdfast.platform.DiskFile;
+import io.holdfast.platform.simulation.SimulatedNode;
+import io.holdfast.platform.simulation.Simulator;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class RecordStreamTest {
+    private static final long MILLISECOND_NS = 1_000_000L;
+    private static final int ENTRY_LENGTH = 100;
+
+    private final List<Integer> transmitted = new ArrayList<>();
+    private Simulator simulator;
+    private SimulatedNode node;
+    private RecordStream stream;
+    private boolean hasLeader;
+
+    @Test
+    void writesNoEntryToDiskWhileALeaderCommits() {
+        startNode(1, true);
+        appendEntries(0, 100);
+        simulator.runFor(1000 * MILLISECOND_NS);
+
+        assertThat(stream.isReleased()).isTrue();
+        assertThat(getJournalSize()).isLessThanOrEqualTo(JournalFile.FIRST_CHUNK_OFFSET);
+    }
+
+    @Test
+    void releasesFromTheJournalInAnOutageAndCommitsInOrderAfterIt() {
+        startNode(1, false);
+        appendEntries(0, 10_000);
+        simulator.runFor(100 * MILLISECOND_NS);
+        assertThat(stream.getReleasedPosition()).isZero();
+        simulator.runFor(500 * MILLISECOND_NS);
+        assertThat(stream.isReleased()).isTrue();
+
+        hasLeader = true;
+        appendEntries(10_000, 10_010);
+        simulator.runFor(1000 * MILLISECOND_NS);
+
+        assertThat(transmitted).isEqualTo(listRange(10_010));
+        assertThat(getJournalSize()).isLessThanOrEqualTo(JournalFile.FIRST_CHUNK_OFFSET);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8})
+    void recoversEveryReleasedEntryAfterPowerLoss(int seed) {
+        startNode(seed, false);
+        appendEntries(0, 20_000);
+        long powerLossPosition = new Random(seed).nextInt(1, 1_500_000);
+        simulator.runUntil(() -> stream.getReleasedPosition() >= powerLossPosition, 1000 * MILLISECOND_NS);
+        long releasedCount = stream.getReleasedPosition() / (Integer.BYTES + ENTRY_LENGTH);
+
+        restartWithLeader(() -> {});
+
+        assertThat((long) transmitted.size()).isGreaterThanOrEqualTo(releasedCount);
+        assertThat(transmitted).isEqualTo(listRange(transmitted.size()));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 9, 13, 21, 4096, 4101, 4106, 200_000})
+    void reportsNoMarkAfterCorruption(int corruptPosition) {
+        startNode(1, false);
+        stream.startMarks(3);
+        simulator.runFor(100 * MILLISECOND_NS);
+        appendEntries(0, 5_000);
+        simulator.runFor(1000 * MILLISECOND_NS);
+        node.powerOff();
+        node.start();
+        assertThat(stream.getRecoveredMark()).isGreaterThan(3L << Integer.SIZE);
+
+        restartWithLeader(() -> node.getDisk().corruptByte("journal", corruptPosition));
+
+        assertThat(stream.getRecoveredMark()).isZero();
+        assertThat(transmitted).isEqualTo(listRange(transmitted.size()));
+    }
+
+    private void startNode(long seed, boolean withLeader) {
+        hasLeader = withLeader;
+        simulator = new Simulator(seed);
+        node = simulator.addNode("gateway-0", environment -> {
+            stream = new RecordStream(environment);
+            return this::doWork;
+        });
+        node.start();
+        simulator.runFor(20 * MILLISECOND_NS);
+    }
+
+    private int doWork(long nowNs) {
+        if (hasLeader) {
+            stream.transmitEntries((buffer, offset, length, endPosition) -> {
+                if (length == ENTRY_LENGTH) {
+                    transmitted.add(buffer.getInt(offset));
+                }
+                stream.onCommitted(endPosition);
+                return true;
+            });
+        }
+        stream.doWork(nowNs);
+        return 0;
+    }
+
+    private void restartWithLeader(Runnable whileDown) {
+        node.powerOff();
+        whileDown.run();
+        hasLeader = true;
+        node.start();
+        simulator.runFor(1000 * MILLISECOND_NS);
+    }
+
+    private void appendEntries(int firstValue, int endValue) {
+        UnsafeBuffer entry = new UnsafeBuffer(new byte[ENTRY_LENGTH]);
+        for (int value = firstValue; value < endValue; value++) {
+            entry.putInt(0, value);
+            stream.append(entry, 0, ENTRY_LENGTH);
+        }
+    }
+
+    private long getJournalSize() {
+        try (DiskFile file = node.getDisk().openFile("journal")) {
+            return file.getSize();
+        }
+    }
+
+    private static List<Integer> listRange(int endValue) {
+        return IntStream.range(0, endValue).boxed().toList();
+    }
+}
