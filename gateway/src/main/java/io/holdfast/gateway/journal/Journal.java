@@ -54,8 +54,7 @@ final class Journal {
 
     /** Appends whole entries that start at {@code streamPosition}. */
     void append(long streamPosition, DirectBuffer entries, int offset, int length) {
-        entries.getBytes(offset, write.chunk.array(), CHUNK_HEADER_LENGTH, length);
-        write.chunk.clear().limit(CHUNK_HEADER_LENGTH + length);
+        entries.getBytes(offset, write.chunk.clear().limit(CHUNK_HEADER_LENGTH + length), CHUNK_HEADER_LENGTH, length);
         write.start(durableMark, endOffset + CHUNK_HEADER_LENGTH + length, streamPosition + length);
     }
 
