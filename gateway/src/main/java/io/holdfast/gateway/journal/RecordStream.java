@@ -124,10 +124,11 @@ public final class RecordStream {
         if (journal.isBusy()) {
             return;
         }
-        if (!unreleased.isEmpty() && nowNs - timedSinceNs >= COMMIT_TIMEOUT_NS) {
-            journalEntries();
-        } else if (journal.hasChunks() && committedPosition >= journal.getDurablePosition()) {
+        // Clearing comes first, so that the chunks on disk always form one contiguous range of the stream.
+        if (journal.hasChunks() && committedPosition >= journal.getDurablePosition()) {
             journal.clear();
+        } else if (!unreleased.isEmpty() && nowNs - timedSinceNs >= COMMIT_TIMEOUT_NS) {
+            journalEntries();
         } else if (isMarkDue(nowNs)) {
             nextMarkNs = nowNs + MARK_INTERVAL_NS;
             journal.writeMark(nextMark);

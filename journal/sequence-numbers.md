@@ -1,0 +1,46 @@
+# Sequence numbers and the gateway journal
+
+## Problem
+
+The gateway owns MsgSeqNum, because heartbeats must flow without a leader, yet the numbering must survive the gateway's
+crash, the loss of its disk and a move to another gateway. The starting design had the gateway fsync a record before
+every local message *and* commit it to the log while a leader answers.
+
+## Options
+
+| option | cost | verdict |
+| --- | --- | --- |
+| fsync and commit every record | With HeartBtInt=1 and 4,000 sessions, up to 4,000 records/s cause group commits on 12 more files. On one shared disk an fdatasync took 145 µs alone and 296 µs with five writers, so each further writer is paid for by every order. | Rejected. |
+| Commit only; use the journal when the commit is 200 ms late | No gateway fsync for messages while a leader answers. Needs another way to recognise an old disk. | Chosen. |
+| Never journal; skip the lease after every crash | No disk at all, but no exact restart, and a held cancel dies with the process. | Rejected. |
+
+A record that is committed needs no second copy: the cluster's is the one that every recovery path reads. The fsync only
+ever mattered for records that were sent without a commit.
+
+An old disk is recognised by the journal mark: a counter that the gateway fsyncs and then commits, four times a second.
+The starting design compared records instead, which misses an old disk whenever the session in question had no local
+message since the copy was made, as is normal for a busy session.
+
+## Other changes to the starting design
+
+- **Resends are resolved by the matchers.** The first sketch kept each session's numbering in the gateway, which would
+  have had to load it at every Logon. With the runs in replicated state, a Logon is O(1) and the gateway holds no history.
+- **A closing record.** A session that ended cleanly continues exactly at any gateway, so draining a gateway uses no
+  lease and repeats no report.
+- **Held requests travel in the record stream.** A separate queue for held cancels needed its own ordering against
+  records and its own spill to disk. Walking through a crash also showed that cancels are not enough: a replayed cancel
+  raises the inbound number past an earlier in-doubt order, which then has a pending notice and never an outcome. So every
+  request that gets a notice is copied into the stream.
+- **The lease is 2²², not 2²⁰.** The busiest session sends about 5% of the peak, or 4.5 million requests in ten minutes,
+  of which each gets a local response. A larger lease would use up a 32-bit MsgSeqNum in fewer than 500 takeovers.
+- **A request stays queued until its report arrives**, not until its commit. If the majority is lost between the commit
+  and the delivery, the broker still gets a response in time.
+- **A stale Logon cannot take a session back.** A paused gateway that wakes up finds Logons in its accept backlog that
+  their brokers gave up long ago. The state machine refuses a Logon that is older than the open connection.
+
+## What no mark can detect
+
+A disk image taken during an outage, or in the 250 ms before it, and restored after the gateway sent more in that same
+outage, looks current. Treating every journal that ends inside an outage as suspect would close this, at the price of
+exact numbering after every crash during an outage, which is the far likelier event. The limit is in
+`docs/guarantees.md`.
