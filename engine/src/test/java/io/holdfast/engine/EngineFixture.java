@@ -1,0 +1,143 @@
+package io.holdfast.engine;
+
+import static io.holdfast.engine.TestMessages.encodeBatch;
+import static io.holdfast.engine.TestMessages.encodeInstrument;
+import static io.holdfast.engine.TestMessages.encodeItems;
+import static io.holdfast.engine.TestMessages.encodeOperatorCommand;
+import static io.holdfast.engine.TestMessages.encodeRegistration;
+import static io.holdfast.engine.TestMessages.encodeSession;
+import static io.holdfast.engine.TestMessages.encodeTick;
+import static io.holdfast.engine.TestMessages.encodeVenue;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.holdfast.platform.FileExtent;
+import io.holdfast.platform.simulation.SimulatedNode;
+import io.holdfast.platform.simulation.Simulator;
+import io.holdfast.protocol.sbe.CommandOutcome;
+import io.holdfast.protocol.sbe.DefineSessionEncoder;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** An engine on a simulated machine, with its log, one instrument and two registered clients. */
+final class EngineFixture {
+    static final long LEASE = 1000;
+    static final int PRIMARY = 0;
+    static final int BACKUP = 1;
+
+    final RecordingListener listener = new RecordingListener();
+    final SimulatedNode node;
+    final List<byte[]> log = new ArrayList<>();
+    Engine engine;
+    private final Simulator simulator;
+
+    EngineFixture(long seed) {
+        this(seed, EngineConfig.forSimulation());
+    }
+
+    EngineFixture(long seed, EngineConfig config) {
+        simulator = new Simulator(seed);
+        node = simulator.addNode("matcher-0", environment -> engine = new Engine(environment, config, listener));
+        node.start();
+        assertThat(restoreSnapshot(List.of())).isTrue();
+        applyCommands(
+                encodeInstrument(),
+                encodeVenue(LEASE),
+                encodeRegistration(PRIMARY, 1, 1),
+                encodeRegistration(BACKUP, 1, 1));
+    }
+
+    static long getTimestampNs(long logIndex) {
+        return SimulatedNode.START_EPOCH_NS + logIndex;
+    }
+
+    TestSession addSession(String firm, Consumer<DefineSessionEncoder> options) {
+        int sessionId = engine.getSessionCount();
+        applyCommands(encodeSession("S" + sessionId, firm, options));
+        return new TestSession(this, sessionId);
+    }
+
+    TestSession addSession(String firm) {
+        return addSession(firm, _ -> {});
+    }
+
+    void applyCommands(byte[]... commands) {
+        appendEntry(encodeItems(commands));
+    }
+
+    void appendEntry(byte[] entry) {
+        log.add(entry);
+        replayLog();
+    }
+
+    /** Applies the entries after the engine's applied index. */
+    void replayLog() {
+        while (engine.getAppliedIndex() < log.size()) {
+            long index = engine.getAppliedIndex() + 1;
+            UnsafeBuffer entry = new UnsafeBuffer(log.get((int) index - 1));
+            waitUntil(() -> engine.getAppliedIndex() == index
+                    || engine.applyEntry(index, getTimestampNs(index), entry, 0, entry.capacity()));
+        }
+    }
+
+    CommandOutcome applyOperatorCommand(byte[] command) {
+        applyCommands(encodeOperatorCommand(command));
+        return listener.lastOutcome;
+    }
+
+    void applyRequests(int clientId, byte[]... requests) {
+        applyCommands(encodeBatch(
+                clientId, engine.getClientEpoch(clientId), engine.getLastRequestNumber(clientId) + 1, requests));
+    }
+
+    void restartClient(int clientId, long journalMark) {
+        applyCommands(encodeRegistration(clientId, engine.getClientIncarnation(clientId) + 1, journalMark));
+    }
+
+    void finishBackgroundWork() {
+        for (int i = 0; i < 10_000 && engine.hasBackgroundWork(); i++) {
+            applyCommands(encodeTick());
+        }
+        assertThat(engine.hasBackgroundWork()).isFalse();
+    }
+
+    CompletableFuture<List<FileExtent>> startSnapshot() {
+        CompletableFuture<List<FileExtent>> result = new CompletableFuture<>();
+        engine.startSnapshot(engine.getAppliedIndex(), result::complete);
+        return result;
+    }
+
+    List<FileExtent> takeSnapshot() {
+        List<FileExtent> snapshot = waitFor(startSnapshot());
+        engine.retainSnapshot(snapshot);
+        runFor(TimeUnit.MILLISECONDS.toNanos(10));
+        return snapshot;
+    }
+
+    boolean restoreSnapshot(List<FileExtent> snapshot) {
+        CompletableFuture<Boolean> result = new CompletableFuture<>();
+        engine.restoreSnapshot(snapshot, result::complete);
+        return waitFor(result);
+    }
+
+    <T> T waitFor(CompletableFuture<T> result) {
+        waitUntil(result::isDone);
+        return result.join();
+    }
+
+    void runFor(long durationNs) {
+        node.execute(() -> {});
+        simulator.runFor(durationNs);
+    }
+
+    private void waitUntil(BooleanSupplier condition) {
+        node.execute(() -> {});
+        assertThat(simulator.runUntil(condition, TimeUnit.SECONDS.toNanos(60)))
+                .as("stop reason: %s", node.getStopReason())
+                .isTrue();
+    }
+}

@@ -1,0 +1,105 @@
+package io.holdfast.engine;
+
+import static io.holdfast.engine.TestMessages.encodeBatch;
+import static io.holdfast.engine.TestMessages.encodeBusinessReject;
+import static io.holdfast.engine.TestMessages.encodeCancelFirmOrders;
+import static io.holdfast.engine.TestMessages.encodeClientLost;
+import static io.holdfast.engine.TestMessages.encodeCloseDay;
+import static io.holdfast.engine.TestMessages.encodeInstrument;
+import static io.holdfast.engine.TestMessages.encodeItems;
+import static io.holdfast.engine.TestMessages.encodeJournalMark;
+import static io.holdfast.engine.TestMessages.encodeLogon;
+import static io.holdfast.engine.TestMessages.encodeOperatorCommand;
+import static io.holdfast.engine.TestMessages.encodeRecord;
+import static io.holdfast.engine.TestMessages.encodeRegistration;
+import static io.holdfast.engine.TestMessages.encodeSession;
+import static io.holdfast.engine.TestMessages.encodeSetNumbers;
+import static io.holdfast.engine.TestMessages.encodeTick;
+import static io.holdfast.engine.TestMessages.encodeVenue;
+import static io.holdfast.engine.TestMessages.encodeVerifyChecksum;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.holdfast.protocol.sbe.RequestType;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+class MalformedEntryTest {
+    static LongStream getSeeds() {
+        return LongStream.range(0, 30);
+    }
+
+    /** The second replica splits entries differently, so it also checks that the step budget changes no result. */
+    @ParameterizedTest
+    @MethodSource("getSeeds")
+    void appliesMutatedEntriesIdenticallyOnEveryReplica(long seed) {
+        EngineFixture fixture = new EngineFixture(seed);
+        RandomWorkload workload = new RandomWorkload(fixture, seed);
+        workload.runSteps(30);
+        SplittableRandom random = new SplittableRandom(seed);
+        for (int i = 0; i < 1000; i++) {
+            fixture.appendEntry(mutateEntry(createEntry(fixture, workload, random), random));
+        }
+        EngineConfig base = EngineConfig.forSimulation();
+        EngineFixture replica =
+                new EngineFixture(seed, new EngineConfig(base.allocatorFactory(), base.store(), base.snapshot(), 1, 3));
+        replica.log.addAll(fixture.log.subList(replica.log.size(), fixture.log.size()));
+        replica.replayLog();
+
+        assertThat(fixture.engine.getCounters().malformedMessageCount()).isPositive();
+        assertThat(replica.engine.getCounters()).isEqualTo(fixture.engine.getCounters());
+        assertThat(replica.engine.getChecksum()).isEqualTo(fixture.engine.getChecksum());
+    }
+
+    @Test
+    void usesUpNumberOfMalformedRequest() {
+        EngineFixture fixture = new EngineFixture(8);
+        fixture.addSession("F");
+        fixture.applyRequests(EngineFixture.PRIMARY, new byte[5], encodeLogon(0, 1, 1, 1, false));
+
+        assertThat(fixture.engine.getLastRequestNumber(EngineFixture.PRIMARY)).isEqualTo(2);
+        assertThat(fixture.engine.getSessionEpoch(0)).isEqualTo(1);
+        assertThat(fixture.engine.getCounters().malformedMessageCount()).isEqualTo(1);
+    }
+
+    private static byte[] createEntry(EngineFixture fixture, RandomWorkload workload, SplittableRandom random) {
+        TestSession session = workload.sessions.get(random.nextInt(workload.sessions.size()));
+        int clientId = EngineFixture.PRIMARY;
+        byte[] batch = encodeBatch(
+                clientId,
+                fixture.engine.getClientEpoch(clientId),
+                fixture.engine.getLastRequestNumber(clientId) + 1,
+                session.createRequest(RequestType.get((short) random.nextInt(7)), TestSession.SELL, 3),
+                encodeRecord(
+                        session.sessionId,
+                        session.getEpoch(),
+                        record -> record.reportIndex(session.getReports().size()),
+                        encodeBusinessReject(1)),
+                random.nextInt(4) == 0 ? encodeLogon(session.sessionId, 1, 1, 1, true) : encodeJournalMark(2));
+        List<byte[]> commands = List.of(
+                encodeSession("S0", "F", _ -> {}),
+                encodeInstrument(),
+                encodeVenue(5),
+                encodeCloseDay(1),
+                encodeTick(),
+                encodeCancelFirmOrders("F"),
+                encodeSetNumbers(0, 1, 1),
+                encodeClientLost(0, 1),
+                encodeRegistration(0, 1, 1),
+                encodeVerifyChecksum(1, 1));
+        byte[] command = commands.get(random.nextInt(commands.size()));
+        return encodeItems(batch, random.nextBoolean() ? command : encodeOperatorCommand(command));
+    }
+
+    private static byte[] mutateEntry(byte[] entry, SplittableRandom random) {
+        for (int i = random.nextInt(1, 4); i > 0; i--) {
+            entry[random.nextInt(entry.length)] =
+                    (byte) (random.nextBoolean() ? random.nextInt(256) : random.nextInt(-1, 3));
+        }
+        return random.nextInt(8) == 0 ? Arrays.copyOf(entry, random.nextInt(entry.length)) : entry;
+    }
+}

@@ -1,0 +1,81 @@
+package io.holdfast.engine;
+
+import static io.holdfast.engine.TestMessages.encodeBatch;
+import static io.holdfast.engine.TestMessages.encodeItems;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.holdfast.protocol.sbe.FetchStatus;
+import io.holdfast.protocol.sbe.RequestType;
+import io.holdfast.protocol.sbe.ResendBatchDecoder;
+import java.util.List;
+import java.util.stream.Stream;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class ReportStoreTest {
+    private final EngineFixture fixture = new EngineFixture(7);
+    private final TestSession session = fixture.addSession("F");
+
+    @BeforeEach
+    void logOn() {
+        session.logOn(EngineFixture.PRIMARY);
+    }
+
+    @Test
+    void servesEveryReportWhileTailAdvances() {
+        for (int i = 0; i < 150; i++) {
+            session.sendOrders(1);
+            fixture.runFor(1_000_000);
+            assertThat(session.readStoredReports()).isEqualTo(session.getReports());
+        }
+        assertThat(fixture.engine.isReportInMemory(0, 1)).isFalse();
+        assertThat(fixture.engine.isReportInMemory(0, 150)).isTrue();
+    }
+
+    @Test
+    void stopsApplyingWhileDiskIsBehind() {
+        byte[][] orders = Stream.generate(() -> session.createRequest(RequestType.NEW_ORDER, TestSession.BUY, 1))
+                .limit(1000)
+                .toArray(byte[][]::new);
+        fixture.log.add(encodeItems(encodeBatch(EngineFixture.PRIMARY, 1, 2, orders)));
+        UnsafeBuffer entry = new UnsafeBuffer(fixture.log.getLast());
+        long index = fixture.log.size();
+        for (int i = 0; i < 1000; i++) {
+            assertThat(fixture.engine.applyEntry(
+                            index, EngineFixture.getTimestampNs(index), entry, 0, entry.capacity()))
+                    .isFalse();
+        }
+        assertThat(fixture.engine.getCounters().storeBytes())
+                .isLessThan(2L * EngineConfig.forSimulation().store().maxUnwrittenSize());
+
+        fixture.replayLog();
+        assertThat(session.readStoredReports()).hasSize(1000).isEqualTo(session.getReports());
+    }
+
+    @Test
+    void answersNotYetForCorruptRecord() {
+        session.sendOrders(500);
+        session.sendWatermark(500, 500);
+        fixture.node.getDisk().corruptByte(fixture.takeSnapshot().get(1).path(), 100);
+        ResendBatchDecoder batch = session.fetchResend(1, 1, 5);
+
+        assertThat(batch.status()).isEqualTo(FetchStatus.NOT_YET);
+        assertThat(batch.itemsLength()).isZero();
+        assertThat(fixture.listener.events).containsExactly("corrupt");
+    }
+
+    @Test
+    void refusesReadsWhileAllReadersAreBusy() {
+        session.sendOrders(1);
+        List<Boolean> results = Stream.generate(
+                        () -> fixture.engine.readStoredReports(0, 1, (_, _, _, _, _) -> true, () -> {}))
+                .limit(5)
+                .toList();
+        fixture.runFor(10_000_000);
+
+        assertThat(results).containsExactly(true, true, true, true, false);
+        assertThat(fixture.engine.readStoredReports(0, 1, (_, _, _, _, _) -> true, () -> {}))
+                .isTrue();
+    }
+}
