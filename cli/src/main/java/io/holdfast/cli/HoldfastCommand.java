@@ -1,18 +1,115 @@
 package io.holdfast.cli;
 
+import io.holdfast.cli.admin.ApplyConfigCommand;
+import io.holdfast.cli.admin.AuditCommand;
+import io.holdfast.cli.admin.InstrumentsCommand;
+import io.holdfast.cli.admin.NodeAdminCommands;
+import io.holdfast.cli.admin.SessionsCommand;
+import io.holdfast.cli.admin.StatusCommand;
+import io.holdfast.cli.admin.VenueCommands;
+import io.holdfast.cli.local.InitCommand;
+import io.holdfast.cli.local.LocalCommand;
+import io.holdfast.cli.node.NodeCommands;
+import io.holdfast.config.ConfigException;
+import io.holdfast.platform.DataDirectoryException;
+import io.holdfast.platform.logging.Logging;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Objects;
+import org.slf4j.LoggerFactory;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.ScopeType;
 
-/** The {@code holdfast} command. */
+/** The {@code holdfast} command. Every error is one line on standard error and an exit code of {@link CommandException}. */
 @Command(
         name = "holdfast",
+        scope = ScopeType.INHERIT,
         mixinStandardHelpOptions = true,
-        description = "A FIX gateway and a replicated matching engine.",
-        subcommands = {})
+        versionProvider = HoldfastCommand.VersionProvider.class,
+        showDefaultValues = true,
+        description = "A FIX gateway and a replicated matching engine.")
 public final class HoldfastCommand {
+    private static final List<Class<?>> SUBCOMMANDS = List.of(
+            InitCommand.class,
+            LocalCommand.class,
+            NodeCommands.Format.class,
+            NodeCommands.Gateway.class,
+            StatusCommand.class,
+            SessionsCommand.class,
+            InstrumentsCommand.class,
+            ApplyConfigCommand.class,
+            AuditCommand.class,
+            VenueCommands.CancelFirm.class,
+            VenueCommands.CloseDay.class,
+            NodeAdminCommands.TransferLeader.class,
+            NodeAdminCommands.DrainGateway.class,
+            NodeAdminCommands.ReplaceMatcher.class,
+            NodeAdminCommands.Snapshot.class,
+            NodeAdminCommands.ForceRecovery.class);
+
     private HoldfastCommand() {}
 
     public static void main(String[] arguments) {
-        System.exit(new CommandLine(new HoldfastCommand()).execute(arguments));
+        int exitCode = runCommand(arguments);
+        Logging.flushAndStop();
+        System.exit(exitCode);
+    }
+
+    /** Runs one command in this process and returns its exit code. */
+    public static int runCommand(String... arguments) {
+        CommandLine root = new CommandLine(new HoldfastCommand());
+        selectSubcommands(arguments).forEach(root::addSubcommand);
+        return root.setExpandAtFiles(false)
+                .setCaseInsensitiveEnumValuesAllowed(true)
+                .setParameterExceptionHandler((exception, _) -> reportUsageError(exception))
+                .setExecutionExceptionHandler((exception, commandLine, _) -> reportFailure(exception, commandLine))
+                .execute(arguments);
+    }
+
+    /** Picocli inspects each subcommand by reflection, which is slow, so only the one named is added. */
+    private static List<Class<?>> selectSubcommands(String[] arguments) {
+        List<Class<?>> namedSubcommands = SUBCOMMANDS.stream()
+                .filter(type -> arguments.length > 0
+                        && type.getAnnotation(Command.class).name().equals(arguments[0]))
+                .toList();
+        return namedSubcommands.isEmpty() ? SUBCOMMANDS : namedSubcommands;
+    }
+
+    private static int reportUsageError(ParameterException exception) {
+        CommandLine commandLine = exception.getCommandLine();
+        printError(
+                commandLine,
+                exception.getMessage() + "; see '"
+                        + commandLine.getCommandSpec().qualifiedName() + " --help'");
+        return CommandException.INVALID_INPUT;
+    }
+
+    private static int reportFailure(Exception exception, CommandLine commandLine) {
+        LoggerFactory.getLogger(HoldfastCommand.class).debug("the command failed", exception);
+        int exitCode = switch (exception) {
+            case CommandException failure -> failure.getExitCode();
+            case ConfigException _, DataDirectoryException _, IllegalArgumentException _ ->
+                CommandException.INVALID_INPUT;
+            default -> CommandException.FAILED;
+        };
+        boolean isSelfExplanatory = exitCode != CommandException.FAILED
+                || exception instanceof CommandException
+                || exception instanceof UncheckedIOException;
+        printError(commandLine, isSelfExplanatory ? String.valueOf(exception.getMessage()) : exception.toString());
+        return exitCode;
+    }
+
+    private static void printError(CommandLine commandLine, String message) {
+        commandLine.getErr().println("holdfast: " + Output.escapeControls(message));
+    }
+
+    static final class VersionProvider implements CommandLine.IVersionProvider {
+        @Override
+        public String[] getVersion() {
+            String version = HoldfastCommand.class.getPackage().getImplementationVersion();
+            return new String[] {"holdfast " + Objects.requireNonNullElse(version, "development")};
+        }
     }
 }

@@ -11,4 +11,9 @@ public record BrokerEntry(
         String backupHost,
         int backupPort,
         String username,
-        Secret password) {}
+        Secret password) {
+    public BrokerEntry withPassword(Secret newPassword) {
+        return new BrokerEntry(
+                senderCompId, targetCompId, firm, gateway, host, port, backupHost, backupPort, username, newPassword);
+    }
+}

@@ -15,9 +15,7 @@ import org.agrona.concurrent.UnsafeBuffer;
  * bits, so a slow hash would add no protection, and a logon storm costs the event loop microseconds per Logon.
  */
 public final class PasswordHash {
-    /** How many random bytes a generated password holds. */
-    public static final int PASSWORD_BYTE_COUNT = 18;
-
+    private static final int PASSWORD_BYTE_COUNT = 18;
     private static final int SALT_LENGTH = 16;
     private static final Pattern TEXT_PATTERN = Pattern.compile("sha256:([0-9a-f]{32}):([0-9a-f]{64})");
 
@@ -27,6 +25,10 @@ public final class PasswordHash {
     private PasswordHash(byte[] salt, byte[] digest) {
         this.salt = salt;
         this.digest = digest;
+    }
+
+    public static Secret generatePassword() {
+        return Secret.generateSecret(PASSWORD_BYTE_COUNT);
     }
 
     /** Hashes {@code password} with a salt from {@code random}. */

@@ -107,7 +107,7 @@ public final class ClusterGenerator {
             String firm = formatText("F%03d", firmIndex + 1);
             int firmSessionCount = Math.ceilDiv(plan.sessionCount() - firmIndex, plan.firmCount());
             for (int number = 1; number <= firmSessionCount; number++) {
-                Secret password = Secret.generateSecret(PasswordHash.PASSWORD_BYTE_COUNT);
+                Secret password = PasswordHash.generatePassword();
                 SessionDefinition session = new SessionDefinition(
                         formatText("%sS%02d", firm, number),
                         VENUE_COMP_ID,

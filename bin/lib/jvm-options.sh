@@ -1,0 +1,59 @@
+# Sourced by bin/holdfast. Every JVM option is chosen here: "holdfast local" starts its nodes through the launcher too.
+
+small_machine_core_count=4
+
+add_node_options() {
+  # State and buffers are off the heap, so the heap stays at its small initial size unless a burst needs more.
+  local heap_size=$1 max_heap_size=$2
+  jvm_options+=(
+    -XX:+UseZGC "-Xms$heap_size" "-XX:SoftMaxHeapSize=$heap_size" "-Xmx$max_heap_size" -XX:+AlwaysPreTouch
+    -XX:MaxDirectMemorySize=1024g -XX:+UseTransparentHugePages -XX:+ExitOnOutOfMemoryError
+    # The selector boxes each ready file descriptor.
+    -XX:AutoBoxCacheMax=65536
+  )
+  if (($(nproc 2>/dev/null || getconf _NPROCESSORS_ONLN) <= small_machine_core_count)); then
+    jvm_options+=(-XX:ConcGCThreads=1 -XX:CICompilerCount=2)
+  else
+    jvm_options+=(-XX:ConcGCThreads=2 -XX:ParallelGCThreads=2 -XX:CICompilerCount=3)
+  fi
+}
+
+# A class data archive halves the start-up time. Writing one takes a second, which "status" cannot spare, so it
+# reads the archive of "local", which loads the same classes.
+add_short_command_options() {
+  jvm_options+=(-XX:+UseSerialGC -XX:TieredStopAtLevel=1)
+  [[ -n $archive_directory ]] || return 0
+  if [[ $1 == local ]] && mkdir -p "$archive_directory" 2>/dev/null && [[ -w $archive_directory ]]; then
+    jvm_options+=(-XX:+AutoCreateSharedArchive "-XX:SharedArchiveFile=$archive_directory/commands.jsa")
+  elif [[ -r $archive_directory/commands.jsa ]]; then
+    jvm_options+=("-XX:SharedArchiveFile=$archive_directory/commands.jsa")
+  fi
+}
+
+# Sets jvm_options for the command $1. Needs $archive_directory, which may be empty.
+select_jvm_options() {
+  # The performance counters live in a mapped file, whose write-back can stall a safepoint.
+  jvm_options=(
+    --add-opens=java.base/jdk.internal.misc=ALL-UNNAMED --enable-native-access=ALL-UNNAMED -XX:-UsePerfData
+    -Xlog:disable "-Xlog:all=warning,cds*=off,aot*=off,pagesize=off:stderr"
+  )
+  case $1 in
+    matcher)
+      add_node_options 256m 2g
+      # The JVM option covers only the heap and code; this asks for huge pages for the off-heap state too.
+      export GLIBC_TUNABLES=${GLIBC_TUNABLES:-glibc.malloc.hugetlb=1}
+      ;;
+    gateway) add_node_options 128m 1g ;;
+    load | check | demo | bench | chaos)
+      jvm_options+=(-XX:+UseZGC -XX:MaxRAMPercentage=50 -XX:MaxDirectMemorySize=1024g)
+      ;;
+    *) add_short_command_options "$1" ;;
+  esac
+  # The last value of an option wins.
+  local override_options
+  read -ra override_options <<<"${HOLDFAST_JAVA_OPTS:-}"
+  if [[ ${HOLDFAST_JAVA_OPTS:-} =~ -XX:\+Use[A-Za-z0-9]+GC ]]; then
+    jvm_options+=(-XX:-UseZGC -XX:-UseSerialGC)
+  fi
+  jvm_options+=(${override_options[@]+"${override_options[@]}"})
+}

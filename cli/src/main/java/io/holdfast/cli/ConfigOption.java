@@ -1,0 +1,15 @@
+package io.holdfast.cli;
+
+import io.holdfast.config.file.ClusterFile;
+import java.nio.file.Path;
+import picocli.CommandLine.Option;
+
+/** The {@code --config} option. */
+public final class ConfigOption {
+    @Option(names = "--config", required = true, paramLabel = "FILE", description = "The cluster's cluster.toml.")
+    private Path path = Path.of(ClusterFile.FILE_NAME);
+
+    public ClusterFile readFile() {
+        return ClusterFile.readFile(path);
+    }
+}

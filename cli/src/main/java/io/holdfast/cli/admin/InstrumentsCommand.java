@@ -1,0 +1,117 @@
+package io.holdfast.cli.admin;
+
+import io.holdfast.cli.CommandException;
+import io.holdfast.cli.Output.Row;
+import io.holdfast.cli.operator.OperatorClient;
+import io.holdfast.cli.operator.Requests;
+import io.holdfast.config.InstrumentDefinition;
+import io.holdfast.config.file.ClusterFile;
+import io.holdfast.config.file.InstrumentsFile;
+import java.nio.file.Files;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Optional;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code holdfast instruments}. Each change is committed first, and then written to instruments.csv if that is here. */
+@Command(
+        name = "instruments",
+        description = "List, add, halt or resume instruments, without a restart.",
+        subcommands = {
+            InstrumentsCommand.ListInstruments.class,
+            InstrumentsCommand.Add.class,
+            InstrumentsCommand.Halt.class,
+            InstrumentsCommand.Resume.class
+        })
+public final class InstrumentsCommand {
+    private InstrumentsCommand() {}
+
+    private static Row createRow(InstrumentDefinition instrument) {
+        return new Row()
+                .addValue("symbol", instrument.symbol())
+                .addValue("tick_size", InstrumentsFile.formatPrice(instrument.tickSize()))
+                .addValue("lot_size", instrument.lotSize())
+                .addValue("min_price", InstrumentsFile.formatPrice(instrument.minPrice()))
+                .addValue("max_price", InstrumentsFile.formatPrice(instrument.maxPrice()))
+                .addValue("max_quantity", instrument.maxQuantity())
+                .addValue("halted", instrument.halted());
+    }
+
+    @Command(name = "list", description = "Print the committed instruments.")
+    static final class ListInstruments extends AdminCommand {
+        @Override
+        void runCommand(ClusterFile file, OperatorClient client) {
+            output.printRows(client.listInstruments().stream()
+                    .map(InstrumentsCommand::createRow)
+                    .toList());
+        }
+    }
+
+    /** A command that changes one instrument. */
+    abstract static class Change extends AdminCommand {
+        @Parameters(paramLabel = "SYMBOL", description = "The instrument's symbol.")
+        String symbol = "";
+
+        Optional<InstrumentDefinition> findInstrument(OperatorClient client) {
+            return client.listInstruments().stream()
+                    .filter(instrument -> instrument.symbol().equals(symbol))
+                    .findFirst();
+        }
+
+        void setHalted(ClusterFile file, OperatorClient client, boolean isHalted) {
+            InstrumentDefinition instrument = findInstrument(client)
+                    .orElseThrow(() ->
+                            new CommandException(CommandException.REFUSED, "there is no instrument '" + symbol + "'"));
+            defineInstrument(file, client, instrument.withHalted(isHalted), isHalted ? "Halted" : "Resumed");
+        }
+
+        void defineInstrument(ClusterFile file, OperatorClient client, InstrumentDefinition instrument, String verb) {
+            client.commitCommand(Requests.encodeDefinition(instrument::encodeCommand), "the change of " + symbol);
+            output.printResult(verb + " " + symbol + ".", createRow(instrument));
+            if (Files.exists(file.instrumentsPath())) {
+                InstrumentsFile.putInstrument(file.instrumentsPath(), instrument);
+            }
+        }
+    }
+
+    @Command(name = "add", description = "Add an instrument.")
+    static final class Add extends Change {
+        @Option(names = "--tick-size", defaultValue = "0.01", paramLabel = "PRICE", description = "The price step.")
+        private String tickSize = "";
+
+        @Option(names = "--lot-size", defaultValue = "1", paramLabel = "N", description = "The quantity step.")
+        private String lotSize = "";
+
+        @Option(names = "--set", paramLabel = "COLUMN=VALUE", description = "An optional column of instruments.csv.")
+        private Map<String, String> columns = Map.of();
+
+        @Override
+        void runCommand(ClusterFile file, OperatorClient client) {
+            Map<String, String> row = new LinkedHashMap<>(columns);
+            row.putAll(Map.of("symbol", symbol, "tick_size", tickSize, "lot_size", lotSize));
+            InstrumentDefinition instrument = InstrumentsFile.parseRow(row);
+            if (findInstrument(client).isPresent()) {
+                throw new CommandException(CommandException.REFUSED, "the instrument " + symbol + " already exists");
+            }
+            defineInstrument(file, client, instrument, "Added");
+        }
+    }
+
+    @Command(name = "halt", description = "Refuse new orders and replaces. Resting orders stay and can be cancelled.")
+    static final class Halt extends Change {
+        @Override
+        void runCommand(ClusterFile file, OperatorClient client) {
+            setHalted(file, client, true);
+        }
+    }
+
+    @Command(name = "resume", description = "End a halt.")
+    static final class Resume extends Change {
+        @Override
+        void runCommand(ClusterFile file, OperatorClient client) {
+            setHalted(file, client, false);
+        }
+    }
+}

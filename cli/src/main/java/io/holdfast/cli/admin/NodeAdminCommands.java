@@ -1,0 +1,154 @@
+package io.holdfast.cli.admin;
+
+import io.holdfast.cli.CommandException;
+import io.holdfast.cli.NodeNames;
+import io.holdfast.cli.Output.Row;
+import io.holdfast.cli.operator.NodeStatus;
+import io.holdfast.cli.operator.OperatorClient;
+import io.holdfast.cli.operator.Requests;
+import io.holdfast.config.file.ClusterFile;
+import io.holdfast.platform.NodeId;
+import java.net.InetAddress;
+import java.net.UnknownHostException;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The commands that act on nodes rather than on the replicated state. */
+public final class NodeAdminCommands {
+    private NodeAdminCommands() {}
+
+    private static NodeId parseMatcher(ClusterFile file, String name) {
+        return NodeNames.parseNode(file.config(), NodeId.Kind.MATCHER, name);
+    }
+
+    /** {@code holdfast transfer-leader}. */
+    @Command(name = "transfer-leader", description = "Hand leadership to another matcher, and wait until it leads.")
+    public static final class TransferLeader extends AdminCommand {
+        @Parameters(arity = "0..1", paramLabel = "MATCHER", description = "By default the most current follower.")
+        private @Nullable String targetName;
+
+        @Override
+        void runCommand(ClusterFile file, OperatorClient client) {
+            NodeStatus leader = client.transferLeadership(targetName == null ? null : parseMatcher(file, targetName));
+            output.printResult(
+                    "The leader is " + leader.node() + ", in term " + leader.term() + ".",
+                    new Row().addValue("leader", leader.node().toString()).addValue("term", leader.term()));
+        }
+    }
+
+    /** {@code holdfast drain-gateway}. */
+    @Command(name = "drain-gateway", description = "Log a gateway's sessions out and refuse new Logons there.")
+    public static final class DrainGateway extends AdminCommand {
+        @Parameters(paramLabel = "GATEWAY", description = "For example gateway-0.")
+        private String gatewayName = "";
+
+        @Option(names = "--undo", description = "Accept Logons again.")
+        private boolean isUndo;
+
+        @Override
+        void runCommand(ClusterFile file, OperatorClient client) {
+            NodeId gateway = NodeNames.parseNode(file.config(), NodeId.Kind.GATEWAY, gatewayName);
+            client.sendCommand(gateway, Requests.createDrainGateway(!isUndo), "the drain of " + gateway);
+            output.printResult(
+                    gateway + (isUndo ? " accepts Logons." : " is draining."),
+                    new Row().addValue("node", gateway.toString()).addValue("draining", !isUndo));
+        }
+    }
+
+    /** {@code holdfast snapshot}. */
+    @Command(name = "snapshot", description = "Start a snapshot, after which the log is truncated.")
+    public static final class Snapshot extends AdminCommand {
+        @Parameters(arity = "0..1", paramLabel = "MATCHER", description = "By default every matcher.")
+        private @Nullable String matcherName;
+
+        @Override
+        void runCommand(ClusterFile file, OperatorClient client) {
+            List<NodeId> matchers = matcherName == null
+                    ? file.config().listNodes(NodeId.Kind.MATCHER)
+                    : List.of(parseMatcher(file, matcherName));
+            Broadcast broadcast = Broadcast.sendToNodes(client, matchers, Requests.createTakeSnapshot());
+            output.printResult("Started a snapshot on " + broadcast.describeNodes() + ".", broadcast.toRow());
+            broadcast.checkFailures();
+        }
+    }
+
+    /** {@code holdfast force-recovery}. */
+    @Command(
+            name = "force-recovery",
+            description =
+                    "Let a recovering matcher vote although absent disks may hold committed entries that it lacks.")
+    public static final class ForceRecovery extends AdminCommand {
+        @Parameters(paramLabel = "MATCHER", description = "For example matcher-2.")
+        private String matcherName = "";
+
+        @Option(names = "--accept-data-loss", description = "Confirm that acknowledged orders may be lost.")
+        private boolean isLossAccepted;
+
+        @Override
+        void runCommand(ClusterFile file, OperatorClient client) {
+            NodeId matcher = parseMatcher(file, matcherName);
+            if (!isLossAccepted) {
+                throw new IllegalArgumentException("force-recovery can lose acknowledged orders; start the absent "
+                        + "matchers instead, or confirm with --accept-data-loss");
+            }
+            client.sendCommand(matcher, Requests.createForceRecovery(), "the forced recovery of " + matcher);
+            output.printResult(matcher + " may now vote.", new Row().addValue("node", matcher.toString()));
+        }
+    }
+
+    /** {@code holdfast replace-matcher}. */
+    @Command(
+            name = "replace-matcher",
+            description = "Move a matcher's ID to a new host, without a restart of the others.")
+    public static final class ReplaceMatcher extends AdminCommand {
+        @Parameters(paramLabel = "MATCHER", description = "For example matcher-2. It must be stopped.")
+        private String matcherName = "";
+
+        @Option(names = "--host", required = true, paramLabel = "HOST", description = "The new host.")
+        private String host = "";
+
+        @Override
+        void runCommand(ClusterFile file, OperatorClient client) {
+            NodeId matcher = parseMatcher(file, matcherName);
+            String ipAddress = resolveHost();
+            // Two processes under one ID could both vote. A repeat of this command finds the new one, which is
+            // harmless.
+            boolean isMoving =
+                    !file.config().matchers().get(matcher.index()).host().equals(host);
+            if (isMoving
+                    && client.getStatus(OperatorClient.STATUS_TIMEOUT)
+                                    .nodes()
+                                    .get(matcher.index())
+                                    .state()
+                            != null) {
+                throw new CommandException(CommandException.REFUSED, matcher + " is still running; stop it first");
+            }
+            file.replaceMatcherHost(matcher.index(), host);
+            List<NodeId> otherNodes = new ArrayList<>(file.config().listNodes());
+            otherNodes.remove(matcher);
+            int port = file.config().matchers().get(matcher.index()).port();
+            Broadcast broadcast = Broadcast.sendToNodes(
+                    client, otherNodes, Requests.createSetMatcherAddress(matcher.index(), ipAddress, port));
+            output.printResult(
+                    "Rewrote " + file.path() + " and told " + broadcast.describeNodes() + ". Copy the file to every "
+                            + "host, then start " + matcher + " on " + host + " with an empty data directory.",
+                    broadcast.toRow().addValue("host", host));
+            broadcast.checkFailures();
+        }
+
+        private String resolveHost() {
+            if (!ClusterFile.isHost(host)) {
+                throw new IllegalArgumentException("--host is '" + host + "'; expected a host name or an IP address");
+            }
+            try {
+                return InetAddress.getByName(host).getHostAddress();
+            } catch (UnknownHostException e) {
+                throw new IllegalArgumentException("--host cannot be resolved: " + e.getMessage(), e);
+            }
+        }
+    }
+}

@@ -1,0 +1,225 @@
+package io.holdfast.cli.admin;
+
+import io.holdfast.cli.CommandException;
+import io.holdfast.cli.NodeNames;
+import io.holdfast.cli.Output.Row;
+import io.holdfast.cli.operator.OperatorClient;
+import io.holdfast.cli.operator.Requests;
+import io.holdfast.cli.operator.SessionInfo;
+import io.holdfast.config.BrokerEntry;
+import io.holdfast.config.GatewayConfig;
+import io.holdfast.config.PasswordHash;
+import io.holdfast.config.Secret;
+import io.holdfast.config.SessionDefinition;
+import io.holdfast.config.file.BrokersFile;
+import io.holdfast.config.file.ClusterFile;
+import io.holdfast.config.file.ClusterGenerator;
+import io.holdfast.config.file.SessionsFile;
+import io.holdfast.platform.NodeId;
+import java.nio.file.Files;
+import java.security.SecureRandom;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/**
+ * {@code holdfast sessions}. Each change is committed first, and then written to the CSV files that are here, so that a
+ * later {@code apply-config} does not undo it.
+ */
+@Command(
+        name = "sessions",
+        description = "List, add, disable or re-key FIX sessions, without a restart.",
+        subcommands = {
+            SessionsCommand.ListSessions.class,
+            SessionsCommand.Add.class,
+            SessionsCommand.Disable.class,
+            SessionsCommand.Enable.class,
+            SessionsCommand.Rekey.class,
+            SessionsCommand.SetSequence.class
+        })
+public final class SessionsCommand {
+    private SessionsCommand() {}
+
+    @Command(name = "list", description = "Print each session's committed sequence numbers, gateway and backlog.")
+    static final class ListSessions extends AdminCommand {
+        @Option(names = "--firm", paramLabel = "FIRM", description = "Only the sessions of this firm.")
+        private @Nullable String firm;
+
+        @Override
+        void runCommand(ClusterFile file, OperatorClient client) {
+            output.printRows(client.listSessions().stream()
+                    .filter(session ->
+                            firm == null || session.definition().firm().equals(firm))
+                    .map(ListSessions::createRow)
+                    .toList());
+        }
+
+        private static Row createRow(SessionInfo session) {
+            SessionDefinition definition = session.definition();
+            return new Row()
+                    .addValue("sender_comp_id", definition.senderCompId())
+                    .addValue("firm", definition.firm())
+                    .addValue("begin_string", SessionsFile.getBeginString(definition.fixVersion()))
+                    .addValue("enabled", definition.enabled())
+                    .addValue("logged_on", session.isLoggedOn())
+                    .addValue(
+                            "gateway",
+                            session.owner() == null ? null : session.owner().toString())
+                    .addValue("next_inbound", session.nextInboundSeqNum())
+                    .addValue("next_outbound", session.nextOutboundSeqNum())
+                    .addValue("backlog", session.backlogCount());
+        }
+    }
+
+    /** A command that changes one session. */
+    abstract static class Change extends AdminCommand {
+        @Parameters(paramLabel = "SESSION", description = "The broker's SenderCompID.")
+        String senderCompId = "";
+
+        /** The result is printed before any file is written, so that a failed write cannot lose a new password. */
+        void defineSession(
+                ClusterFile file, OperatorClient client, SessionDefinition session, String text, Row result) {
+            client.commitCommand(Requests.encodeDefinition(session::encodeCommand), "the change of " + senderCompId);
+            output.printResult(text, result.addValue("sender_comp_id", senderCompId));
+            if (Files.exists(file.sessionsPath())) {
+                SessionsFile.putSession(file.sessionsPath(), session);
+            }
+        }
+
+        void setEnabled(ClusterFile file, OperatorClient client, boolean isEnabled) {
+            SessionDefinition session = client.findSession(senderCompId).definition();
+            defineSession(
+                    file,
+                    client,
+                    session.withAccess(isEnabled, session.passwordHash()),
+                    (isEnabled ? "Enabled " : "Disabled ") + senderCompId + ".",
+                    new Row().addValue("enabled", isEnabled));
+        }
+    }
+
+    @Command(name = "add", description = "Add a session, and print its generated password.")
+    static final class Add extends Change {
+        @Option(names = "--firm", required = true, paramLabel = "FIRM", description = "The firm that owns it.")
+        private String firm = "";
+
+        @Option(names = "--gateway", paramLabel = "GATEWAY", description = "Its primary; by default the next in turn.")
+        private @Nullable String gatewayName;
+
+        @Option(names = "--set", paramLabel = "COLUMN=VALUE", description = "Another column of sessions.csv.")
+        private Map<String, String> columns = Map.of();
+
+        @Override
+        void runCommand(ClusterFile file, OperatorClient client) {
+            Secret password = PasswordHash.generatePassword();
+            SessionDefinition session = createSession(password);
+            List<SessionInfo> sessions = client.listSessions();
+            if (sessions.stream()
+                    .anyMatch(other -> other.definition().senderCompId().equals(senderCompId))) {
+                throw new CommandException(CommandException.REFUSED, "the session " + senderCompId + " already exists");
+            }
+            List<GatewayConfig> gateways = file.config().gateways();
+            int gatewayIndex = gatewayName == null
+                    ? sessions.size() % gateways.size()
+                    : NodeNames.parseNode(file.config(), NodeId.Kind.GATEWAY, gatewayName)
+                            .index();
+            BrokerEntry broker = ClusterGenerator.createBroker(session, password, gateways, gatewayIndex);
+            Row result = new Row();
+            BrokersFile.toRow(broker).forEach(result::addValue);
+            String text = "Added " + senderCompId + " at " + broker.host() + ":" + broker.port() + ", with username "
+                    + broker.username() + " and password " + password.text();
+            defineSession(file, client, session, text, result);
+            if (Files.exists(file.getBrokersPath())) {
+                BrokersFile.putBroker(file.getBrokersPath(), broker);
+            }
+        }
+
+        private SessionDefinition createSession(Secret password) {
+            Map<String, String> row = new LinkedHashMap<>(columns);
+            row.putIfAbsent("target_comp_id", ClusterGenerator.VENUE_COMP_ID);
+            row.putIfAbsent("username", senderCompId);
+            row.put("sender_comp_id", senderCompId);
+            row.put("firm", firm);
+            row.put(
+                    "password_hash",
+                    PasswordHash.hashPassword(password.text(), new SecureRandom())
+                            .toText());
+            return SessionsFile.parseRow(row);
+        }
+    }
+
+    @Command(name = "disable", description = "Refuse the session's Logons and orders.")
+    static final class Disable extends Change {
+        @Override
+        void runCommand(ClusterFile file, OperatorClient client) {
+            setEnabled(file, client, false);
+        }
+    }
+
+    @Command(name = "enable", description = "Undo disable.")
+    static final class Enable extends Change {
+        @Override
+        void runCommand(ClusterFile file, OperatorClient client) {
+            setEnabled(file, client, true);
+        }
+    }
+
+    @Command(name = "rekey", description = "Replace the password, from the next Logon on, and print the new one.")
+    static final class Rekey extends Change {
+        @Override
+        void runCommand(ClusterFile file, OperatorClient client) {
+            SessionDefinition session = client.findSession(senderCompId).definition();
+            Secret password = PasswordHash.generatePassword();
+            defineSession(
+                    file,
+                    client,
+                    session.withAccess(
+                            session.enabled(), PasswordHash.hashPassword(password.text(), new SecureRandom())),
+                    "The new password of " + senderCompId + " is " + password.text(),
+                    new Row().addValue("password", password.text()));
+            if (Files.exists(file.getBrokersPath())) {
+                BrokersFile.readBrokers(file.getBrokersPath()).stream()
+                        .filter(broker -> broker.senderCompId().equals(senderCompId))
+                        .forEach(broker -> BrokersFile.putBroker(file.getBrokersPath(), broker.withPassword(password)));
+            }
+        }
+    }
+
+    @Command(name = "set-sequence", description = "Set the next MsgSeqNum of a session that is not logged on.")
+    static final class SetSequence extends Change {
+        @Option(names = "--inbound", paramLabel = "N", description = "The next number expected from the broker.")
+        private @Nullable Integer nextInbound;
+
+        @Option(names = "--outbound", paramLabel = "N", description = "The next number sent to the broker.")
+        private @Nullable Integer nextOutbound;
+
+        @Override
+        void runCommand(ClusterFile file, OperatorClient client) {
+            int inbound = checkNumber("--inbound", nextInbound);
+            int outbound = checkNumber("--outbound", nextOutbound);
+            if (inbound == 0 && outbound == 0) {
+                throw new IllegalArgumentException("give --inbound, --outbound or both");
+            }
+            SessionInfo session = client.findSession(senderCompId);
+            client.commitCommand(
+                    Requests.encodeSetSequenceNumbers(session.sessionId(), inbound, outbound),
+                    "the change of " + senderCompId + (session.isLoggedOn() ? ", which is logged on," : ""));
+            SessionInfo result = client.findSession(senderCompId);
+            output.printResult(
+                    senderCompId + " expects " + result.nextInboundSeqNum() + " and sends "
+                            + result.nextOutboundSeqNum() + " next.",
+                    ListSessions.createRow(result));
+        }
+
+        /** Returns 0, which leaves the number as it is, for an absent option. */
+        private static int checkNumber(String option, @Nullable Integer number) {
+            if (number != null && number < 1) {
+                throw new IllegalArgumentException(option + " is " + number + "; expected at least 1");
+            }
+            return number == null ? 0 : number;
+        }
+    }
+}

@@ -1,0 +1,52 @@
+package io.holdfast.cli.admin;
+
+import io.holdfast.cli.Polling;
+import io.holdfast.cli.operator.ClusterStatus;
+import io.holdfast.cli.operator.OperatorClient;
+import io.holdfast.config.file.ClusterFile;
+import java.io.Console;
+import java.lang.management.ManagementFactory;
+import java.time.Duration;
+import java.util.Optional;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** {@code holdfast status}. */
+@Command(name = "status", description = "Print the state of every node, within 2 s.")
+public final class StatusCommand extends AdminCommand {
+    /** Of the promised 2 s, the rest goes to the launcher, the output and the JVM's exit. */
+    private static final long REPLY_DEADLINE_UPTIME_MS = 1400;
+
+    /** After a very slow start, a late answer is better than one that calls healthy nodes unreachable. */
+    private static final long MIN_TIMEOUT_MS = 500;
+
+    private static final Duration WATCH_INTERVAL = Duration.ofSeconds(1);
+    private static final String CLEAR_SCREEN = "\033[H\033[2J";
+
+    @Option(names = "--watch", description = "Repeat every second, with the order rate and recent failovers.")
+    private boolean isWatching;
+
+    @Override
+    void runCommand(ClusterFile file, OperatorClient client) {
+        long remainingMs =
+                REPLY_DEADLINE_UPTIME_MS - ManagementFactory.getRuntimeMXBean().getUptime();
+        long timeoutMs = Math.clamp(remainingMs, MIN_TIMEOUT_MS, OperatorClient.STATUS_TIMEOUT.toMillis());
+        StatusView view = new StatusView();
+        printStatus(view, client.getStatus(Duration.ofMillis(timeoutMs)));
+        while (isWatching) {
+            Polling.sleepFor(WATCH_INTERVAL);
+            printStatus(view, client.getStatus(OperatorClient.STATUS_TIMEOUT));
+        }
+    }
+
+    private void printStatus(StatusView view, ClusterStatus status) {
+        view.addSample(status, System.nanoTime());
+        if (isWatching && !output.isJson()) {
+            boolean isTerminal = Optional.ofNullable(System.console())
+                    .filter(Console::isTerminal)
+                    .isPresent();
+            System.out.print(isTerminal ? CLEAR_SCREEN : "\n");
+        }
+        output.printResult(view.formatText(), view.toRow());
+    }
+}

@@ -1,0 +1,55 @@
+package io.holdfast.cli.local;
+
+import io.holdfast.cli.NodeNames;
+import io.holdfast.cli.operator.ClusterStatus;
+import io.holdfast.cli.operator.DefinitionChanges;
+import io.holdfast.config.ClusterConfig;
+import io.holdfast.platform.NodeId;
+import java.time.Duration;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code holdfast local}. */
+@Command(name = "local", description = "Run a cluster's nodes as background processes on this machine.")
+public final class LocalCommand {
+    @Command(name = "up", description = "Start every node that is not running, and wait until orders are accepted.")
+    void startCluster(
+            @Mixin DirectoryOption directory,
+            @Option(
+                            names = "--timeout",
+                            defaultValue = "120",
+                            paramLabel = "SECONDS",
+                            description = "How long to wait.")
+                    int timeoutSeconds) {
+        try (LocalCluster cluster = new LocalCluster(directory.getPath())) {
+            ClusterConfig config = cluster.getClusterFile().readDefinitions();
+            cluster.startAll();
+            ClusterStatus status = cluster.waitUntilReady(Duration.ofSeconds(timeoutSeconds));
+            DefinitionChanges changes = DefinitionChanges.findChanges(cluster.getClient(), config);
+            changes.applyChanges(cluster.getClient());
+            if (!changes.listNames().isEmpty() || !changes.unlistedSessions().isEmpty()) {
+                System.out.println(changes.describeChanges());
+            }
+            System.out.println(
+                    "Ready. The leader is " + status.findLeader().orElseThrow().node()
+                            + (status.isEveryNodeServing() ? "" : "; " + status.describeProblems()) + ".");
+        }
+    }
+
+    @Command(name = "start", description = "Start one node on whatever its data directory holds.")
+    void startNode(
+            @Mixin DirectoryOption directory,
+            @Parameters(paramLabel = "NODE", description = "For example matcher-2.") String nodeName) {
+        try (LocalCluster cluster = new LocalCluster(directory.getPath())) {
+            NodeId node = NodeNames.parseNode(cluster.getClusterFile().readDefinitions(), nodeName);
+            System.out.println(cluster.startNode(node) ? "Started " + node + "." : node + " is already running.");
+        }
+    }
+
+    @Command(name = "down", description = "Stop the nodes. Data stays.")
+    void stopCluster(@Mixin DirectoryOption directory) {
+        System.out.println("Stopped " + LocalCluster.stopAll(directory.getPath()) + " nodes.");
+    }
+}

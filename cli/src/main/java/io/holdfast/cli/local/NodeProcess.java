@@ -1,0 +1,144 @@
+package io.holdfast.cli.local;
+
+import io.holdfast.cli.CommandException;
+import io.holdfast.cli.Polling;
+import io.holdfast.config.file.ClusterFile;
+import io.holdfast.config.file.TextFiles;
+import io.holdfast.platform.NodeId;
+import java.io.File;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/**
+ * The process, pid file, log and data directory of one node in a cluster's {@code directory}, a real path. A process
+ * counts as the node only if its arguments name the data directory, so a stale or reused process ID is never signalled.
+ */
+record NodeProcess(Path directory, String name) {
+    static final String PID_SUFFIX = ".pid";
+
+    private static final Duration EXIT_TIMEOUT = Duration.ofSeconds(10);
+    private static final Duration ARGUMENTS_TIMEOUT = Duration.ofSeconds(2);
+
+    Path getDataDirectory() {
+        return directory.resolve(name);
+    }
+
+    Path getLogFile() {
+        return directory.resolve(name + ".log");
+    }
+
+    void startProcess(NodeId node) {
+        ProcessBuilder builder = Launcher.createDetachedProcess(List.of(
+                        node.kind().name().toLowerCase(Locale.ROOT),
+                        "--config",
+                        directory.resolve(ClusterFile.FILE_NAME).toString(),
+                        "--id",
+                        String.valueOf(node.index()),
+                        "--data-dir",
+                        getDataDirectory().toString()))
+                .redirectInput(new File("/dev/null"))
+                .redirectErrorStream(true)
+                .redirectOutput(ProcessBuilder.Redirect.appendTo(getLogFile().toFile()));
+        try {
+            TextFiles.writeText(getPidFile(), builder.start().pid() + "\n", TextFiles.Access.EVERYONE);
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot start " + name + ": " + e.getMessage(), e);
+        }
+    }
+
+    Optional<ProcessHandle> findProcess() {
+        return readPid().flatMap(ProcessHandle::of).filter(this::isNodeProcess);
+    }
+
+    /** Sends a signal such as {@code STOP}, if the node runs. The JDK itself can send only TERM and KILL. */
+    void sendSignal(String signalName) {
+        findProcess().ifPresent(process -> {
+            try {
+                new ProcessBuilder("/bin/sh", "-c", "kill -s " + signalName + " " + process.pid())
+                        .redirectError(ProcessBuilder.Redirect.DISCARD)
+                        .start()
+                        .onExit()
+                        .join();
+            } catch (IOException e) {
+                throw new UncheckedIOException("cannot signal " + name + ": " + e.getMessage(), e);
+            }
+        });
+    }
+
+    /** Asks the node to shut down, also if it is paused, and returns its process. */
+    Optional<ProcessHandle> requestShutdown() {
+        Optional<ProcessHandle> process = findProcess();
+        process.ifPresent(ProcessHandle::destroy);
+        sendSignal("CONT");
+        return process;
+    }
+
+    /** Kills {@code process} unless it exits within {@code timeout}, and returns once its files and ports are free. */
+    static void awaitExit(ProcessHandle process, Duration timeout) {
+        if (!Polling.waitUntil(() -> hasExited(process), timeout)) {
+            process.destroyForcibly();
+            if (!Polling.waitUntil(() -> hasExited(process), EXIT_TIMEOUT)) {
+                throw new CommandException("process " + process.pid() + " did not exit after SIGKILL");
+            }
+        }
+    }
+
+    void deletePidFile() {
+        try {
+            Files.deleteIfExists(getPidFile());
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot delete " + getPidFile(), e);
+        }
+    }
+
+    /** Returns the last log line that is not part of a stack trace. */
+    String readLastLogLine() {
+        try (Stream<String> lines = Files.lines(getLogFile(), StandardCharsets.ISO_8859_1)) {
+            return lines.filter(line -> !line.isBlank() && !line.startsWith("\t"))
+                    .reduce("the log is empty", (_, line) -> line);
+        } catch (IOException e) {
+            return "the log cannot be read";
+        }
+    }
+
+    private Path getPidFile() {
+        return directory.resolve(name + PID_SUFFIX);
+    }
+
+    private Optional<Long> readPid() {
+        try {
+            return Optional.of(Long.parseLong(Files.readString(getPidFile()).strip()))
+                    .filter(pid -> pid > 0);
+        } catch (IOException | NumberFormatException e) {
+            return Optional.empty();
+        }
+    }
+
+    /** A process shows no arguments for a moment while it execs, and from the start of its exit. */
+    private boolean isNodeProcess(ProcessHandle process) {
+        String commandLine = Polling.pollUntil(
+                () -> process.info().commandLine().orElse(""),
+                line -> line.contains(" ") || hasExited(process),
+                ARGUMENTS_TIMEOUT);
+        return commandLine.endsWith("--data-dir " + getDataDirectory());
+    }
+
+    /** A detached process stays a zombie where the container's first process reaps none, and the JDK calls that alive. */
+    private static boolean hasExited(ProcessHandle process) {
+        try {
+            String status =
+                    Files.readString(Path.of("/proc/" + process.pid() + "/status"), StandardCharsets.ISO_8859_1);
+            return !process.isAlive() || (status.contains("State:\tZ") && status.contains("Threads:\t1\n"));
+        } catch (IOException e) {
+            return !process.isAlive();
+        }
+    }
+}

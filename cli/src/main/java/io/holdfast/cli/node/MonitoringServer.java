@@ -1,0 +1,88 @@
+package io.holdfast.cli.node;
+
+import com.sun.net.httpserver.HttpExchange;
+import io.holdfast.cli.operator.NodeStatus;
+import io.holdfast.config.Metrics;
+import io.holdfast.protocol.sbe.NodeState;
+import io.prometheus.metrics.exporter.httpserver.HTTPServer;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.io.IOException;
+import java.net.HttpURLConnection;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Serves {@code /metrics}, {@code /health} and {@code /ready} on its own threads, which take no lock that the event loop needs. */
+final class MonitoringServer implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(MonitoringServer.class);
+    private static final Duration STALL_TIMEOUT = Duration.ofSeconds(5);
+
+    private final PrometheusRegistry registry = new PrometheusRegistry();
+    private final AtomicLong lastIterationNs = new AtomicLong(System.nanoTime());
+    private volatile Metrics metrics = new Metrics();
+    private @Nullable HTTPServer server;
+
+    /** A {@code port} of 0 turns the endpoints off. A node that cannot listen still trades, and fails its scrapes. */
+    void startListening(String host, int port) {
+        if (port == 0) {
+            return;
+        }
+        try {
+            server = HTTPServer.builder()
+                    .hostname(host)
+                    .port(port)
+                    .registry(registry)
+                    .defaultHandler(this::handleProbe)
+                    .buildAndStart();
+        } catch (IOException e) {
+            LOG.error("cannot serve metrics on {}:{}: {}", host, port, e.getMessage());
+        }
+    }
+
+    void publishMetrics(Metrics nodeMetrics) {
+        metrics = nodeMetrics;
+        registry.register(new MetricsCollector(nodeMetrics));
+    }
+
+    /** Called by the event loop, with the time of {@link System#nanoTime}. */
+    void recordIteration(long nowNs) {
+        lastIterationNs.setOpaque(nowNs);
+    }
+
+    @Override
+    public void close() {
+        if (server != null) {
+            server.close();
+        }
+    }
+
+    private void handleProbe(HttpExchange exchange) throws IOException {
+        NodeState state = metrics.getNodeState();
+        boolean isAlive = System.nanoTime() - lastIterationNs.getOpaque() < STALL_TIMEOUT.toNanos();
+        String description = isAlive ? NodeStatus.formatState(state) : "stalled";
+        try (exchange) {
+            switch (exchange.getRequestURI().getPath()) {
+                case "/health" -> sendProbeResult(exchange, isAlive, description);
+                case "/ready" -> sendProbeResult(exchange, isAlive && NodeStatus.isServing(state), description);
+                default -> sendText(exchange, HttpURLConnection.HTTP_NOT_FOUND, "paths: /metrics, /health, /ready");
+            }
+        }
+    }
+
+    private static void sendProbeResult(HttpExchange exchange, boolean isSuccess, String text) throws IOException {
+        sendText(exchange, isSuccess ? HttpURLConnection.HTTP_OK : HttpURLConnection.HTTP_UNAVAILABLE, text);
+    }
+
+    private static void sendText(HttpExchange exchange, int statusCode, String text) throws IOException {
+        byte[] body = (text + "\n").getBytes(StandardCharsets.UTF_8);
+        boolean hasBody = !exchange.getRequestMethod().equals("HEAD");
+        exchange.getResponseHeaders().set("Content-Type", "text/plain; charset=utf-8");
+        exchange.sendResponseHeaders(statusCode, hasBody ? body.length : -1);
+        if (hasBody) {
+            exchange.getResponseBody().write(body);
+        }
+    }
+}

@@ -1,0 +1,72 @@
+package io.holdfast.cli.node;
+
+import io.holdfast.cli.ConfigOption;
+import io.holdfast.cli.NodeNames;
+import io.holdfast.config.ClusterConfig;
+import io.holdfast.gateway.GatewayNode;
+import io.holdfast.platform.DataDirectory;
+import io.holdfast.platform.FileDisk;
+import io.holdfast.platform.NodeId;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** The commands that work on one node's data directory. */
+public final class NodeCommands {
+    private NodeCommands() {}
+
+    public static void formatDirectory(ClusterConfig config, NodeId node, Path dataDirectory) {
+        try (FileDisk disk = new FileDisk(dataDirectory)) {
+            DataDirectory.format(disk, config.clusterId(), node);
+        }
+    }
+
+    /** The options of every command here. */
+    static final class NodeOptions {
+        @Mixin
+        private final ConfigOption configOption = new ConfigOption();
+
+        @Option(names = "--data-dir", required = true, paramLabel = "D", description = "The node's data directory.")
+        private Path dataDirectory = Path.of("");
+    }
+
+    /** {@code holdfast format}. */
+    @Command(name = "format", description = "Prepare a node's data directory, once, for a brand-new cluster.")
+    public static final class Format implements Runnable {
+        @Mixin
+        private final NodeOptions options = new NodeOptions();
+
+        @Option(names = "--node", required = true, paramLabel = "NODE", description = "For example matcher-2.")
+        private String nodeName = "";
+
+        @Override
+        public void run() {
+            ClusterConfig config = options.configOption.readFile().config();
+            NodeId node = NodeNames.parseNode(config, nodeName);
+            formatDirectory(config, node, options.dataDirectory);
+            System.out.println("Formatted " + options.dataDirectory + " for " + node + ".");
+        }
+    }
+
+    /** {@code holdfast gateway}. */
+    @Command(name = "gateway", description = "Run one gateway in the foreground.")
+    public static final class Gateway implements Callable<Integer> {
+        @Mixin
+        private final NodeOptions options = new NodeOptions();
+
+        @Option(names = "--id", required = true, paramLabel = "N", description = "The gateway's ID, from 0.")
+        private int index;
+
+        @Override
+        public Integer call() {
+            ClusterConfig config = options.configOption.readFile().config();
+            NodeId nodeId = NodeNames.parseNode(config, NodeId.Kind.GATEWAY, "gateway-" + index);
+            return NodeRunner.runNode(config, nodeId, options.dataDirectory, environment -> {
+                GatewayNode node = new GatewayNode(config, index, environment);
+                return new NodeRunner.Node(node, node.getMetrics(), node::requestShutdown);
+            });
+        }
+    }
+}

@@ -1,0 +1,83 @@
+package io.holdfast.cli.node;
+
+import io.holdfast.cli.CommandException;
+import io.holdfast.config.ClusterConfig;
+import io.holdfast.config.Metrics;
+import io.holdfast.platform.Agent;
+import io.holdfast.platform.Environment;
+import io.holdfast.platform.EventLoop;
+import io.holdfast.platform.NodeId;
+import io.holdfast.platform.NodeStoppedException;
+import io.holdfast.platform.logging.Logging;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs one node on the calling thread until SIGTERM, SIGINT or a failure. */
+final class NodeRunner {
+    private static final Logger LOG = LoggerFactory.getLogger(NodeRunner.class);
+    private static final Duration SHUTDOWN_TIMEOUT = Duration.ofSeconds(5);
+
+    /** A worker's next task follows its last one more closely than a node's next message does. */
+    private static final double WORKER_SPIN_SHARE = 0.4;
+
+    /** {@code shutdownRequest} takes the action to run once the node has handed its work over. */
+    record Node(Agent agent, Metrics metrics, Consumer<Runnable> shutdownRequest) {}
+
+    private NodeRunner() {}
+
+    /** Returns the exit code. An error before the node has started is thrown instead. */
+    static int runNode(ClusterConfig config, NodeId nodeId, Path dataDirectory, Function<Environment, Node> factory) {
+        long spinNs = config.spinTime().toNanos();
+        EventLoop.Options options = new EventLoop.Options(spinNs, (long) (spinNs * WORKER_SPIN_SHARE));
+        CompletableFuture<Integer> exitCode = new CompletableFuture<>();
+        // The HTTP server loads its classes before the node exists, so that no timer of the node runs meanwhile.
+        try (EventLoop loop = new EventLoop(dataDirectory, options);
+                MonitoringServer server = new MonitoringServer()) {
+            server.startListening(config.metricsBindHost(), config.getMetricsPort(nodeId));
+            LOG.info(
+                    "starting {} on {}, process {}",
+                    nodeId,
+                    dataDirectory,
+                    ProcessHandle.current().pid());
+            Node node = factory.apply(loop);
+            server.publishMetrics(node.metrics());
+            Runtime.getRuntime().addShutdownHook(new Thread(() -> shutDown(loop, node, exitCode), "shutdown"));
+            exitCode.complete(runLoop(loop, node.agent(), server));
+        } finally {
+            exitCode.complete(CommandException.FAILED);
+        }
+        return exitCode.join();
+    }
+
+    private static int runLoop(EventLoop loop, Agent agent, MonitoringServer server) {
+        try {
+            loop.run(nowNs -> {
+                server.recordIteration(nowNs);
+                return agent.doWork(nowNs);
+            });
+            LOG.info("stopped");
+            return 0;
+        } catch (NodeStoppedException e) {
+            LOG.error("stopped: {}", e.getMessage(), e.getCause());
+        } catch (RuntimeException e) {
+            LOG.error("stopped by an internal error", e);
+        }
+        return CommandException.FAILED;
+    }
+
+    /** Halts, because the JVM would report a clean shutdown after a signal as exit code 143. */
+    private static void shutDown(EventLoop loop, Node node, CompletableFuture<Integer> exitCode) {
+        loop.execute(() -> node.shutdownRequest().accept(loop::stop));
+        int status = exitCode.completeOnTimeout(
+                        CommandException.FAILED, SHUTDOWN_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+                .join();
+        Logging.flushAndStop();
+        Runtime.getRuntime().halt(status);
+    }
+}

@@ -1,0 +1,48 @@
+package io.holdfast.cli.operator;
+
+import io.holdfast.protocol.sbe.NodeState;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Collectors;
+
+/** The answers of several nodes to one round of status queries. */
+public record ClusterStatus(List<NodeStatus> nodes) {
+    /** Returns the leader of the highest term. A deposed leader that has not noticed yet has a lower one. */
+    public Optional<NodeStatus> findLeader() {
+        return nodes.stream()
+                .filter(node -> node.state() == NodeState.LEADER)
+                .max(Comparator.comparingLong(NodeStatus::term));
+    }
+
+    /** Returns the leader's term, or without a leader the highest that any node knows. */
+    public long getTerm() {
+        return findLeader()
+                .map(NodeStatus::term)
+                .orElseGet(
+                        () -> nodes.stream().mapToLong(NodeStatus::term).max().orElse(0));
+    }
+
+    public List<NodeStatus> listGateways() {
+        return nodes.stream().filter(node -> !node.isMatcher()).toList();
+    }
+
+    /** Returns whether there is a leader and every gateway follows it. */
+    public boolean canAcceptOrders() {
+        return findLeader().isPresent() && listGateways().stream().allMatch(NodeStatus::isServing);
+    }
+
+    /** Returns whether, beyond {@link #canAcceptOrders}, every matcher has caught up. */
+    public boolean isEveryNodeServing() {
+        return findLeader().isPresent() && nodes.stream().allMatch(NodeStatus::isServing);
+    }
+
+    /** Lists the nodes that do not serve, for an error message. */
+    public String describeProblems() {
+        return nodes.stream()
+                .filter(node -> !node.isServing())
+                .map(node -> node.node() + " is " + node.getStateName()
+                        + (node.failure() == null ? "" : " (" + node.failure() + ")"))
+                .collect(Collectors.joining(", "));
+    }
+}

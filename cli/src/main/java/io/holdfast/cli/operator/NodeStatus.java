@@ -1,0 +1,86 @@
+package io.holdfast.cli.operator;
+
+import io.holdfast.platform.NodeId;
+import io.holdfast.protocol.sbe.Flag;
+import io.holdfast.protocol.sbe.MessageHeaderDecoder;
+import io.holdfast.protocol.sbe.NodeState;
+import io.holdfast.protocol.sbe.NodeStatusDecoder;
+import java.util.List;
+import java.util.Locale;
+import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one node reports about itself. The fields are those of the NodeStatus message.
+ *
+ * @param state null if the node is unreachable, in which case every number is 0
+ * @param failure why the node is unreachable, else null
+ */
+public record NodeStatus(
+        NodeId node,
+        @Nullable NodeState state,
+        @Nullable String failure,
+        long term,
+        long commitIndex,
+        long appliedIndex,
+        int sessionCount,
+        long requestCount,
+        long latencyP50Ns,
+        long latencyP99Ns,
+        int failoverCount,
+        long lastFailoverTimeNs,
+        long lastFailoverDurationNs,
+        boolean isDraining) {
+    /** Every state that a node reports. */
+    public static final List<NodeState> STATES = List.of(
+            NodeState.RECOVERING,
+            NodeState.FOLLOWER,
+            NodeState.CANDIDATE,
+            NodeState.LEADER,
+            NodeState.READY,
+            NodeState.NO_LEADER);
+
+    public static String formatState(NodeState state) {
+        return state.name().toLowerCase(Locale.ROOT).replace('_', '-');
+    }
+
+    /** Returns whether a node in {@code state} does its part in accepting orders. */
+    public static boolean isServing(@Nullable NodeState state) {
+        return state == NodeState.LEADER || state == NodeState.FOLLOWER || state == NodeState.READY;
+    }
+
+    static NodeStatus createUnreachable(NodeId node, String failure) {
+        return new NodeStatus(node, null, failure, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, false);
+    }
+
+    static NodeStatus decodeMessage(NodeId node, DirectBuffer buffer) {
+        NodeStatusDecoder decoder = new NodeStatusDecoder().wrapAndApplyHeader(buffer, 0, new MessageHeaderDecoder());
+        return new NodeStatus(
+                node,
+                decoder.state(),
+                null,
+                decoder.term(),
+                decoder.commitIndex(),
+                decoder.appliedIndex(),
+                decoder.sessionCount(),
+                decoder.requestCount(),
+                decoder.latencyP50Ns(),
+                decoder.latencyP99Ns(),
+                decoder.failoverCount(),
+                decoder.lastFailoverTimeNs(),
+                decoder.lastFailoverDurationNs(),
+                decoder.draining() == Flag.TRUE);
+    }
+
+    public String getStateName() {
+        return state == null ? "unreachable" : formatState(state);
+    }
+
+    public boolean isMatcher() {
+        return node.kind() == NodeId.Kind.MATCHER;
+    }
+
+    public boolean isServing() {
+        return isServing(state);
+    }
+}

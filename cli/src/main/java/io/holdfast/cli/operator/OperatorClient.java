@@ -1,0 +1,254 @@
+package io.holdfast.cli.operator;
+
+import io.holdfast.cli.CommandException;
+import io.holdfast.cli.Polling;
+import io.holdfast.cli.operator.Requests.NodeRequest;
+import io.holdfast.config.ClusterConfig;
+import io.holdfast.config.InstrumentDefinition;
+import io.holdfast.platform.EventLoop;
+import io.holdfast.platform.NodeId;
+import io.holdfast.protocol.Messages;
+import io.holdfast.protocol.sbe.CommandOutcome;
+import io.holdfast.protocol.sbe.CommandResultDecoder;
+import io.holdfast.protocol.sbe.MessageHeaderDecoder;
+import io.holdfast.protocol.sbe.NodeState;
+import io.holdfast.protocol.sbe.ReportDeliveryDecoder;
+import io.holdfast.protocol.sbe.ResultPageDecoder;
+import java.nio.ByteOrder;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Consumer;
+import java.util.function.LongFunction;
+import java.util.function.ObjLongConsumer;
+import java.util.function.Predicate;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends authenticated operator requests and waits for their replies. Thread-safe. Every failure is a {@link
+ * CommandException}. A request whose reply is lost is never repeated, because it may have been applied.
+ */
+public final class OperatorClient implements AutoCloseable {
+    public static final Duration STATUS_TIMEOUT = Duration.ofSeconds(1);
+
+    private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(10);
+    private static final Duration LEADER_TIMEOUT = Duration.ofSeconds(5);
+    private static final int MAX_COMMANDS_IN_FLIGHT = 256;
+    private static final int ANY_FOLLOWER = -1;
+
+    private final ClusterConfig config;
+    private final EventLoop loop = new EventLoop(EventLoop.Options.BLOCKING);
+    private final OperatorLinks links;
+
+    public OperatorClient(ClusterConfig config) {
+        this.config = config;
+        this.links = new OperatorLinks(config, loop);
+        Thread.ofPlatform().name("operator-client").daemon().start(() -> {
+            try (loop) {
+                loop.run(links);
+            }
+        });
+    }
+
+    /** Queries every node at once. One that has not answered within {@code timeout} is unreachable. */
+    public ClusterStatus getStatus(Duration timeout) {
+        return queryNodes(config.listNodes(), timeout);
+    }
+
+    public NodeId findLeader() {
+        return waitForLeader(_ -> true, "there is no leader").node();
+    }
+
+    /** Sends {@code request} to one node, and throws unless the outcome is OK. */
+    public void sendCommand(NodeId node, NodeRequest request, String description) {
+        checkOutcome(readOutcome(awaitReply(node, sendRequest(node, request))), description);
+    }
+
+    /** Commits one log command, and throws unless the outcome is OK. */
+    public void commitCommand(DirectBuffer command, String description) {
+        checkOutcome(commitCommands(List.of(command)).getFirst(), description);
+    }
+
+    /** Commits log commands in order, and returns the outcome of each. */
+    public List<CommandOutcome> commitCommands(List<DirectBuffer> commands) {
+        List<CommandOutcome> outcomes = new ArrayList<>();
+        if (commands.isEmpty()) {
+            return outcomes;
+        }
+        NodeId leader = findLeader();
+        while (outcomes.size() < commands.size()) {
+            int endIndex = Math.min(commands.size(), outcomes.size() + MAX_COMMANDS_IN_FLIGHT);
+            commands.subList(outcomes.size(), endIndex).stream()
+                    .map(command -> sendRequest(leader, Requests.createOperatorCommand(command)))
+                    .toList()
+                    .forEach(reply -> outcomes.add(readOutcome(awaitReply(leader, reply))));
+        }
+        return outcomes;
+    }
+
+    /** Hands leadership to {@code target}, or for null to the most current follower, and returns the new leader. */
+    public NodeStatus transferLeadership(@Nullable NodeId target) {
+        NodeStatus oldLeader = waitForLeader(_ -> true, "there is no leader");
+        if (oldLeader.node().equals(target)) {
+            return oldLeader;
+        }
+        sendCommand(
+                oldLeader.node(),
+                Requests.createTransferLeadership(target == null ? ANY_FOLLOWER : target.index()),
+                "the transfer of leadership");
+        return waitForLeader(
+                leader -> leader.term() > oldLeader.term()
+                        && (target == null || leader.node().equals(target)),
+                (target == null ? "no follower took" : target + " did not take") + " over from " + oldLeader.node());
+    }
+
+    public List<SessionInfo> listSessions() {
+        List<SessionInfo> sessions = new ArrayList<>();
+        readItems(findLeader(), Requests::createListSessions, item -> sessions.add(SessionInfo.decodeMessage(item)));
+        return sessions;
+    }
+
+    public SessionInfo findSession(String senderCompId) {
+        return listSessions().stream()
+                .filter(session -> session.definition().senderCompId().equals(senderCompId))
+                .findFirst()
+                .orElseThrow(() ->
+                        new CommandException(CommandException.REFUSED, "there is no session '" + senderCompId + "'"));
+    }
+
+    public List<InstrumentDefinition> listInstruments() {
+        List<InstrumentDefinition> instruments = new ArrayList<>();
+        readItems(
+                findLeader(),
+                Requests::createListInstruments,
+                item -> instruments.add(InstrumentDefinition.decodeMessage(item, 0)));
+        return instruments;
+    }
+
+    /** Streams the stored Reports of a session, each with its report index, from a follower if there is one. */
+    public void readReports(int sessionId, ObjLongConsumer<DirectBuffer> consumer) {
+        NodeId replica = queryMatchers().nodes().stream()
+                .filter(node -> node.state() == NodeState.FOLLOWER)
+                .max(Comparator.comparingLong(NodeStatus::appliedIndex))
+                .map(NodeStatus::node)
+                .orElseGet(this::findLeader);
+        ReportDeliveryDecoder delivery = new ReportDeliveryDecoder();
+        DirectBuffer report = new UnsafeBuffer();
+        readItems(replica, cursor -> Requests.createListReports(sessionId, cursor), item -> {
+            delivery.wrapAndApplyHeader(item, 0, new MessageHeaderDecoder()).wrapReport(report);
+            consumer.accept(report, delivery.reportIndex());
+        });
+    }
+
+    /** Throws, with the exit code for {@code outcome}, unless it is OK. */
+    public static void checkOutcome(CommandOutcome outcome, String description) {
+        if (outcome == CommandOutcome.NOT_LEADER) {
+            throw new CommandException(
+                    CommandException.UNAVAILABLE,
+                    "the leader changed during " + description + "; check its effect before you repeat it");
+        }
+        if (outcome != CommandOutcome.OK) {
+            String cause = switch (outcome) {
+                case NOT_FOUND -> "its subject does not exist";
+                case CONFLICT -> "it conflicts with the current state";
+                default -> "it is invalid";
+            };
+            throw new CommandException(CommandException.REFUSED, description + " was refused: " + cause);
+        }
+    }
+
+    @Override
+    public void close() {
+        loop.stop();
+    }
+
+    private NodeStatus waitForLeader(Predicate<NodeStatus> condition, String failure) {
+        ClusterStatus status = Polling.pollUntil(
+                this::queryMatchers,
+                sample -> sample.findLeader().filter(condition).isPresent(),
+                LEADER_TIMEOUT);
+        String problems = status.describeProblems();
+        return status.findLeader()
+                .filter(condition)
+                .orElseThrow(() -> new CommandException(
+                        CommandException.UNAVAILABLE, problems.isEmpty() ? failure : failure + ": " + problems));
+    }
+
+    private ClusterStatus queryMatchers() {
+        return queryNodes(config.listNodes(NodeId.Kind.MATCHER), STATUS_TIMEOUT);
+    }
+
+    private ClusterStatus queryNodes(List<NodeId> nodes, Duration timeout) {
+        List<CompletableFuture<NodeStatus>> replies = nodes.stream()
+                .map(node -> sendRequest(node, OperatorLinks.STATUS_COMMAND_ID, Requests.createQueryNode(), timeout)
+                        .handle((reply, failure) -> failure == null
+                                ? NodeStatus.decodeMessage(node, reply)
+                                : NodeStatus.createUnreachable(node, describeFailure(failure))))
+                .toList();
+        return new ClusterStatus(replies.stream().map(CompletableFuture::join).toList());
+    }
+
+    private void readItems(NodeId node, LongFunction<NodeRequest> pageRequest, Consumer<DirectBuffer> consumer) {
+        ResultPageDecoder page = new ResultPageDecoder();
+        DirectBuffer items = new UnsafeBuffer();
+        long cursor = 0;
+        do {
+            DirectBuffer reply = awaitReply(node, sendRequest(node, pageRequest.apply(cursor)));
+            if (Messages.getTemplateId(reply, 0) != ResultPageDecoder.TEMPLATE_ID) {
+                throw new CommandException(
+                        CommandException.UNAVAILABLE, node + " cannot serve the listing: " + readOutcome(reply));
+            }
+            page.wrapAndApplyHeader(reply, 0, new MessageHeaderDecoder()).wrapItems(items);
+            int offset = 0;
+            while (offset < items.capacity()) {
+                int length = items.getInt(offset, ByteOrder.LITTLE_ENDIAN);
+                consumer.accept(new UnsafeBuffer(items, offset + Messages.LENGTH_PREFIX_SIZE, length));
+                offset += Messages.LENGTH_PREFIX_SIZE + length;
+            }
+            cursor = page.nextCursor();
+        } while (cursor != 0);
+    }
+
+    /** The ID is random, because it passes through the log, where the commands of all operators meet. */
+    private CompletableFuture<DirectBuffer> sendRequest(NodeId node, NodeRequest request) {
+        return sendRequest(node, ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE), request, REQUEST_TIMEOUT);
+    }
+
+    private CompletableFuture<DirectBuffer> sendRequest(
+            NodeId node, long commandId, NodeRequest request, Duration timeout) {
+        CompletableFuture<DirectBuffer> reply = new CompletableFuture<>();
+        OperatorLinks.Request pending = new OperatorLinks.Request(commandId, request.encodeMessage(commandId), reply);
+        loop.execute(() -> links.addRequest(node, pending));
+        return reply.orTimeout(timeout.toNanos(), TimeUnit.NANOSECONDS);
+    }
+
+    private static DirectBuffer awaitReply(NodeId node, CompletableFuture<DirectBuffer> reply) {
+        try {
+            return reply.join();
+        } catch (CompletionException e) {
+            throw new CommandException(
+                    CommandException.UNAVAILABLE,
+                    "the request to " + node + " has no known outcome: " + describeFailure(e.getCause()));
+        }
+    }
+
+    private static CommandOutcome readOutcome(DirectBuffer reply) {
+        return new CommandResultDecoder()
+                .wrapAndApplyHeader(reply, 0, new MessageHeaderDecoder())
+                .outcome();
+    }
+
+    private static String describeFailure(@Nullable Throwable failure) {
+        return failure == null || failure instanceof TimeoutException
+                ? "no reply before the timeout"
+                : String.valueOf(failure.getMessage());
+    }
+}

@@ -1,0 +1,145 @@
+package io.holdfast.cli.operator;
+
+import io.holdfast.protocol.Messages;
+import io.holdfast.protocol.sbe.CancelFirmOrdersEncoder;
+import io.holdfast.protocol.sbe.CloseDayEncoder;
+import io.holdfast.protocol.sbe.DrainGatewayEncoder;
+import io.holdfast.protocol.sbe.ForceRecoveryEncoder;
+import io.holdfast.protocol.sbe.ListInstrumentsEncoder;
+import io.holdfast.protocol.sbe.ListReportsEncoder;
+import io.holdfast.protocol.sbe.ListSessionsEncoder;
+import io.holdfast.protocol.sbe.MessageHeaderEncoder;
+import io.holdfast.protocol.sbe.OperatorCommandEncoder;
+import io.holdfast.protocol.sbe.QueryNodeEncoder;
+import io.holdfast.protocol.sbe.SetMatcherAddressEncoder;
+import io.holdfast.protocol.sbe.SetSequenceNumbersEncoder;
+import io.holdfast.protocol.sbe.TakeSnapshotEncoder;
+import io.holdfast.protocol.sbe.TransferLeadershipEncoder;
+import java.util.function.ToIntBiFunction;
+import org.agrona.DirectBuffer;
+import org.agrona.ExpandableArrayBuffer;
+import org.agrona.MutableDirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** Encodes the operator's messages. Each buffer holds exactly one message. */
+public final class Requests {
+    /** A message to one node, which is encoded once its {@code commandId} is known. */
+    public interface NodeRequest {
+        DirectBuffer encodeMessage(long commandId);
+    }
+
+    private Requests() {}
+
+    /** Encodes a DefineSession or DefineInstrument; {@code encoder} takes a buffer and offset and returns the length. */
+    public static DirectBuffer encodeDefinition(ToIntBiFunction<MutableDirectBuffer, Integer> encoder) {
+        MutableDirectBuffer buffer = new ExpandableArrayBuffer();
+        int length = encoder.applyAsInt(buffer, 0);
+        return new UnsafeBuffer(buffer, 0, length);
+    }
+
+    public static DirectBuffer encodeCloseDay() {
+        return encodeMessage((buffer, header) -> new CloseDayEncoder()
+                .wrapAndApplyHeader(buffer, 0, header)
+                .scheduledTimeNs(0)
+                .limit());
+    }
+
+    public static DirectBuffer encodeCancelFirmOrders(String firm) {
+        return encodeMessage((buffer, header) -> new CancelFirmOrdersEncoder()
+                .wrapAndApplyHeader(buffer, 0, header)
+                .firm(firm)
+                .limit());
+    }
+
+    public static DirectBuffer encodeSetSequenceNumbers(int sessionId, long nextInbound, long nextOutbound) {
+        return encodeMessage((buffer, header) -> new SetSequenceNumbersEncoder()
+                .wrapAndApplyHeader(buffer, 0, header)
+                .sessionId(sessionId)
+                .nextInboundSeqNum(nextInbound)
+                .nextOutboundSeqNum(nextOutbound)
+                .limit());
+    }
+
+    public static NodeRequest createTakeSnapshot() {
+        return commandId -> encodeMessage((buffer, header) -> new TakeSnapshotEncoder()
+                .wrapAndApplyHeader(buffer, 0, header)
+                .commandId(commandId)
+                .limit());
+    }
+
+    public static NodeRequest createForceRecovery() {
+        return commandId -> encodeMessage((buffer, header) -> new ForceRecoveryEncoder()
+                .wrapAndApplyHeader(buffer, 0, header)
+                .commandId(commandId)
+                .limit());
+    }
+
+    public static NodeRequest createDrainGateway(boolean isDraining) {
+        return commandId -> encodeMessage((buffer, header) -> new DrainGatewayEncoder()
+                .wrapAndApplyHeader(buffer, 0, header)
+                .commandId(commandId)
+                .draining(Messages.toFlag(isDraining))
+                .limit());
+    }
+
+    public static NodeRequest createSetMatcherAddress(int matcherIndex, String ipAddress, int port) {
+        return commandId -> encodeMessage((buffer, header) -> new SetMatcherAddressEncoder()
+                .wrapAndApplyHeader(buffer, 0, header)
+                .commandId(commandId)
+                .matcherIndex(matcherIndex)
+                .port(port)
+                .ipAddress(ipAddress)
+                .limit());
+    }
+
+    static NodeRequest createTransferLeadership(int targetIndex) {
+        return commandId -> encodeMessage((buffer, header) -> new TransferLeadershipEncoder()
+                .wrapAndApplyHeader(buffer, 0, header)
+                .commandId(commandId)
+                .targetIndex(targetIndex)
+                .limit());
+    }
+
+    static NodeRequest createOperatorCommand(DirectBuffer command) {
+        return commandId -> encodeMessage((buffer, header) -> new OperatorCommandEncoder()
+                .wrapAndApplyHeader(buffer, 0, header)
+                .commandId(commandId)
+                .putPayload(command, 0, command.capacity())
+                .limit());
+    }
+
+    static NodeRequest createListSessions(long cursor) {
+        return commandId -> encodeMessage((buffer, header) -> new ListSessionsEncoder()
+                .wrapAndApplyHeader(buffer, 0, header)
+                .commandId(commandId)
+                .cursor(cursor)
+                .limit());
+    }
+
+    static NodeRequest createListInstruments(long cursor) {
+        return commandId -> encodeMessage((buffer, header) -> new ListInstrumentsEncoder()
+                .wrapAndApplyHeader(buffer, 0, header)
+                .commandId(commandId)
+                .cursor(cursor)
+                .limit());
+    }
+
+    static NodeRequest createListReports(int sessionId, long cursor) {
+        return commandId -> encodeMessage((buffer, header) -> new ListReportsEncoder()
+                .wrapAndApplyHeader(buffer, 0, header)
+                .commandId(commandId)
+                .cursor(cursor)
+                .sessionId(sessionId)
+                .limit());
+    }
+
+    static NodeRequest createQueryNode() {
+        return _ -> encodeMessage((buffer, header) ->
+                new QueryNodeEncoder().wrapAndApplyHeader(buffer, 0, header).limit());
+    }
+
+    /** {@code encoder} writes one message at offset 0 and returns its end. */
+    private static DirectBuffer encodeMessage(ToIntBiFunction<MutableDirectBuffer, MessageHeaderEncoder> encoder) {
+        return encodeDefinition((buffer, _) -> encoder.applyAsInt(buffer, new MessageHeaderEncoder()));
+    }
+}
