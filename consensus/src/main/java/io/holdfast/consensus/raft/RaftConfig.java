@@ -1,5 +1,6 @@
 package io.holdfast.consensus.raft;
 
+import io.holdfast.consensus.ReplicatedLog;
 import java.net.InetSocketAddress;
 import java.util.List;
 
@@ -72,6 +73,25 @@ public record RaftConfig(
         public static Timing ofMinTimeout(long minTimeoutNs) {
             return new Timing(minTimeoutNs / 5, minTimeoutNs, Math.max(400_000_000, 4 * minTimeoutNs));
         }
+
+        long getStatusIntervalNs() {
+            return 2 * minTimeoutNs;
+        }
+
+        /** Returns the silence after which a member counts as unreachable. */
+        long getContactTimeoutNs() {
+            return 12 * minTimeoutNs;
+        }
+
+        /** Returns how long a follower must do better than the leader before the leader yields. */
+        long getYieldTimeoutNs() {
+            return 20 * minTimeoutNs;
+        }
+
+        /** Returns how long restarted members wait for the absent ones before they proceed without them. */
+        long getAbsenceTimeoutNs() {
+            return 50 * minTimeoutNs;
+        }
     }
 
     /**
@@ -79,7 +99,7 @@ public record RaftConfig(
      *
      * @param maxEntryLength the longest entry that {@link RaftLog#propose} accepts
      * @param cacheBytes the size of the in-memory ring of recent entries, a power of two
-     * @param segmentBytes the size of one log file, a multiple of 4096
+     * @param segmentBytes the size of one log file, a multiple of 16384
      * @param snapshotThresholdBytes the log growth that starts a snapshot, unless the last snapshot is larger
      * @param snapshotBytesPerSecond the rate limit of a snapshot install
      */
@@ -89,9 +109,10 @@ public record RaftConfig(
             int segmentBytes,
             long snapshotThresholdBytes,
             long snapshotBytesPerSecond) {
-        public static final Sizes DEFAULT = new Sizes(256 << 10, 64 << 20, 64 << 20, 512L << 20, 200L << 20);
+        public static final Sizes DEFAULT =
+                new Sizes(ReplicatedLog.MAX_ENTRY_LENGTH, 64 << 20, 16 << 20, 512L << 20, 200L << 20);
 
         /** For simulations and warm-up: every limit is reached after a few hundred entries. */
-        public static final Sizes SMALL = new Sizes(8 << 10, 256 << 10, 128 << 10, 256 << 10, 200L << 20);
+        public static final Sizes SMALL = new Sizes(8 << 10, 256 << 10, 64 << 10, 256 << 10, 200L << 20);
     }
 }

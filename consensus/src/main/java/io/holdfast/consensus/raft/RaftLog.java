@@ -3,81 +3,308 @@ package io.holdfast.consensus.raft;
 import io.holdfast.consensus.ReplicatedLog;
 import io.holdfast.consensus.Role;
 import io.holdfast.consensus.StateMachine;
+import io.holdfast.consensus.snapshot.Applier;
+import io.holdfast.consensus.snapshot.SnapshotInstaller;
+import io.holdfast.consensus.snapshot.SnapshotManager;
+import io.holdfast.consensus.snapshot.SnapshotServer;
+import io.holdfast.consensus.storage.LogStore;
+import io.holdfast.consensus.storage.Snapshot;
+import io.holdfast.consensus.storage.StorageLimits;
+import io.holdfast.consensus.wire.MalformedMessageException;
+import io.holdfast.consensus.wire.Outbox;
+import io.holdfast.platform.Clock;
 import io.holdfast.platform.Environment;
+import io.holdfast.platform.NodeId;
+import io.holdfast.platform.Worker;
 import io.holdfast.platform.link.Link;
 import io.holdfast.platform.link.Transport;
 import org.agrona.DirectBuffer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** Constructor and method signatures only: the protocol follows in the next commit. */
-@SuppressWarnings("all")
+/** A single-threaded Raft. It connects the protocol's parts and runs them on the owner's event loop. */
 public final class RaftLog implements ReplicatedLog {
-    /** Reads the log's files and dials the members with a lower index. The first state machine call is in doWork. */
-    public RaftLog(RaftConfig config, Environment environment, Transport transport, StateMachine stateMachine) {}
+    private static final Logger LOG = LoggerFactory.getLogger(RaftLog.class);
 
+    private final RaftConfig config;
+    private final Environment environment;
+    private final Clock clock;
+    private final StateMachine stateMachine;
+    private final LogStore log;
+    private final Outbox outbox;
+    private final FailureDetector detector;
+    private final Replica replica;
+    private final Applier applier;
+    private final SnapshotManager snapshots;
+    private final SnapshotServer server;
+    private final SnapshotInstaller installer;
+    private final RecoveryGate gate;
+    private final Leader leader;
+    private final Follower follower;
+    private final Election election;
+    private final StatusBroadcaster broadcaster;
+    private final MessageDispatcher dispatcher;
+    private Role role = Role.RECOVERING;
+    private long publishedTerm = -1;
+    private int clientCount;
+
+    /**
+     * Recovers the log from disk, which blocks, and dials the members with a lower index. The state machine is first
+     * called after the constructor has returned.
+     *
+     * @throws IllegalStateException if the files have another format, or are corrupt and there is no other member
+     */
+    public RaftLog(RaftConfig config, Environment environment, Transport transport, StateMachine stateMachine) {
+        this.config = config;
+        this.environment = environment;
+        this.stateMachine = stateMachine;
+        clock = environment.getClock();
+        RaftConfig.Sizes sizes = config.sizes();
+        StorageLimits limits = new StorageLimits(sizes.maxEntryLength(), sizes.cacheBytes(), sizes.segmentBytes());
+        int memberCount = config.getMemberCount();
+        log = new LogStore(environment, limits, config.isNewCluster(), memberCount > 1);
+        outbox = new Outbox(memberCount);
+        applier = new Applier(log, stateMachine, clock);
+
+        Worker worker = environment.createWorker("raft-snapshot");
+        double staggerFactor = 1 + 0.5 * config.selfIndex() / memberCount;
+        snapshots = new SnapshotManager(
+                log,
+                applier,
+                stateMachine,
+                environment.getDisk(),
+                worker,
+                sizes.snapshotThresholdBytes(),
+                staggerFactor);
+        server = new SnapshotServer(log, snapshots, outbox, environment.getDisk(), worker, limits, memberCount);
+        installer = new SnapshotInstaller(
+                environment, log, snapshots, outbox, worker, limits, memberCount, sizes.snapshotBytesPerSecond());
+
+        long nowNs = clock.getNanoTime();
+        detector = new FailureDetector(config.timing(), nowNs);
+        replica = new Replica(config, log, outbox, detector);
+        gate = new RecoveryGate(replica, nowNs);
+        leader = new Leader(replica, applier, clock, limits.getChunkBytes());
+        follower = new Follower(replica, gate, installer, environment::stopNode);
+        election = new Election(replica, gate, leader, applier, environment.getRandom(), nowNs);
+        broadcaster = new StatusBroadcaster(replica, gate, election, applier);
+        dispatcher = new MessageDispatcher(replica, election, leader, follower, server, installer);
+        for (int member = 0; member < config.selfIndex(); member++) {
+            transport.dial(NodeId.ofMatcher(member), config.matcherAddresses().get(member), this);
+        }
+    }
+
+    /** Returns the silence after which this replica now suspects a leader. */
     public long getFailureTimeoutNs() {
-        return 0;
+        return detector.getTimeoutNs();
+    }
+
+    public long getLastIndex() {
+        return log.getLastIndex();
+    }
+
+    /** Returns the last entry of the current snapshot, or 0. */
+    public long getSnapshotIndex() {
+        return log.getSnapshot().index();
+    }
+
+    /** Discards this replica's log and state, and recovers them from its peers. Without peers it stops the node. */
+    public void reportCorruption(String description) {
+        log.reportCorruption(description);
     }
 
     @Override
     public boolean propose(DirectBuffer buffer, int offset, int length) {
-        return false;
+        if (length > config.sizes().maxEntryLength()) {
+            throw new IllegalArgumentException("length " + length + " exceeds maxEntryLength "
+                    + config.sizes().maxEntryLength());
+        }
+        return leader.isEstablished() && leader.propose(buffer, offset, length);
     }
 
     @Override
     public Role getRole() {
-        return Role.RECOVERING;
+        return role;
     }
 
     @Override
     public long getTerm() {
-        return 0;
+        return replica.getTerm();
     }
 
     @Override
     public int getLeaderIndex() {
-        return NO_NODE;
+        return replica.getLeaderIndex();
     }
 
     @Override
     public long getCommitIndex() {
-        return 0;
+        return log.getCommitIndex();
     }
 
     @Override
     public long getAppliedIndex() {
-        return 0;
+        return applier.getAppliedIndex();
     }
 
     @Override
     public boolean transferLeadership(int targetIndex) {
-        return false;
+        long nowNs = clock.getNanoTime();
+        environment.requestWakeUp(nowNs);
+        return leader.isEstablished()
+                && (targetIndex == config.selfIndex() || leader.startHandover(targetIndex, "it was asked to", nowNs));
     }
 
     @Override
-    public void setReachableClientCount(int clientCount) {}
-
-    @Override
-    public void onClientWitness(int clientIndex, long term, long index) {}
-
-    @Override
-    public void forceRecovery() {}
-
-    @Override
-    public void requestSnapshot() {}
-
-    @Override
-    public int doWork(long nowNs) {
-        return 0;
+    public void setReachableClientCount(int clientCount) {
+        this.clientCount = clientCount;
     }
 
     @Override
-    public void onLinkOpened(Link link) {}
+    public void onClientWitness(int clientIndex, long term, long index) {
+        gate.onWitness(clientIndex, term, index);
+    }
+
+    @Override
+    public void forceRecovery() {
+        gate.force();
+    }
+
+    @Override
+    public void requestSnapshot() {
+        snapshots.requestSnapshot();
+    }
+
+    @Override
+    public int doWork(long loopTimeNs) {
+        // Messages are stamped with the clock, which has moved since the loop read it.
+        long nowNs = clock.getNanoTime();
+        detector.tick(nowNs);
+        String corruption = log.pollCorruption();
+        if (corruption != null) {
+            discardData(corruption);
+        }
+        log.doWork(nowNs);
+        follower.acknowledgeEntries();
+        gate.doWork(nowNs);
+        election.doWork(nowNs);
+        int workCount = 0;
+        if (replica.isLeading()) {
+            leader.advanceCommitIndex();
+            workCount += leader.doWork(clientCount, nowNs);
+        }
+        publishRole();
+        workCount += applier.doWork();
+        long matchIndex = replica.isLeading() ? log.getDurableIndex() : follower.getDurableMatchIndex();
+        gate.onProgress(Math.min(matchIndex, applier.getAppliedIndex()));
+        publishRole();
+        broadcaster.doWork(clientCount, nowNs);
+        snapshots.doWork(leader.getNeededIndex(nowNs), server.isServing(nowNs));
+        installer.doWork(nowNs);
+        requestWakeUp(nowNs);
+        return workCount;
+    }
+
+    @Override
+    public void onLinkOpened(Link link) {
+        NodeId peer = link.getPeer();
+        if (peer.kind() != NodeId.Kind.MATCHER
+                || peer.index() < 0
+                || peer.index() >= config.getMemberCount()
+                || peer.index() == config.selfIndex()) {
+            link.close(peer + " is not another member of this cluster");
+            return;
+        }
+        outbox.setLink(peer.index(), link);
+        resetMember(peer.index());
+        broadcaster.requestBroadcast();
+    }
 
     @Override
     public boolean onMessage(Link link, DirectBuffer buffer, int offset, int length) {
-        return true;
+        if (!outbox.isCurrent(link)) {
+            return true;
+        }
+        int member = link.getPeer().index();
+        long nowNs = clock.getNanoTime();
+        detector.tick(nowNs);
+        detector.onMessage(member, replica.getTerm(), nowNs);
+        boolean isConsumed = true;
+        try {
+            isConsumed = dispatcher.dispatch(member, buffer, offset, length, nowNs);
+        } catch (MalformedMessageException e) {
+            LOG.warn("Closing the link to {}: {}", link.getPeer(), e.getMessage());
+            link.close("malformed message");
+            onLinkClosed(link, "malformed message");
+        }
+        publishRole();
+        return isConsumed;
     }
 
     @Override
-    public void onLinkClosed(Link link, String reason) {}
+    public void onLinkClosed(Link link, String reason) {
+        if (outbox.isCurrent(link)) {
+            outbox.setLink(link.getPeer().index(), null);
+            resetMember(link.getPeer().index());
+        }
+    }
+
+    /** Forgets all that {@code member} has said, since its next link may come from a process with another disk. */
+    private void resetMember(int member) {
+        replica.getPeer(member).clearStatus();
+        election.onLinkReset(member);
+        leader.onLinkReset(member, clock.getNanoTime());
+        follower.onLinkReset(member);
+        installer.onLinkClosed(member);
+    }
+
+    /** Continues as if restarted on an empty disk. Closing the links makes the peers forget this replica's promises. */
+    private void discardData(String corruption) {
+        if (config.getMemberCount() == 1) {
+            environment.stopNode(corruption + ", and there is no other replica");
+            return;
+        }
+        LOG.error("matcher-{} recovers from its peers, because {}", config.selfIndex(), corruption);
+        outbox.closeLinks("this replica discards its data");
+        for (Peer peer : replica.peers) {
+            resetMember(peer.index);
+        }
+        replica.suspectLeader(corruption);
+        election.abandon();
+        gate.close();
+        snapshots.replaceState(Snapshot.EMPTY, 0);
+    }
+
+    private void publishRole() {
+        Role newRole = computeRole();
+        if (newRole == role && replica.getTerm() == publishedTerm) {
+            return;
+        }
+        role = newRole;
+        publishedTerm = replica.getTerm();
+        stateMachine.onRoleChanged(role, publishedTerm);
+        if (role == Role.LEADER) {
+            election.logElection(clock.getNanoTime());
+        }
+    }
+
+    private Role computeRole() {
+        if (gate.isClosed()) {
+            return Role.RECOVERING;
+        }
+        if (leader.isEstablished()) {
+            return Role.LEADER;
+        }
+        return replica.isLeading() || replica.getState() == Replica.State.CAMPAIGNING ? Role.CANDIDATE : Role.FOLLOWER;
+    }
+
+    private void requestWakeUp(long nowNs) {
+        long wakeUpNs = detector.getNextTickNs();
+        if (replica.isLeading()) {
+            wakeUpNs = leader.getNextHeartbeatNs(nowNs);
+        } else if (replica.getState() != Replica.State.SUSPECTING) {
+            wakeUpNs = Math.min(wakeUpNs, detector.getDeadlineNs());
+        }
+        environment.requestWakeUp(wakeUpNs);
+    }
 }

@@ -1,0 +1,269 @@
+package io.holdfast.consensus.raft;
+
+import io.holdfast.consensus.ReplicatedLog;
+import io.holdfast.consensus.sbe.VoteRequestDecoder;
+import io.holdfast.consensus.snapshot.Applier;
+import io.holdfast.consensus.storage.HardState;
+import io.holdfast.consensus.storage.LogStore;
+import java.util.random.RandomGenerator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Decides when to suspect the leader and who campaigns, and counts and grants votes. The members' statuses serve as
+ * the pre-vote, so a replica raises its term only when a majority has offered it their votes.
+ */
+final class Election {
+    private static final Logger LOG = LoggerFactory.getLogger(Election.class);
+    private static final long NEVER = Long.MIN_VALUE;
+    private static final int MAX_FIT_APPLY_LAG = 1000;
+
+    /** Skips the terms that an absent member may have won with a vote that an old disk has forgotten. */
+    private static final int RECOVERY_TERM_STEP = 16;
+
+    private final Replica replica;
+    private final RaftConfig config;
+    private final LogStore log;
+    private final FailureDetector detector;
+    private final RecoveryGate gate;
+    private final Leader leader;
+    private final Applier applier;
+    private final RandomGenerator random;
+    private final LogPosition candidatePosition = new LogPosition();
+
+    private long campaignTerm;
+    private int grantedMembers;
+    private long pendingVoteTerm;
+    private long handoverTerm;
+    private long handoverIndex;
+    private long majoritySinceNs = NEVER;
+    private long fallbackDelayNs;
+
+    private long detectionNs;
+    private long suspicionStartNs;
+    private long campaignStartNs;
+    private long electedNs;
+
+    Election(Replica replica, RecoveryGate gate, Leader leader, Applier applier, RandomGenerator random, long nowNs) {
+        this.replica = replica;
+        this.gate = gate;
+        this.leader = leader;
+        this.applier = applier;
+        this.random = random;
+        config = replica.config;
+        log = replica.log;
+        detector = replica.detector;
+        suspicionStartNs = nowNs;
+    }
+
+    boolean offersVote() {
+        return replica.getState() == Replica.State.SUSPECTING && log.isVoteDurable() && canVote(replica.getTerm() + 1);
+    }
+
+    boolean isFitToLead(long nowNs) {
+        return log.getCommitIndex() - applier.getAppliedIndex() <= MAX_FIT_APPLY_LAG
+                && log.getWriteAgeNs(nowNs) < detector.getTimeoutNs();
+    }
+
+    void onStatus(Peer peer, long nowNs) {
+        if (replica.observeTerm(peer.term, nowNs)
+                && peer.index == replica.getLeaderIndex()
+                && peer.leaderIndex != peer.index) {
+            startSuspicion("the leader stepped down", nowNs);
+        }
+    }
+
+    void onVoteRequest(int member, VoteRequestDecoder request, long nowNs) {
+        long term = request.term();
+        if (!replica.observeTerm(term, nowNs)
+                || replica.getLeaderIndex() != ReplicatedLog.NO_NODE
+                || log.getHardState().votedFor() != HardState.NO_VOTE) {
+            return;
+        }
+        if (canVote(term)
+                && candidatePosition
+                        .set(request.lastTerm(), request.lastIndex())
+                        .covers(gate.getRequiredPosition())) {
+            log.setVote(member);
+            log.flush();
+            pendingVoteTerm = term;
+            replica.changeState(Replica.State.WAITING, ReplicatedLog.NO_NODE, "it voted");
+        } else {
+            // If a majority refuses, the next election need not wait for this one to time out.
+            startSuspicion("it refused the candidate", nowNs);
+        }
+    }
+
+    void onVoteGranted(int member, long term) {
+        if (term == campaignTerm) {
+            grantedMembers |= 1 << member;
+        }
+    }
+
+    /** The member may come back without its disk, and so without its vote. */
+    void onLinkReset(int member) {
+        grantedMembers &= ~(1 << member);
+    }
+
+    void onHandover(long term, long lastIndex) {
+        handoverTerm = term;
+        handoverIndex = lastIndex;
+    }
+
+    /** Ends the candidacy and withdraws a vote that is not yet sent. */
+    void abandon() {
+        campaignTerm = 0;
+        pendingVoteTerm = 0;
+    }
+
+    void doWork(long nowNs) {
+        if (replica.getLeaderIndex() == ReplicatedLog.NO_NODE) {
+            completeVotes(nowNs);
+        }
+        Replica.State state = replica.getState();
+        if (state == Replica.State.FOLLOWING) {
+            watchLeader(nowNs);
+        } else if (state == Replica.State.WAITING || state == Replica.State.CAMPAIGNING) {
+            if (!log.isVoteDurable()) {
+                detector.restartTimer(nowNs);
+            } else if (nowNs - detector.getDeadlineNs() >= 0) {
+                startSuspicion("the election timed out", nowNs);
+            }
+        }
+        if (offersVote() && hasMajorityOffer(nowNs)) {
+            considerCampaign(nowNs);
+        } else {
+            majoritySinceNs = NEVER;
+        }
+    }
+
+    /** Logs the phases of the election that this replica has won, now that its first entry is applied. */
+    void logElection(long nowNs) {
+        LOG.info(
+                "matcher-{} leads term {}: detection {} us, agreement {} us, vote {} us, first commit {} us",
+                config.selfIndex(),
+                replica.getTerm(),
+                detectionNs / 1000,
+                (campaignStartNs - suspicionStartNs) / 1000,
+                (electedNs - campaignStartNs) / 1000,
+                (nowNs - electedNs) / 1000);
+    }
+
+    private boolean canVote(long term) {
+        return gate.canVote(term) && !log.isSuspended();
+    }
+
+    /** A vote counts, for this replica or another, only once it is durable. */
+    private void completeVotes(long nowNs) {
+        long term = replica.getTerm();
+        if (term == 0 || !log.isVoteDurable() || log.isSuspended()) {
+            return;
+        }
+        if (pendingVoteTerm == term) {
+            pendingVoteTerm = 0;
+            replica.outbox.sendVoteGranted(log.getHardState().votedFor(), term);
+        } else if (campaignTerm == term
+                && 1 + Integer.bitCount(grantedMembers) >= config.getMajority()
+                && leader.tryStartTerm(nowNs)) {
+            campaignTerm = 0;
+            electedNs = nowNs;
+            gate.onLeaderLog(term, log.getLastIndex());
+        }
+    }
+
+    private void watchLeader(long nowNs) {
+        if (handoverTerm == replica.getTerm()) {
+            handoverTerm = 0;
+            if (handoverIndex == log.getLastIndex() && !gate.isClosed() && canVote(replica.getTerm() + 1)) {
+                detectionNs = 0;
+                suspicionStartNs = nowNs;
+                startCampaign(replica.getTerm() + 1, nowNs);
+                return;
+            }
+        }
+        // Joining another member's suspicion a little early makes all reports arrive together.
+        long silenceNs = detector.getSilenceNs(nowNs);
+        long timeoutNs = detector.getTimeoutNs();
+        if (silenceNs >= timeoutNs || (silenceNs >= timeoutNs * 3 / 4 && hasSuspectingPeer(nowNs))) {
+            detector.accuse(replica.getLeaderIndex(), replica.getTerm());
+            startSuspicion("the leader is silent", nowNs);
+        }
+    }
+
+    private void startSuspicion(String reason, long nowNs) {
+        detectionNs = detector.getSilenceNs(nowNs);
+        suspicionStartNs = nowNs;
+        replica.suspectLeader(reason);
+    }
+
+    private boolean isOffering(Peer peer, long nowNs) {
+        return peer.isHeard(nowNs) && peer.offersVote && peer.term == replica.getTerm();
+    }
+
+    private boolean hasSuspectingPeer(long nowNs) {
+        for (Peer peer : replica.peers) {
+            if (isOffering(peer, nowNs)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private boolean hasMajorityOffer(long nowNs) {
+        LogPosition last = replica.getLastPosition();
+        int offerCount = 1;
+        for (Peer peer : replica.peers) {
+            if (isOffering(peer, nowNs) && peer.hearsThisReplica && last.covers(peer.required)) {
+                offerCount++;
+            }
+        }
+        return offerCount >= config.getMajority() && last.covers(gate.getRequiredPosition());
+    }
+
+    /** The best-ranked member campaigns at once. Any other that can win does so after a random delay. */
+    private void considerCampaign(long nowNs) {
+        if (majoritySinceNs == NEVER) {
+            majoritySinceNs = nowNs;
+            fallbackDelayNs = detector.getTimeoutNs() + random.nextLong(2 * detector.getTimeoutNs());
+        }
+        boolean isBest = isFitToLead(nowNs);
+        boolean isReportMissing = false;
+        int heardCount = 1;
+        int recoveredCount = gate.isClosed() ? 0 : 1;
+        for (Peer peer : replica.peers) {
+            if (peer.isHeard(nowNs)) {
+                isBest &= !(isOffering(peer, nowNs) && outranksThisReplica(peer));
+                isReportMissing |= !peer.offersVote && !peer.isGated && peer.leaderIndex != peer.index;
+                heardCount++;
+                recoveredCount += peer.isGated ? 0 : 1;
+            }
+        }
+        long rankDelayNs = isReportMissing ? config.timing().heartbeatIntervalNs() : 0;
+        if (nowNs - majoritySinceNs >= (isBest ? rankDelayNs : fallbackDelayNs)) {
+            boolean mayReuseTerm = recoveredCount < config.getMajority()
+                    && heardCount < config.getMemberCount()
+                    && log.getLastIndex() > 0;
+            startCampaign(replica.getTerm() + (mayReuseTerm ? RECOVERY_TERM_STEP : 1), nowNs);
+        }
+    }
+
+    private boolean outranksThisReplica(Peer peer) {
+        LogPosition last = replica.getLastPosition();
+        return peer.isFitToLead
+                && peer.last.covers(last)
+                && (!last.covers(peer.last) || peer.index < config.selfIndex());
+    }
+
+    private void startCampaign(long term, long nowNs) {
+        log.advanceTerm(term);
+        log.setVote(config.selfIndex());
+        replica.outbox.broadcastVoteRequest(term, log.getLastTerm(), log.getLastIndex());
+        log.flush();
+        campaignTerm = term;
+        grantedMembers = 0;
+        campaignStartNs = nowNs;
+        majoritySinceNs = NEVER;
+        detector.startElectionTimer(nowNs);
+        replica.changeState(Replica.State.CAMPAIGNING, ReplicatedLog.NO_NODE, "it can win an election");
+    }
+}

@@ -1,0 +1,107 @@
+package io.holdfast.consensus.raft;
+
+import io.holdfast.consensus.ReplicatedLog;
+import io.holdfast.consensus.snapshot.Applier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides when a leader should yield, and to whom. It compares the leader with its followers and not with a fixed
+ * limit, because a new leader is no cure for a stall that all members share.
+ */
+final class HandoverPolicy {
+    private final Replica replica;
+    private final Applier applier;
+    private final ReplicationStream[] streams;
+    private final LagTimer diskLag = new LagTimer();
+    private final LagTimer applyLag = new LagTimer();
+    private long reachedMostClientsNs;
+
+    HandoverPolicy(Replica replica, Applier applier, ReplicationStream[] streams) {
+        this.replica = replica;
+        this.applier = applier;
+        this.streams = streams;
+    }
+
+    void reset(long nowNs) {
+        diskLag.restart(0, nowNs);
+        applyLag.restart(0, nowNs);
+        reachedMostClientsNs = nowNs;
+    }
+
+    /** Returns why the leader should hand over now, or null. */
+    @Nullable
+    String findReason(int clientCount, long nowNs) {
+        long followerAppliedIndex = 0;
+        int followerClientCount = -1;
+        for (ReplicationStream stream : streams) {
+            if (isEligible(stream, nowNs)) {
+                followerAppliedIndex = Math.max(followerAppliedIndex, stream.peer.appliedIndex);
+                followerClientCount = Math.max(followerClientCount, stream.peer.clientCount);
+            }
+        }
+        if (followerClientCount <= clientCount) {
+            reachedMostClientsNs = nowNs;
+        }
+        long limitNs = replica.config.timing().getYieldTimeoutNs();
+        long diskLagNs = diskLag.measureLagNs(replica.log.getDurableIndex(), replica.log.getCommitIndex(), nowNs);
+        long applyLagNs = applyLag.measureLagNs(applier.getAppliedIndex(), followerAppliedIndex, nowNs);
+        if (nowNs - reachedMostClientsNs > limitNs) {
+            return "a follower reaches more gateways";
+        }
+        // Otherwise the successor would hand leadership straight back.
+        if (followerClientCount < clientCount) {
+            return null;
+        }
+        if (diskLagNs > limitNs) {
+            return "its disk lags behind the followers'";
+        }
+        return applyLagNs > limitNs ? "its state machine lags behind a follower's" : null;
+    }
+
+    /** Returns {@code targetIndex} if it can lead, or for NO_NODE the follower with the most gateways and entries. */
+    @Nullable
+    ReplicationStream findSuccessor(int targetIndex, long nowNs) {
+        ReplicationStream best = null;
+        for (ReplicationStream stream : streams) {
+            if ((targetIndex == ReplicatedLog.NO_NODE || targetIndex == stream.peer.index)
+                    && isEligible(stream, nowNs)
+                    && (best == null || isBetter(stream, best))) {
+                best = stream;
+            }
+        }
+        return best;
+    }
+
+    private boolean isEligible(ReplicationStream stream, long nowNs) {
+        Peer peer = stream.peer;
+        return peer.isHeard(nowNs)
+                && peer.leaderIndex == replica.config.selfIndex()
+                && !peer.isGated
+                && peer.isFitToLead
+                && replica.log.isNearEnd(stream.getMatchIndex());
+    }
+
+    private static boolean isBetter(ReplicationStream stream, ReplicationStream other) {
+        return stream.peer.clientCount == other.peer.clientCount
+                ? stream.getMatchIndex() > other.getMatchIndex()
+                : stream.peer.clientCount > other.peer.clientCount;
+    }
+
+    /** Measures how long this replica takes to reach an index that others had reached. */
+    private static final class LagTimer {
+        private long targetIndex;
+        private long startNs;
+
+        void restart(long othersIndex, long nowNs) {
+            targetIndex = othersIndex;
+            startNs = nowNs;
+        }
+
+        long measureLagNs(long ownIndex, long othersIndex, long nowNs) {
+            if (ownIndex >= targetIndex) {
+                restart(othersIndex, nowNs);
+            }
+            return nowNs - startNs;
+        }
+    }
+}

@@ -1,0 +1,209 @@
+package io.holdfast.consensus.raft;
+
+import io.holdfast.consensus.ReplicatedLog;
+import io.holdfast.consensus.sbe.AppendAcceptedDecoder;
+import io.holdfast.consensus.sbe.AppendRejectedDecoder;
+import io.holdfast.consensus.snapshot.Applier;
+import io.holdfast.consensus.storage.LogStore;
+import io.holdfast.platform.Clock;
+import java.util.Arrays;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Appends, replicates and commits entries, hands leadership over, and steps down without a majority. */
+final class Leader {
+    private static final Logger LOG = LoggerFactory.getLogger(Leader.class);
+    private static final DirectBuffer EMPTY_PAYLOAD = new UnsafeBuffer(new byte[0]);
+
+    private final Replica replica;
+    private final RaftConfig config;
+    private final LogStore log;
+    private final Applier applier;
+    private final Clock clock;
+    private final ReplicationStream[] streams;
+    private final long[] durableIndexes;
+    private final HandoverPolicy handoverPolicy;
+    private long termStartIndex;
+    private long majorityContactNs;
+    private @Nullable ReplicationStream successor;
+    private long handoverDeadlineNs;
+    private boolean isHandoverSent;
+
+    Leader(Replica replica, Applier applier, Clock clock, int maxMessageBytes) {
+        this.replica = replica;
+        this.applier = applier;
+        this.clock = clock;
+        config = replica.config;
+        log = replica.log;
+        streams = Arrays.stream(replica.peers)
+                .map(peer -> new ReplicationStream(replica, peer, maxMessageBytes))
+                .toArray(ReplicationStream[]::new);
+        durableIndexes = new long[config.getMemberCount()];
+        handoverPolicy = new HandoverPolicy(replica, applier, streams);
+    }
+
+    /** Tells whether this replica leads and has applied an entry of its own term. */
+    boolean isEstablished() {
+        return replica.isLeading() && applier.getAppliedIndex() >= termStartIndex;
+    }
+
+    /** Appends the term's first entry and starts to lead, unless the log has no room yet. */
+    boolean tryStartTerm(long nowNs) {
+        if (!appendEntry(EMPTY_PAYLOAD, 0, 0)) {
+            return false;
+        }
+        termStartIndex = log.getLastIndex();
+        majorityContactNs = getRunningTimeNs(nowNs);
+        successor = null;
+        handoverPolicy.reset(nowNs);
+        replica.detector.onLeaderFound(nowNs);
+        replica.changeState(Replica.State.LEADING, config.selfIndex(), "a majority voted for it");
+        for (ReplicationStream stream : streams) {
+            LogPosition last = stream.peer.last;
+            // Starting where the follower's log ends saves the two round trips of a rejection and a probe.
+            boolean isRecentPrefix = log.hasEntry(last.getIndex(), last.getTerm()) && log.isNearEnd(last.getIndex());
+            stream.restart(isRecentPrefix ? last.getIndex() : termStartIndex - 1, nowNs);
+        }
+        replicate(nowNs);
+        return true;
+    }
+
+    boolean propose(DirectBuffer buffer, int offset, int length) {
+        if (successor != null || !log.isNearEnd(applier.getAppliedIndex()) || !appendEntry(buffer, offset, length)) {
+            return false;
+        }
+        replicate(clock.getNanoTime());
+        return true;
+    }
+
+    void onLinkReset(int member, long nowNs) {
+        getStream(member).restart(log.getLastIndex(), nowNs);
+    }
+
+    void onAccepted(int member, AppendAcceptedDecoder accepted) {
+        if (replica.isLeading() && accepted.term() == replica.getTerm()) {
+            getStream(member).onAccepted(accepted.streamId(), accepted.durableIndex());
+        }
+    }
+
+    void onRejected(int member, AppendRejectedDecoder rejected, long nowNs) {
+        if (replica.isLeading() && rejected.term() == replica.getTerm()) {
+            getStream(member).onRejected(rejected.streamId(), rejected.hintIndex(), nowNs);
+        }
+    }
+
+    /** Stops accepting entries and hands over to {@code targetIndex}, or to the best follower for NO_NODE. */
+    boolean startHandover(int targetIndex, String reason, long nowNs) {
+        if (successor != null) {
+            return targetIndex == ReplicatedLog.NO_NODE || targetIndex == successor.peer.index;
+        }
+        successor = handoverPolicy.findSuccessor(targetIndex, nowNs);
+        if (successor == null) {
+            return false;
+        }
+        isHandoverSent = false;
+        handoverDeadlineNs = nowNs + config.timing().getContactTimeoutNs();
+        LOG.info("matcher-{} hands over to matcher-{}: {}", config.selfIndex(), successor.peer.index, reason);
+        return true;
+    }
+
+    /** Returns the first entry that a reachable follower still needs. */
+    long getNeededIndex(long nowNs) {
+        long neededIndex = Long.MAX_VALUE;
+        for (ReplicationStream stream : streams) {
+            if (replica.isLeading() && stream.peer.isHeard(nowNs)) {
+                neededIndex = Math.min(neededIndex, stream.getNextIndex());
+            }
+        }
+        return neededIndex;
+    }
+
+    long getNextHeartbeatNs(long nowNs) {
+        long dueNs = nowNs + config.timing().heartbeatIntervalNs();
+        for (ReplicationStream stream : streams) {
+            dueNs = Math.min(dueNs, stream.getHeartbeatDueNs());
+        }
+        return dueNs;
+    }
+
+    /** Commits what any majority has made durable, with or without this replica. */
+    void advanceCommitIndex() {
+        for (int slot = 0; slot < streams.length; slot++) {
+            durableIndexes[slot] = streams[slot].getMatchIndex();
+        }
+        durableIndexes[streams.length] = log.getDurableIndex();
+        Arrays.sort(durableIndexes);
+        long majorityIndex = durableIndexes[durableIndexes.length - config.getMajority()];
+        if (majorityIndex >= termStartIndex) {
+            log.advanceCommitIndex(majorityIndex);
+        }
+    }
+
+    int doWork(int clientCount, long nowNs) {
+        int workCount = replicate(nowNs);
+        if (successor == null && isEstablished()) {
+            String reason = handoverPolicy.findReason(clientCount, nowNs);
+            if (reason != null) {
+                startHandover(ReplicatedLog.NO_NODE, reason, nowNs);
+            }
+        }
+        if (successor != null) {
+            continueHandover(successor, nowNs);
+        }
+        checkMajorityContact(nowNs);
+        return workCount;
+    }
+
+    private boolean appendEntry(DirectBuffer buffer, int offset, int length) {
+        long timestampNs = Math.max(clock.getEpochNanos(), log.getLastTimestampNs());
+        return log.append(replica.getTerm(), timestampNs, buffer, offset, length);
+    }
+
+    /** Sends before it writes, because a follower's copy has the longer way. */
+    private int replicate(long nowNs) {
+        int workCount = 0;
+        for (ReplicationStream stream : streams) {
+            workCount += stream.sendNext(nowNs);
+        }
+        log.flush();
+        return workCount;
+    }
+
+    /** The link keeps the order, so the Handover may follow the last entry without waiting for its acknowledgement. */
+    private void continueHandover(ReplicationStream target, long nowNs) {
+        if (nowNs - handoverDeadlineNs >= 0) {
+            LOG.warn("matcher-{} did not take over", target.peer.index);
+            successor = null;
+            handoverPolicy.reset(nowNs);
+        } else if (!isHandoverSent && target.hasSentAll()) {
+            isHandoverSent = replica.outbox.sendHandover(target.peer.index, replica.getTerm(), log.getLastIndex());
+        }
+    }
+
+    private void checkMajorityContact(long nowNs) {
+        int followerCount = 0;
+        for (Peer peer : replica.peers) {
+            if (peer.isHeard(nowNs) && peer.leaderIndex == config.selfIndex()) {
+                followerCount++;
+            }
+        }
+        // A status stays valid for the contact timeout. The extra wait lets a new or a stalled leader hear again.
+        long runningTimeNs = getRunningTimeNs(nowNs);
+        if (1 + followerCount >= config.getMajority()) {
+            majorityContactNs = runningTimeNs;
+        } else if (runningTimeNs - majorityContactNs > 4 * replica.detector.getTimeoutNs()) {
+            replica.suspectLeader("no majority follows it");
+        }
+    }
+
+    private long getRunningTimeNs(long nowNs) {
+        return nowNs - replica.detector.getStalledNs();
+    }
+
+    private ReplicationStream getStream(int member) {
+        return streams[replica.toPeerSlot(member)];
+    }
+}

@@ -1,0 +1,150 @@
+package io.holdfast.consensus.raft;
+
+import io.holdfast.consensus.sbe.AppendAcceptedDecoder;
+import io.holdfast.consensus.sbe.AppendDecoder;
+import io.holdfast.consensus.sbe.AppendRejectedDecoder;
+import io.holdfast.consensus.sbe.ChunkDecoder;
+import io.holdfast.consensus.sbe.ChunkRequestDecoder;
+import io.holdfast.consensus.sbe.HandoverDecoder;
+import io.holdfast.consensus.sbe.MessageHeaderDecoder;
+import io.holdfast.consensus.sbe.SnapshotOfferDecoder;
+import io.holdfast.consensus.sbe.SnapshotRefusalDecoder;
+import io.holdfast.consensus.sbe.SnapshotRequestDecoder;
+import io.holdfast.consensus.sbe.StatusDecoder;
+import io.holdfast.consensus.sbe.VoteGrantedDecoder;
+import io.holdfast.consensus.sbe.VoteRequestDecoder;
+import io.holdfast.consensus.snapshot.SnapshotInstaller;
+import io.holdfast.consensus.snapshot.SnapshotServer;
+import io.holdfast.consensus.wire.MalformedMessageException;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** Checks the framing of a member's message, decodes it and passes it to the part of the protocol that owns it. */
+final class MessageDispatcher {
+    private static final int BODY_OFFSET = MessageHeaderDecoder.ENCODED_LENGTH;
+
+    private final Replica replica;
+    private final Election election;
+    private final Leader leader;
+    private final Follower follower;
+    private final SnapshotServer server;
+    private final SnapshotInstaller installer;
+    private final UnsafeBuffer message = new UnsafeBuffer();
+    private final MessageHeaderDecoder header = new MessageHeaderDecoder();
+    private final StatusDecoder status = new StatusDecoder();
+    private final AppendDecoder append = new AppendDecoder();
+    private final AppendAcceptedDecoder accepted = new AppendAcceptedDecoder();
+    private final AppendRejectedDecoder rejected = new AppendRejectedDecoder();
+    private final VoteRequestDecoder voteRequest = new VoteRequestDecoder();
+    private final VoteGrantedDecoder voteGranted = new VoteGrantedDecoder();
+    private final HandoverDecoder handover = new HandoverDecoder();
+    private final SnapshotRequestDecoder snapshotRequest = new SnapshotRequestDecoder();
+    private final SnapshotOfferDecoder offer = new SnapshotOfferDecoder();
+    private final SnapshotRefusalDecoder refusal = new SnapshotRefusalDecoder();
+    private final ChunkRequestDecoder chunkRequest = new ChunkRequestDecoder();
+    private final ChunkDecoder chunk = new ChunkDecoder();
+
+    MessageDispatcher(
+            Replica replica,
+            Election election,
+            Leader leader,
+            Follower follower,
+            SnapshotServer server,
+            SnapshotInstaller installer) {
+        this.replica = replica;
+        this.election = election;
+        this.leader = leader;
+        this.follower = follower;
+        this.server = server;
+        this.installer = installer;
+    }
+
+    /** Returns false to leave the message unconsumed. Throws {@link MalformedMessageException}. */
+    boolean dispatch(int member, DirectBuffer buffer, int offset, int length, long nowNs) {
+        if (length < BODY_OFFSET) {
+            throw new MalformedMessageException("a message of " + length + " bytes has no header");
+        }
+        message.wrap(buffer, offset, length);
+        header.wrap(message, 0);
+        if (header.schemaId() != MessageHeaderDecoder.SCHEMA_ID
+                || header.version() != MessageHeaderDecoder.SCHEMA_VERSION) {
+            throw new MalformedMessageException(
+                    "a message has schema " + header.schemaId() + " version " + header.version() + ", expected schema "
+                            + MessageHeaderDecoder.SCHEMA_ID + " version " + MessageHeaderDecoder.SCHEMA_VERSION);
+        }
+        int blockLength = getBlockLength(header.templateId());
+        if (header.blockLength() != blockLength || length < BODY_OFFSET + blockLength) {
+            throw new MalformedMessageException("a message of template " + header.templateId() + " has a wrong length");
+        }
+        switch (header.templateId()) {
+            case AppendDecoder.TEMPLATE_ID -> {
+                return follower.onAppend(
+                        member, append.wrapAndApplyHeader(message, 0, header), message, append.limit(), length, nowNs);
+            }
+            case AppendAcceptedDecoder.TEMPLATE_ID ->
+                leader.onAccepted(member, accepted.wrapAndApplyHeader(message, 0, header));
+            case AppendRejectedDecoder.TEMPLATE_ID ->
+                leader.onRejected(member, rejected.wrapAndApplyHeader(message, 0, header), nowNs);
+            case StatusDecoder.TEMPLATE_ID -> {
+                Peer peer = replica.getPeer(member);
+                peer.onStatus(status.wrapAndApplyHeader(message, 0, header), replica.config.selfIndex(), nowNs);
+                election.onStatus(peer, nowNs);
+            }
+            case VoteRequestDecoder.TEMPLATE_ID ->
+                election.onVoteRequest(member, voteRequest.wrapAndApplyHeader(message, 0, header), nowNs);
+            case VoteGrantedDecoder.TEMPLATE_ID ->
+                election.onVoteGranted(
+                        member,
+                        voteGranted.wrapAndApplyHeader(message, 0, header).term());
+            case HandoverDecoder.TEMPLATE_ID ->
+                election.onHandover(
+                        handover.wrapAndApplyHeader(message, 0, header).term(), handover.lastIndex());
+            default -> dispatchSnapshotMessage(member, nowNs);
+        }
+        return true;
+    }
+
+    private void dispatchSnapshotMessage(int member, long nowNs) {
+        switch (header.templateId()) {
+            case SnapshotRequestDecoder.TEMPLATE_ID ->
+                server.onSnapshotRequest(member, snapshotRequest.wrapAndApplyHeader(message, 0, header), nowNs);
+            case ChunkRequestDecoder.TEMPLATE_ID ->
+                server.onChunkRequest(member, chunkRequest.wrapAndApplyHeader(message, 0, header), nowNs);
+            case SnapshotRefusalDecoder.TEMPLATE_ID ->
+                installer.onRefusal(
+                        member, refusal.wrapAndApplyHeader(message, 0, header).transferId());
+            case SnapshotOfferDecoder.TEMPLATE_ID -> {
+                // A leader of a lower term may lack entries that the snapshot holds.
+                replica.observeTerm(offer.wrapAndApplyHeader(message, 0, header).term(), nowNs);
+                installer.onOffer(member, offer.transferId(), message, offer.limit(), nowNs);
+            }
+            case ChunkDecoder.TEMPLATE_ID ->
+                installer.onChunk(
+                        member,
+                        chunk.wrapAndApplyHeader(message, 0, header),
+                        message,
+                        chunk.limit(),
+                        message.capacity() - chunk.limit(),
+                        nowNs);
+            default -> throw new IllegalStateException("template " + header.templateId() + " has no handler");
+        }
+    }
+
+    private static int getBlockLength(int templateId) {
+        return switch (templateId) {
+            case StatusDecoder.TEMPLATE_ID -> StatusDecoder.BLOCK_LENGTH;
+            case AppendDecoder.TEMPLATE_ID -> AppendDecoder.BLOCK_LENGTH;
+            case AppendAcceptedDecoder.TEMPLATE_ID -> AppendAcceptedDecoder.BLOCK_LENGTH;
+            case AppendRejectedDecoder.TEMPLATE_ID -> AppendRejectedDecoder.BLOCK_LENGTH;
+            case VoteRequestDecoder.TEMPLATE_ID -> VoteRequestDecoder.BLOCK_LENGTH;
+            case VoteGrantedDecoder.TEMPLATE_ID -> VoteGrantedDecoder.BLOCK_LENGTH;
+            case HandoverDecoder.TEMPLATE_ID -> HandoverDecoder.BLOCK_LENGTH;
+            case SnapshotRequestDecoder.TEMPLATE_ID -> SnapshotRequestDecoder.BLOCK_LENGTH;
+            case SnapshotOfferDecoder.TEMPLATE_ID -> SnapshotOfferDecoder.BLOCK_LENGTH;
+            case SnapshotRefusalDecoder.TEMPLATE_ID -> SnapshotRefusalDecoder.BLOCK_LENGTH;
+            case ChunkRequestDecoder.TEMPLATE_ID -> ChunkRequestDecoder.BLOCK_LENGTH;
+            case ChunkDecoder.TEMPLATE_ID -> ChunkDecoder.BLOCK_LENGTH;
+            default -> throw new MalformedMessageException("a message has the unknown template " + templateId);
+        };
+    }
+}

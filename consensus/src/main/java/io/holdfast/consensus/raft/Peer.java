@@ -1,0 +1,54 @@
+package io.holdfast.consensus.raft;
+
+import io.holdfast.consensus.ReplicatedLog;
+import io.holdfast.consensus.sbe.StatusDecoder;
+
+/** The latest Status that another member has sent on its current link. */
+final class Peer {
+    final int index;
+    final LogPosition last = new LogPosition();
+    final LogPosition required = new LogPosition();
+    long term;
+    long appliedIndex;
+    int clientCount;
+    int leaderIndex = ReplicatedLog.NO_NODE;
+    boolean hearsThisReplica;
+    boolean isGated;
+    boolean isReplacement;
+    boolean offersVote;
+    boolean isFitToLead;
+
+    private final long contactTimeoutNs;
+    private boolean hasStatus;
+    private long receivedNs;
+
+    Peer(int index, long contactTimeoutNs) {
+        this.index = index;
+        this.contactTimeoutNs = contactTimeoutNs;
+    }
+
+    void onStatus(StatusDecoder status, int selfIndex, long nowNs) {
+        term = status.term();
+        last.set(status.lastTerm(), status.lastIndex());
+        required.set(status.requiredTerm(), status.requiredIndex());
+        appliedIndex = status.appliedIndex();
+        clientCount = status.clientCount();
+        leaderIndex = status.leaderIndex();
+        hearsThisReplica = (status.heardMembers() & (1 << selfIndex)) != 0;
+        isGated = status.flags().isGated();
+        isReplacement = status.flags().isReplacement();
+        offersVote = status.flags().offersVote();
+        isFitToLead = status.flags().isFitToLead();
+        hasStatus = true;
+        receivedNs = nowNs;
+    }
+
+    void clearStatus() {
+        hasStatus = false;
+    }
+
+    /** Tells whether the status is recent. The other fields mean nothing otherwise. */
+    boolean isHeard(long nowNs) {
+        return hasStatus && nowNs - receivedNs < contactTimeoutNs;
+    }
+}

@@ -1,0 +1,99 @@
+package io.holdfast.consensus.raft;
+
+import io.holdfast.consensus.ReplicatedLog;
+import io.holdfast.consensus.storage.LogStore;
+import io.holdfast.consensus.wire.Outbox;
+import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The state that all parts of the protocol share, and its transitions. */
+final class Replica {
+    private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
+
+    enum State {
+        FOLLOWING,
+        /** Without a leader, and waiting for the outcome of an election. */
+        WAITING,
+        /** Without a leader, and ready for an election. */
+        SUSPECTING,
+        CAMPAIGNING,
+        LEADING
+    }
+
+    final RaftConfig config;
+    final LogStore log;
+    final Outbox outbox;
+    final FailureDetector detector;
+
+    /** The other members, in index order. */
+    final Peer[] peers;
+
+    private final LogPosition lastPosition = new LogPosition();
+    private State state = State.SUSPECTING;
+    private int leaderIndex = ReplicatedLog.NO_NODE;
+
+    Replica(RaftConfig config, LogStore log, Outbox outbox, FailureDetector detector) {
+        this.config = config;
+        this.log = log;
+        this.outbox = outbox;
+        this.detector = detector;
+        peers = IntStream.range(0, config.getMemberCount())
+                .filter(member -> member != config.selfIndex())
+                .mapToObj(member -> new Peer(member, config.timing().getContactTimeoutNs()))
+                .toArray(Peer[]::new);
+    }
+
+    /** Returns the index of {@code member} in {@link #peers}. */
+    int toPeerSlot(int member) {
+        return member < config.selfIndex() ? member : member - 1;
+    }
+
+    Peer getPeer(int member) {
+        return peers[toPeerSlot(member)];
+    }
+
+    State getState() {
+        return state;
+    }
+
+    boolean isLeading() {
+        return state == State.LEADING;
+    }
+
+    int getLeaderIndex() {
+        return leaderIndex;
+    }
+
+    long getTerm() {
+        return log.getHardState().term();
+    }
+
+    LogPosition getLastPosition() {
+        return lastPosition.set(log.getLastTerm(), log.getLastIndex());
+    }
+
+    /** Adopts {@code term} if it is higher. Returns whether it is the current term afterwards. */
+    boolean observeTerm(long term, long nowNs) {
+        if (term > getTerm()) {
+            log.advanceTerm(term);
+            detector.startElectionTimer(nowNs);
+            changeState(State.WAITING, ReplicatedLog.NO_NODE, "a member has a higher term");
+        }
+        return term == getTerm();
+    }
+
+    void suspectLeader(String reason) {
+        changeState(State.SUSPECTING, ReplicatedLog.NO_NODE, reason);
+    }
+
+    void changeState(State newState, int newLeaderIndex, String reason) {
+        if (state == State.LEADING) {
+            LOG.info("matcher-{} stops leading: {}", config.selfIndex(), reason);
+        } else if (LOG.isDebugEnabled()) {
+            LOG.debug("matcher-{} is {} in term {}: {}", config.selfIndex(), newState, getTerm(), reason);
+        }
+        state = newState;
+        leaderIndex = newLeaderIndex;
+    }
+}

@@ -1,0 +1,122 @@
+package io.holdfast.consensus.raft;
+
+import io.holdfast.consensus.storage.EntryRange;
+import io.holdfast.consensus.storage.LogReader;
+import io.holdfast.consensus.storage.LogStore;
+import io.holdfast.consensus.wire.MalformedMessageException;
+
+/**
+ * The leader's stream of entries to one follower. It sends ahead of the acknowledgements for as long as the link
+ * accepts data. After a rejection it probes with empty Appends until the logs match.
+ */
+final class ReplicationStream {
+    /** Leaves room in the link's buffer for the other messages, and bounds their delay. */
+    private static final int MAX_QUEUED_BYTES = 256 * 1024;
+
+    final Peer peer;
+
+    private final Replica replica;
+    private final LogStore log;
+    private final LogReader reader;
+    private final int maxMessageBytes;
+    private final EntryRange range = new EntryRange();
+    private long nextIndex;
+    private long matchIndex;
+    private int streamId;
+    private boolean isProbing;
+    private long heartbeatDueNs;
+
+    ReplicationStream(Replica replica, Peer peer, int maxMessageBytes) {
+        this.replica = replica;
+        this.peer = peer;
+        this.maxMessageBytes = maxMessageBytes;
+        log = replica.log;
+        reader = log.createReader();
+    }
+
+    long getMatchIndex() {
+        return matchIndex;
+    }
+
+    long getNextIndex() {
+        return nextIndex;
+    }
+
+    long getHeartbeatDueNs() {
+        return heartbeatDueNs;
+    }
+
+    boolean hasSentAll() {
+        return !isProbing && nextIndex > log.getLastIndex();
+    }
+
+    /** Forgets what the follower has acknowledged, since on a new link it may hold less. */
+    void restart(long previousIndex, long nowNs) {
+        matchIndex = 0;
+        isProbing = false;
+        reposition(previousIndex, nowNs);
+    }
+
+    void onAccepted(int acceptedStreamId, long durableIndex) {
+        if (durableIndex > log.getLastIndex()) {
+            throw new MalformedMessageException("AppendAccepted has durableIndex " + durableIndex + " past the log");
+        }
+        if (acceptedStreamId == streamId) {
+            isProbing = false;
+            matchIndex = Math.max(matchIndex, durableIndex);
+        }
+    }
+
+    void onRejected(int rejectedStreamId, long hintIndex, long nowNs) {
+        if (rejectedStreamId != streamId) {
+            return;
+        }
+        long previousIndex = Math.clamp(hintIndex, log.getBaseIndex(), log.getLastIndex());
+        matchIndex = 0;
+        if (!isProbing || previousIndex != nextIndex - 1) {
+            isProbing = true;
+            reposition(previousIndex, nowNs);
+        }
+    }
+
+    /** Sends at most one message, and returns 1 if it held entries. */
+    int sendNext(long nowNs) {
+        if (nextIndex <= log.getBaseIndex()) {
+            isProbing = true;
+            reposition(log.getBaseIndex(), nowNs);
+        }
+        boolean isHeartbeatDue = nowNs - heartbeatDueNs >= 0;
+        boolean hasRoom = replica.outbox.getQueuedBytes(peer.index) < MAX_QUEUED_BYTES;
+        boolean hasEntries = hasRoom
+                && !isProbing
+                && nextIndex <= log.getLastIndex()
+                && reader.read(nextIndex, maxMessageBytes, range);
+        if (hasEntries || isHeartbeatDue) {
+            heartbeatDueNs = nowNs + replica.config.timing().heartbeatIntervalNs();
+            if (hasRoom && sendAppend(hasEntries ? range.getLength() : 0) && hasEntries) {
+                nextIndex = range.getLastIndex() + 1;
+                return 1;
+            }
+        }
+        return 0;
+    }
+
+    private boolean sendAppend(int entriesLength) {
+        replica.outbox
+                .startAppend()
+                .term(replica.getTerm())
+                .previousIndex(nextIndex - 1)
+                .previousTerm(log.getEntryTerm(nextIndex - 1))
+                .commitIndex(log.getCommitIndex())
+                .baseIndex(log.getBaseIndex())
+                .lastIndex(log.getLastIndex())
+                .streamId(streamId);
+        return replica.outbox.sendAppend(peer.index, range.getBuffer(), range.getOffset(), entriesLength);
+    }
+
+    private void reposition(long previousIndex, long nowNs) {
+        nextIndex = previousIndex + 1;
+        streamId = (streamId + 1) & Integer.MAX_VALUE;
+        heartbeatDueNs = nowNs;
+    }
+}

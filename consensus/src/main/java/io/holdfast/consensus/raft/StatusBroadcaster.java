@@ -1,0 +1,69 @@
+package io.holdfast.consensus.raft;
+
+import io.holdfast.consensus.snapshot.Applier;
+
+/** Tells every member this replica's status: at once when a decision depends on the change, and periodically. */
+final class StatusBroadcaster {
+    private final Replica replica;
+    private final RecoveryGate gate;
+    private final Election election;
+    private final Applier applier;
+    private long sentNs;
+    private long sentTerm;
+    private int sentSummary;
+    private boolean isDue = true;
+
+    StatusBroadcaster(Replica replica, RecoveryGate gate, Election election, Applier applier) {
+        this.replica = replica;
+        this.gate = gate;
+        this.election = election;
+        this.applier = applier;
+    }
+
+    void requestBroadcast() {
+        isDue = true;
+    }
+
+    void doWork(int clientCount, long nowNs) {
+        int heardMembers = 0;
+        for (Peer peer : replica.peers) {
+            heardMembers |= peer.isHeard(nowNs) ? 1 << peer.index : 0;
+        }
+        int summary = (heardMembers << 16)
+                | ((replica.getLeaderIndex() + 1) << 8)
+                | (gate.isClosed() ? 2 : 0)
+                | (election.offersVote() ? 1 : 0);
+        if (isDue
+                || summary != sentSummary
+                || replica.getTerm() != sentTerm
+                || nowNs - sentNs >= replica.config.timing().getStatusIntervalNs()) {
+            broadcast(heardMembers, clientCount, nowNs);
+            isDue = false;
+            sentNs = nowNs;
+            sentTerm = replica.getTerm();
+            sentSummary = summary;
+        }
+    }
+
+    private void broadcast(int heardMembers, int clientCount, long nowNs) {
+        LogPosition required = gate.getRequiredPosition();
+        replica.outbox
+                .startStatus()
+                .term(replica.getTerm())
+                .lastTerm(replica.log.getLastTerm())
+                .lastIndex(replica.log.getLastIndex())
+                .requiredTerm(required.getTerm())
+                .requiredIndex(required.getIndex())
+                .appliedIndex(applier.getAppliedIndex())
+                .clientCount(clientCount)
+                .leaderIndex((byte) replica.getLeaderIndex())
+                .heardMembers((short) heardMembers)
+                .flags()
+                .clear()
+                .isGated(gate.isClosed())
+                .isReplacement(gate.isReplacement())
+                .offersVote(election.offersVote())
+                .isFitToLead(election.isFitToLead(nowNs));
+        replica.outbox.broadcastStatus();
+    }
+}

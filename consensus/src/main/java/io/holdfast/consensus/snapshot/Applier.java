@@ -1,0 +1,92 @@
+package io.holdfast.consensus.snapshot;
+
+import io.holdfast.consensus.StateMachine;
+import io.holdfast.consensus.storage.Entries;
+import io.holdfast.consensus.storage.EntryRange;
+import io.holdfast.consensus.storage.LogReader;
+import io.holdfast.consensus.storage.LogStore;
+import io.holdfast.consensus.storage.Snapshot;
+import io.holdfast.platform.Clock;
+import java.util.List;
+import org.agrona.DirectBuffer;
+
+/** Passes committed entries to the state machine in bounded steps. */
+public final class Applier {
+    private static final int MAX_ENTRIES_PER_STEP = 64;
+    private static final long MAX_STEP_NS = 200_000;
+
+    private final LogStore log;
+    private final LogReader reader;
+    private final StateMachine stateMachine;
+    private final Clock clock;
+    private final EntryRange range = new EntryRange();
+    private long appliedIndex;
+    private long appliedTerm;
+    private long appliedTimestampNs;
+    private boolean isRunning;
+    private boolean isEntryUnfinished;
+
+    public Applier(LogStore log, StateMachine stateMachine, Clock clock) {
+        this.log = log;
+        this.stateMachine = stateMachine;
+        this.clock = clock;
+        reader = log.createReader();
+    }
+
+    /** Returns 0 while the state machine holds no usable state. */
+    public long getAppliedIndex() {
+        return appliedIndex;
+    }
+
+    public int doWork() {
+        if (!isRunning || appliedIndex >= log.getCommitIndex()) {
+            return 0;
+        }
+        long startNs = clock.getNanoTime();
+        int stepCount = 0;
+        while (appliedIndex < log.getCommitIndex() && reader.read(appliedIndex + 1, 0, range)) {
+            applyEntry(range.getBuffer(), range.getOffset());
+            if (++stepCount == MAX_ENTRIES_PER_STEP
+                    || isEntryUnfinished
+                    || clock.getNanoTime() - startNs > MAX_STEP_NS) {
+                break;
+            }
+        }
+        return stepCount;
+    }
+
+    private void applyEntry(DirectBuffer buffer, int offset) {
+        long term = Entries.getTerm(buffer, offset);
+        long timestampNs = Entries.getTimestampNs(buffer, offset);
+        int length = Entries.getPayloadLength(buffer, offset);
+        isEntryUnfinished = !stateMachine.applyEntry(
+                appliedIndex + 1, term, timestampNs, buffer, offset + Entries.HEADER_LENGTH, length);
+        if (!isEntryUnfinished) {
+            appliedIndex++;
+            appliedTerm = term;
+            appliedTimestampNs = timestampNs;
+        }
+    }
+
+    void start(Snapshot restored) {
+        appliedIndex = restored.index();
+        appliedTerm = restored.term();
+        appliedTimestampNs = restored.timestampNs();
+        isEntryUnfinished = false;
+        isRunning = true;
+    }
+
+    void stop() {
+        isRunning = false;
+        appliedIndex = 0;
+    }
+
+    boolean isBetweenEntries() {
+        return isRunning && !isEntryUnfinished;
+    }
+
+    /** Returns a snapshot of the current position that has no extents yet. */
+    Snapshot describePosition() {
+        return new Snapshot(appliedIndex, appliedTerm, appliedTimestampNs, List.of());
+    }
+}

@@ -1,0 +1,58 @@
+package io.holdfast.consensus.snapshot;
+
+import io.holdfast.consensus.storage.Snapshot;
+import io.holdfast.platform.Disk;
+import io.holdfast.platform.DiskFile;
+import java.util.Set;
+import java.util.TreeSet;
+
+/** The directory that holds a snapshot's files while they are downloaded. Every instance method blocks. */
+final class StagingArea {
+    private static final String DIRECTORY = "incoming";
+
+    private final Disk disk;
+
+    StagingArea(Disk disk) {
+        this.disk = disk;
+    }
+
+    DiskFile openFile(long transferId, int extentIndex) {
+        return disk.openDirectFile(getPath(transferId, extentIndex));
+    }
+
+    void sync() {
+        disk.syncDirectory(DIRECTORY);
+        disk.syncDirectory("");
+    }
+
+    /** Moves the files of a transfer to their paths, and deletes all others. It can be repeated after a crash. */
+    void moveIntoState(long transferId, Snapshot snapshot) {
+        Set<String> directories = new TreeSet<>();
+        for (int extentIndex = 0;
+                transferId != 0 && extentIndex < snapshot.extents().size();
+                extentIndex++) {
+            String path = snapshot.extents().get(extentIndex).path();
+            if (disk.hasFile(getPath(transferId, extentIndex))) {
+                disk.renameFile(getPath(transferId, extentIndex), path);
+            }
+            for (int end = path.indexOf('/'); end > 0 && disk.hasFile(path); end = path.indexOf('/', end + 1)) {
+                directories.add(path.substring(0, end));
+            }
+        }
+        directories.forEach(disk::syncDirectory);
+        if (transferId != 0) {
+            sync();
+        }
+        clear();
+    }
+
+    void clear() {
+        for (String name : disk.listFiles(DIRECTORY)) {
+            disk.deleteFile(DIRECTORY + "/" + name);
+        }
+    }
+
+    private static String getPath(long transferId, int extentIndex) {
+        return DIRECTORY + "/" + Long.toHexString(transferId) + "-" + extentIndex;
+    }
+}

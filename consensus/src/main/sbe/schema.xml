@@ -1,0 +1,160 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" package="io.holdfast.consensus.sbe" id="2" version="1"
+                   byteOrder="littleEndian">
+  <types>
+    <composite name="messageHeader">
+      <type name="blockLength" primitiveType="uint16"/>
+      <type name="templateId" primitiveType="uint16"/>
+      <type name="schemaId" primitiveType="uint16"/>
+      <type name="version" primitiveType="uint16"/>
+    </composite>
+    <composite name="groupSizeEncoding">
+      <type name="blockLength" primitiveType="uint16"/>
+      <type name="numInGroup" primitiveType="uint16"/>
+    </composite>
+    <composite name="Text">
+      <type name="length" primitiveType="uint8"/>
+      <type name="varData" primitiveType="uint8" length="0" characterEncoding="UTF-8"/>
+    </composite>
+    <!-- Precedes the payload of an entry, in memory, on the wire and on disk. -->
+    <composite name="EntryHeader">
+      <type name="index" primitiveType="int64"/>
+      <type name="term" primitiveType="int64"/>
+      <type name="timestampNs" primitiveType="int64"/>
+      <type name="payloadLength" primitiveType="int32"/>
+    </composite>
+    <!-- Starts one write of the log, at a block boundary. The CRC-32C covers all later fields and the entries. -->
+    <composite name="BatchHeader">
+      <type name="checksum" primitiveType="int32"/>
+      <type name="entriesLength" primitiveType="int32"/>
+      <type name="logId" primitiveType="int64"/>
+      <type name="position" primitiveType="int64"/>
+      <type name="term" primitiveType="int64"/>
+      <type name="commitIndex" primitiveType="int64"/>
+      <type name="votedFor" primitiveType="int8"/>
+      <type name="isReplacement" primitiveType="int8"/>
+    </composite>
+    <set name="StatusFlags" encodingType="uint8">
+      <choice name="isGated">0</choice>
+      <!-- Started on an empty disk and has not caught up since. -->
+      <choice name="isReplacement">1</choice>
+      <!-- Has no leader, and would vote for a log that covers requiredTerm and requiredIndex: a pre-vote. -->
+      <choice name="offersVote">2</choice>
+      <!-- Its disk and its state machine are current enough for it to lead without delay. -->
+      <choice name="isFitToLead">3</choice>
+    </set>
+  </types>
+
+  <!-- Sent to every member on a change and periodically. -->
+  <sbe:message name="Status" id="1">
+    <field name="term" id="1" type="int64"/>
+    <field name="lastTerm" id="2" type="int64"/>
+    <field name="lastIndex" id="3" type="int64"/>
+    <field name="requiredTerm" id="4" type="int64"/>
+    <field name="requiredIndex" id="5" type="int64"/>
+    <field name="appliedIndex" id="6" type="int64"/>
+    <field name="clientCount" id="7" type="int32"/>
+    <field name="leaderIndex" id="8" type="int8"/>
+    <field name="heardMembers" id="9" type="uint8" description="One bit per member whose Status arrived recently"/>
+    <field name="flags" id="10" type="StatusFlags"/>
+  </sbe:message>
+
+  <!-- Entries fill the rest of the message. Without any it is a heartbeat. -->
+  <sbe:message name="Append" id="2">
+    <field name="term" id="1" type="int64"/>
+    <field name="previousIndex" id="2" type="int64"/>
+    <field name="previousTerm" id="3" type="int64"/>
+    <field name="commitIndex" id="4" type="int64"/>
+    <field name="baseIndex" id="5" type="int64" description="The leader holds only the entries after this one"/>
+    <field name="lastIndex" id="6" type="int64"/>
+    <field name="streamId" id="7" type="int32" description="Changes whenever the leader repositions this follower"/>
+  </sbe:message>
+
+  <sbe:message name="AppendAccepted" id="3">
+    <field name="term" id="1" type="int64"/>
+    <field name="durableIndex" id="2" type="int64"/>
+    <field name="streamId" id="3" type="int32"/>
+  </sbe:message>
+
+  <sbe:message name="AppendRejected" id="4">
+    <field name="term" id="1" type="int64"/>
+    <field name="hintIndex" id="2" type="int64" description="The previousIndex to try next"/>
+    <field name="streamId" id="3" type="int32"/>
+  </sbe:message>
+
+  <sbe:message name="VoteRequest" id="5">
+    <field name="term" id="1" type="int64"/>
+    <field name="lastTerm" id="2" type="int64"/>
+    <field name="lastIndex" id="3" type="int64"/>
+  </sbe:message>
+
+  <sbe:message name="VoteGranted" id="6">
+    <field name="term" id="1" type="int64"/>
+  </sbe:message>
+
+  <!-- Asks a follower to start an election at once, if its log ends at lastIndex. -->
+  <sbe:message name="Handover" id="7">
+    <field name="term" id="1" type="int64"/>
+    <field name="lastIndex" id="2" type="int64"/>
+  </sbe:message>
+
+  <sbe:message name="SnapshotRequest" id="8">
+    <field name="transferId" id="1" type="int64"/>
+    <field name="minIndex" id="2" type="int64"/>
+  </sbe:message>
+
+  <!-- A Manifest message fills the rest. -->
+  <sbe:message name="SnapshotOffer" id="9">
+    <field name="term" id="1" type="int64"/>
+    <field name="transferId" id="2" type="int64"/>
+  </sbe:message>
+
+  <!-- Answers a SnapshotRequest or a ChunkRequest that the member cannot serve. -->
+  <sbe:message name="SnapshotRefusal" id="10">
+    <field name="transferId" id="1" type="int64"/>
+  </sbe:message>
+
+  <sbe:message name="ChunkRequest" id="11">
+    <field name="transferId" id="1" type="int64"/>
+    <field name="position" id="2" type="int64"/>
+    <field name="extentIndex" id="3" type="int32"/>
+    <field name="length" id="4" type="int32"/>
+  </sbe:message>
+
+  <!-- The bytes fill the rest. Chunks arrive in the order of their requests. -->
+  <sbe:message name="Chunk" id="12">
+    <field name="transferId" id="1" type="int64"/>
+    <field name="position" id="2" type="int64"/>
+    <field name="extentIndex" id="3" type="int32"/>
+    <field name="checksum" id="4" type="int32"/>
+  </sbe:message>
+
+  <!-- One write of the log, without a message header. Further entries follow the first one's payload. -->
+  <sbe:message name="Batch" id="19">
+    <field name="header" id="1" type="BatchHeader"/>
+    <field name="firstEntry" id="2" type="EntryHeader"/>
+  </sbe:message>
+
+  <sbe:message name="Manifest" id="20">
+    <field name="index" id="1" type="int64"/>
+    <field name="term" id="2" type="int64"/>
+    <field name="timestampNs" id="3" type="int64"/>
+    <group name="extents" id="4">
+      <field name="length" id="5" type="int64"/>
+      <data name="path" id="6" type="Text"/>
+    </group>
+  </sbe:message>
+
+  <!-- The checkpoint file holds a CRC-32C, this message and a Manifest message. -->
+  <sbe:message name="Checkpoint" id="21">
+    <field name="logId" id="1" type="int64"/>
+    <field name="startPosition" id="2" type="int64"/>
+    <field name="baseIndex" id="3" type="int64"/>
+    <field name="baseTerm" id="4" type="int64"/>
+    <field name="transferId" id="5" type="int64"/>
+    <field name="term" id="6" type="int64"/>
+    <field name="segmentBytes" id="7" type="int32"/>
+    <field name="votedFor" id="8" type="int8"/>
+    <field name="isReplacement" id="9" type="int8"/>
+  </sbe:message>
+</sbe:messageSchema>

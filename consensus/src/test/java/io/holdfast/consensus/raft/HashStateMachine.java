@@ -1,0 +1,151 @@
+package io.holdfast.consensus.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.holdfast.consensus.Role;
+import io.holdfast.consensus.StateMachine;
+import io.holdfast.platform.Disk;
+import io.holdfast.platform.DiskFile;
+import io.holdfast.platform.Environment;
+import io.holdfast.platform.FileExtent;
+import io.holdfast.platform.Worker;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.agrona.DirectBuffer;
+
+/** Folds the entries into one hash. Its snapshot is a file of several chunks, derived from that hash, and an empty file. */
+final class HashStateMachine implements StateMachine {
+    private static final int SNAPSHOT_BYTES = 50_001;
+    private static final String EMPTY_FILE = STATE_DIRECTORY + "/empty";
+
+    private final int member;
+    private final CommitHistory history;
+    private final Disk disk;
+    private final Worker worker;
+    private final RandomGenerator random;
+    private boolean isLoaded;
+    private long appliedIndex;
+    private long hash;
+    boolean isStuck;
+
+    HashStateMachine(int member, CommitHistory history, Environment environment) {
+        this.member = member;
+        this.history = history;
+        disk = environment.getDisk();
+        worker = environment.createWorker("state");
+        random = environment.getRandom();
+    }
+
+    @Override
+    public boolean applyEntry(long index, long term, long timestampNs, DirectBuffer buffer, int offset, int length) {
+        if (!isLoaded || index != appliedIndex + 1) {
+            throw new AssertionError("entry " + index + " after " + appliedIndex + ", isLoaded=" + isLoaded);
+        }
+        if (isStuck || random.nextInt(20) == 0) {
+            return false;
+        }
+        hash = (hash * 31 + term) * 31 + timestampNs;
+        for (int i = 0; i < length; i++) {
+            hash = hash * 31 + buffer.getByte(offset + i);
+        }
+        appliedIndex = index;
+        history.recordEntry(index, term, timestampNs, hash);
+        return true;
+    }
+
+    @Override
+    public void onRoleChanged(Role role, long term) {
+        if (role == Role.LEADER) {
+            history.recordLeader(term, member);
+        }
+    }
+
+    @Override
+    public void startSnapshot(long index, Consumer<List<FileExtent>> onDurable) {
+        assertThat(index).isEqualTo(appliedIndex);
+        String path = STATE_DIRECTORY + "/snapshot-" + index;
+        ByteBuffer content = createContent(index, hash);
+        submitTask(
+                () -> {
+                    try (DiskFile file = disk.openFile(path);
+                            DiskFile emptyFile = disk.openFile(EMPTY_FILE)) {
+                        file.write(content, 0);
+                        file.sync();
+                        emptyFile.sync();
+                    }
+                    disk.syncDirectory(STATE_DIRECTORY);
+                },
+                () -> onDurable.accept(List.of(new FileExtent(path, SNAPSHOT_BYTES), new FileExtent(EMPTY_FILE, 0))));
+    }
+
+    @Override
+    public void retainSnapshot(List<FileExtent> snapshot) {
+        submitTask(() -> deleteOtherFiles(snapshot), () -> {});
+    }
+
+    @Override
+    public void discardState(Runnable onDiscarded) {
+        isLoaded = false;
+        submitTask(() -> {}, onDiscarded);
+    }
+
+    @Override
+    public void restoreSnapshot(List<FileExtent> snapshot, Consumer<Boolean> onRestored) {
+        assertThat(isLoaded).isFalse();
+        submitTask(() -> deleteOtherFiles(snapshot), () -> {
+            appliedIndex = 0;
+            hash = 0;
+            isLoaded = snapshot.isEmpty() || loadSnapshot(snapshot);
+            onRestored.accept(isLoaded);
+        });
+    }
+
+    private boolean loadSnapshot(List<FileExtent> snapshot) {
+        if (!snapshot.stream().allMatch(extent -> disk.hasFile(extent.path()))) {
+            return false;
+        }
+        ByteBuffer content = ByteBuffer.allocate(SNAPSHOT_BYTES);
+        try (DiskFile file = disk.openFile(snapshot.getFirst().path())) {
+            file.read(content, 0);
+        }
+        appliedIndex = content.getLong(0);
+        hash = content.getLong(Long.BYTES);
+        if (!content.flip().equals(createContent(appliedIndex, hash))) {
+            return false;
+        }
+        history.checkState(appliedIndex, hash);
+        return true;
+    }
+
+    private void deleteOtherFiles(List<FileExtent> snapshot) {
+        for (String name : disk.listFiles(STATE_DIRECTORY)) {
+            String path = STATE_DIRECTORY + "/" + name;
+            if (snapshot.stream().noneMatch(extent -> extent.path().equals(path))) {
+                disk.deleteFile(path);
+            }
+        }
+    }
+
+    private static ByteBuffer createContent(long index, long stateHash) {
+        byte[] bytes = new byte[SNAPSHOT_BYTES];
+        new SplittableRandom(index ^ stateHash).nextBytes(bytes);
+        return ByteBuffer.wrap(bytes).putLong(0, index).putLong(Long.BYTES, stateHash);
+    }
+
+    private void submitTask(Runnable work, Runnable continuation) {
+        worker.submit(new Worker.Task() {
+            @Override
+            public void run() {
+                work.run();
+            }
+
+            @Override
+            public void onComplete() {
+                continuation.run();
+            }
+        });
+    }
+}
