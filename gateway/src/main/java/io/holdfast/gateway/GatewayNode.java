@@ -3,6 +3,7 @@ package io.holdfast.gateway;
 import io.holdfast.config.ClusterConfig;
 import io.holdfast.config.GatewayConfig;
 import io.holdfast.config.Metrics;
+import io.holdfast.config.TlsSettings;
 import io.holdfast.gateway.cluster.ClusterClient;
 import io.holdfast.gateway.cluster.ClusterListener;
 import io.holdfast.gateway.journal.RecordStream;
@@ -16,10 +17,12 @@ import io.holdfast.platform.Agent;
 import io.holdfast.platform.DataDirectory;
 import io.holdfast.platform.Disk;
 import io.holdfast.platform.Environment;
+import io.holdfast.platform.Network;
 import io.holdfast.platform.NodeId;
 import io.holdfast.platform.link.Link;
 import io.holdfast.platform.link.LinkTransport;
 import io.holdfast.platform.link.Transport;
+import io.holdfast.platform.tls.TlsNetwork;
 import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.NodeState;
 import org.agrona.DirectBuffer;
@@ -70,7 +73,7 @@ public final class GatewayNode implements Agent {
         GatewayConfig addresses = config.gateways().get(index);
         transport.listen(
                 addresses.getAdminBindAddress(), new OperatorService(context, logons, transport, matcherCount));
-        environment.getNetwork().listen(addresses.getFixBindAddress(), logons::acceptConnection);
+        createFixNetwork(config.fixTls(), environment).listen(addresses.getFixBindAddress(), logons::acceptConnection);
         for (int matcherIndex = 0; matcherIndex < matcherCount; matcherIndex++) {
             transport.dial(
                     NodeId.ofMatcher(matcherIndex),
@@ -117,6 +120,10 @@ public final class GatewayNode implements Agent {
         finishShutdownIfDue(nowNs);
         context.expireTime();
         return workCount;
+    }
+
+    private static Network createFixNetwork(@Nullable TlsSettings tls, Environment environment) {
+        return tls == null ? environment.getNetwork() : new TlsNetwork(environment, tls.createContext(), false);
     }
 
     private void publishState(long nowNs) {
