@@ -1,0 +1,78 @@
+package io.holdfast.matcher;
+
+import io.holdfast.config.ClusterConfig;
+import io.holdfast.matcher.replica.MalformedMessageException;
+import io.holdfast.platform.NodeId;
+import io.holdfast.platform.link.Link;
+import io.holdfast.platform.link.LinkHandler;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.Objects;
+import org.agrona.DirectBuffer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Routes each link by the kind of its peer. It closes the link of an unknown peer or of a malformed message. */
+final class LinkRouter implements LinkHandler {
+    private static final Logger LOG = LoggerFactory.getLogger(LinkRouter.class);
+
+    private final Map<NodeId.Kind, LinkHandler> handlers = new EnumMap<>(NodeId.Kind.class);
+    private final ClusterConfig config;
+    private final int selfIndex;
+
+    LinkRouter(ClusterConfig config, int selfIndex) {
+        this.config = config;
+        this.selfIndex = selfIndex;
+    }
+
+    void setHandler(NodeId.Kind kind, LinkHandler handler) {
+        handlers.put(kind, handler);
+    }
+
+    @Override
+    public void onLinkOpened(Link link) {
+        if (isKnownPeer(link.getPeer())) {
+            getHandler(link).onLinkOpened(link);
+        } else {
+            refuseLink(link, "the configuration of this matcher has no such peer");
+        }
+    }
+
+    @Override
+    public boolean onMessage(Link link, DirectBuffer buffer, int offset, int length) {
+        try {
+            return getHandler(link).onMessage(link, buffer, offset, length);
+        } catch (MalformedMessageException e) {
+            refuseLink(link, "malformed message: " + e.getMessage());
+            return true;
+        }
+    }
+
+    @Override
+    public void onLinkClosed(Link link, String reason) {
+        if (isKnownPeer(link.getPeer())) {
+            getHandler(link).onLinkClosed(link, reason);
+        }
+        if (link.getPeer().kind() == NodeId.Kind.GATEWAY) {
+            LOG.info("the link to {} closed: {}", link.getPeer(), reason);
+        }
+    }
+
+    private boolean isKnownPeer(NodeId peer) {
+        int index = peer.index();
+        return switch (peer.kind()) {
+            case MATCHER -> index >= 0 && index < config.matchers().size() && index != selfIndex;
+            case GATEWAY -> index >= 0 && index < config.gateways().size();
+            case OPERATOR -> true;
+        };
+    }
+
+    private LinkHandler getHandler(Link link) {
+        return Objects.requireNonNull(handlers.get(link.getPeer().kind()));
+    }
+
+    private static void refuseLink(Link link, String reason) {
+        LOG.warn("closing the link to {}: {}", link.getPeer(), reason);
+        link.close(reason);
+    }
+}

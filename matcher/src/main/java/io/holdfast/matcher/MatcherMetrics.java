@@ -1,0 +1,78 @@
+package io.holdfast.matcher;
+
+import io.holdfast.config.Metrics;
+import io.holdfast.consensus.ReplicatedLog;
+import io.holdfast.engine.Engine;
+import io.holdfast.engine.EngineCounters;
+import io.holdfast.matcher.replica.GatewayLiveness;
+import io.holdfast.matcher.replica.Replica;
+import io.holdfast.protocol.sbe.NodeState;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+
+/** Copies the state of the log and the engine into the node's metrics ten times a second. */
+final class MatcherMetrics {
+    private static final long SAMPLE_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(100);
+
+    private final List<Runnable> samplers = new ArrayList<>();
+    private final Metrics metrics;
+    private final Engine engine;
+    private final Replica replica;
+    private final Metrics.Counter electionCount;
+    private EngineCounters counters;
+    private long nextSampleNs = Long.MIN_VALUE;
+    private long countedTerm;
+
+    MatcherMetrics(Metrics metrics, Engine engine, Replica replica, ReplicatedLog log, GatewayLiveness liveness) {
+        this.metrics = metrics;
+        this.engine = engine;
+        this.replica = replica;
+        counters = engine.getCounters();
+        electionCount = metrics.addCounter("elections", "Term changes seen while not recovering.");
+        addGauge("leader", "1 if this matcher is the leader.", () -> replica.isLeader() ? 1 : 0);
+        addGauge("term", "The current term.", log::getTerm);
+        addGauge("commit_index", "The highest entry known to be committed.", log::getCommitIndex);
+        addGauge("applied_index", "The highest entry applied.", log::getAppliedIndex);
+        addGauge(
+                "apply_lag_entries",
+                "Committed entries not yet applied.",
+                () -> Math.max(0, log.getCommitIndex() - log.getAppliedIndex()));
+        addGauge("reachable_gateways", "Gateways reached both ways.", liveness::countReachableGateways);
+        addGauge("resting_orders", "Orders in the books.", () -> counters.restingOrderCount());
+        addGauge("cl_ord_ids", "ClOrdIDs in use.", () -> counters.clOrdIdCount());
+        addGauge("state_bytes", "Memory of the replicated state.", () -> counters.stateBytes());
+        addGauge("report_store_bytes", "Disk space of the report store.", () -> counters.storeBytes());
+        addCounter("order_requests", "Order requests applied.", () -> counters.orderRequestCount());
+        addCounter("reports", "Reports computed.", () -> counters.reportCount());
+        addCounter("malformed_commands", "Log commands that were skipped.", () -> counters.malformedMessageCount());
+    }
+
+    void onStateChanged(NodeState previousState) {
+        metrics.setNodeState(replica.getState());
+        if (previousState != NodeState.RECOVERING && replica.getTerm() > countedTerm) {
+            electionCount.increment();
+        }
+        countedTerm = replica.getTerm();
+    }
+
+    void pollTimer(long nowNs) {
+        if (nowNs >= nextSampleNs) {
+            nextSampleNs = nowNs + SAMPLE_INTERVAL_NS;
+            counters = engine.getCounters();
+            samplers.forEach(Runnable::run);
+        }
+    }
+
+    private void addGauge(String name, String help, LongSupplier source) {
+        Metrics.Gauge gauge = metrics.addGauge(name, help);
+        samplers.add(() -> gauge.setValue(source.getAsLong()));
+    }
+
+    /** The engine's counts fall while it restores a snapshot, and a counter must not. */
+    private void addCounter(String name, String help, LongSupplier source) {
+        Metrics.Counter counter = metrics.addCounter(name, help);
+        samplers.add(() -> counter.add(Math.max(0, source.getAsLong() - counter.getValue())));
+    }
+}

@@ -1,0 +1,103 @@
+package io.holdfast.matcher.delivery;
+
+import io.holdfast.engine.Engine;
+import io.holdfast.engine.ReportConsumer;
+import io.holdfast.platform.Environment;
+import io.holdfast.platform.link.Link;
+import java.util.Objects;
+import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
+
+/** Serves a link's lagging subscriptions round-robin, from the engine's memory tail or from the report store. */
+final class CatchUpSender {
+    private static final int REPORTS_PER_TURN = 32;
+    private static final int MAX_STORED_READS_PER_LINK = 2;
+
+    /** What a turn costs of the step's budget besides its reports. It bounds the turns that send nothing. */
+    private static final int TURN_COST_BYTES = 64;
+
+    private final ReportConsumer recentReportConsumer = this::sendRecentReport;
+    private final Environment environment;
+    private final Engine engine;
+    private final Subscriptions subscriptions;
+    private @Nullable Subscription currentSubscription;
+
+    CatchUpSender(Environment environment, Engine engine, Subscriptions subscriptions) {
+        this.environment = environment;
+        this.engine = engine;
+        this.subscriptions = subscriptions;
+    }
+
+    /** Gives each lagging subscription at most one turn. Returns the budget used, or 0 if none could advance. */
+    int sendReports(GatewayLink gateway, int budgetBytes, long nowNs) {
+        int usedBytes = 0;
+        int turnCount = gateway.laggingSubscriptions.size();
+        for (int turn = 0; turn < turnCount && turn * TURN_COST_BYTES + usedBytes < budgetBytes; turn++) {
+            if (!gateway.hasRoomForBulk()) {
+                break;
+            }
+            if (!gateway.catchUpLimiter.hasCredit(nowNs)) {
+                environment.requestWakeUp(gateway.catchUpLimiter.getNextCreditNs());
+                break;
+            }
+            usedBytes += runTurn(gateway.laggingSubscriptions.remove());
+        }
+        return usedBytes;
+    }
+
+    private int runTurn(Subscription subscription) {
+        if (!subscriptions.checkLagging(subscription)) {
+            subscription.isScheduled = false;
+            return TURN_COST_BYTES;
+        }
+        if (!engine.isReportInMemory(subscription.sessionId, subscription.nextReportIndex)) {
+            return startStoredRead(subscription);
+        }
+        Link link = subscription.gateway.link;
+        int queuedBytes = link.getQueuedBytes();
+        currentSubscription = subscription;
+        engine.readRecentReports(
+                subscription.sessionId, subscription.nextReportIndex, REPORTS_PER_TURN, recentReportConsumer);
+        endTurn(subscription);
+        return link.getQueuedBytes() - queuedBytes;
+    }
+
+    /** Returns 0 if every reader is busy. A reader's completion wakes the loop for the next attempt. */
+    private int startStoredRead(Subscription subscription) {
+        GatewayLink gateway = subscription.gateway;
+        if (gateway.storedReadCount < MAX_STORED_READS_PER_LINK
+                && engine.readStoredReports(
+                        subscription.sessionId,
+                        subscription.nextReportIndex,
+                        (_, reportIndex, buffer, offset, length) ->
+                                sendReport(subscription, reportIndex, buffer, offset, length),
+                        () -> {
+                            gateway.storedReadCount--;
+                            endTurn(subscription);
+                        })) {
+            gateway.storedReadCount++;
+            return TURN_COST_BYTES;
+        }
+        gateway.laggingSubscriptions.add(subscription);
+        return 0;
+    }
+
+    private void endTurn(Subscription subscription) {
+        subscription.isScheduled = false;
+        subscriptions.updateSubscription(subscription);
+    }
+
+    @SuppressWarnings("UnusedVariable") // The signature is ReportConsumer's.
+    private boolean sendRecentReport(int sessionId, long reportIndex, DirectBuffer buffer, int offset, int length) {
+        return sendReport(Objects.requireNonNull(currentSubscription), reportIndex, buffer, offset, length);
+    }
+
+    private boolean sendReport(
+            Subscription subscription, long reportIndex, DirectBuffer buffer, int offset, int length) {
+        boolean isSent = subscriptions.sendReport(subscription, reportIndex, buffer, offset, length);
+        if (isSent) {
+            subscription.gateway.catchUpLimiter.consumeCredit(length);
+        }
+        return isSent;
+    }
+}

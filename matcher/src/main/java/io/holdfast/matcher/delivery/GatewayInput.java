@@ -1,0 +1,138 @@
+package io.holdfast.matcher.delivery;
+
+import io.holdfast.consensus.ReplicatedLog;
+import io.holdfast.matcher.replica.GatewayLiveness;
+import io.holdfast.matcher.replica.MessageChecker;
+import io.holdfast.matcher.replica.Proposer;
+import io.holdfast.matcher.replica.Replica;
+import io.holdfast.platform.link.Link;
+import io.holdfast.platform.link.LinkHandler;
+import io.holdfast.protocol.Messages;
+import io.holdfast.protocol.sbe.FetchOpenOrdersDecoder;
+import io.holdfast.protocol.sbe.FetchResendDecoder;
+import io.holdfast.protocol.sbe.Flag;
+import io.holdfast.protocol.sbe.GatewayStatusDecoder;
+import io.holdfast.protocol.sbe.MessageHeaderDecoder;
+import io.holdfast.protocol.sbe.QuerySessionDecoder;
+import io.holdfast.protocol.sbe.RegisterClientDecoder;
+import io.holdfast.protocol.sbe.RequestBatchDecoder;
+import io.holdfast.protocol.sbe.SubscribeDecoder;
+import java.util.Objects;
+import org.agrona.DirectBuffer;
+
+/** Checks and dispatches the messages from gateways. */
+public final class GatewayInput implements LinkHandler {
+    /** Bounds the tables that are indexed by a gateway's sessionId, which a lagging replica cannot yet validate. */
+    private static final int MAX_SESSION_ID = (1 << 20) - 1;
+
+    private final MessageChecker checker = new MessageChecker()
+            .allowMessage(
+                    RequestBatchDecoder.TEMPLATE_ID,
+                    RequestBatchDecoder.BLOCK_LENGTH,
+                    RequestBatchDecoder.requestsHeaderLength())
+            .allowMessage(RegisterClientDecoder.TEMPLATE_ID, RegisterClientDecoder.BLOCK_LENGTH)
+            .allowMessage(GatewayStatusDecoder.TEMPLATE_ID, GatewayStatusDecoder.BLOCK_LENGTH)
+            .allowMessage(SubscribeDecoder.TEMPLATE_ID, SubscribeDecoder.BLOCK_LENGTH)
+            .allowMessage(QuerySessionDecoder.TEMPLATE_ID, QuerySessionDecoder.BLOCK_LENGTH)
+            .allowMessage(FetchResendDecoder.TEMPLATE_ID, FetchResendDecoder.BLOCK_LENGTH)
+            .allowMessage(FetchOpenOrdersDecoder.TEMPLATE_ID, FetchOpenOrdersDecoder.BLOCK_LENGTH);
+    private final MessageHeaderDecoder header = new MessageHeaderDecoder();
+    private final RequestBatchDecoder requestBatch = new RequestBatchDecoder();
+    private final RegisterClientDecoder registerClient = new RegisterClientDecoder();
+    private final GatewayStatusDecoder gatewayStatus = new GatewayStatusDecoder();
+    private final SubscribeDecoder subscribe = new SubscribeDecoder();
+    private final QuerySessionDecoder querySession = new QuerySessionDecoder();
+    private final GatewayOutput output;
+    private final Replica replica;
+    private final ReplicatedLog log;
+    private final Proposer proposer;
+    private final GatewayLiveness liveness;
+
+    public GatewayInput(
+            GatewayOutput output, Replica replica, ReplicatedLog log, Proposer proposer, GatewayLiveness liveness) {
+        this.output = output;
+        this.replica = replica;
+        this.log = log;
+        this.proposer = proposer;
+        this.liveness = liveness;
+    }
+
+    @Override
+    public void onLinkOpened(Link link) {
+        output.addGateway(link);
+    }
+
+    @Override
+    public boolean onMessage(Link link, DirectBuffer buffer, int offset, int length) {
+        GatewayLink gateway = getGateway(link);
+        liveness.recordMessage(gateway.clientId);
+        int templateId = checker.checkMessage(buffer, offset, length);
+        switch (templateId) {
+            case RequestBatchDecoder.TEMPLATE_ID -> {
+                requestBatch.wrapAndApplyHeader(buffer, offset, header);
+                return submitCommand(gateway, requestBatch.clientId(), buffer, offset, length);
+            }
+            case RegisterClientDecoder.TEMPLATE_ID -> {
+                registerClient.wrapAndApplyHeader(buffer, offset, header);
+                return submitCommand(gateway, registerClient.clientId(), buffer, offset, length);
+            }
+            case GatewayStatusDecoder.TEMPLATE_ID -> onGatewayStatus(gateway, buffer, offset);
+            case SubscribeDecoder.TEMPLATE_ID -> onSubscribe(gateway, buffer, offset);
+            case QuerySessionDecoder.TEMPLATE_ID -> {
+                querySession.wrapAndApplyHeader(buffer, offset, header);
+                gateway.requestSessionState(requireSessionId(querySession.sessionId()));
+            }
+            case FetchResendDecoder.TEMPLATE_ID, FetchOpenOrdersDecoder.TEMPLATE_ID ->
+                output.getFetchServer().addFetch(gateway, MessageChecker.copyMessage(buffer, offset, length));
+            default -> throw new IllegalStateException("templateId " + templateId + " is allowed but not handled");
+        }
+        return true;
+    }
+
+    @Override
+    public void onLinkClosed(Link link, String reason) {
+        GatewayLink gateway = getGateway(link);
+        output.removeGateway(gateway);
+        liveness.setReachable(gateway.clientId, false);
+    }
+
+    /** A replica that does not lead drops the command: the gateway resubmits it to the leader of a later term. */
+    private boolean submitCommand(GatewayLink gateway, int clientId, DirectBuffer buffer, int offset, int length) {
+        MessageChecker.requireInRange("clientId", clientId, gateway.clientId, gateway.clientId);
+        MessageChecker.requireInRange("command length", length, 0, Messages.MAX_BATCH_LENGTH);
+        if (!replica.isLeader() || proposer.appendCommand(buffer, offset, length)) {
+            return true;
+        }
+        // The next GatewayStatus waits behind this message, which is no fault of the network.
+        liveness.setReachable(clientId, liveness.isReachable(clientId));
+        return false;
+    }
+
+    private void onGatewayStatus(GatewayLink gateway, DirectBuffer buffer, int offset) {
+        gatewayStatus.wrapAndApplyHeader(buffer, offset, header);
+        MessageChecker.requireInRange("directoryVersion", gatewayStatus.directoryVersion(), 0, Long.MAX_VALUE);
+        gateway.raiseDirectoryVersion(gatewayStatus.directoryVersion());
+        liveness.setReachable(gateway.clientId, gatewayStatus.hearsMatcher() == Flag.TRUE);
+        log.onClientWitness(gateway.clientId, gatewayStatus.witnessedTerm(), gatewayStatus.witnessedIndex());
+    }
+
+    private void onSubscribe(GatewayLink gateway, DirectBuffer buffer, int offset) {
+        long nextReportIndex =
+                subscribe.wrapAndApplyHeader(buffer, offset, header).nextReportIndex();
+        MessageChecker.requireInRange("nextReportIndex", nextReportIndex, 0, Long.MAX_VALUE);
+        if (nextReportIndex != Subscription.ENDED) {
+            MessageChecker.requireInRange("sessionEpoch", subscribe.sessionEpoch(), 1, Integer.MAX_VALUE);
+        }
+        output.getSubscriptions()
+                .subscribe(gateway, requireSessionId(subscribe.sessionId()), subscribe.sessionEpoch(), nextReportIndex);
+    }
+
+    private GatewayLink getGateway(Link link) {
+        return Objects.requireNonNull(output.findGateway(link.getPeer().index()));
+    }
+
+    private static int requireSessionId(int sessionId) {
+        MessageChecker.requireInRange("sessionId", sessionId, 0, MAX_SESSION_ID);
+        return sessionId;
+    }
+}

@@ -1,0 +1,98 @@
+package io.holdfast.matcher.delivery;
+
+import io.holdfast.platform.link.Link;
+import java.util.ArrayDeque;
+import java.util.BitSet;
+import java.util.Queue;
+import org.agrona.DirectBuffer;
+import org.agrona.collections.IntArrayQueue;
+
+/** What a matcher keeps for one link to a gateway. All of it ends with the link. */
+final class GatewayLink {
+    /** The gateway has not yet said which session definitions it holds, so it needs none. */
+    private static final long UNKNOWN_DIRECTORY_VERSION = Long.MAX_VALUE;
+
+    final Link link;
+    final int clientId;
+
+    /** The subscriptions behind the head of their session, served round-robin. Each is in it at most once. */
+    final Queue<Subscription> laggingSubscriptions = new ArrayDeque<>();
+
+    final ByteRateLimiter catchUpLimiter;
+    int storedReadCount;
+
+    final Queue<DirectBuffer> pendingFetches = new ArrayDeque<>();
+    final ByteRateLimiter fetchLimiter;
+    int activeResendCount;
+
+    boolean isStatusDue = true;
+    long nextStatusNs;
+
+    private final DeliveryLimits limits;
+    private final IntArrayQueue pendingStateQueue = new IntArrayQueue();
+    private final BitSet pendingStateSet = new BitSet();
+    private long directoryVersion = UNKNOWN_DIRECTORY_VERSION;
+    private boolean wasSocketFull;
+
+    GatewayLink(Link link, DeliveryLimits limits, long nowNs) {
+        this.link = link;
+        this.limits = limits;
+        clientId = link.getPeer().index();
+        catchUpLimiter = new ByteRateLimiter(limits.bulkBytesPerSecond(), nowNs);
+        fetchLimiter = new ByteRateLimiter(limits.bulkBytesPerSecond(), nowNs);
+    }
+
+    boolean hasRoomForReport() {
+        return link.getQueuedBytes() < limits.reportQueueBytes();
+    }
+
+    /** The limit is above that of reports, so that they cannot starve a Logon. */
+    boolean hasRoomForSessionState() {
+        return link.getQueuedBytes() < limits.reportQueueBytes() + limits.reportQueueBytes() / 2;
+    }
+
+    /** Bulk traffic yields as soon as the socket refuses bytes. This iteration's live reports do not count. */
+    boolean hasRoomForBulk() {
+        return hasRoomForReport() && !(wasSocketFull && link.getQueuedBytes() > 0) && link.isOpen();
+    }
+
+    void flushLink() {
+        link.flush();
+        wasSocketFull = link.getQueuedBytes() > 0;
+    }
+
+    /** Sends a message that cannot be repeated later. If it does not fit, the closed link tells the gateway. */
+    void sendOrClose(DirectBuffer buffer, int offset, int length) {
+        if (!link.offer(buffer, offset, length)) {
+            link.close("the send buffer is full");
+        }
+    }
+
+    /** Queues a SessionState, which is encoded when it is sent, so one covers any number of events. */
+    void requestSessionState(int sessionId) {
+        if (!pendingStateSet.get(sessionId)) {
+            pendingStateSet.set(sessionId);
+            pendingStateQueue.addInt(sessionId);
+        }
+    }
+
+    boolean hasPendingSessionState() {
+        return !pendingStateQueue.isEmpty();
+    }
+
+    int takePendingSessionId() {
+        int sessionId = pendingStateQueue.pollInt();
+        pendingStateSet.clear(sessionId);
+        return sessionId;
+    }
+
+    /** Returns the highest session definition version that the gateway holds or that is on its way. */
+    long getDirectoryVersion() {
+        return directoryVersion;
+    }
+
+    void raiseDirectoryVersion(long version) {
+        directoryVersion =
+                directoryVersion == UNKNOWN_DIRECTORY_VERSION ? version : Math.max(directoryVersion, version);
+    }
+}

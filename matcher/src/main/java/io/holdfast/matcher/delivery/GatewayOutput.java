@@ -1,0 +1,146 @@
+package io.holdfast.matcher.delivery;
+
+import io.holdfast.engine.Engine;
+import io.holdfast.matcher.replica.Replica;
+import io.holdfast.platform.Agent;
+import io.holdfast.platform.Environment;
+import io.holdfast.platform.link.Link;
+import io.holdfast.protocol.sbe.NodeState;
+import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
+
+/** Everything that goes to the gateways. Each link gets one write per loop iteration. */
+public final class GatewayOutput implements Agent {
+    private final Environment environment;
+    private final Replica replica;
+    private final DeliveryLimits limits;
+    private final @Nullable GatewayLink[] gateways;
+    private final Subscriptions subscriptions;
+    private final CatchUpSender catchUpSender;
+    private final FetchServer fetchServer;
+    private final StateSender stateSender;
+    private int firstBulkClientId;
+
+    public GatewayOutput(
+            int gatewayCount, DeliveryLimits limits, Environment environment, Engine engine, Replica replica) {
+        this.environment = environment;
+        this.replica = replica;
+        this.limits = limits;
+        gateways = new GatewayLink[gatewayCount];
+        subscriptions = new Subscriptions(engine, replica);
+        catchUpSender = new CatchUpSender(environment, engine, subscriptions);
+        fetchServer = new FetchServer(environment, engine, replica);
+        stateSender = new StateSender(engine, replica, limits.windowBytes());
+    }
+
+    @Override
+    public int doWork(long nowNs) {
+        int workCount = sendBulkTraffic(nowNs);
+        for (GatewayLink gateway : gateways) {
+            if (gateway != null) {
+                workCount += stateSender.sendSessionStates(gateway);
+                stateSender.sendStatusIfDue(gateway, nowNs);
+                gateway.flushLink();
+                environment.requestWakeUp(gateway.nextStatusNs);
+            }
+        }
+        return workCount;
+    }
+
+    /** Writes the new state to every gateway at once, since a failover waits for it. */
+    public void onStateChanged(NodeState previousState, long nowNs) {
+        for (GatewayLink gateway : gateways) {
+            if (gateway != null) {
+                gateway.isStatusDue = true;
+                stateSender.sendStatusIfDue(gateway, nowNs);
+                gateway.flushLink();
+            }
+        }
+        if (replica.isServing() == (previousState == NodeState.RECOVERING)) {
+            subscriptions.onServingChanged();
+        }
+    }
+
+    public void onReportAppended(int sessionId, long reportIndex, DirectBuffer buffer, int offset, int length) {
+        subscriptions.onReportAppended(sessionId, reportIndex, buffer, offset, length);
+    }
+
+    public void onLogonApplied(int sessionId, int clientId, int previousOwnerClientId) {
+        subscriptions.onLogonApplied(sessionId);
+        if (replica.isLeader()) {
+            requestSessionState(sessionId, clientId);
+            requestSessionState(sessionId, previousOwnerClientId);
+        }
+    }
+
+    /** Every serving replica tells the owner, because the entry may have been applied before any of them leads. */
+    public void onLogoutRequired(int sessionId, int ownerClientId) {
+        if (replica.isServing()) {
+            requestSessionState(sessionId, ownerClientId);
+        }
+    }
+
+    /** The client's epoch or last request number has changed. */
+    public void onClientChanged(int clientId) {
+        GatewayLink gateway = findGateway(clientId);
+        if (gateway != null && replica.isLeader()) {
+            gateway.isStatusDue = true;
+        }
+    }
+
+    public void closeLinks(String reason) {
+        for (GatewayLink gateway : gateways) {
+            if (gateway != null) {
+                gateway.link.close(reason);
+            }
+        }
+    }
+
+    void addGateway(Link link) {
+        gateways[link.getPeer().index()] =
+                new GatewayLink(link, limits, environment.getClock().getNanoTime());
+    }
+
+    void removeGateway(GatewayLink gateway) {
+        gateways[gateway.clientId] = null;
+        subscriptions.removeGateway(gateway);
+    }
+
+    /** The log may name a client that this node's configuration lacks. */
+    @Nullable
+    GatewayLink findGateway(int clientId) {
+        return clientId >= 0 && clientId < gateways.length ? gateways[clientId] : null;
+    }
+
+    Subscriptions getSubscriptions() {
+        return subscriptions;
+    }
+
+    FetchServer getFetchServer() {
+        return fetchServer;
+    }
+
+    private void requestSessionState(int sessionId, int clientId) {
+        GatewayLink gateway = findGateway(clientId);
+        if (gateway != null) {
+            gateway.requestSessionState(sessionId);
+        }
+    }
+
+    /** Shares one budget among the links. The next step starts behind the link that exhausted it. */
+    private int sendBulkTraffic(long nowNs) {
+        int usedBytes = 0;
+        for (int count = 0; count < gateways.length && usedBytes < limits.bulkStepBytes(); count++) {
+            GatewayLink gateway = gateways[firstBulkClientId];
+            firstBulkClientId = firstBulkClientId + 1 == gateways.length ? 0 : firstBulkClientId + 1;
+            if (gateway != null) {
+                usedBytes += stateSender.sendDefinitions(gateway);
+                // Both get the same budget, so that neither can starve the other.
+                int budgetBytes = limits.bulkStepBytes() - usedBytes;
+                usedBytes += catchUpSender.sendReports(gateway, budgetBytes, nowNs);
+                usedBytes += fetchServer.startFetches(gateway, budgetBytes, nowNs);
+            }
+        }
+        return usedBytes;
+    }
+}

@@ -1,0 +1,83 @@
+package io.holdfast.matcher.delivery;
+
+import io.holdfast.engine.Engine;
+import io.holdfast.matcher.replica.Replica;
+import io.holdfast.protocol.Messages;
+import io.holdfast.protocol.sbe.MatcherStatusEncoder;
+import io.holdfast.protocol.sbe.MessageHeaderEncoder;
+import java.util.concurrent.TimeUnit;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** Tells a gateway the replica's current state: MatcherStatus, SessionState and SessionDefinition. */
+final class StateSender {
+    private static final long STATUS_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(50);
+    private static final int MAX_SESSION_STATES_PER_STEP = 64;
+    private static final int MAX_DEFINITIONS_PER_STEP = 32;
+    private static final int MAX_MESSAGE_LENGTH = 2048;
+
+    private final UnsafeBuffer message = new UnsafeBuffer(new byte[MAX_MESSAGE_LENGTH]);
+    private final MessageHeaderEncoder header = new MessageHeaderEncoder();
+    private final MatcherStatusEncoder status = new MatcherStatusEncoder();
+    private final Engine engine;
+    private final Replica replica;
+    private final int windowBytes;
+
+    StateSender(Engine engine, Replica replica, int windowBytes) {
+        this.engine = engine;
+        this.replica = replica;
+        this.windowBytes = windowBytes;
+    }
+
+    /** A status that does not fit stays due, and is encoded afresh when it does. */
+    void sendStatusIfDue(GatewayLink gateway, long nowNs) {
+        if (!gateway.isStatusDue && nowNs < gateway.nextStatusNs) {
+            return;
+        }
+        status.wrapAndApplyHeader(message, 0, header)
+                .state(replica.getState())
+                .term(replica.getTerm())
+                .appliedTerm(replica.getLastEntryTerm())
+                .appliedIndex(replica.getLastEntryIndex())
+                .clientEpoch(engine.getClientEpoch(gateway.clientId))
+                .incarnation(engine.getClientIncarnation(gateway.clientId))
+                .lastRequestNumber(engine.getLastRequestNumber(gateway.clientId))
+                .windowBytes(engine.isVenueDefined() ? windowBytes : 0)
+                .directoryVersion(engine.getDirectoryVersion())
+                .sequenceLease(engine.getSequenceLease());
+        gateway.isStatusDue = !gateway.link.offer(message, 0, Messages.HEADER_LENGTH + status.encodedLength());
+        gateway.nextStatusNs = nowNs + STATUS_INTERVAL_NS;
+    }
+
+    /** Returns the count sent. They wait while the replica is recovering. */
+    int sendSessionStates(GatewayLink gateway) {
+        int sentCount = 0;
+        while (gateway.hasPendingSessionState()
+                && replica.isServing()
+                && gateway.hasRoomForSessionState()
+                && sentCount < MAX_SESSION_STATES_PER_STEP) {
+            int sessionId = gateway.takePendingSessionId();
+            gateway.sendOrClose(message, 0, engine.encodeSessionState(sessionId, gateway.clientId, message, 0));
+            sentCount++;
+        }
+        return sentCount;
+    }
+
+    /** Sends the leader's next session definitions in version order, and returns their byte count. */
+    int sendDefinitions(GatewayLink gateway) {
+        int sentBytes = 0;
+        for (int count = 0; count < MAX_DEFINITIONS_PER_STEP && needsDefinition(gateway); count++) {
+            int sessionId = engine.findSessionChangedAfter(gateway.getDirectoryVersion());
+            int length = engine.encodeSessionDefinition(sessionId, message, 0);
+            gateway.sendOrClose(message, 0, length);
+            gateway.raiseDirectoryVersion(engine.getSessionVersion(sessionId));
+            sentBytes += length;
+        }
+        return sentBytes;
+    }
+
+    private boolean needsDefinition(GatewayLink gateway) {
+        return replica.isLeader()
+                && gateway.getDirectoryVersion() < engine.getDirectoryVersion()
+                && gateway.hasRoomForBulk();
+    }
+}

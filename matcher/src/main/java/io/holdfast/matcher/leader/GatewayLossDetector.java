@@ -1,0 +1,62 @@
+package io.holdfast.matcher.leader;
+
+import io.holdfast.engine.Engine;
+import io.holdfast.matcher.replica.GatewayLiveness;
+import io.holdfast.matcher.replica.Proposer;
+import io.holdfast.protocol.sbe.ClientLostEncoder;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Commits one ClientLost for each period in which a registered gateway is silent beyond the timeout. */
+final class GatewayLossDetector implements LeaderTask {
+    private static final Logger LOG = LoggerFactory.getLogger(GatewayLossDetector.class);
+
+    private final ClientLostEncoder clientLost = new ClientLostEncoder();
+    private final long timeoutNs;
+    private final Engine engine;
+    private final GatewayLiveness liveness;
+    private final CommandWriter writer;
+    private final boolean[] isReported;
+
+    GatewayLossDetector(Duration timeout, Engine engine, Proposer proposer, GatewayLiveness liveness) {
+        this.engine = engine;
+        this.liveness = liveness;
+        timeoutNs = timeout.toNanos();
+        isReported = new boolean[liveness.getGatewayCount()];
+        writer = new CommandWriter(proposer);
+        clientLost.wrapAndApplyHeader(writer.buffer, 0, writer.header);
+    }
+
+    @Override
+    public void restartTask(long nowNs) {
+        liveness.resetSilence();
+        Arrays.fill(isReported, false);
+    }
+
+    @Override
+    public void pollTask(long nowNs) {
+        for (int clientId = 0; clientId < isReported.length; clientId++) {
+            if (liveness.getSilenceNs(clientId) < timeoutNs) {
+                isReported[clientId] = false;
+            } else if (!isReported[clientId]) {
+                isReported[clientId] = reportLoss(clientId);
+            }
+        }
+    }
+
+    private boolean reportLoss(int clientId) {
+        int clientEpoch = engine.getClientEpoch(clientId);
+        clientLost.clientId(clientId).clientEpoch(clientEpoch);
+        if (clientEpoch == 0 || !writer.submitFixedCommand(ClientLostEncoder.BLOCK_LENGTH)) {
+            return false;
+        }
+        LOG.warn(
+                "gateway-{} was silent for {} ms, so cancel-on-disconnect fires for its sessions",
+                clientId,
+                TimeUnit.NANOSECONDS.toMillis(timeoutNs));
+        return true;
+    }
+}

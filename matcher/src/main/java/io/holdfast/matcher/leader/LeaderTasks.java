@@ -1,0 +1,42 @@
+package io.holdfast.matcher.leader;
+
+import io.holdfast.config.ClusterConfig;
+import io.holdfast.config.MatcherSettings;
+import io.holdfast.config.TradingDay;
+import io.holdfast.engine.Engine;
+import io.holdfast.matcher.replica.GatewayLiveness;
+import io.holdfast.matcher.replica.Proposer;
+import io.holdfast.platform.Environment;
+import java.util.ArrayList;
+import java.util.List;
+
+/** All the commands that a leader originates. */
+public final class LeaderTasks {
+    private final List<LeaderTask> tasks = new ArrayList<>();
+
+    public LeaderTasks(
+            ClusterConfig config, Environment environment, Engine engine, Proposer proposer, GatewayLiveness liveness) {
+        MatcherSettings settings = config.matcherSettings();
+        // The publisher needs an empty entry, so it goes first.
+        tasks.add(new ChecksumPublisher(engine, proposer));
+        tasks.add(new DefinitionImport(config, engine, proposer));
+        tasks.add(new BackgroundTicker(environment, engine, proposer));
+        tasks.add(new GatewayLossDetector(settings.gatewayLostTimeout(), engine, proposer, liveness));
+        TradingDay tradingDay = settings.tradingDay();
+        if (tradingDay != null) {
+            tasks.add(new DayCloseScheduler(tradingDay, environment.getClock(), engine, proposer));
+        }
+    }
+
+    public void restartTasks(long nowNs) {
+        for (int i = 0; i < tasks.size(); i++) {
+            tasks.get(i).restartTask(nowNs);
+        }
+    }
+
+    public void pollTasks(long nowNs) {
+        for (int i = 0; i < tasks.size(); i++) {
+            tasks.get(i).pollTask(nowNs);
+        }
+    }
+}

@@ -1,0 +1,142 @@
+package io.holdfast.matcher.operator;
+
+import io.holdfast.engine.Engine;
+import io.holdfast.engine.ReportConsumer;
+import io.holdfast.engine.session.SessionSummary;
+import io.holdfast.matcher.replica.Replica;
+import io.holdfast.platform.link.Link;
+import io.holdfast.protocol.Messages;
+import io.holdfast.protocol.sbe.CommandOutcome;
+import io.holdfast.protocol.sbe.MessageHeaderDecoder;
+import io.holdfast.protocol.sbe.MessageHeaderEncoder;
+import io.holdfast.protocol.sbe.ReportDeliveryEncoder;
+import io.holdfast.protocol.sbe.SessionDefinitionDecoder;
+import io.holdfast.protocol.sbe.SessionInfoEncoder;
+import java.util.function.IntUnaryOperator;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** Answers the List requests, one small page each, from the state of this replica. */
+final class Listings {
+    /** This code is rarely compiled, so a page is kept to what the interpreter encodes in well under a millisecond. */
+    private static final int MAX_DEFINITIONS_PER_PAGE = 32;
+
+    private static final int MAX_RECENT_REPORTS_PER_PAGE = 128;
+    private static final int MAX_ITEM_LENGTH = 4096;
+
+    private final UnsafeBuffer item = new UnsafeBuffer(new byte[MAX_ITEM_LENGTH]);
+    private final UnsafeBuffer definition = new UnsafeBuffer(new byte[MAX_ITEM_LENGTH]);
+    private final UnsafeBuffer defineSession = new UnsafeBuffer();
+    private final MessageHeaderEncoder headerEncoder = new MessageHeaderEncoder();
+    private final MessageHeaderDecoder headerDecoder = new MessageHeaderDecoder();
+    private final SessionDefinitionDecoder sessionDefinition = new SessionDefinitionDecoder();
+    private final SessionInfoEncoder sessionInfo = new SessionInfoEncoder();
+    private final ReportDeliveryEncoder reportDelivery = new ReportDeliveryEncoder();
+    private final Engine engine;
+    private final Replica replica;
+
+    Listings(Engine engine, Replica replica) {
+        this.engine = engine;
+        this.replica = replica;
+    }
+
+    void listSessions(Link link, long commandId, long cursor) {
+        listDefinitions(link, commandId, cursor, engine.getSessionCount(), this::encodeSessionInfo);
+    }
+
+    void listInstruments(Link link, long commandId, long cursor) {
+        listDefinitions(
+                link, commandId, cursor, engine.getInstrumentCount(), index -> engine.encodeInstrument(index, item, 0));
+    }
+
+    /** Returns false if the reports are on disk and every reader is busy. */
+    boolean listReports(Link link, long commandId, int sessionId, long cursor) {
+        if (refuseRequest(link, commandId, cursor)) {
+            return true;
+        }
+        if (sessionId < 0 || sessionId >= engine.getSessionCount()) {
+            OperatorReplies.sendResult(link, commandId, CommandOutcome.NOT_FOUND);
+            return true;
+        }
+        long firstIndex = Math.max(cursor, engine.getFirstReportIndex(sessionId));
+        ReportPage page = new ReportPage(link, commandId, firstIndex, engine.getLastReportIndex(sessionId) + 1);
+        if (firstIndex < page.endIndex) {
+            if (!engine.isReportInMemory(sessionId, firstIndex)) {
+                return engine.readStoredReports(sessionId, firstIndex, page, page::sendPage);
+            }
+            engine.readRecentReports(sessionId, firstIndex, MAX_RECENT_REPORTS_PER_PAGE, page);
+        }
+        page.sendPage();
+        return true;
+    }
+
+    private void listDefinitions(Link link, long commandId, long cursor, int itemCount, IntUnaryOperator encodeItem) {
+        if (refuseRequest(link, commandId, cursor)) {
+            return;
+        }
+        ResultPageBuilder page = new ResultPageBuilder(link, commandId);
+        int index = (int) Math.min(cursor, itemCount);
+        int endIndex = Math.min(index + MAX_DEFINITIONS_PER_PAGE, itemCount);
+        while (index < endIndex && page.addItem(item, encodeItem.applyAsInt(index))) {
+            index++;
+        }
+        page.sendPage(index, itemCount);
+    }
+
+    /** Answers a request that cannot be served, and returns whether it did. */
+    private boolean refuseRequest(Link link, long commandId, long cursor) {
+        if (cursor >= 0 && replica.isServing()) {
+            return false;
+        }
+        OperatorReplies.sendResult(link, commandId, cursor < 0 ? CommandOutcome.INVALID : CommandOutcome.NOT_LEADER);
+        return true;
+    }
+
+    private int encodeSessionInfo(int sessionId) {
+        engine.encodeSessionDefinition(sessionId, definition, 0);
+        sessionDefinition.wrapAndApplyHeader(definition, 0, headerDecoder).wrapDefinition(defineSession);
+        SessionSummary summary = engine.getSessionSummary(sessionId);
+        sessionInfo
+                .wrapAndApplyHeader(item, 0, headerEncoder)
+                .sessionId(sessionId)
+                .ownerClientId(summary.ownerClientId())
+                .loggedOn(Messages.toFlag(summary.isLoggedOn()))
+                .nextInboundSeqNum(summary.nextInboundSeqNum())
+                .nextOutboundSeqNum(summary.nextOutboundSeqNum())
+                .lastReportIndex(summary.lastReportIndex())
+                .deliveredReportIndex(summary.deliveredReportIndex())
+                .putDefinition(defineSession, 0, defineSession.capacity());
+        return Messages.HEADER_LENGTH + sessionInfo.encodedLength();
+    }
+
+    /** A page of ReportDelivery items, which a read from disk fills later. */
+    private final class ReportPage implements ReportConsumer {
+        private final ResultPageBuilder page;
+        private final long endIndex;
+        private long nextIndex;
+
+        ReportPage(Link link, long commandId, long firstIndex, long endIndex) {
+            this.endIndex = endIndex;
+            page = new ResultPageBuilder(link, commandId);
+            nextIndex = firstIndex;
+        }
+
+        @Override
+        public boolean onReport(int sessionId, long reportIndex, DirectBuffer buffer, int offset, int length) {
+            reportDelivery
+                    .wrapAndApplyHeader(item, 0, headerEncoder)
+                    .sessionId(sessionId)
+                    .reportIndex(reportIndex)
+                    .putReport(buffer, offset, length);
+            if (!page.addItem(item, Messages.HEADER_LENGTH + reportDelivery.encodedLength())) {
+                return false;
+            }
+            nextIndex = reportIndex + 1;
+            return true;
+        }
+
+        void sendPage() {
+            page.sendPage(nextIndex, endIndex);
+        }
+    }
+}

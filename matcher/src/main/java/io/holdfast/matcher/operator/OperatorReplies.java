@@ -1,0 +1,29 @@
+package io.holdfast.matcher.operator;
+
+import io.holdfast.platform.link.Link;
+import io.holdfast.protocol.Messages;
+import io.holdfast.protocol.sbe.CommandOutcome;
+import io.holdfast.protocol.sbe.CommandResultEncoder;
+import io.holdfast.protocol.sbe.MessageHeaderEncoder;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** Sends replies to operators. A link that cannot take one is closed, so a reply is never lost silently. */
+final class OperatorReplies {
+    private OperatorReplies() {}
+
+    static void sendResult(Link link, long commandId, CommandOutcome outcome) {
+        UnsafeBuffer buffer = new UnsafeBuffer(new byte[Messages.HEADER_LENGTH + CommandResultEncoder.BLOCK_LENGTH]);
+        new CommandResultEncoder()
+                .wrapAndApplyHeader(buffer, 0, new MessageHeaderEncoder())
+                .commandId(commandId)
+                .outcome(outcome);
+        sendReply(link, buffer, buffer.capacity());
+    }
+
+    static void sendReply(Link link, DirectBuffer buffer, int length) {
+        if (!link.offer(buffer, 0, length)) {
+            link.close("the send buffer is full");
+        }
+    }
+}

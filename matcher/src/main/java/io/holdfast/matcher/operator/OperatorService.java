@@ -1,0 +1,195 @@
+package io.holdfast.matcher.operator;
+
+import io.holdfast.consensus.ReplicatedLog;
+import io.holdfast.engine.Engine;
+import io.holdfast.matcher.replica.MessageChecker;
+import io.holdfast.matcher.replica.Proposer;
+import io.holdfast.matcher.replica.Replica;
+import io.holdfast.platform.link.Link;
+import io.holdfast.platform.link.LinkHandler;
+import io.holdfast.protocol.Messages;
+import io.holdfast.protocol.sbe.CommandOutcome;
+import io.holdfast.protocol.sbe.ForceRecoveryDecoder;
+import io.holdfast.protocol.sbe.ListInstrumentsDecoder;
+import io.holdfast.protocol.sbe.ListReportsDecoder;
+import io.holdfast.protocol.sbe.ListSessionsDecoder;
+import io.holdfast.protocol.sbe.MessageHeaderDecoder;
+import io.holdfast.protocol.sbe.MessageHeaderEncoder;
+import io.holdfast.protocol.sbe.NodeStatusEncoder;
+import io.holdfast.protocol.sbe.OperatorCommandDecoder;
+import io.holdfast.protocol.sbe.QueryNodeDecoder;
+import io.holdfast.protocol.sbe.SetMatcherAddressDecoder;
+import io.holdfast.protocol.sbe.TakeSnapshotDecoder;
+import io.holdfast.protocol.sbe.TransferLeadershipDecoder;
+import java.util.random.RandomGenerator;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** Checks and dispatches the messages from operators. An operator's link may always wait, so it has no queue. */
+public final class OperatorService implements LinkHandler {
+    /** A link with more reply bytes queued takes no request, which also bounds its work in one loop iteration. */
+    private static final int MAX_QUEUED_REPLY_BYTES = 4096;
+
+    private static final int MAX_COMMAND_LENGTH = 4096;
+
+    private final MessageChecker checker = new MessageChecker()
+            .allowMessage(QueryNodeDecoder.TEMPLATE_ID, QueryNodeDecoder.BLOCK_LENGTH)
+            .allowMessage(
+                    OperatorCommandDecoder.TEMPLATE_ID,
+                    OperatorCommandDecoder.BLOCK_LENGTH,
+                    OperatorCommandDecoder.payloadHeaderLength())
+            .allowMessage(TransferLeadershipDecoder.TEMPLATE_ID, TransferLeadershipDecoder.BLOCK_LENGTH)
+            .allowMessage(ForceRecoveryDecoder.TEMPLATE_ID, ForceRecoveryDecoder.BLOCK_LENGTH)
+            .allowMessage(TakeSnapshotDecoder.TEMPLATE_ID, TakeSnapshotDecoder.BLOCK_LENGTH)
+            .allowMessage(
+                    SetMatcherAddressDecoder.TEMPLATE_ID,
+                    SetMatcherAddressDecoder.BLOCK_LENGTH,
+                    SetMatcherAddressDecoder.ipAddressHeaderLength())
+            .allowMessage(ListSessionsDecoder.TEMPLATE_ID, ListSessionsDecoder.BLOCK_LENGTH)
+            .allowMessage(ListInstrumentsDecoder.TEMPLATE_ID, ListInstrumentsDecoder.BLOCK_LENGTH)
+            .allowMessage(ListReportsDecoder.TEMPLATE_ID, ListReportsDecoder.BLOCK_LENGTH);
+    private final MessageHeaderDecoder header = new MessageHeaderDecoder();
+    private final UnsafeBuffer statusBuffer =
+            new UnsafeBuffer(new byte[Messages.HEADER_LENGTH + NodeStatusEncoder.BLOCK_LENGTH]);
+    private final NodeStatusEncoder nodeStatus =
+            new NodeStatusEncoder().wrapAndApplyHeader(statusBuffer, 0, new MessageHeaderEncoder());
+
+    // The decoders are created here so that no event loop step loads their classes.
+    private final OperatorCommandDecoder operatorCommand = new OperatorCommandDecoder();
+    private final TransferLeadershipDecoder transferLeadership = new TransferLeadershipDecoder();
+    private final ForceRecoveryDecoder forceRecovery = new ForceRecoveryDecoder();
+    private final TakeSnapshotDecoder takeSnapshot = new TakeSnapshotDecoder();
+    private final SetMatcherAddressDecoder setMatcherAddress = new SetMatcherAddressDecoder();
+    private final ListSessionsDecoder listSessions = new ListSessionsDecoder();
+    private final ListInstrumentsDecoder listInstruments = new ListInstrumentsDecoder();
+    private final ListReportsDecoder listReports = new ListReportsDecoder();
+
+    private final Engine engine;
+    private final Replica replica;
+    private final ReplicatedLog log;
+    private final NodeControl control;
+    private final PendingCommands pendingCommands;
+    private final Listings listings;
+
+    public OperatorService(
+            Engine engine,
+            Replica replica,
+            ReplicatedLog log,
+            Proposer proposer,
+            NodeControl control,
+            RandomGenerator random) {
+        this.engine = engine;
+        this.replica = replica;
+        this.log = log;
+        this.control = control;
+        pendingCommands = new PendingCommands(proposer, random.nextLong());
+        listings = new Listings(engine, replica);
+    }
+
+    @Override
+    public void onLinkOpened(Link link) {}
+
+    @Override
+    public boolean onMessage(Link link, DirectBuffer buffer, int offset, int length) {
+        if (link.getQueuedBytes() > MAX_QUEUED_REPLY_BYTES) {
+            return false;
+        }
+        int templateId = checker.checkMessage(buffer, offset, length);
+        switch (templateId) {
+            case QueryNodeDecoder.TEMPLATE_ID -> sendNodeStatus(link);
+            case OperatorCommandDecoder.TEMPLATE_ID -> {
+                return submitCommand(link, buffer, offset, length);
+            }
+            case ListSessionsDecoder.TEMPLATE_ID ->
+                listings.listSessions(
+                        link,
+                        listSessions.wrapAndApplyHeader(buffer, offset, header).commandId(),
+                        listSessions.cursor());
+            case ListInstrumentsDecoder.TEMPLATE_ID ->
+                listings.listInstruments(
+                        link,
+                        listInstruments
+                                .wrapAndApplyHeader(buffer, offset, header)
+                                .commandId(),
+                        listInstruments.cursor());
+            case ListReportsDecoder.TEMPLATE_ID -> {
+                listReports.wrapAndApplyHeader(buffer, offset, header);
+                return listings.listReports(
+                        link, listReports.commandId(), listReports.sessionId(), listReports.cursor());
+            }
+            default -> controlNode(link, templateId, buffer, offset);
+        }
+        return true;
+    }
+
+    /** The link's pending commands stay in the log, and their results are dropped. */
+    @Override
+    public void onLinkClosed(Link link, String reason) {}
+
+    public void onCommandApplied(long commandId, CommandOutcome outcome) {
+        pendingCommands.onCommandApplied(commandId, outcome);
+    }
+
+    public void onEntryApplied(long term) {
+        pendingCommands.onEntryApplied(term);
+    }
+
+    /** Closes the links of the commands whose outcome this node can no longer learn. */
+    public void abandonCommands(String reason) {
+        pendingCommands.abandonCommands(reason);
+    }
+
+    private void controlNode(Link link, int templateId, DirectBuffer buffer, int offset) {
+        switch (templateId) {
+            case TransferLeadershipDecoder.TEMPLATE_ID ->
+                OperatorReplies.sendResult(
+                        link,
+                        transferLeadership
+                                .wrapAndApplyHeader(buffer, offset, header)
+                                .commandId(),
+                        control.transferLeadership(transferLeadership.targetIndex()));
+            case ForceRecoveryDecoder.TEMPLATE_ID ->
+                OperatorReplies.sendResult(
+                        link,
+                        forceRecovery.wrapAndApplyHeader(buffer, offset, header).commandId(),
+                        control.forceRecovery());
+            case TakeSnapshotDecoder.TEMPLATE_ID ->
+                OperatorReplies.sendResult(
+                        link,
+                        takeSnapshot.wrapAndApplyHeader(buffer, offset, header).commandId(),
+                        control.takeSnapshot());
+            case SetMatcherAddressDecoder.TEMPLATE_ID -> {
+                setMatcherAddress.wrapAndApplyHeader(buffer, offset, header);
+                CommandOutcome outcome = control.setMatcherAddress(
+                        setMatcherAddress.matcherIndex(), setMatcherAddress.ipAddress(), setMatcherAddress.port());
+                OperatorReplies.sendResult(link, setMatcherAddress.commandId(), outcome);
+            }
+            default -> throw new IllegalStateException("templateId " + templateId + " is allowed but not handled");
+        }
+    }
+
+    private boolean submitCommand(Link link, DirectBuffer buffer, int offset, int length) {
+        long commandId =
+                operatorCommand.wrapAndApplyHeader(buffer, offset, header).commandId();
+        MessageChecker.requireInRange("command length", length, 0, MAX_COMMAND_LENGTH);
+        if (replica.isLeader()) {
+            return pendingCommands.submitCommand(
+                    link, commandId, replica.getTerm(), MessageChecker.copyMessage(buffer, offset, length));
+        }
+        OperatorReplies.sendResult(link, commandId, CommandOutcome.NOT_LEADER);
+        return true;
+    }
+
+    /** The fields that only a gateway has keep their initial zeros. */
+    private void sendNodeStatus(Link link) {
+        nodeStatus
+                .state(replica.getState())
+                .term(log.getTerm())
+                .leaderIndex(log.getLeaderIndex())
+                .commitIndex(log.getCommitIndex())
+                .appliedIndex(log.getAppliedIndex())
+                .sessionCount(engine.countLoggedOnSessions())
+                .requestCount(engine.getCounters().orderRequestCount());
+        OperatorReplies.sendReply(link, statusBuffer, statusBuffer.capacity());
+    }
+}

@@ -1,0 +1,77 @@
+package io.holdfast.matcher.operator;
+
+import io.holdfast.matcher.replica.Proposer;
+import io.holdfast.platform.link.Link;
+import io.holdfast.protocol.Messages;
+import io.holdfast.protocol.sbe.CommandOutcome;
+import io.holdfast.protocol.sbe.OperatorCommandEncoder;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** The operator commands that are in the log and not yet answered. */
+final class PendingCommands {
+    private static final int MAX_PENDING_COUNT = 1024;
+
+    /** Bounds the commands in one entry, which every replica applies in one step. */
+    private static final int MAX_COMMANDS_PER_ENTRY = 16;
+
+    private record PendingCommand(Link link, long operatorCommandId, long term) {}
+
+    private final Map<Long, PendingCommand> commandsById = new LinkedHashMap<>();
+    private final OperatorCommandEncoder encoder = new OperatorCommandEncoder();
+    private final Proposer proposer;
+    private long nextCommandId;
+    private long entryNumber;
+    private int entryCommandCount;
+
+    /** Operators choose their IDs independently, so the log gets other ones, from a random {@code firstCommandId}. */
+    PendingCommands(Proposer proposer, long firstCommandId) {
+        this.proposer = proposer;
+        nextCommandId = firstCommandId;
+    }
+
+    /** Appends the OperatorCommand in {@code command}, whose ID it overwrites. Returns false on back pressure. */
+    boolean submitCommand(Link link, long operatorCommandId, long term, UnsafeBuffer command) {
+        if (entryNumber != proposer.getGatheredEntryNumber()) {
+            entryNumber = proposer.getGatheredEntryNumber();
+            entryCommandCount = 0;
+        }
+        encoder.wrap(command, Messages.HEADER_LENGTH).commandId(nextCommandId);
+        if (commandsById.size() == MAX_PENDING_COUNT
+                || entryCommandCount == MAX_COMMANDS_PER_ENTRY
+                || !proposer.appendCommand(command, 0, command.capacity())) {
+            return false;
+        }
+        entryCommandCount++;
+        commandsById.put(nextCommandId++, new PendingCommand(link, operatorCommandId, term));
+        return true;
+    }
+
+    void onCommandApplied(long commandId, CommandOutcome outcome) {
+        PendingCommand command = commandsById.remove(commandId);
+        if (command != null) {
+            OperatorReplies.sendResult(command.link(), command.operatorCommandId(), outcome);
+        }
+    }
+
+    /** A command of an earlier term than an applied entry's can never commit, so a retry cannot repeat it. */
+    void onEntryApplied(long term) {
+        while (!commandsById.isEmpty()) {
+            Map.Entry<Long, PendingCommand> oldest =
+                    commandsById.entrySet().iterator().next();
+            if (oldest.getValue().term() >= term) {
+                return;
+            }
+            onCommandApplied(oldest.getKey(), CommandOutcome.NOT_LEADER);
+        }
+    }
+
+    /** Closes the links of the commands whose outcome this node can no longer learn. */
+    void abandonCommands(String reason) {
+        for (PendingCommand command : commandsById.values()) {
+            command.link().close(reason);
+        }
+        commandsById.clear();
+    }
+}

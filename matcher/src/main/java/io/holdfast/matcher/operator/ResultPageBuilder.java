@@ -1,0 +1,47 @@
+package io.holdfast.matcher.operator;
+
+import io.holdfast.platform.link.Link;
+import io.holdfast.protocol.Messages;
+import io.holdfast.protocol.sbe.MessageHeaderEncoder;
+import io.holdfast.protocol.sbe.ResultPageEncoder;
+import java.nio.ByteOrder;
+import org.agrona.DirectBuffer;
+import org.agrona.ExpandableArrayBuffer;
+
+/** Collects the items of one ResultPage. */
+final class ResultPageBuilder {
+    private static final int MAX_ITEM_BYTES = 60 * 1024;
+
+    private final ExpandableArrayBuffer items = new ExpandableArrayBuffer();
+    private final Link link;
+    private final long commandId;
+    private int itemBytes;
+
+    ResultPageBuilder(Link link, long commandId) {
+        this.link = link;
+        this.commandId = commandId;
+    }
+
+    /** Adds the first {@code length} bytes of {@code item}, or returns false if the page is full. */
+    boolean addItem(DirectBuffer item, int length) {
+        if (itemBytes + Messages.LENGTH_PREFIX_SIZE + length > MAX_ITEM_BYTES) {
+            return false;
+        }
+        items.putInt(itemBytes, length, ByteOrder.LITTLE_ENDIAN);
+        items.putBytes(itemBytes + Messages.LENGTH_PREFIX_SIZE, item, 0, length);
+        itemBytes += Messages.LENGTH_PREFIX_SIZE + length;
+        return true;
+    }
+
+    /** Sends the page. {@code nextCursor} is the first item not in it, and {@code endCursor} is one past the last item. */
+    void sendPage(long nextCursor, long endCursor) {
+        ExpandableArrayBuffer page = new ExpandableArrayBuffer();
+        int bodyLength = new ResultPageEncoder()
+                .wrapAndApplyHeader(page, 0, new MessageHeaderEncoder())
+                .commandId(commandId)
+                .nextCursor(nextCursor < endCursor ? nextCursor : 0)
+                .putItems(items, 0, itemBytes)
+                .encodedLength();
+        OperatorReplies.sendReply(link, page, Messages.HEADER_LENGTH + bodyLength);
+    }
+}

@@ -1,0 +1,147 @@
+package io.holdfast.matcher.replica;
+
+import io.holdfast.platform.link.Link;
+import io.holdfast.protocol.Messages;
+import io.holdfast.protocol.sbe.ChecksumVoteDecoder;
+import io.holdfast.protocol.sbe.ChecksumVoteEncoder;
+import io.holdfast.protocol.sbe.MessageHeaderEncoder;
+import io.holdfast.protocol.sbe.VerifyChecksumDecoder;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Stops this replica if its reports differ from the others'. The leader may be the one that differs, so a majority
+ * decides: see journal/checksum-vote.md. A checkpoint is an entry that starts with a VerifyChecksum.
+ */
+public final class ChecksumGuard {
+    private static final Logger LOG = LoggerFactory.getLogger(ChecksumGuard.class);
+    private static final long VOTE_INTERVAL_NS = TimeUnit.SECONDS.toNanos(1);
+
+    /** How many vote intervals a replica that differs from the leader waits for a majority to agree with it. */
+    private static final int MAX_UNCONFIRMED_INTERVAL_COUNT = 3;
+
+    private static final int VOTE_LENGTH = Messages.HEADER_LENGTH + ChecksumVoteEncoder.BLOCK_LENGTH;
+
+    private final UnsafeBuffer vote = new UnsafeBuffer(new byte[VOTE_LENGTH]);
+    private final ChecksumVoteEncoder encoder =
+            new ChecksumVoteEncoder().wrapAndApplyHeader(vote, 0, new MessageHeaderEncoder());
+    private final ChecksumVoteDecoder decoder = new ChecksumVoteDecoder();
+    private final Consumer<String> stopNode;
+    private final int selfIndex;
+    private final @Nullable Link[] links;
+    private final long[] logIndexes;
+    private final long[] checksums;
+    private long nextVoteNs = Long.MIN_VALUE;
+    private boolean isMismatchPending;
+    private boolean isDisputed;
+    private int unconfirmedIntervalCount;
+
+    public ChecksumGuard(int selfIndex, int memberCount, Consumer<String> stopNode) {
+        this.selfIndex = selfIndex;
+        this.stopNode = stopNode;
+        links = new Link[memberCount];
+        logIndexes = new long[memberCount];
+        checksums = new long[memberCount];
+    }
+
+    public static boolean isCheckpoint(DirectBuffer entry, int offset, int length) {
+        return length >= Messages.LENGTH_PREFIX_SIZE + Messages.HEADER_LENGTH
+                && Messages.getTemplateId(entry, offset + Messages.LENGTH_PREFIX_SIZE)
+                        == VerifyChecksumDecoder.TEMPLATE_ID;
+    }
+
+    public void setLink(int matcherIndex, @Nullable Link link) {
+        links[matcherIndex] = link;
+    }
+
+    /** Consumes a ChecksumVote. Returns false for any other message, which belongs to the log. */
+    public boolean tryConsumeVote(int matcherIndex, DirectBuffer buffer, int offset, int length) {
+        if (length != VOTE_LENGTH || buffer.getLong(offset) != vote.getLong(0)) {
+            return false;
+        }
+        decoder.wrap(
+                buffer,
+                offset + Messages.HEADER_LENGTH,
+                ChecksumVoteDecoder.BLOCK_LENGTH,
+                ChecksumVoteDecoder.SCHEMA_VERSION);
+        recordVote(matcherIndex, decoder.logIndex(), decoder.checksum());
+        return true;
+    }
+
+    /** Called while a checkpoint is applied, if this replica differs from the leader that wrote it. */
+    public void onChecksumMismatch(long logIndex, long expected, long actual) {
+        LOG.error("the report checksum after entry {} is {}, but the leader had {}", logIndex, actual, expected);
+        isMismatchPending = true;
+    }
+
+    public void onCheckpointApplied(long logIndex, long checksum) {
+        isDisputed = isMismatchPending;
+        isMismatchPending = false;
+        if (!isDisputed) {
+            unconfirmedIntervalCount = 0;
+        }
+        encoder.logIndex(logIndex).checksum(checksum);
+        broadcastVote();
+        recordVote(selfIndex, logIndex, checksum);
+    }
+
+    /** A recovering replica replays old checkpoints, on which no peer votes any more, so it has no timeout. */
+    public void pollTimer(long nowNs, boolean isServing) {
+        if (nowNs < nextVoteNs || logIndexes[selfIndex] == 0) {
+            return;
+        }
+        nextVoteNs = nowNs + VOTE_INTERVAL_NS;
+        broadcastVote();
+        if (isDisputed && isServing && ++unconfirmedIntervalCount > MAX_UNCONFIRMED_INTERVAL_COUNT) {
+            stopForDifference("the leader's, and no majority confirms it");
+        }
+    }
+
+    private void recordVote(int matcherIndex, long logIndex, long checksum) {
+        logIndexes[matcherIndex] = logIndex;
+        checksums[matcherIndex] = checksum;
+        for (int voterIndex = 0; voterIndex < links.length; voterIndex++) {
+            if (logIndexes[voterIndex] == logIndexes[selfIndex] && hasMajority(checksums[voterIndex])) {
+                acceptMajority(checksums[voterIndex]);
+                return;
+            }
+        }
+    }
+
+    private void acceptMajority(long checksum) {
+        if (checksum == checksums[selfIndex]) {
+            isDisputed = false;
+            unconfirmedIntervalCount = 0;
+        } else {
+            stopForDifference("the majority's " + checksum);
+        }
+    }
+
+    private boolean hasMajority(long checksum) {
+        int voteCount = 0;
+        for (int voterIndex = 0; voterIndex < links.length; voterIndex++) {
+            if (logIndexes[voterIndex] == logIndexes[selfIndex] && checksums[voterIndex] == checksum) {
+                voteCount++;
+            }
+        }
+        return voteCount > links.length / 2;
+    }
+
+    private void stopForDifference(String reference) {
+        stopNode.accept("the report checksum " + checksums[selfIndex] + " after entry " + logIndexes[selfIndex]
+                + " differs from " + reference + "; empty the data directory to rebuild this matcher from its peers");
+    }
+
+    private void broadcastVote() {
+        for (Link link : links) {
+            if (link != null) {
+                link.offer(vote, 0, VOTE_LENGTH);
+            }
+        }
+    }
+}

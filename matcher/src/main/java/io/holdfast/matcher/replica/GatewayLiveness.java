@@ -1,0 +1,62 @@
+package io.holdfast.matcher.replica;
+
+import java.util.Arrays;
+import java.util.concurrent.TimeUnit;
+
+/** Tracks when each gateway was last heard, on a clock that stands still while this node is paused. */
+public final class GatewayLiveness {
+    /** Three GatewayStatus intervals. */
+    private static final long REACHABLE_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(150);
+
+    /** An idle loop iterates every 10 ms, so a much longer gap is a pause of this node. */
+    private static final long MAX_ITERATION_GAP_NS = TimeUnit.MILLISECONDS.toNanos(50);
+
+    private final long[] lastHeardNs;
+    private final long[] reachableUntilNs;
+    private long runningTimeNs;
+    private long lastIterationNs;
+
+    public GatewayLiveness(int gatewayCount, long nowNs) {
+        lastHeardNs = new long[gatewayCount];
+        reachableUntilNs = new long[gatewayCount];
+        lastIterationNs = nowNs;
+    }
+
+    public void advanceClock(long nowNs) {
+        runningTimeNs += Math.min(nowNs - lastIterationNs, MAX_ITERATION_GAP_NS);
+        lastIterationNs = nowNs;
+    }
+
+    public int getGatewayCount() {
+        return lastHeardNs.length;
+    }
+
+    public void recordMessage(int clientId) {
+        lastHeardNs[clientId] = runningTimeNs;
+    }
+
+    public void setReachable(int clientId, boolean isReachable) {
+        reachableUntilNs[clientId] = isReachable ? runningTimeNs + REACHABLE_TIMEOUT_NS : 0;
+    }
+
+    public boolean isReachable(int clientId) {
+        return runningTimeNs < reachableUntilNs[clientId];
+    }
+
+    public int countReachableGateways() {
+        int gatewayCount = 0;
+        for (int clientId = 0; clientId < reachableUntilNs.length; clientId++) {
+            gatewayCount += isReachable(clientId) ? 1 : 0;
+        }
+        return gatewayCount;
+    }
+
+    public long getSilenceNs(int clientId) {
+        return runningTimeNs - lastHeardNs[clientId];
+    }
+
+    /** Counts every gateway's silence from now. */
+    public void resetSilence() {
+        Arrays.fill(lastHeardNs, runningTimeNs);
+    }
+}

@@ -1,0 +1,96 @@
+package io.holdfast.matcher.replica;
+
+import io.holdfast.config.Metrics;
+import io.holdfast.consensus.ReplicatedLog;
+import io.holdfast.platform.Clock;
+import io.holdfast.protocol.Messages;
+import java.nio.ByteOrder;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** Gathers the commands of one loop iteration into one log entry. Entries are numbered from 1 as they are proposed. */
+public final class Proposer {
+    /** A power of two. An entry with more successors in flight is left out of the latency histogram. */
+    private static final int TIMED_ENTRY_COUNT = 256;
+
+    private final long[] proposalTimesNs = new long[TIMED_ENTRY_COUNT];
+    private final ReplicatedLog log;
+    private final Clock clock;
+    private final Metrics.Histogram commitLatency;
+    private final UnsafeBuffer entry;
+    private int entryLength;
+    private boolean wasRefused;
+    private long proposedCount;
+    private long appliedCount;
+
+    public Proposer(ReplicatedLog log, int maxEntryLength, Clock clock, Metrics metrics) {
+        this.log = log;
+        this.clock = clock;
+        entry = new UnsafeBuffer(new byte[maxEntryLength]);
+        commitLatency = metrics.addHistogram("commit_latency_seconds", "From the proposal of an entry to its apply.");
+    }
+
+    /** Adds a command to the entry being gathered, or returns false if it does not fit. Only a leader may call it. */
+    public boolean appendCommand(DirectBuffer buffer, int offset, int length) {
+        if (entryLength + Messages.LENGTH_PREFIX_SIZE + length > entry.capacity()) {
+            return false;
+        }
+        entry.putInt(entryLength, length, ByteOrder.LITTLE_ENDIAN);
+        entry.putBytes(entryLength + Messages.LENGTH_PREFIX_SIZE, buffer, offset, length);
+        entryLength += Messages.LENGTH_PREFIX_SIZE + length;
+        return true;
+    }
+
+    public boolean isEmpty() {
+        return entryLength == 0;
+    }
+
+    /** Returns whether commands wait only for the next {@link #proposeEntry}, and not for the log. */
+    public boolean isReadyToPropose() {
+        return !isEmpty() && !wasRefused;
+    }
+
+    public long getGatheredEntryNumber() {
+        return proposedCount + 1;
+    }
+
+    /** Returns whether the entry was applied, or belongs to an earlier leadership. */
+    public boolean isSettled(long entryNumber) {
+        return entryNumber <= appliedCount;
+    }
+
+    /** Returns the count of entries proposed. A refused entry stays, so an aborted handover loses nothing. */
+    public int proposeEntry(long nowNs) {
+        if (isEmpty()) {
+            return 0;
+        }
+        wasRefused = !log.propose(entry, 0, entryLength);
+        if (wasRefused) {
+            return 0;
+        }
+        entryLength = 0;
+        proposalTimesNs[toTimeIndex(++proposedCount)] = nowNs;
+        return 1;
+    }
+
+    /** Counts an applied entry. On a leader, the entries that are not empty are its own proposals, in order. */
+    public void onEntryApplied(int length) {
+        if (length > 0 && appliedCount < proposedCount) {
+            appliedCount++;
+            if (proposedCount - appliedCount < TIMED_ENTRY_COUNT) {
+                commitLatency.recordDuration(clock.getNanoTime() - proposalTimesNs[toTimeIndex(appliedCount)]);
+            }
+        }
+    }
+
+    /** Drops the gathered commands and stops tracking the proposed entries. */
+    public void onLeadershipLost() {
+        entryLength = 0;
+        wasRefused = false;
+        appliedCount = ++proposedCount;
+    }
+
+    private static int toTimeIndex(long entryNumber) {
+        return (int) entryNumber & (TIMED_ENTRY_COUNT - 1);
+    }
+}

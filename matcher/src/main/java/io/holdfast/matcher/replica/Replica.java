@@ -1,0 +1,129 @@
+package io.holdfast.matcher.replica;
+
+import io.holdfast.consensus.Role;
+import io.holdfast.consensus.StateMachine;
+import io.holdfast.engine.Engine;
+import io.holdfast.platform.FileExtent;
+import io.holdfast.protocol.sbe.NodeState;
+import java.util.List;
+import java.util.function.Consumer;
+import org.agrona.DirectBuffer;
+
+/** Runs the engine as the log's state machine, and derives the state that gateways and operators see. */
+public final class Replica implements StateMachine {
+    /** Receives events from inside the log's calls. */
+    public interface Listener {
+        /** Called when {@link #getState} or {@link #getTerm} has changed. */
+        void onStateChanged(NodeState previousState);
+
+        void onEntryApplied(long index, long term, DirectBuffer buffer, int offset, int length);
+    }
+
+    private final Engine engine;
+    private final Listener listener;
+    private Role role = Role.RECOVERING;
+    private NodeState state = NodeState.RECOVERING;
+    private boolean isRestored;
+    private long term;
+    private long lastEntryTerm;
+    private long lastEntryIndex;
+
+    public Replica(Engine engine, Listener listener) {
+        this.engine = engine;
+        this.listener = listener;
+    }
+
+    /** Returns the log's role, or RECOVERING while the engine holds no state, as during a snapshot install. */
+    public NodeState getState() {
+        return state;
+    }
+
+    public boolean isLeader() {
+        return state == NodeState.LEADER;
+    }
+
+    /** Returns whether the engine's state may be shown to a client. */
+    public boolean isServing() {
+        return state != NodeState.RECOVERING;
+    }
+
+    public long getTerm() {
+        return term;
+    }
+
+    public long getLastEntryTerm() {
+        return lastEntryTerm;
+    }
+
+    /** Returns the latest entry that the engine has begun, so it covers every report that was sent. */
+    public long getLastEntryIndex() {
+        return lastEntryIndex;
+    }
+
+    @Override
+    public boolean applyEntry(
+            long index, long entryTerm, long timestampNs, DirectBuffer buffer, int offset, int length) {
+        lastEntryIndex = index;
+        lastEntryTerm = entryTerm;
+        if (!engine.applyEntry(index, timestampNs, buffer, offset, length)) {
+            return false;
+        }
+        listener.onEntryApplied(index, entryTerm, buffer, offset, length);
+        return true;
+    }
+
+    @Override
+    public void onRoleChanged(Role newRole, long newTerm) {
+        role = newRole;
+        updateState(newTerm);
+    }
+
+    @Override
+    public void startSnapshot(long index, Consumer<List<FileExtent>> onDurable) {
+        engine.startSnapshot(index, onDurable);
+    }
+
+    @Override
+    public void retainSnapshot(List<FileExtent> snapshot) {
+        engine.retainSnapshot(snapshot);
+    }
+
+    @Override
+    public void discardState(Runnable onDiscarded) {
+        setRestored(false);
+        engine.discardState(onDiscarded);
+    }
+
+    @Override
+    public void restoreSnapshot(List<FileExtent> snapshot, Consumer<Boolean> onRestored) {
+        setRestored(false);
+        engine.restoreSnapshot(snapshot, succeeded -> {
+            setRestored(succeeded);
+            onRestored.accept(succeeded);
+        });
+    }
+
+    private void setRestored(boolean restored) {
+        isRestored = restored;
+        updateState(term);
+    }
+
+    private void updateState(long newTerm) {
+        NodeState previousState = state;
+        long previousTerm = term;
+        state = isRestored ? toNodeState(role) : NodeState.RECOVERING;
+        term = newTerm;
+        if (state != previousState || term != previousTerm) {
+            listener.onStateChanged(previousState);
+        }
+    }
+
+    private static NodeState toNodeState(Role role) {
+        return switch (role) {
+            case RECOVERING -> NodeState.RECOVERING;
+            case FOLLOWER -> NodeState.FOLLOWER;
+            case CANDIDATE -> NodeState.CANDIDATE;
+            case LEADER -> NodeState.LEADER;
+        };
+    }
+}
