@@ -69,7 +69,7 @@ final class CommandApplier {
                 state.matching.defineInstrument(
                         new DefineInstrumentDecoder().wrapAndApplyHeader(buffer, offset, header));
             case DefineVenueDecoder.TEMPLATE_ID ->
-                defineVenue(new DefineVenueDecoder().wrapAndApplyHeader(buffer, offset, header));
+                defineVenue(new DefineVenueDecoder().wrapAndApplyHeader(buffer, offset, header), timestampNs);
             case CloseDayDecoder.TEMPLATE_ID ->
                 closeDay(new CloseDayDecoder().wrapAndApplyHeader(buffer, offset, header), timestampNs);
             case CancelFirmOrdersDecoder.TEMPLATE_ID ->
@@ -145,9 +145,13 @@ final class CommandApplier {
         return CommandOutcome.OK;
     }
 
-    private CommandOutcome defineVenue(DefineVenueDecoder command) {
+    private CommandOutcome defineVenue(DefineVenueDecoder command, long timestampNs) {
         if (command.sequenceLease() < 1 || command.sequenceLease() > MAX_SEQUENCE_LEASE) {
             return CommandOutcome.INVALID;
+        }
+        if (state.venue.getSequenceLease() == 0) {
+            // The first trading day starts now, so no earlier scheduled close is due.
+            state.venue.recordDayClose(timestampNs);
         }
         state.venue.raiseSequenceLease(command.sequenceLease());
         return CommandOutcome.OK;

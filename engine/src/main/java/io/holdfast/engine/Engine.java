@@ -194,6 +194,7 @@ public final class Engine implements Agent {
         return getState().venue.getSequenceLease();
     }
 
+    /** Returns the start of the trading day: the last close, or else the first DefineVenue. */
     public long getLastDayCloseTimeNs() {
         return getState().venue.getLastDayCloseTimeNs();
     }

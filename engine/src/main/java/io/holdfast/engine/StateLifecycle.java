@@ -14,9 +14,11 @@ import io.holdfast.platform.Worker;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -50,6 +52,9 @@ final class StateLifecycle implements Agent {
         this.writeWorker = environment.createWorker("report-writer");
         this.readWorker = readWorker;
         this.snapshotWorker = environment.createWorker("snapshot");
+        setState(createState(new StateMemory(allocator)));
+        warmUpSnapshot();
+        freeState(state);
         setState(createState(new StateMemory(allocator)));
     }
 
@@ -135,6 +140,16 @@ final class StateLifecycle implements Agent {
             }
             onRestored.accept(restored != null);
         }));
+    }
+
+    /** Starts and aborts a snapshot of throwaway state, because the first start spends over 10 ms loading classes. */
+    private void warmUpSnapshot() {
+        state.store.appendMessage(new UnsafeBuffer(new byte[0]), 0, 0);
+        startSnapshot(0, _ -> {});
+        SnapshotWriter writer = Objects.requireNonNull(snapshotWriter);
+        writer.abort();
+        writer.free();
+        snapshotWriter = null;
     }
 
     /** Runs on the snapshot worker. Returns null if a file is corrupt or missing. */

@@ -2,6 +2,7 @@ package io.holdfast.engine;
 
 import static io.holdfast.engine.EngineFixture.PRIMARY;
 import static io.holdfast.engine.TestMessages.encodeCloseDay;
+import static io.holdfast.engine.TestMessages.encodeVenue;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.holdfast.protocol.sbe.Flag;
@@ -14,18 +15,27 @@ class EndOfDayTest {
     private final EngineFixture fixture = new EngineFixture(4);
 
     @Test
+    void ignoresScheduledCloseBeforeFirstDay() {
+        fixture.applyCommands(encodeCloseDay(EngineFixture.getTimestampNs(0)), encodeVenue(5));
+
+        assertThat(fixture.engine.hasBackgroundWork()).isFalse();
+        assertThat(fixture.engine.getLastDayCloseTimeNs()).isEqualTo(EngineFixture.getTimestampNs(1));
+        assertThat(fixture.engine.getSequenceLease()).isEqualTo(EngineFixture.LEASE);
+    }
+
+    @Test
     void resetsScheduledSessionAtNextLogon() {
         TestSession session = fixture.addSession("F", definition -> definition.resetAtEndOfDay(Flag.TRUE));
         fixture.addSession("F").logOn(PRIMARY);
         session.logOn(PRIMARY);
         session.sendOrders(1);
-        fixture.applyCommands(encodeCloseDay(100));
+        fixture.applyCommands(encodeCloseDay(EngineFixture.getTimestampNs(100)));
         assertThat(session.getState(PRIMARY).logoutRequired()).isEqualTo(Flag.TRUE);
         session.close(1, 1);
         fixture.finishBackgroundWork();
         SessionStateDecoder state = session.logOn(PRIMARY);
         session.sendWatermark(2, 2);
-        fixture.applyCommands(encodeCloseDay(100));
+        fixture.applyCommands(encodeCloseDay(EngineFixture.getTimestampNs(100)));
 
         assertThat(state.wasReset()).isEqualTo(Flag.TRUE);
         assertThat(state.logoutRequired()).isEqualTo(Flag.FALSE);

@@ -84,7 +84,7 @@ class MalformedEntryTest {
                 encodeSession("S0", "F", _ -> {}),
                 encodeInstrument(),
                 encodeVenue(5),
-                encodeCloseDay(1),
+                encodeCloseDay(0),
                 encodeTick(),
                 encodeCancelFirmOrders("F"),
                 encodeSetNumbers(0, 1, 1),
