@@ -36,6 +36,7 @@ public final class HoldfastCommand {
             LocalCommand.class,
             NodeCommands.Format.class,
             NodeCommands.Gateway.class,
+            NodeCommands.Matcher.class,
             StatusCommand.class,
             SessionsCommand.class,
             InstrumentsCommand.class,

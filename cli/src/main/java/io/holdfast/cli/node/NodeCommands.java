@@ -4,6 +4,7 @@ import io.holdfast.cli.ConfigOption;
 import io.holdfast.cli.NodeNames;
 import io.holdfast.config.ClusterConfig;
 import io.holdfast.gateway.GatewayNode;
+import io.holdfast.matcher.MatcherNode;
 import io.holdfast.platform.DataDirectory;
 import io.holdfast.platform.FileDisk;
 import io.holdfast.platform.NodeId;
@@ -65,6 +66,26 @@ public final class NodeCommands {
             NodeId nodeId = NodeNames.parseNode(config, NodeId.Kind.GATEWAY, "gateway-" + index);
             return NodeRunner.runNode(config, nodeId, options.dataDirectory, environment -> {
                 GatewayNode node = new GatewayNode(config, index, environment);
+                return new NodeRunner.Node(node, node.getMetrics(), node::requestShutdown);
+            });
+        }
+    }
+
+    /** {@code holdfast matcher}. */
+    @Command(name = "matcher", description = "Run one matcher in the foreground.")
+    public static final class Matcher implements Callable<Integer> {
+        @Mixin
+        private final NodeOptions options = new NodeOptions();
+
+        @Option(names = "--id", required = true, paramLabel = "N", description = "The matcher's ID, from 0.")
+        private int index;
+
+        @Override
+        public Integer call() {
+            ClusterConfig config = options.configOption.readFile().readDefinitions();
+            NodeId nodeId = NodeNames.parseNode(config, NodeId.Kind.MATCHER, "matcher-" + index);
+            return NodeRunner.runNode(config, nodeId, options.dataDirectory, environment -> {
+                MatcherNode node = new MatcherNode(config, index, environment);
                 return new NodeRunner.Node(node, node.getMetrics(), node::requestShutdown);
             });
         }

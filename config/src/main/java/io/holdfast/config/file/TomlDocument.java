@@ -80,7 +80,7 @@ final class TomlDocument {
             if (!matcher.lookingAt() || !matcher.group(1).equalsIgnoreCase(key)) {
                 throw table.createError(key, key + " is not on a line of its own, so it cannot be rewritten");
             }
-            newLines.set(lineIndex, matcher.group() + " \"" + value + "\"");
+            newLines.set(lineIndex, lines.get(lineIndex).replaceFirst("[\"'].*?[\"']", '"' + value + '"'));
         });
         TextFiles.writeText(file, String.join("\n", newLines) + "\n", TextFiles.Access.EVERYONE);
     }

@@ -1,0 +1,167 @@
+package io.holdfast.cli;
+
+import static io.holdfast.cli.CommandException.REFUSED;
+import static io.holdfast.cli.CommandResult.runCommand;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.holdfast.cli.local.LocalCluster;
+import io.holdfast.config.SessionDefinition;
+import io.holdfast.config.file.BrokersFile;
+import io.holdfast.config.file.ClusterPlan;
+import io.holdfast.platform.NodeId;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The commands on real node processes. The tests share one cluster, and each starts by bringing all of it up. */
+class RunningClusterTest {
+    private static final Duration TIMEOUT = Duration.ofSeconds(60);
+
+    /** More than one page of a listing holds. */
+    private static final int SESSION_COUNT = 1000;
+
+    @TempDir
+    private static Path directory;
+
+    private static LocalCluster cluster;
+
+    @BeforeAll
+    static void createCluster() {
+        cluster = LocalCluster.createCluster(
+                directory, new ClusterPlan(3, 1, SESSION_COUNT, 10, 2, FreePorts.findBasePort()));
+    }
+
+    @BeforeEach
+    void startCluster() {
+        runCommand("local", "up", "--dir", directory).assertSuccess();
+    }
+
+    @AfterAll
+    static void killCluster() {
+        cluster.killAll();
+        cluster.close();
+    }
+
+    @Test
+    void reportsNewLeaderWhileOldOneIsPaused() {
+        NodeId oldLeader = cluster.getClient().findLeader();
+        long oldTerm = cluster.getStatus().getTerm();
+        cluster.pauseNode(oldLeader);
+        try {
+            JsonNode status = Polling.pollUntil(
+                    () -> runAdminCommand("status").parseJson(),
+                    sample -> !sample.get("leader").isNull(),
+                    TIMEOUT);
+            assertThat(status.get("leader").asText()).startsWith("matcher-").isNotEqualTo(oldLeader.toString());
+            assertThat(status.get("term").asLong()).isGreaterThan(oldTerm);
+            assertThat(status.get("nodes").get(oldLeader.index()).get("state").asText())
+                    .isEqualTo("unreachable");
+        } finally {
+            cluster.resumeNode(oldLeader);
+        }
+    }
+
+    @Test
+    void stopsPausedNodeAndKeepsDataWithoutFormattingAgain() {
+        runAdminCommand("instruments", "add", "KEPT").assertSuccess();
+        Path instrumentsFile = directory.resolve("instruments.csv");
+        assertThat(instrumentsFile).content().contains("KEPT,0.01,1");
+        cluster.pauseNode(NodeId.ofGateway(0));
+
+        assertThat(runCommand("local", "down", "--dir", directory)
+                        .assertSuccess()
+                        .output())
+                .contains("Stopped 4");
+        assertThat(cluster.getStatus().nodes()).allMatch(node -> node.state() == null);
+        cluster.wipeNode(NodeId.ofGateway(0));
+        cluster.startAll();
+        cluster.waitUntilReady(TIMEOUT);
+
+        assertThat(cluster.getClient().listInstruments()).extracting("symbol").contains("KEPT");
+        assertThat(cluster.getDataDirectory(NodeId.ofGateway(0)).resolve("identity"))
+                .content()
+                .contains("REPLACEMENT");
+    }
+
+    @Test
+    void changesSessionInClusterAndInFiles() {
+        runAdminCommand("sessions", "add", "NEW1", "--firm", "NEW", "--set", "max_open_orders=7")
+                .assertSuccess();
+        runAdminCommand("sessions", "add", "NEW1", "--firm", "NEW").assertFailure(REFUSED, "already exists");
+        String password = runAdminCommand("sessions", "rekey", "NEW1")
+                .parseJson()
+                .get("password")
+                .asText();
+        runAdminCommand("sessions", "set-sequence", "NEW1", "--inbound", 40, "--outbound", 50)
+                .assertSuccess();
+        runAdminCommand("sessions", "disable", "NEW1").assertSuccess();
+
+        JsonNode sessions = runAdminCommand("sessions", "list").parseJson();
+        assertThat(sessions).hasSize(SESSION_COUNT + 1);
+        assertThat(sessions.get(SESSION_COUNT).toString())
+                .contains("\"enabled\":false", "\"next_inbound\":40", "\"next_outbound\":50");
+        SessionDefinition session = cluster.getClient().findSession("NEW1").definition();
+        assertThat(session.limits().maxOpenOrders()).isEqualTo(7);
+        assertThat(session.passwordHash().verifyPassword(password)).isTrue();
+        assertThat(BrokersFile.readBrokers(directory.resolve("brokers.csv"))
+                        .getLast()
+                        .password()
+                        .text())
+                .isEqualTo(password);
+        assertThat(runAdminCommand("apply-config").parseJson().get("changed")).isEmpty();
+    }
+
+    @Test
+    void appliesEditedRowsOnce() throws IOException {
+        Files.writeString(directory.resolve("instruments.csv"), "EDITED,0.5,10\r\n", StandardOpenOption.APPEND);
+        assertThat(runAdminCommand("apply-config").parseJson().get("changed").toString())
+                .isEqualTo("[\"EDITED\"]");
+        runAdminCommand("instruments", "halt", "EDITED").assertSuccess();
+
+        assertThat(runAdminCommand("apply-config").parseJson().get("changed")).isEmpty();
+        assertThat(runAdminCommand("instruments", "list").output())
+                .containsPattern("\"EDITED\",\"tick_size\":\"0.5\",\"lot_size\":10[^}]*\"halted\":true");
+    }
+
+    @Test
+    void transfersLeadershipToNamedMatcher() {
+        NodeId target = NodeId.ofMatcher((cluster.getClient().findLeader().index() + 1) % 3);
+        assertThat(runAdminCommand("transfer-leader", target)
+                        .parseJson()
+                        .get("leader")
+                        .asText())
+                .isEqualTo(target.toString());
+    }
+
+    @Test
+    void drainsGatewayUntilUndone() {
+        runAdminCommand("drain-gateway", "gateway-0").assertSuccess();
+        assertThat(cluster.getStatus().listGateways().getFirst().isDraining()).isTrue();
+        runAdminCommand("drain-gateway", "gateway-0", "--undo").assertSuccess();
+        assertThat(cluster.getStatus().listGateways().getFirst().isDraining()).isFalse();
+    }
+
+    @Test
+    void refusesUnknownSubjectsAndRunningMatcher() {
+        runAdminCommand("cancel-firm", "F001").assertSuccess();
+        runAdminCommand("cancel-firm", "ABSENT").assertFailure(REFUSED, "does not exist");
+        runAdminCommand("audit", "ABSENT").assertFailure(REFUSED, "no session 'ABSENT'");
+        runAdminCommand("audit", "F001S01", "--cl-ord-id", "X").assertFailure(REFUSED, "no stored report");
+        runAdminCommand("replace-matcher", "matcher-0", "--host", "localhost").assertFailure(REFUSED, "still running");
+    }
+
+    private static CommandResult runAdminCommand(Object... arguments) {
+        List<Object> options = List.of("--json", "--config", directory.resolve("cluster.toml"));
+        return runCommand(Stream.concat(Stream.of(arguments), options.stream()).toArray());
+    }
+}

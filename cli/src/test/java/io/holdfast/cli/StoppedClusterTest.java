@@ -1,0 +1,85 @@
+package io.holdfast.cli;
+
+import static io.holdfast.cli.CommandException.INVALID_INPUT;
+import static io.holdfast.cli.CommandException.UNAVAILABLE;
+import static io.holdfast.cli.CommandResult.runCommand;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The commands on a cluster none of whose nodes runs. */
+class StoppedClusterTest {
+    @TempDir
+    private Path directory;
+
+    private Path config;
+
+    @BeforeEach
+    void initializeCluster() {
+        runCommand("init", "--dir", directory, "--symbols", 2, "--base-port", FreePorts.findBasePort())
+                .assertSuccess();
+        config = directory.resolve("cluster.toml");
+    }
+
+    @Test
+    void reportsEveryNodeUnreachable() {
+        JsonNode status = runCommand("status", "--config", config, "--json").parseJson();
+        assertThat(status.get("leader").isNull()).isTrue();
+        assertThat(status.get("nodes").findValuesAsText("name"))
+                .containsExactly("matcher-0", "matcher-1", "matcher-2", "gateway-0", "gateway-1");
+        assertThat(status.get("nodes").findValuesAsText("state")).containsOnly("unreachable");
+        runCommand("drain-gateway", "gateway-0", "--config", config).assertFailure(UNAVAILABLE, "gateway-0");
+    }
+
+    @Test
+    void formatsDirectoryOnlyOnce() {
+        Object[] arguments = {"format", "--config", config, "--node", "matcher-1", "--data-dir", directory.resolve("d")
+        };
+        runCommand(arguments).assertSuccess();
+        runCommand(arguments).assertFailure(INVALID_INPUT, "already formatted");
+    }
+
+    @Test
+    void explainsInvalidArgumentsInOneLine() {
+        runCommand("init", "--dir", directory.resolve("new"), "--matchers", 2)
+                .assertFailure(INVALID_INPUT, "1, 3, 5 or 7");
+        runCommand("status").assertFailure(INVALID_INPUT, "--config");
+        runCommand("local").assertFailure(INVALID_INPUT, "holdfast local --help");
+        runCommand("status", "--config", directory.resolve("absent")).assertFailure(INVALID_INPUT, "no such file");
+        runCommand("local", "start", "--dir", directory, "matcher-3").assertFailure(INVALID_INPUT, "'matcher-3'");
+        runCommand("force-recovery", "matcher-0", "--config", config)
+                .assertFailure(INVALID_INPUT, "--accept-data-loss");
+        runCommand("sessions", "add", "S", "--firm", "F", "--set", "enabeld=true", "--config", config)
+                .assertFailure(INVALID_INPUT, "unknown column 'enabeld'");
+    }
+
+    @Test
+    void startsNothingWithInvalidFile() throws IOException {
+        Files.writeString(directory.resolve("instruments.csv"), "X,zero,1\n", StandardOpenOption.APPEND);
+        runCommand("local", "up", "--dir", directory).assertFailure(INVALID_INPUT, "instruments.csv:4: tick_size");
+        assertThat(directory.resolve("matcher-0")).doesNotExist();
+    }
+
+    @Test
+    void leavesProcessWithReusedIdAlone() throws IOException {
+        Process otherProcess = new ProcessBuilder("sleep", "60").start();
+        try {
+            Files.writeString(directory.resolve("matcher-0.pid"), otherProcess.pid() + "\n");
+            Files.writeString(directory.resolve("gateway-0.pid"), "not a number");
+            assertThat(runCommand("local", "down", "--dir", directory)
+                            .assertSuccess()
+                            .output())
+                    .contains("Stopped 0");
+            assertThat(otherProcess.isAlive()).isTrue();
+        } finally {
+            otherProcess.destroyForcibly();
+        }
+    }
+}

@@ -1,0 +1,53 @@
+package io.holdfast.cli.admin;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.holdfast.cli.Output;
+import io.holdfast.config.PasswordHash;
+import io.holdfast.config.SessionDefinition;
+import io.holdfast.protocol.sbe.MessageHeaderEncoder;
+import io.holdfast.protocol.sbe.OrderType;
+import io.holdfast.protocol.sbe.ReportEncoder;
+import java.util.List;
+import java.util.Random;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.junit.jupiter.api.Test;
+
+class AuditRecordTest {
+    private final AuditRecord record = createRecord("a|39=2\n");
+
+    @Test
+    void keepsBrokerTextInsideItsFixField() {
+        assertThat(record.formatFix())
+                .startsWith("8=FIX.4.4|")
+                .contains("|35=8|49=VENUE|56=S1|34=9|", "|11=a\\|39=2?|", "|37=42|", "|44=1.25|")
+                .hasLineCount(1);
+    }
+
+    @Test
+    void findsCurrentAndPreviousClOrdId() {
+        assertThat(record.hasClOrdId("a|39=2\n")).isTrue();
+        assertThat(record.hasClOrdId("previous")).isTrue();
+        assertThat(record.hasClOrdId("SYM")).isFalse();
+        assertThat(Output.formatTable(List.of(record.toRow())))
+                .containsPattern("a\\|39=2\\? +previous +SYM +account +42");
+    }
+
+    private static AuditRecord createRecord(String clOrdId) {
+        UnsafeBuffer buffer = new UnsafeBuffer(new byte[512]);
+        new ReportEncoder()
+                .wrapAndApplyHeader(buffer, 0, new MessageHeaderEncoder())
+                .execType((byte) '5')
+                .ordStatus((byte) '0')
+                .side((byte) '1')
+                .orderType(OrderType.LIMIT)
+                .orderId(42)
+                .price(125_000_000)
+                .clOrdId(clOrdId)
+                .origClOrdId("previous")
+                .symbol("SYM")
+                .account("account");
+        PasswordHash hash = PasswordHash.hashPassword("password", new Random(1));
+        return new AuditRecord(new SessionDefinition("S1", "VENUE", "F", hash), 9, buffer);
+    }
+}

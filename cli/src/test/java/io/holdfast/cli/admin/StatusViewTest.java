@@ -1,0 +1,42 @@
+package io.holdfast.cli.admin;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.holdfast.cli.operator.ClusterStatus;
+import io.holdfast.cli.operator.NodeStatus;
+import io.holdfast.platform.NodeId;
+import io.holdfast.protocol.sbe.NodeState;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class StatusViewTest {
+    private static final long SECOND_NS = 1_000_000_000;
+
+    private final StatusView view = new StatusView();
+
+    @Test
+    void namesLeaderOfHighestTerm() {
+        view.addSample(
+                new ClusterStatus(List.of(
+                        createMatcher(0, NodeState.LEADER, 6, 0),
+                        createMatcher(1, NodeState.LEADER, 7, 0),
+                        createMatcher(2, NodeState.CANDIDATE, 8, 0))),
+                0);
+        assertThat(view.formatText()).startsWith("leader matcher-1, term 7");
+    }
+
+    @Test
+    void derivesRateAndListsEachFailoverOnce() {
+        NodeStatus gateway = new NodeStatus(
+                NodeId.ofGateway(0), NodeState.READY, null, 2, 0, 0, 40, 0, 0, 0, 1, 60 * SECOND_NS, 23_500_000, false);
+        view.addSample(new ClusterStatus(List.of(createMatcher(0, NodeState.LEADER, 2, 1000), gateway)), SECOND_NS);
+        view.addSample(new ClusterStatus(List.of(createMatcher(0, NodeState.LEADER, 2, 4000), gateway)), 3 * SECOND_NS);
+        assertThat(view.formatText())
+                .contains("40 sessions logged on, 1500 requests/s")
+                .containsOnlyOnce("1970-01-01T00:01:00Z  2     23.5");
+    }
+
+    private static NodeStatus createMatcher(int index, NodeState state, long term, long requestCount) {
+        return new NodeStatus(NodeId.ofMatcher(index), state, null, term, 0, 0, 0, requestCount, 0, 0, 0, 0, 0, false);
+    }
+}

@@ -1,0 +1,75 @@
+package io.holdfast.cli.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.holdfast.cli.FreePorts;
+import io.holdfast.config.Metrics;
+import io.holdfast.protocol.sbe.NodeState;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.time.Duration;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class MonitoringServerTest {
+    private final int port = FreePorts.findBasePort();
+    private final Metrics metrics = new Metrics();
+    private final MonitoringServer server = new MonitoringServer();
+
+    @BeforeEach
+    void startServer() {
+        server.startListening("127.0.0.1", port);
+        server.publishMetrics(metrics);
+    }
+
+    @AfterEach
+    void stopServer() {
+        server.close();
+    }
+
+    @Test
+    void exportsEveryKindOfMetric() throws Exception {
+        metrics.addCounter("disconnects", "Closed.", "reason", "logout").add(2);
+        metrics.addCounter("disconnects", "Closed.", "reason", "timeout").increment();
+        metrics.addGauge("sessions", "Open.").setValue(7);
+        Metrics.Histogram histogram = metrics.addHistogram("response_seconds", "Latency.");
+        histogram.recordDuration(32_000);
+        histogram.recordDuration(32_001);
+        histogram.recordDuration(Duration.ofMinutes(1).toNanos());
+
+        assertThat(fetchPath("/metrics").body())
+                .contains(
+                        "holdfast_disconnects_total{reason=\"logout\"} 2",
+                        "holdfast_disconnects_total{reason=\"timeout\"} 1",
+                        "holdfast_sessions 7",
+                        "holdfast_response_seconds_bucket{le=\"3.2E-5\"} 1",
+                        "holdfast_response_seconds_bucket{le=\"8.388608\"} 2",
+                        "holdfast_response_seconds_count 3",
+                        "holdfast_node_state{state=\"recovering\"} 1");
+    }
+
+    @Test
+    void separatesHealthFromReadiness() throws Exception {
+        server.recordIteration(System.nanoTime() + Duration.ofMinutes(10).toNanos());
+        assertThat(fetchPath("/health").statusCode()).isEqualTo(200);
+        assertThat(fetchPath("/ready").statusCode()).isEqualTo(503);
+        metrics.setNodeState(NodeState.FOLLOWER);
+        assertThat(fetchPath("/ready").statusCode()).isEqualTo(200);
+
+        server.recordIteration(System.nanoTime() - Duration.ofMinutes(1).toNanos());
+        assertThat(fetchPath("/health").statusCode()).isEqualTo(503);
+        assertThat(fetchPath("/ready").body()).isEqualTo("stalled\n");
+    }
+
+    private HttpResponse<String> fetchPath(String path) throws Exception {
+        try (HttpClient client =
+                HttpClient.newBuilder().proxy(HttpClient.Builder.NO_PROXY).build()) {
+            HttpRequest request = HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + port + path))
+                    .build();
+            return client.send(request, HttpResponse.BodyHandlers.ofString());
+        }
+    }
+}
