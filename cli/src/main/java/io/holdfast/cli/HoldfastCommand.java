@@ -7,6 +7,8 @@ import io.holdfast.cli.admin.NodeAdminCommands;
 import io.holdfast.cli.admin.SessionsCommand;
 import io.holdfast.cli.admin.StatusCommand;
 import io.holdfast.cli.admin.VenueCommands;
+import io.holdfast.cli.load.CheckCommand;
+import io.holdfast.cli.load.LoadCommand;
 import io.holdfast.cli.local.InitCommand;
 import io.holdfast.cli.local.LocalCommand;
 import io.holdfast.cli.node.NodeCommands;
@@ -38,6 +40,8 @@ public final class HoldfastCommand {
             NodeCommands.Gateway.class,
             NodeCommands.Matcher.class,
             StatusCommand.class,
+            LoadCommand.class,
+            CheckCommand.class,
             SessionsCommand.class,
             InstrumentsCommand.class,
             ApplyConfigCommand.class,

@@ -1,0 +1,161 @@
+package io.holdfast.loadgen;
+
+import com.sun.management.OperatingSystemMXBean;
+import io.holdfast.loadgen.broker.BrokerFleet;
+import io.holdfast.loadgen.broker.Phase;
+import io.holdfast.loadgen.broker.Progress;
+import io.holdfast.loadgen.history.Fault;
+import io.holdfast.loadgen.history.RecordingFile;
+import io.holdfast.loadgen.options.LoadOptions;
+import io.holdfast.loadgen.report.LoadResult;
+import io.holdfast.platform.EventLoop;
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
+
+/** One load run against a live venue. One thread controls it; {@link #markFault} may be called from any thread. */
+public final class LoadRun implements AutoCloseable {
+    private static final double REQUESTS_PER_SECOND_PER_THREAD = 40_000;
+    private static final int MAX_AUTOMATIC_THREAD_COUNT = 10;
+    private static final int CORES_PER_THREAD = 3;
+    private static final double MAX_RECORD_MEMORY_SHARE = 0.7;
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(2);
+
+    /** Spinning for the selector's whole granularity makes the sends punctual. It needs a core per thread. */
+    private static final EventLoop.Options PUNCTUAL = new EventLoop.Options(1_000_000, 0);
+
+    private final LoadOptions options;
+    private final BrokerFleet fleet;
+    private final Arena arena = Arena.ofShared();
+    private final List<EventLoop> loops = new ArrayList<>();
+    private final List<CompletableFuture<Void>> loopExits = new ArrayList<>();
+    private final AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
+
+    private LoadRun(LoadOptions options, BrokerFleet fleet) {
+        this.options = options;
+        this.fleet = fleet;
+    }
+
+    /** Starts the brokers and returns at once. Throws IllegalArgumentException if the record would not fit in memory. */
+    public static LoadRun start(LoadOptions options) {
+        int threadCount = getThreadCount(options);
+        BrokerFleet fleet = new BrokerFleet(options, new SecureRandom().nextLong(), threadCount);
+        checkMemory(fleet.estimateRecordBytes());
+        LoadRun run = new LoadRun(options, fleet);
+        boolean hasSpareCores = !EventLoop.Options.createDefault().equals(EventLoop.Options.BLOCKING);
+        for (int index = 0; index < threadCount; index++) {
+            run.startThread(index, hasSpareCores ? PUNCTUAL : EventLoop.Options.BLOCKING);
+        }
+        return run;
+    }
+
+    public Phase getPhase() {
+        return fleet.getPhase();
+    }
+
+    /** Returns the counts so far, and the latencies since the previous call. */
+    public Progress getProgress() {
+        return fleet.getProgress();
+    }
+
+    /** Waits until the run is in {@code phase} or a later one, and returns false after {@code timeout}. */
+    public boolean waitUntilPhase(Phase phase, Duration timeout) throws InterruptedException {
+        long startNs = System.nanoTime();
+        while (!getPhase().hasReached(phase)) {
+            Throwable cause = failure.get();
+            if (cause != null) {
+                throw new IllegalStateException("a broker thread failed: " + cause, cause);
+            }
+            if (System.nanoTime() - startNs >= timeout.toNanos()) {
+                return false;
+            }
+            Thread.sleep(POLL_INTERVAL);
+        }
+        return true;
+    }
+
+    /** Marks this instant as a fault. Call it just before the fault is injected. */
+    public void markFault(String name) {
+        markFault(name, Duration.ZERO);
+    }
+
+    /** Marks a fault that keeps a gateway from answering its connected brokers for up to {@code gatewayOutage}. */
+    public void markFault(String name, Duration gatewayOutage) {
+        fleet.addFault(new Fault(name, loops.getFirst().getClock().getNanoTime(), gatewayOutage.toNanos()));
+    }
+
+    /** Ends the load before its duration is over. The drain and the audit still run. */
+    public void requestStop() {
+        fleet.requestStop();
+    }
+
+    /** Waits for the end of the run, which every phase's timeout bounds, and checks its record. */
+    public LoadResult finish() throws InterruptedException {
+        waitUntilPhase(Phase.DONE, Duration.ofNanos(Long.MAX_VALUE));
+        stopThreads();
+        return LoadResult.analyzeRecordings(List.of(fleet.getRecording()), options.check());
+    }
+
+    /** Saves the record of a finished run for {@code holdfast check}. */
+    public void saveRecording(Path path) throws IOException {
+        RecordingFile.writeRecording(fleet.getRecording(), path);
+    }
+
+    /** Drops all connections and frees the record. A {@link LoadResult} stays valid. */
+    @Override
+    public void close() {
+        stopThreads();
+        if (arena.scope().isAlive()) {
+            arena.close();
+        }
+    }
+
+    private static int getThreadCount(LoadOptions options) {
+        int maxCount = Math.clamp(
+                Runtime.getRuntime().availableProcessors() / CORES_PER_THREAD, 1, MAX_AUTOMATIC_THREAD_COUNT);
+        int automaticCount = Math.clamp((long) Math.ceil(options.rate() / REQUESTS_PER_SECOND_PER_THREAD), 1, maxCount);
+        return Math.min(
+                options.threadCount() > 0 ? options.threadCount() : automaticCount,
+                options.venue().brokers().size());
+    }
+
+    private static void checkMemory(long recordBytes) {
+        long totalBytes =
+                ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+        if (recordBytes > totalBytes * MAX_RECORD_MEMORY_SHARE) {
+            throw new IllegalArgumentException(
+                    "the record needs %d MiB of this machine's %d MiB; lower the rate or the duration"
+                            .formatted(recordBytes >> 20, totalBytes >> 20));
+        }
+    }
+
+    private void startThread(int index, EventLoop.Options loopOptions) {
+        EventLoop loop = new EventLoop(loopOptions);
+        Runnable task = () -> {
+            try (loop) {
+                loop.run(fleet.createOffHeapGroup(index, loop, arena));
+            }
+        };
+        loops.add(loop);
+        loopExits.add(CompletableFuture.runAsync(
+                        task, Thread.ofPlatform().name("brokers-" + index).daemon()::start)
+                .exceptionally(cause -> {
+                    failure.compareAndSet(null, cause);
+                    return null;
+                }));
+    }
+
+    /** The wait ignores interrupts, because the record must not be freed under a running thread. */
+    private void stopThreads() {
+        loops.forEach(EventLoop::stop);
+        loopExits.forEach(CompletableFuture::join);
+    }
+}

@@ -1,0 +1,393 @@
+package io.holdfast.loadgen.broker;
+
+import io.holdfast.config.BrokerEntry;
+import io.holdfast.fix.codec.FixMessage;
+import io.holdfast.fix.codec.MsgTypes;
+import io.holdfast.fix.codec.Tags;
+import io.holdfast.loadgen.history.DisconnectReason;
+import io.holdfast.loadgen.history.Event;
+import io.holdfast.loadgen.history.EventType;
+import io.holdfast.loadgen.history.Outcome;
+import io.holdfast.loadgen.history.SessionHistory;
+import io.holdfast.loadgen.options.SessionSettings;
+import io.holdfast.loadgen.workload.Trader;
+import java.net.InetSocketAddress;
+import java.util.concurrent.TimeUnit;
+import org.agrona.collections.IntArrayList;
+
+/** The initiator side of one FIX 4.4 session. It records protocol errors of the venue for the checker, and goes on. */
+final class BrokerSession implements SessionSocket.Listener, Trader.RequestQueue {
+    private static final long RECONNECT_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(50);
+
+    /** A little more than the 2 s that the venue may take to answer a Logon. */
+    private static final long HANDSHAKE_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(3);
+
+    private static final int PRIMARY = 0;
+    private static final int BACKUP = 1;
+
+    private enum State {
+        DISCONNECTED,
+        LOGGING_ON,
+        ACTIVE,
+        LOGGING_OUT
+    }
+
+    /** What follows a Logout of the broker. */
+    enum LogoutPurpose {
+        FAIL_BACK,
+        RESET,
+        STOP
+    }
+
+    private final SessionPlan plan;
+    private final SessionHistory history;
+    private final GroupContext context;
+    private final SessionSettings settings;
+    private final Trader trader;
+    private final SessionSocket socket;
+    private final OutboundStream outbound;
+    private final InboundSequence inbound = new InboundSequence();
+    private final InetSocketAddress[] addresses;
+
+    private State state = State.DISCONNECTED;
+    private long stateStartNs = Long.MIN_VALUE / 2;
+    private LogoutPurpose logoutPurpose = LogoutPurpose.FAIL_BACK;
+    private int addressIndex = PRIMARY;
+    private int logonCount;
+    private boolean resetsAtLogon = true;
+    private boolean isStopped;
+    private boolean isDirty;
+    private boolean awaitsTestResponse;
+    private long lastSentNs;
+    private long lastReceivedNs;
+
+    BrokerSession(SessionPlan plan, SessionHistory history, GroupContext context) {
+        this.plan = plan;
+        this.history = history;
+        this.context = context;
+        this.settings = context.options.sessions();
+        int expectedOrderCount = (int) (plan.flowShare() * context.options.restingOrderCount() * 2) + 64;
+        this.trader = new Trader(history, new IntArrayList(expectedOrderCount, -1), this);
+        this.socket = new SessionSocket(context, this);
+        this.outbound = new OutboundStream(plan, history, context);
+        BrokerEntry entry = plan.entry();
+        InetSocketAddress primary = new InetSocketAddress(entry.host(), entry.port());
+        InetSocketAddress backup = new InetSocketAddress(entry.backupHost(), entry.backupPort());
+        this.addresses = settings.useBackup() && !backup.equals(primary)
+                ? new InetSocketAddress[] {primary, backup}
+                : new InetSocketAddress[] {primary};
+    }
+
+    SessionPlan getPlan() {
+        return plan;
+    }
+
+    Trader getTrader() {
+        return trader;
+    }
+
+    boolean isActive() {
+        return state == State.ACTIVE;
+    }
+
+    boolean isDisconnected() {
+        return state == State.DISCONNECTED;
+    }
+
+    boolean isStopped() {
+        return isStopped;
+    }
+
+    int getLogonCount() {
+        return logonCount;
+    }
+
+    /** Returns true if the session is logged on and has all messages that it asked for. */
+    boolean isSynchronized() {
+        return isActive() && !inbound.hasGap() && !inbound.isReplaying();
+    }
+
+    boolean hasUnsettledRequests() {
+        return outbound.getUnsettledCount() > 0;
+    }
+
+    @Override
+    public Event appendRequest(EventType type, long intendedNs) {
+        return sendMessage(type, intendedNs);
+    }
+
+    /** Asks again for the last {@code messageCount} messages. Requires {@link #isSynchronized}. */
+    void requestReplay(int messageCount, long nowNs) {
+        int beginSeqNum = Math.max(1, inbound.getNextExpected() - messageCount);
+        inbound.startReplay(beginSeqNum);
+        sendMessage(EventType.SENT_RESEND_REQUEST, nowNs).setRangeBegin(beginSeqNum);
+    }
+
+    void startLogout(LogoutPurpose purpose, long nowNs) {
+        logoutPurpose = purpose;
+        sendMessage(EventType.SENT_LOGOUT, nowNs);
+        setState(State.LOGGING_OUT, nowNs);
+    }
+
+    /** Ends the session for good, with a Logout if it is logged on. */
+    void stopSession(long nowNs) {
+        isStopped = true;
+        if (isActive()) {
+            startLogout(LogoutPurpose.STOP, nowNs);
+        } else if (state == State.LOGGING_ON) {
+            disconnect(DisconnectReason.DELIBERATE, nowNs);
+        }
+    }
+
+    /** Gives up on a session that does not finish its phase. */
+    void abandonSession(long nowNs) {
+        history.appendEvent(EventType.TIMED_OUT, nowNs, context.appendedEvent);
+        isStopped = true;
+        disconnect(DisconnectReason.DELIBERATE, nowNs);
+    }
+
+    /** Limits reading. A broker that does so on purpose does not hold the silence against the venue. */
+    void setReadBudget(int byteCount, long nowNs) {
+        if (state != State.LOGGING_ON) {
+            socket.setReadBudget(byteCount);
+            lastReceivedNs = nowNs;
+        }
+    }
+
+    void checkTimers(long nowNs) {
+        long elapsedNs = nowNs - stateStartNs;
+        switch (state) {
+            case DISCONNECTED -> {
+                if (!isStopped && elapsedNs >= RECONNECT_DELAY_NS) {
+                    setState(State.LOGGING_ON, nowNs);
+                    socket.connect(addresses[addressIndex]);
+                }
+            }
+            case LOGGING_ON -> {
+                if (elapsedNs >= HANDSHAKE_TIMEOUT_NS) {
+                    disconnect(DisconnectReason.LOGON_FAILED, nowNs);
+                }
+            }
+            case ACTIVE -> checkActiveTimers(elapsedNs, nowNs);
+            case LOGGING_OUT -> {
+                if (elapsedNs >= HANDSHAKE_TIMEOUT_NS) {
+                    disconnect(DisconnectReason.DELIBERATE, nowNs);
+                }
+            }
+        }
+    }
+
+    /** Makes at most one write. The session queues itself again if more output is ready. */
+    void flushOutput(long nowNs) {
+        isDirty = false;
+        writeBatch(nowNs);
+        if (socket.canWrite()) {
+            scheduleFlush();
+        }
+    }
+
+    void disconnect(DisconnectReason reason, long nowNs) {
+        if (state == State.DISCONNECTED) {
+            return;
+        }
+        socket.close();
+        outbound.endConnection();
+        inbound.endConnection();
+        history.appendEvent(EventType.DISCONNECTED, nowNs, context.appendedEvent)
+                .setDisconnectReason(reason);
+        if (state != State.LOGGING_ON) {
+            context.metrics.onLoggedOff(
+                    reason == DisconnectReason.DELIBERATE || reason == DisconnectReason.LOGOUT_BY_BROKER);
+        }
+        if (reason == DisconnectReason.LOGON_FAILED || reason == DisconnectReason.SILENCE_TIMEOUT) {
+            addressIndex = (addressIndex + 1) % addresses.length;
+        } else if (state == State.LOGGING_OUT && logoutPurpose == LogoutPurpose.FAIL_BACK) {
+            addressIndex = PRIMARY;
+        }
+        setState(State.DISCONNECTED, nowNs);
+    }
+
+    @Override
+    public void onConnected(long nowNs) {
+        history.appendEvent(EventType.CONNECTED, nowNs, context.appendedEvent).setCode((byte) addressIndex);
+        if (resetsAtLogon) {
+            outbound.resetNumbers();
+            inbound.resetNumbers();
+        }
+        Event logon = sendMessage(EventType.SENT_LOGON, nowNs);
+        logon.addFlag(resetsAtLogon ? Event.RESET : 0);
+        logon.setRangeBegin(plan.sendsNextExpected() ? inbound.getNextExpected() : 0);
+    }
+
+    @Override
+    public void onMessage(FixMessage message, long nowNs) {
+        if (state == State.LOGGING_ON && message.getMsgType() != MsgTypes.LOGON) {
+            // The Logout that refuses a Logon is not part of the session's numbering.
+            if (message.getMsgType() != MsgTypes.LOGOUT) {
+                onGarbledInput(nowNs);
+            }
+            disconnect(DisconnectReason.LOGON_FAILED, nowNs);
+            return;
+        }
+        lastReceivedNs = nowNs;
+        awaitsTestResponse = false;
+        Event event = context.recorder.recordMessage(message, history, nowNs);
+        int seqNum = event.getSeqNum();
+        inbound.addNumbers(seqNum, event.getType() == EventType.GAP_FILL ? event.getRangeEnd() : seqNum + 1);
+        if (event.hasFlag(Event.POSS_DUP)) {
+            context.metrics.onVenueProgress();
+        }
+        if (event.getType().isReceivedApplicationMessage()) {
+            onApplicationMessage(event, nowNs);
+        } else {
+            onSessionMessage(event, message, nowNs);
+        }
+        if (inbound.needsResendRequest()) {
+            requestGap(nowNs);
+        }
+    }
+
+    @Override
+    public void onGarbledInput(long nowNs) {
+        history.appendEvent(EventType.GARBLED_INPUT, nowNs, context.appendedEvent);
+    }
+
+    @Override
+    public void onWritable() {
+        scheduleFlush();
+    }
+
+    @Override
+    public void onConnectionLost(long nowNs) {
+        disconnect(
+                switch (state) {
+                    case LOGGING_ON -> DisconnectReason.LOGON_FAILED;
+                    case LOGGING_OUT -> DisconnectReason.DELIBERATE;
+                    default -> DisconnectReason.CLOSED_BY_VENUE;
+                },
+                nowNs);
+    }
+
+    private void checkActiveTimers(long activeNs, long nowNs) {
+        long intervalNs = TimeUnit.SECONDS.toNanos(settings.heartbeatSeconds());
+        long silenceNs = nowNs - lastReceivedNs;
+        long testRequestNs = intervalNs + intervalNs / 2;
+        long failBackDelayNs = settings.failBackDelay().toNanos();
+        if (awaitsTestResponse && silenceNs >= testRequestNs + intervalNs) {
+            disconnect(DisconnectReason.SILENCE_TIMEOUT, nowNs);
+        } else if (!awaitsTestResponse && silenceNs >= testRequestNs) {
+            awaitsTestResponse = true;
+            lastReceivedNs = nowNs - testRequestNs;
+            sendMessage(EventType.SENT_TEST_REQUEST, nowNs);
+        } else if (addressIndex == BACKUP && failBackDelayNs > 0 && activeNs >= failBackDelayNs) {
+            startLogout(LogoutPurpose.FAIL_BACK, nowNs);
+        } else if (nowNs - lastSentNs >= intervalNs && !outbound.hasOutput()) {
+            sendMessage(EventType.SENT_HEARTBEAT, nowNs);
+        }
+    }
+
+    private void onApplicationMessage(Event report, long nowNs) {
+        Outcome outcome = report.getReportedOutcome();
+        Event request = history.getEvent(report.getLink(), context.requestEvent);
+        if (report.getLink() != 0 && outcome != Outcome.UNANSWERED && request.getOutcome() == Outcome.UNANSWERED) {
+            outbound.settleRequest(request);
+            request.setOutcome(outcome);
+            request.setAnsweredNs(nowNs);
+            context.generator.onOutcome(request);
+            if (outcome != Outcome.BUSINESS_REJECTED) {
+                context.metrics.onVenueProgress();
+                if (request.getType().isOrderRequest() && !plan.profile().delaysItself()) {
+                    context.metrics.recordLatency(nowNs - request.getTimeNs());
+                }
+            }
+        }
+        if (report.getType() == EventType.EXECUTION_REPORT
+                && report.getClOrdId() > 0
+                && !plan.profile().dropCopy()) {
+            context.generator.onExecutionReport(trader, report);
+        }
+    }
+
+    private void onSessionMessage(Event event, FixMessage message, long nowNs) {
+        switch (event.getType()) {
+            case LOGON -> onLogon(event, nowNs);
+            case TEST_REQUEST ->
+                outbound.setTestResponse(
+                        sendMessage(EventType.SENT_HEARTBEAT, nowNs), message.getString(Tags.TEST_REQ_ID));
+            case RESEND_REQUEST -> startResend(event.getRangeBegin(), event.getRangeEnd());
+            case LOGOUT -> onLogout(nowNs);
+            default -> {}
+        }
+    }
+
+    private void onLogon(Event logon, long nowNs) {
+        if (state != State.LOGGING_ON) {
+            onGarbledInput(nowNs);
+            return;
+        }
+        logon.addFlag(resetsAtLogon ? Event.RESET : 0);
+        resetsAtLogon = false;
+        logonCount++;
+        context.metrics.onLoggedOn();
+        setState(State.ACTIVE, nowNs);
+        if (plan.sendsNextExpected()) {
+            // NextExpectedMsgSeqNum(789) replaces the ResendRequest in both directions.
+            inbound.markGapRequested();
+            if (logon.getRangeBegin() != 0) {
+                startResend(logon.getRangeBegin(), 0);
+            }
+        }
+    }
+
+    private void onLogout(long nowNs) {
+        if (state == State.LOGGING_OUT) {
+            // Only after a complete exchange has the broker read all that a reset would waive.
+            resetsAtLogon = logoutPurpose == LogoutPurpose.RESET && !inbound.hasGap();
+            disconnect(DisconnectReason.LOGOUT_BY_BROKER, nowNs);
+        } else {
+            sendMessage(EventType.SENT_LOGOUT, nowNs);
+            context.encoder.readClock(context.environment.getClock());
+            writeBatch(nowNs);
+            disconnect(DisconnectReason.LOGOUT_BY_VENUE, nowNs);
+        }
+    }
+
+    private void startResend(int beginSeqNum, int endSeqNum) {
+        outbound.startResend(beginSeqNum, endSeqNum, context.random.nextDouble() < settings.gapFillRatio());
+        scheduleFlush();
+    }
+
+    private void requestGap(long nowNs) {
+        int lastSeqNum = inbound.markGapRequested();
+        Event request = sendMessage(EventType.SENT_RESEND_REQUEST, nowNs);
+        request.setCode((byte) 1);
+        request.setRangeBegin(inbound.getNextExpected());
+        request.setRangeEnd(context.random.nextBoolean() ? lastSeqNum : 0);
+    }
+
+    private Event sendMessage(EventType type, long timeNs) {
+        Event message = outbound.appendMessage(type, timeNs);
+        scheduleFlush();
+        return message;
+    }
+
+    private void scheduleFlush() {
+        if (!isDirty && outbound.hasOutput()) {
+            isDirty = true;
+            context.dirtySessions.add(this);
+        }
+    }
+
+    private void writeBatch(long nowNs) {
+        if (socket.canWrite() && outbound.hasOutput()) {
+            outbound.encodeBatch(context.encoder);
+            socket.writeBatch(context.encoder.getBatch(), context.encoder.getBatchLength());
+            lastSentNs = nowNs;
+        }
+    }
+
+    private void setState(State newState, long nowNs) {
+        state = newState;
+        stateStartNs = nowNs;
+    }
+}

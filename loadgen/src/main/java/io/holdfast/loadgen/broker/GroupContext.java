@@ -1,0 +1,71 @@
+package io.holdfast.loadgen.broker;
+
+import io.holdfast.fix.codec.FixMessage;
+import io.holdfast.loadgen.history.Event;
+import io.holdfast.loadgen.options.LoadOptions;
+import io.holdfast.loadgen.workload.OrderGenerator;
+import io.holdfast.platform.Clock;
+import io.holdfast.platform.Environment;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.random.RandomGenerator;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** What the sessions of one thread share. */
+final class GroupContext {
+    /** The limit on unanswered requests over all threads in the phases that run as fast as the venue answers. */
+    private static final int TOTAL_WINDOW = 8192;
+
+    private static final int DIRECT_BUFFER_LENGTH = 64 * 1024;
+    private static final int HEAP_BUFFER_LENGTH = 16 * 1024;
+
+    final Environment environment;
+    final LoadOptions options;
+    final RandomGenerator random;
+    final OrderGenerator generator;
+    final GroupMetrics metrics;
+    final MessageEncoder encoder;
+    final MessageRecorder recorder;
+    final UnsafeBuffer readBuffer;
+    final FixMessage message = new FixMessage();
+
+    /** The sessions with output to write, each at most once. */
+    final Queue<BrokerSession> dirtySessions;
+
+    // One flyweight for each use that can overlap with another.
+    final Event appendedEvent = new Event();
+    final Event scannedEvent = new Event();
+    final Event requestEvent = new Event();
+
+    private final Clock clock;
+    private final int window;
+
+    GroupContext(GroupPlan plan, Environment environment, GroupMetrics metrics, boolean usesDirectBuffers) {
+        this.environment = environment;
+        this.clock = environment.getClock();
+        this.options = plan.options();
+        this.random = plan.createRandom();
+        this.generator = new OrderGenerator(options, plan.getTargetOrderCount(), random);
+        this.metrics = metrics;
+        ClOrdIdFormat clOrdIdFormat = new ClOrdIdFormat(plan.runId());
+        this.encoder = new MessageEncoder(options, clOrdIdFormat, allocateBuffer(usesDirectBuffers));
+        this.recorder = new MessageRecorder(options.venue().instruments(), clOrdIdFormat);
+        this.readBuffer = allocateBuffer(usesDirectBuffers);
+        this.dirtySessions = new ArrayDeque<>(plan.sessions().size() + 1);
+        this.window = TOTAL_WINDOW / plan.groupCount();
+    }
+
+    long getNowNs() {
+        return clock.getNanoTime();
+    }
+
+    boolean isWindowOpen() {
+        return metrics.getUnsettledCount() < window;
+    }
+
+    private static UnsafeBuffer allocateBuffer(boolean isDirect) {
+        return new UnsafeBuffer(
+                isDirect ? ByteBuffer.allocateDirect(DIRECT_BUFFER_LENGTH) : ByteBuffer.allocate(HEAP_BUFFER_LENGTH));
+    }
+}

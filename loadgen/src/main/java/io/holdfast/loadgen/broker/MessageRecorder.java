@@ -1,0 +1,204 @@
+package io.holdfast.loadgen.broker;
+
+import io.holdfast.config.InstrumentDefinition;
+import io.holdfast.fix.codec.FixMessage;
+import io.holdfast.fix.codec.MsgTypes;
+import io.holdfast.fix.codec.Tags;
+import io.holdfast.loadgen.history.Codes;
+import io.holdfast.loadgen.history.Event;
+import io.holdfast.loadgen.history.EventType;
+import io.holdfast.loadgen.history.SessionHistory;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import org.agrona.collections.Long2LongHashMap;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** Turns a received FIX message into an event, and links it to the request that it responds to. */
+final class MessageRecorder {
+    /** The header fields that a venue sends, some of which differ between a message and its resend. */
+    private static final int[] HEADER_TAGS = {
+        Tags.SENDER_COMP_ID,
+        Tags.TARGET_COMP_ID,
+        Tags.MSG_SEQ_NUM,
+        Tags.SENDING_TIME,
+        Tags.POSS_DUP_FLAG,
+        Tags.POSS_RESEND,
+        Tags.ORIG_SENDING_TIME
+    };
+
+    private static final int CENTITICKS_PER_TICK = 100;
+
+    private final ClOrdIdFormat clOrdIdFormat;
+    private final Long2LongHashMap symbolsByHash = new Long2LongHashMap(Event.NO_SYMBOL);
+    private final long[] tickSizes;
+    private final Event event = new Event();
+    private final Event request = new Event();
+
+    MessageRecorder(List<InstrumentDefinition> instruments, ClOrdIdFormat clOrdIdFormat) {
+        this.clOrdIdFormat = clOrdIdFormat;
+        this.tickSizes =
+                instruments.stream().mapToLong(InstrumentDefinition::tickSize).toArray();
+        for (int index = 0; index < instruments.size(); index++) {
+            byte[] symbol = instruments.get(index).symbol().getBytes(StandardCharsets.ISO_8859_1);
+            symbolsByHash.put(Identifiers.hashBytes(new UnsafeBuffer(symbol), 0, symbol.length), index);
+        }
+    }
+
+    /** Appends {@code message} to {@code history}. The returned flyweight is valid until the next call. */
+    Event recordMessage(FixMessage message, SessionHistory history, long nowNs) {
+        EventType type = getEventType(message);
+        history.appendEvent(type, nowNs, event);
+        event.setSeqNum(toInt(message.getLong(Tags.MSG_SEQ_NUM)));
+        event.addFlag((message.getFlag(Tags.POSS_DUP_FLAG) ? Event.POSS_DUP : 0)
+                | (message.getFlag(Tags.POSS_RESEND) ? Event.POSS_RESEND : 0));
+        if (type.isReceivedApplicationMessage()) {
+            recordApplicationFields(type, message, history);
+        } else {
+            recordSessionFields(type, message);
+        }
+        return event;
+    }
+
+    private static EventType getEventType(FixMessage message) {
+        return switch (message.getMsgType()) {
+            case MsgTypes.EXECUTION_REPORT -> EventType.EXECUTION_REPORT;
+            case MsgTypes.ORDER_CANCEL_REJECT -> EventType.CANCEL_REJECT;
+            case MsgTypes.ORDER_MASS_CANCEL_REPORT -> EventType.MASS_CANCEL_REPORT;
+            case MsgTypes.BUSINESS_MESSAGE_REJECT -> EventType.BUSINESS_REJECT;
+            case MsgTypes.LOGON -> EventType.LOGON;
+            case MsgTypes.HEARTBEAT -> EventType.HEARTBEAT;
+            case MsgTypes.TEST_REQUEST -> EventType.TEST_REQUEST;
+            case MsgTypes.RESEND_REQUEST -> EventType.RESEND_REQUEST;
+            case MsgTypes.LOGOUT -> EventType.LOGOUT;
+            case MsgTypes.SEQUENCE_RESET ->
+                message.getFlag(Tags.GAP_FILL_FLAG) ? EventType.GAP_FILL : EventType.UNEXPECTED_MESSAGE;
+            default -> EventType.UNEXPECTED_MESSAGE;
+        };
+    }
+
+    private void recordSessionFields(EventType type, FixMessage message) {
+        switch (type) {
+            case LOGON -> {
+                event.addFlag(message.getFlag(Tags.RESET_SEQ_NUM_FLAG) ? Event.RESET : 0);
+                event.setRangeBegin(toInt(message.getLong(Tags.NEXT_EXPECTED_MSG_SEQ_NUM)));
+            }
+            case RESEND_REQUEST -> {
+                event.setRangeBegin(toInt(message.getLong(Tags.BEGIN_SEQ_NO)));
+                event.setRangeEnd(toInt(message.getLong(Tags.END_SEQ_NO)));
+            }
+            case GAP_FILL -> event.setRangeEnd(toInt(message.getLong(Tags.NEW_SEQ_NO)));
+            default -> event.setCode((byte) message.getMsgType());
+        }
+    }
+
+    private void recordApplicationFields(EventType type, FixMessage message, SessionHistory history) {
+        event.setBodyHash(hashBody(message));
+        int clOrdIdTag = type == EventType.BUSINESS_REJECT ? Tags.BUSINESS_REJECT_REF_ID : Tags.CL_ORD_ID;
+        event.setClOrdId(parseRequestIndex(message, clOrdIdTag, history));
+        event.setOrigClOrdId(clOrdIdFormat.parseId(message, Tags.ORIG_CL_ORD_ID));
+        event.setOrdStatus((byte) message.getChar(Tags.ORD_STATUS));
+        event.setLink(Math.max(0, event.getClOrdId()));
+        switch (type) {
+            case EXECUTION_REPORT -> {
+                recordExecutionFields(message);
+                event.setLink(findAnsweredRequest(message, history));
+            }
+            case CANCEL_REJECT -> event.setCode((byte) message.getLong(Tags.CXL_REJ_REASON));
+            case MASS_CANCEL_REPORT -> event.setCode((byte) message.getLong(Tags.MASS_CANCEL_RESPONSE));
+            default -> event.setLink(findRequestBySeqNum(toInt(message.getLong(Tags.REF_SEQ_NUM)), history));
+        }
+    }
+
+    private void recordExecutionFields(FixMessage message) {
+        byte execType = (byte) message.getChar(Tags.EXEC_TYPE);
+        short symbol = (short) symbolsByHash.get(hashField(message, Tags.SYMBOL));
+        long tickSize = symbol == Event.NO_SYMBOL ? 1 : tickSizes[symbol];
+        event.setExecType(execType);
+        event.setSymbol(symbol);
+        event.setSide((byte) message.getChar(Tags.SIDE));
+        event.setExecId(parseIdentifier(message, Tags.EXEC_ID));
+        event.setOrderIdHash((int) hashField(message, Tags.ORDER_ID));
+        event.setOrderQuantity(parseQuantity(message, Tags.ORDER_QTY));
+        event.setCumulativeQuantity(parseQuantity(message, Tags.CUM_QTY));
+        event.setLeavesQuantity(parseQuantity(message, Tags.LEAVES_QTY));
+        event.setAveragePriceCentiticks(toInt(message.getPrice(Tags.AVG_PX) * CENTITICKS_PER_TICK / tickSize));
+        if (execType == Codes.TRADE) {
+            long price = message.getPrice(Tags.LAST_PX);
+            event.setPriceTicks(price % tickSize == 0 ? toInt(price / tickSize) : 0);
+            event.setLastQuantity(parseQuantity(message, Tags.LAST_QTY));
+            event.setTradeId(parseIdentifier(message, Tags.SECONDARY_EXEC_ID));
+        } else if (execType == Codes.REJECTED) {
+            event.setCode((byte) message.getLong(Tags.ORD_REJ_REASON));
+        }
+    }
+
+    /** Returns the request that the ExecutionReport in {@link #event} responds to, or 0 if it is unsolicited. */
+    private int findAnsweredRequest(FixMessage message, SessionHistory history) {
+        int echoTag = message.hasField(Tags.ORD_STATUS_REQ_ID) ? Tags.ORD_STATUS_REQ_ID : Tags.MASS_STATUS_REQ_ID;
+        if (message.hasField(echoTag)) {
+            return Math.max(0, parseRequestIndex(message, echoTag, history));
+        }
+        if (event.getClOrdId() <= 0) {
+            return 0;
+        }
+        EventType requestType = history.getEvent(event.getClOrdId(), request).getType();
+        int duplicateIndex = request.getLink();
+        return switch (event.getExecType()) {
+            case Codes.TRADE, Codes.EXPIRED -> 0;
+            case Codes.NEW -> requestType == EventType.NEW_ORDER ? request.getIndex() : 0;
+            case Codes.CANCELED -> requestType == EventType.CANCEL ? request.getIndex() : 0;
+            case Codes.REPLACED -> requestType == EventType.REPLACE ? request.getIndex() : 0;
+            case Codes.ORDER_STATUS -> duplicateIndex;
+            default -> duplicateIndex != 0 ? duplicateIndex : event.getClOrdId();
+        };
+    }
+
+    /** Most requests carry their own ClOrdID, so only a few need the backward search. */
+    private int findRequestBySeqNum(int seqNum, SessionHistory history) {
+        if (event.getClOrdId() > 0
+                && history.getEvent(event.getClOrdId(), request).getSeqNum() == seqNum) {
+            return event.getClOrdId();
+        }
+        for (int index = event.getIndex(); index > 0; index--) {
+            if (history.getEvent(index, request).getType().isSent() && request.getSeqNum() <= seqNum) {
+                return request.getType().isRequest() && request.getSeqNum() == seqNum ? index : 0;
+            }
+        }
+        return 0;
+    }
+
+    /** Returns the index of a request of this session, {@link Event#FOREIGN_ID}, or 0 if the field names neither. */
+    private int parseRequestIndex(FixMessage message, int tag, SessionHistory history) {
+        int index = clOrdIdFormat.parseId(message, tag);
+        boolean isValid = index <= 0
+                || (index < history.getEventCount()
+                        && history.getEvent(index, request).getType().isRequest());
+        return isValid ? index : 0;
+    }
+
+    private static int hashBody(FixMessage message) {
+        int bodyOffset = 0;
+        for (int tag : HEADER_TAGS) {
+            bodyOffset = Math.max(bodyOffset, message.getOffset(tag) + message.getLength(tag));
+        }
+        int bodyLength = message.getOffset(Tags.CHECK_SUM) - bodyOffset;
+        return (int) Identifiers.hashBytes(message.getBuffer(), bodyOffset, bodyLength);
+    }
+
+    private static long hashField(FixMessage message, int tag) {
+        return Identifiers.hashBytes(message.getBuffer(), message.getOffset(tag), message.getLength(tag));
+    }
+
+    private static long parseIdentifier(FixMessage message, int tag) {
+        return Identifiers.toNumber(message.getBuffer(), message.getOffset(tag), message.getLength(tag));
+    }
+
+    /** An absent or malformed quantity becomes -1, which no model expects. */
+    private static int parseQuantity(FixMessage message, int tag) {
+        return Math.clamp(message.getQuantity(tag), -1, Integer.MAX_VALUE);
+    }
+
+    private static int toInt(long value) {
+        return Math.clamp(value, 0, Integer.MAX_VALUE - 1);
+    }
+}

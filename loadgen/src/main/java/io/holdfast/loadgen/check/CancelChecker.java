@@ -1,0 +1,76 @@
+package io.holdfast.loadgen.check;
+
+import io.holdfast.loadgen.history.Codes;
+import io.holdfast.loadgen.history.DisconnectReason;
+import io.holdfast.loadgen.history.Event;
+import io.holdfast.loadgen.history.EventType;
+import io.holdfast.loadgen.history.Fault;
+import io.holdfast.loadgen.history.SessionHistory;
+import io.holdfast.loadgen.history.SessionProfile;
+import java.util.List;
+import org.agrona.collections.Int2IntHashMap;
+
+/** Checks that a resting order is cancelled without a request of its own exactly when a rule of the venue says so. */
+final class CancelChecker {
+    private final SessionProfile profile;
+    private final CheckOptions options;
+    private final Findings findings;
+    private final boolean hasGatewayOutage;
+
+    // The event index of the last mass cancel, by symbol.
+    private final Int2IntHashMap sentMassCancels = new Int2IntHashMap(0);
+    private final Int2IntHashMap acceptedMassCancels = new Int2IntHashMap(0);
+
+    private int firstDisconnectIndex = Integer.MAX_VALUE;
+
+    /** The last disconnect that a Logon followed, so that the broker has seen its cancels. */
+    private int lastRecoveredDisconnectIndex;
+
+    CancelChecker(SessionHistory history, List<Fault> faults, CheckOptions options, Findings findings) {
+        this.profile = history.getProfile();
+        this.options = options;
+        this.findings = findings;
+        this.hasGatewayOutage = faults.stream().anyMatch(fault -> fault.gatewayOutageNs() > 0);
+        Event event = new Event();
+        int lastDisconnectIndex = 0;
+        for (int index = 0; index < history.getEventCount(); index++) {
+            EventType type = history.getEvent(index, event).getType();
+            if (type == EventType.MASS_CANCEL) {
+                sentMassCancels.put(event.getSymbol(), index);
+            } else if (type == EventType.LOGON) {
+                lastRecoveredDisconnectIndex = lastDisconnectIndex;
+            } else if (type == EventType.DISCONNECTED && event.getDisconnectReason() != DisconnectReason.LOGON_FAILED) {
+                firstDisconnectIndex = Math.min(firstDisconnectIndex, index);
+                lastDisconnectIndex = index;
+            }
+        }
+    }
+
+    void addAcceptedMassCancel(Event request) {
+        acceptedMassCancels.put(request.getSymbol(), request.getIndex());
+    }
+
+    void checkUnsolicitedCancel(OrderState order, Event report) {
+        findings.incrementCounter(Counter.UNSOLICITED_CANCELS);
+        boolean mayHaveDisconnected = report.getIndex() > firstDisconnectIndex || hasGatewayOutage;
+        boolean hasCause = profile.selfTradePrevention()
+                || sentMassCancels.get(order.symbol) > order.requestIndex
+                || (isCancelledOnDisconnect(order) && mayHaveDisconnected);
+        if (!options.allowOperatorActions() && !(hasCause && report.getExecType() == Codes.CANCELED)) {
+            findings.addViolation(ViolationKind.UNEXPECTED_CANCEL, report, "no request or disconnect explains it");
+        }
+    }
+
+    /** Takes an order that is still open at the end of the run. */
+    void checkSurvivor(OrderState order) {
+        if (acceptedMassCancels.get(order.symbol) > order.requestIndex) {
+            findings.addViolation(ViolationKind.MISSING_CANCEL, () -> order + " after a mass cancel");
+        } else if (isCancelledOnDisconnect(order) && order.acknowledgementIndex < lastRecoveredDisconnectIndex) {
+            findings.addViolation(ViolationKind.MISSING_CANCEL, () -> order + " after a disconnect");
+        }
+    }
+
+    private boolean isCancelledOnDisconnect(OrderState order) {
+        return profile.cancelOnDisconnect() && order.timeInForce != Codes.GOOD_TILL_CANCEL;
+    }
+}

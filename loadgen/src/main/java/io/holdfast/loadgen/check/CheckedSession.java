@@ -1,0 +1,80 @@
+package io.holdfast.loadgen.check;
+
+import io.holdfast.loadgen.history.Codes;
+import io.holdfast.loadgen.history.Event;
+import io.holdfast.loadgen.history.EventType;
+import io.holdfast.loadgen.history.Recording;
+import io.holdfast.loadgen.history.SessionHistory;
+import io.holdfast.loadgen.history.SessionProfile;
+import java.util.function.Consumer;
+
+/** One session after the checks that need no other session, with its distinct reports for those that do. */
+final class CheckedSession {
+    private final SessionHistory history;
+    private final Findings findings;
+    private final int[] messages;
+    private final long epochOffsetNs;
+
+    CheckedSession(SessionHistory history, Recording recording, CheckOptions options) {
+        this.history = history;
+        this.findings = new Findings(history.getProfile().name());
+        this.epochOffsetNs = recording.times().epochOffsetNs();
+        SequenceChecker sequenceChecker = new SequenceChecker(history, options, findings);
+        this.messages = sequenceChecker.checkSequence();
+        if (!history.getProfile().dropCopy()) {
+            checkOrders(recording, options, sequenceChecker);
+        }
+    }
+
+    SessionProfile getProfile() {
+        return history.getProfile();
+    }
+
+    Findings getFindings() {
+        return findings;
+    }
+
+    Event getEvent(int index, Event flyweight) {
+        return history.getEvent(index, flyweight);
+    }
+
+    /** Returns true if {@code report} is on an order of this run and arrived before {@code cutoffEpochNs}. */
+    boolean isOwnReportBefore(Event report, long cutoffEpochNs) {
+        return report.getClOrdId() > 0 && report.getTimeNs() + epochOffsetNs < cutoffEpochNs;
+    }
+
+    void forEachExecutionReport(Consumer<Event> consumer) {
+        Event report = new Event();
+        for (int index : messages) {
+            if (history.getEvent(index, report).getType() == EventType.EXECUTION_REPORT) {
+                consumer.accept(report);
+            }
+        }
+    }
+
+    private void checkOrders(Recording recording, CheckOptions options, SequenceChecker sequenceChecker) {
+        RequestChecker requestChecker = new RequestChecker(history, recording.faults(), options, findings);
+        CancelChecker cancelChecker = new CancelChecker(history, recording.faults(), options, findings);
+        OrderChecker orderChecker = new OrderChecker(history, options, cancelChecker, findings);
+        Event report = new Event();
+        for (int index : messages) {
+            history.getEvent(index, report);
+            findings.incrementCounter(Counter.REPORTS);
+            if (report.getLink() != 0) {
+                requestChecker.checkResponse(report);
+            }
+            if (isForeign(report)) {
+                findings.incrementCounter(Counter.FOREIGN_REPORTS);
+            } else {
+                orderChecker.checkReport(report, sequenceChecker.isAfterTakeover(index));
+            }
+        }
+        requestChecker.checkCompleteness();
+        orderChecker.checkOpenOrders();
+    }
+
+    private static boolean isForeign(Event report) {
+        return report.getClOrdId() == Event.FOREIGN_ID
+                || (report.getLink() == 0 && report.getClOrdId() == 0 && report.getExecType() == Codes.ORDER_STATUS);
+    }
+}

@@ -1,0 +1,39 @@
+package io.holdfast.loadgen.check;
+
+/** What the checker counts over a whole run. Repeats and resent messages count once. */
+public enum Counter {
+    REQUESTS,
+    REPORTS,
+    ACCEPTED_ORDERS,
+    FILLS,
+    /** Orders of this run that are open at its end. */
+    OPEN_ORDERS,
+    STATUS_ANSWERS,
+    LOGONS,
+    FAILED_LOGONS,
+    /** Logouts that the broker did not ask for. */
+    LOGOUTS,
+    /** Connections that the venue closed or that timed out. */
+    DISCONNECTS,
+    /** Gaps that a broker asked for. */
+    BROKER_RESEND_REQUESTS,
+    VENUE_RESEND_REQUESTS,
+    RESENT_MESSAGES_COMPARED,
+    /** Reports repeated under a new number, with PossResend=Y. */
+    REPEATED_REPORTS,
+    PENDING_NOTICES,
+    BUSINESS_REJECTS,
+    ORDER_REJECTS,
+    /** Refusals of a ClOrdID that was reused on purpose. */
+    DUPLICATE_REJECTS,
+    /** Refused cancels and replaces of an order that was not open, which are normal in any run. */
+    TOO_LATE_CANCEL_REJECTS,
+    OTHER_CANCEL_REJECTS,
+    SESSION_REJECTS,
+    /** Cancels and expiries of resting orders that no single request asked for. */
+    UNSOLICITED_CANCELS,
+    /** Requests that the broker gap-filled and that never executed. */
+    ABANDONED_REQUESTS,
+    /** Reports on orders of earlier runs. */
+    FOREIGN_REPORTS
+}

@@ -1,0 +1,98 @@
+package io.holdfast.loadgen.check;
+
+import io.holdfast.loadgen.history.Recording;
+import io.holdfast.loadgen.history.SessionHistory;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+
+/** Checks the recordings of one run against the venue's promises. The result does not depend on thread scheduling. */
+public final class HistoryChecker {
+    /** Below this many events one thread is faster, and a simulation stays on its own thread. */
+    private static final long MIN_PARALLEL_EVENT_COUNT = 200_000;
+
+    private static final int PARALLEL_PARTITION_COUNT = 64;
+
+    /** The bound on the clock difference between the machines of two shards. */
+    private static final Duration MAX_CLOCK_SKEW = Duration.ofSeconds(1);
+
+    private final List<Recording> recordings;
+    private final CheckOptions options;
+    private final boolean isParallel;
+
+    private HistoryChecker(List<Recording> recordings, CheckOptions options) {
+        this.recordings = recordings;
+        this.options = options;
+        this.isParallel = recordings.stream()
+                        .flatMap(recording -> recording.sessions().stream())
+                        .mapToLong(SessionHistory::getEventCount)
+                        .sum()
+                >= MIN_PARALLEL_EVENT_COUNT;
+    }
+
+    /** Checks the shards of one run. Throws {@link IllegalArgumentException} if two of them share a session. */
+    public static CheckResult checkRecordings(List<Recording> recordings, CheckOptions options) {
+        return new HistoryChecker(recordings, options).checkAll();
+    }
+
+    private CheckResult checkAll() {
+        boolean allSessionsRecorded =
+                countDistinctSessions() >= recordings.getFirst().venueSessionCount();
+        List<CheckedSession> sessions = new ArrayList<>();
+        for (Recording recording : recordings) {
+            sessions.addAll(mapAll(recording.sessions(), history -> new CheckedSession(history, recording, options)));
+        }
+        Findings findings = new Findings("all sessions");
+        sessions.forEach(session -> findings.addAll(session.getFindings()));
+
+        List<CheckedSession> dropCopies = sessions.stream()
+                .filter(session -> session.getProfile().dropCopy())
+                .toList();
+        List<CheckedSession> trading = sessions.stream()
+                .filter(session -> !session.getProfile().dropCopy())
+                .toList();
+        int partitionCount = isParallel ? PARALLEL_PARTITION_COUNT : 1;
+        VenueChecker venueChecker = new VenueChecker(trading, partitionCount, allSessionsRecorded, getCutoffEpochNs());
+        List<VenueChecker.Partition[]> partitioned = mapAll(trading, venueChecker::partitionSession);
+        mapAll(
+                        IntStream.range(0, partitionCount).boxed().toList(),
+                        index -> venueChecker.checkPartition(
+                                partitioned.stream().map(parts -> parts[index]).toList()))
+                .forEach(findings::addAll);
+        mapAll(dropCopies, venueChecker::checkDropCopy).forEach(findings::addAll);
+        return findings.toResult(allSessionsRecorded);
+    }
+
+    private int countDistinctSessions() {
+        Set<String> names = new HashSet<>();
+        for (Recording recording : recordings) {
+            for (SessionHistory session : recording.sessions()) {
+                if (!names.add(session.getProfile().name())) {
+                    throw new IllegalArgumentException(
+                            "session " + session.getProfile().name() + " is in more than one recording");
+                }
+            }
+        }
+        return names.size();
+    }
+
+    /** Every shard fetches all reports that exist when the first shard starts its audit. */
+    private long getCutoffEpochNs() {
+        long firstAuditNs = recordings.stream()
+                .mapToLong(recording ->
+                        recording.times().auditStartNs() + recording.times().epochOffsetNs())
+                .min()
+                .orElseThrow();
+        return recordings.size() == 1 ? firstAuditNs : firstAuditNs - MAX_CLOCK_SKEW.toNanos();
+    }
+
+    private <T, R> List<R> mapAll(List<T> items, Function<T, R> function) {
+        return (isParallel ? items.parallelStream() : items.stream())
+                .map(function)
+                .toList();
+    }
+}

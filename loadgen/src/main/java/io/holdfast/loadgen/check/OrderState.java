@@ -1,0 +1,86 @@
+package io.holdfast.loadgen.check;
+
+import io.holdfast.loadgen.history.Codes;
+import io.holdfast.loadgen.history.Event;
+
+/** An accepted order, as its requests and the reports so far describe it. */
+final class OrderState {
+    private static final int CENTITICKS_PER_TICK = 100;
+
+    final int requestIndex;
+    final int acknowledgementIndex;
+    final int orderIdHash;
+    final short symbol;
+    final byte side;
+    final byte timeInForce;
+    final boolean isMarket;
+
+    int currentClOrdId;
+    int quantity;
+    int priceTicks;
+    int cumulativeQuantity;
+    byte status = Codes.NEW;
+    private long notionalTicks;
+
+    OrderState(Event request, Event acknowledgement) {
+        requestIndex = request.getIndex();
+        acknowledgementIndex = acknowledgement.getIndex();
+        orderIdHash = acknowledgement.getOrderIdHash();
+        symbol = request.getSymbol();
+        side = request.getSide();
+        timeInForce = request.getTimeInForce();
+        isMarket = request.getOrdType() == Codes.MARKET;
+        applyTerms(request);
+    }
+
+    /** Takes the ClOrdID, quantity and price of a new order or an accepted replace. */
+    void applyTerms(Event request) {
+        currentClOrdId = request.getIndex();
+        quantity = request.getOrderQuantity();
+        priceTicks = request.getPriceTicks();
+    }
+
+    void applyFill(Event fill) {
+        cumulativeQuantity += fill.getLastQuantity();
+        notionalTicks += (long) fill.getLastQuantity() * fill.getPriceTicks();
+        status = cumulativeQuantity >= quantity ? Codes.FILLED : Codes.PARTIALLY_FILLED;
+    }
+
+    boolean isOpen() {
+        return Codes.isOpen(status);
+    }
+
+    boolean isImmediate() {
+        return isMarket || timeInForce == Codes.IMMEDIATE_OR_CANCEL || timeInForce == Codes.FILL_OR_KILL;
+    }
+
+    boolean allowsPrice(int fillPriceTicks) {
+        return fillPriceTicks > 0
+                && (isMarket || (side == Codes.BUY ? fillPriceTicks <= priceTicks : fillPriceTicks >= priceTicks));
+    }
+
+    int getLeavesQuantity() {
+        return isOpen() ? quantity - cumulativeQuantity : 0;
+    }
+
+    boolean isNamedBy(Event report) {
+        return report.getOrderIdHash() == orderIdHash && report.getSymbol() == symbol && report.getSide() == side;
+    }
+
+    /** Returns true if the quantities, the average price and the status of {@code report} are this order's. */
+    boolean isDescribedBy(Event report) {
+        long averagePrice = cumulativeQuantity == 0 ? 0 : notionalTicks * CENTITICKS_PER_TICK / cumulativeQuantity;
+        return report.getOrdStatus() == status
+                && report.getOrderQuantity() == quantity
+                && report.getCumulativeQuantity() == cumulativeQuantity
+                && report.getLeavesQuantity() == getLeavesQuantity()
+                && Math.abs(report.getAveragePriceCentiticks() - averagePrice) <= 1;
+    }
+
+    @Override
+    public String toString() {
+        return "order #%d has 11=#%d 39=%c 38=%d 14=%d 151=%d"
+                .formatted(
+                        requestIndex, currentClOrdId, (char) status, quantity, cumulativeQuantity, getLeavesQuantity());
+    }
+}

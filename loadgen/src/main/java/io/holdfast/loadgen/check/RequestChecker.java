@@ -1,0 +1,144 @@
+package io.holdfast.loadgen.check;
+
+import io.holdfast.loadgen.history.Event;
+import io.holdfast.loadgen.history.EventType;
+import io.holdfast.loadgen.history.Fault;
+import io.holdfast.loadgen.history.Outcome;
+import io.holdfast.loadgen.history.SessionHistory;
+import java.util.Arrays;
+import java.util.List;
+
+/** Checks that each request of one session has exactly one outcome, in order, and a first response in time. */
+final class RequestChecker {
+    private static final long NEVER = Long.MAX_VALUE;
+
+    private final SessionHistory history;
+    private final List<Fault> faults;
+    private final long responseTimeoutNs;
+    private final Findings findings;
+    private final Event request = new Event();
+
+    // By the event index of the request.
+    private final Outcome[] outcomes;
+    private final long[] firstResponseNs;
+
+    private int lastAnsweredIndex;
+
+    RequestChecker(SessionHistory history, List<Fault> faults, CheckOptions options, Findings findings) {
+        this.history = history;
+        this.faults = faults;
+        this.responseTimeoutNs = options.responseTimeout().toNanos();
+        this.findings = findings;
+        this.outcomes = new Outcome[history.getEventCount()];
+        this.firstResponseNs = new long[history.getEventCount()];
+        Arrays.fill(outcomes, Outcome.UNANSWERED);
+        Arrays.fill(firstResponseNs, NEVER);
+    }
+
+    /** Takes the next application message that responds to a request. */
+    void checkResponse(Event response) {
+        int index = response.getLink();
+        history.getEvent(index, request);
+        firstResponseNs[index] = Math.min(firstResponseNs[index], response.getTimeNs());
+        Outcome outcome = response.getReportedOutcome();
+        if (outcome == Outcome.UNANSWERED) {
+            checkPendingNotice(response);
+        } else if (outcomes[index] != Outcome.UNANSWERED) {
+            checkSecondOutcome(response, outcome);
+        } else {
+            outcomes[index] = outcome;
+            checkFirstOutcome(response, outcome);
+        }
+    }
+
+    /** Checks the requests that got no outcome or a late response, once all responses are in. */
+    void checkCompleteness() {
+        long connectionEndNs = NEVER;
+        for (int index = history.getEventCount() - 1; index > 0; index--) {
+            EventType type = history.getEvent(index, request).getType();
+            if (type == EventType.DISCONNECTED) {
+                connectionEndNs = request.getTimeNs();
+            } else if (type.isRequest()) {
+                findings.incrementCounter(Counter.REQUESTS);
+                checkOutcomeExists();
+                checkResponseTime(connectionEndNs);
+            }
+        }
+    }
+
+    private void checkPendingNotice(Event notice) {
+        findings.incrementCounter(Counter.PENDING_NOTICES);
+        if (outcomes[request.getIndex()] != Outcome.UNANSWERED && !request.hasFlag(Event.POSS_DUP)) {
+            findings.addViolation(ViolationKind.WRONG_PENDING_NOTICE, notice, "follows the outcome of " + request);
+        }
+    }
+
+    private void checkFirstOutcome(Event response, Outcome outcome) {
+        EventType type = request.getType();
+        if (outcome == Outcome.BUSINESS_REJECTED) {
+            findings.incrementCounter(Counter.BUSINESS_REJECTS);
+            if (type == EventType.CANCEL) {
+                findings.addViolation(ViolationKind.FALSE_BUSINESS_REJECT, response, "gives up on " + request);
+            }
+        } else if (type != EventType.MASS_CANCEL && type != EventType.MASS_STATUS) {
+            // A mass request runs in steps, so later requests may overtake its answer.
+            if (request.getIndex() < lastAnsweredIndex) {
+                findings.addViolation(
+                        ViolationKind.REQUEST_OUT_OF_ORDER, response, "follows the answer to #" + lastAnsweredIndex);
+            }
+            lastAnsweredIndex = Math.max(lastAnsweredIndex, request.getIndex());
+        }
+    }
+
+    private void checkSecondOutcome(Event response, Outcome outcome) {
+        EventType type = request.getType();
+        Outcome first = outcomes[request.getIndex()];
+        if (first != Outcome.BUSINESS_REJECTED && outcome != Outcome.BUSINESS_REJECTED) {
+            if (type != EventType.MASS_STATUS) {
+                findings.addViolation(ViolationKind.DUPLICATE_OUTCOME, response, "answers " + request + " again");
+            }
+            return;
+        }
+        // A gateway that takes over asks for a request whose BusinessMessageReject never reached the log.
+        boolean hasExecuted = type.isOrderRequest() && (first == Outcome.ACCEPTED || outcome == Outcome.ACCEPTED);
+        if (hasExecuted || !request.hasFlag(Event.POSS_DUP)) {
+            findings.addViolation(
+                    ViolationKind.FALSE_BUSINESS_REJECT, response, request + " was " + first + " and " + outcome);
+        }
+    }
+
+    private void checkOutcomeExists() {
+        if (outcomes[request.getIndex()] != Outcome.UNANSWERED) {
+            return;
+        }
+        if (request.hasFlag(Event.GAP_FILLED)) {
+            findings.incrementCounter(Counter.ABANDONED_REQUESTS);
+        } else {
+            findings.addViolation(ViolationKind.REQUEST_LOST, request, "has no outcome");
+        }
+    }
+
+    private void checkResponseTime(long connectionEndNs) {
+        long writtenNs = request.getWrittenNs();
+        long responseNs = firstResponseNs[request.getIndex()];
+        if (writtenNs == 0
+                || responseNs >= connectionEndNs
+                || history.getProfile().delaysItself()) {
+            return;
+        }
+        long waitNs = responseNs - writtenNs;
+        if (waitNs > responseTimeoutNs && !overlapsGatewayOutage(writtenNs, responseNs)) {
+            findings.addViolation(
+                    ViolationKind.RESPONSE_TIMEOUT, request, "first response after " + waitNs / 1_000_000 + " ms");
+        }
+    }
+
+    /** Returns true if a gateway outage delayed the response, and the response came in time after that outage. */
+    private boolean overlapsGatewayOutage(long writtenNs, long responseNs) {
+        return faults.stream()
+                .anyMatch(fault -> fault.gatewayOutageNs() > 0
+                        && fault.timeNs() < responseNs
+                        && responseNs - Math.max(writtenNs, fault.timeNs() + fault.gatewayOutageNs())
+                                <= responseTimeoutNs);
+    }
+}

@@ -1,0 +1,227 @@
+package io.holdfast.loadgen.check;
+
+import io.holdfast.loadgen.history.Event;
+import io.holdfast.loadgen.history.EventType;
+import io.holdfast.loadgen.history.SessionHistory;
+import java.util.Arrays;
+import org.agrona.collections.IntArrayList;
+import org.agrona.collections.Long2LongHashMap;
+import org.agrona.collections.LongHashSet;
+
+/**
+ * Checks the session layer of one history, and yields its application messages as a FIX engine would deliver them: in
+ * MsgSeqNum order, once each.
+ */
+final class SequenceChecker {
+    private static final int NEVER = Integer.MAX_VALUE;
+
+    /** In a sort key, orders a gap fill before the other messages with its number. */
+    private static final long NOT_GAP_FILL = 1L << 31;
+
+    private final SessionHistory history;
+    private final CheckOptions options;
+    private final Findings findings;
+    private final Event event = new Event();
+    private final Event original = new Event();
+    private final IntArrayList messages = new IntArrayList();
+    private final IntArrayList gapFilledMessages = new IntArrayList();
+
+    /** MsgSeqNum and event index of each message received since the last reset. */
+    private final long[] sortKeys;
+
+    private int sortKeyCount;
+    private int highestSeqNum;
+    private int logonCount;
+    private int address = -1;
+    private boolean hasPossResend;
+    private int firstRepeatableIndex = NEVER;
+
+    SequenceChecker(SessionHistory history, CheckOptions options, Findings findings) {
+        this.history = history;
+        this.options = options;
+        this.findings = findings;
+        this.sortKeys = new long[history.getEventCount()];
+    }
+
+    /** Returns the event indexes of the distinct application messages. */
+    int[] checkSequence() {
+        for (int index = 0; index < history.getEventCount(); index++) {
+            history.getEvent(index, event);
+            countSessionEvent();
+            if (event.getType().isReceived()) {
+                checkArrival();
+            }
+        }
+        checkNumbering();
+        LongHashSet repeatedExecIds = new LongHashSet();
+        int[] distinctMessages = hasPossResend ? removeRepeats(repeatedExecIds) : messages.toIntArray();
+        checkGapFilledMessages(repeatedExecIds);
+        return distinctMessages;
+    }
+
+    /** Returns true if a move, a lost disk or a reset came before the event at {@code index}. */
+    boolean isAfterTakeover(int index) {
+        return index > firstRepeatableIndex;
+    }
+
+    private void countSessionEvent() {
+        switch (event.getType()) {
+            case CONNECTED -> {
+                if (address >= 0 && (address != event.getCode() || options.allowDiskLoss())) {
+                    allowRepeats();
+                }
+                address = event.getCode();
+            }
+            case DISCONNECTED -> countDisconnect();
+            case SENT_RESEND_REQUEST -> {
+                if (event.getCode() != 0) {
+                    findings.incrementCounter(Counter.BROKER_RESEND_REQUESTS);
+                }
+            }
+            case RESEND_REQUEST -> findings.incrementCounter(Counter.VENUE_RESEND_REQUESTS);
+            case TIMED_OUT -> findings.addViolation(ViolationKind.SESSION_TIMED_OUT, event, describeLastExchange());
+            case GARBLED_INPUT -> findings.addViolation(ViolationKind.PROTOCOL_ERROR, event, "malformed message");
+            case UNEXPECTED_MESSAGE -> {
+                findings.incrementCounter(Counter.SESSION_REJECTS);
+                findings.addViolation(ViolationKind.PROTOCOL_ERROR, event, "35=" + (char) event.getCode());
+            }
+            default -> {}
+        }
+    }
+
+    private String describeLastExchange() {
+        StringBuilder text = new StringBuilder("after");
+        for (int index = Math.max(0, event.getIndex() - 3); index < event.getIndex(); index++) {
+            text.append(" [").append(history.getEvent(index, original)).append(']');
+        }
+        return text.toString();
+    }
+
+    private void countDisconnect() {
+        switch (event.getDisconnectReason()) {
+            case LOGON_FAILED -> findings.incrementCounter(Counter.FAILED_LOGONS);
+            case LOGOUT_BY_VENUE -> findings.incrementCounter(Counter.LOGOUTS);
+            case CLOSED_BY_VENUE, SILENCE_TIMEOUT -> findings.incrementCounter(Counter.DISCONNECTS);
+            case DELIBERATE, LOGOUT_BY_BROKER -> {}
+        }
+    }
+
+    private void allowRepeats() {
+        firstRepeatableIndex = Math.min(firstRepeatableIndex, event.getIndex());
+    }
+
+    private void checkArrival() {
+        EventType type = event.getType();
+        if (type == EventType.LOGON) {
+            startConnection();
+        }
+        int seqNum = event.getSeqNum();
+        if (seqNum <= highestSeqNum && !event.hasFlag(Event.POSS_DUP)) {
+            findings.addViolation(
+                    type == EventType.LOGON ? ViolationKind.LOGON_NUMBER_TOO_LOW : ViolationKind.SEQUENCE_NUMBER_REUSED,
+                    event,
+                    "numbers through " + highestSeqNum + " are already used");
+        }
+        boolean isGapFill = type == EventType.GAP_FILL;
+        highestSeqNum = Math.max(highestSeqNum, isGapFill ? event.getRangeEnd() - 1 : seqNum);
+        hasPossResend |= event.hasFlag(Event.POSS_RESEND);
+        sortKeys[sortKeyCount++] = (long) seqNum << Integer.SIZE | (isGapFill ? 0 : NOT_GAP_FILL) | event.getIndex();
+    }
+
+    private void startConnection() {
+        findings.incrementCounter(Counter.LOGONS);
+        if (event.hasFlag(Event.RESET) && logonCount > 0) {
+            int logonIndex = event.getIndex();
+            allowRepeats();
+            checkNumbering();
+            history.getEvent(logonIndex, event);
+        }
+        logonCount++;
+    }
+
+    /** Sweeps the messages since the last reset in MsgSeqNum order. */
+    private void checkNumbering() {
+        Arrays.sort(sortKeys, 0, sortKeyCount);
+        int nextSeqNum = 1;
+        int gapFillEnd = 0;
+        history.getEvent(0, original);
+        for (int position = 0; position < sortKeyCount; position++) {
+            history.getEvent((int) sortKeys[position] & Integer.MAX_VALUE, event);
+            int seqNum = event.getSeqNum();
+            if (seqNum > nextSeqNum) {
+                findings.addViolation(ViolationKind.UNFILLED_GAP, event, "expected MsgSeqNum " + nextSeqNum);
+            }
+            if (event.getType() == EventType.GAP_FILL) {
+                gapFillEnd = Math.max(gapFillEnd, event.getRangeEnd());
+            } else if (seqNum == original.getSeqNum()) {
+                compareWithOriginal();
+            } else {
+                acceptOriginal(seqNum < gapFillEnd);
+            }
+            nextSeqNum = Math.max(nextSeqNum, Math.max(seqNum + 1, gapFillEnd));
+        }
+        sortKeyCount = 0;
+        highestSeqNum = 0;
+    }
+
+    private void acceptOriginal(boolean isGapFilled) {
+        history.getEvent(event.getIndex(), original);
+        if (event.getType().isReceivedApplicationMessage()) {
+            messages.addInt(event.getIndex());
+            if (isGapFilled) {
+                gapFilledMessages.addInt(event.getIndex());
+            }
+        }
+    }
+
+    private void compareWithOriginal() {
+        findings.incrementCounter(Counter.RESENT_MESSAGES_COMPARED);
+        if (event.hasFlag(Event.POSS_DUP) && !hasSameBody()) {
+            findings.addViolation(ViolationKind.RESENT_BODY_DIFFERS, event, "the original is " + original);
+        }
+    }
+
+    private boolean hasSameBody() {
+        return event.getType() == original.getType() && event.getBodyHash() == original.getBodyHash();
+    }
+
+    /** Drops the reports with PossResend=Y that were seen before. Those without an ExecID are known by their body. */
+    private int[] removeRepeats(LongHashSet repeatedIdentities) {
+        Long2LongHashMap firstIndexes = new Long2LongHashMap(0);
+        IntArrayList distinctMessages = new IntArrayList();
+        for (int position = 0; position < messages.size(); position++) {
+            history.getEvent(messages.getInt(position), event);
+            int firstIndex = (int) firstIndexes.putIfAbsent(getIdentity(), event.getIndex());
+            if (firstIndex == 0 || !event.hasFlag(Event.POSS_RESEND)) {
+                distinctMessages.addInt(event.getIndex());
+                continue;
+            }
+            findings.incrementCounter(Counter.REPEATED_REPORTS);
+            repeatedIdentities.add(getIdentity());
+            history.getEvent(firstIndex, original);
+            if (!isAfterTakeover(event.getIndex())) {
+                findings.addViolation(ViolationKind.ILLEGAL_REPEAT, event, "no move, lost disk or reset came before");
+            } else if (!hasSameBody()) {
+                findings.addViolation(ViolationKind.ILLEGAL_REPEAT, event, "the body differs from " + original);
+            }
+        }
+        return distinctMessages.toIntArray();
+    }
+
+    private long getIdentity() {
+        return event.getType() == EventType.EXECUTION_REPORT
+                ? event.getExecId()
+                : ~((long) event.getLink() << Integer.SIZE | Integer.toUnsignedLong(event.getBodyHash()));
+    }
+
+    /** A takeover may gap-fill a report that it repeats, and a local message that never reached the log. */
+    private void checkGapFilledMessages(LongHashSet repeatedIdentities) {
+        for (int position = 0; position < gapFilledMessages.size(); position++) {
+            history.getEvent(gapFilledMessages.getInt(position), event);
+            boolean isLocal = event.isPendingNotice() || event.getType() == EventType.BUSINESS_REJECT;
+            if (isLocal ? firstRepeatableIndex == NEVER : !repeatedIdentities.contains(getIdentity())) {
+                findings.addViolation(ViolationKind.REPORT_GAP_FILLED, event, "a gap fill covers its number");
+            }
+        }
+    }
+}

@@ -1,0 +1,60 @@
+package io.holdfast.loadgen.check;
+
+/** The ways in which a venue can break a promise, each with the promise that it breaks. */
+public enum ViolationKind {
+    /** A status answer does not know an accepted order. */
+    ORDER_LOST("P1"),
+    /** A request has two definitive outcomes. */
+    DUPLICATE_OUTCOME("P2"),
+    /** A reused ClOrdID was not refused as specified, or a fresh one was refused as reused. */
+    WRONG_DUPLICATE_HANDLING("P2"),
+    DUPLICATE_EXEC_ID("P2"),
+    /** A report repeats with PossResend=Y, but without a move, a lost disk or a reset, or with another body. */
+    ILLEGAL_REPEAT("P2"),
+    /** A request that reached the venue has no outcome. */
+    REQUEST_LOST("P3"),
+    RESPONSE_TIMEOUT("P3"),
+    /** A request executed in spite of its BusinessMessageReject, or a cancel got one. */
+    FALSE_BUSINESS_REJECT("P3"),
+    /** A pending notice disagrees with the last report, or follows the outcome. */
+    WRONG_PENDING_NOTICE("P3"),
+    UNFILLED_GAP("P4"),
+    SEQUENCE_NUMBER_REUSED("P4"),
+    /** A report arrived before the acknowledgement or after the last report of its order. */
+    REPORT_OUT_OF_ORDER("P4"),
+    /** A request took effect before an earlier one of its session, or without seeing it. */
+    REQUEST_OUT_OF_ORDER("P4"),
+    /** A report names the wrong request, order, symbol or side. */
+    REPORT_MISMATCH("P4"),
+    /** OrderQty, CumQty, LeavesQty, AvgPx or OrdStatus does not follow from the earlier reports. */
+    WRONG_ARITHMETIC("P4"),
+    LOGON_NUMBER_TOO_LOW("P5"),
+    RESENT_BODY_DIFFERS("P5"),
+    /** A resend skipped an application message. */
+    REPORT_GAP_FILLED("P5"),
+    /** A status answer disagrees with the reports before it. */
+    STATUS_MISMATCH("P5"),
+    /** A session could not log on, drain or complete a resend. */
+    SESSION_TIMED_OUT("P5"),
+    LIMIT_PRICE_EXCEEDED("matching"),
+    /** An immediate order rested, or a fill-or-kill order was filled in part. */
+    TIME_IN_FORCE_IGNORED("matching"),
+    /** A trade does not have one buyer and one seller at the same symbol, price and quantity. */
+    TRADE_MISMATCH("matching"),
+    UNEXPECTED_CANCEL("interface"),
+    /** An order survived a mass cancel or a cancel-on-disconnect. */
+    MISSING_CANCEL("interface"),
+    DROP_COPY_INCOMPLETE("interface"),
+    /** Garbled bytes, a session-level Reject or an unknown message. */
+    PROTOCOL_ERROR("interface");
+
+    private final String promise;
+
+    ViolationKind(String promise) {
+        this.promise = promise;
+    }
+
+    public String getPromise() {
+        return promise;
+    }
+}

@@ -1,0 +1,50 @@
+package io.holdfast.loadgen.history;
+
+/** The FIX 4.4 field values that events store. They are kept apart from the venue's own, so that errors don't cancel. */
+public final class Codes {
+    public static final byte BUY = '1';
+    public static final byte SELL = '2';
+
+    public static final byte MARKET = '1';
+    public static final byte LIMIT = '2';
+
+    public static final byte DAY = '0';
+    public static final byte GOOD_TILL_CANCEL = '1';
+    public static final byte IMMEDIATE_OR_CANCEL = '3';
+    public static final byte FILL_OR_KILL = '4';
+
+    // ExecType(150) and OrdStatus(39) share these values.
+    public static final byte NEW = '0';
+    public static final byte PARTIALLY_FILLED = '1';
+    public static final byte FILLED = '2';
+    public static final byte CANCELED = '4';
+    public static final byte REPLACED = '5';
+    public static final byte PENDING_CANCEL = '6';
+    public static final byte REJECTED = '8';
+    public static final byte PENDING_NEW = 'A';
+    public static final byte EXPIRED = 'C';
+    public static final byte PENDING_REPLACE = 'E';
+    public static final byte TRADE = 'F';
+    public static final byte ORDER_STATUS = 'I';
+
+    /** CxlRejReason(102). */
+    public static final int CANCEL_TOO_LATE = 0;
+
+    public static final int CANCEL_UNKNOWN_ORDER = 1;
+
+    /** OrdRejReason(103) and CxlRejReason(102). */
+    public static final int DUPLICATE_CL_ORD_ID = 6;
+
+    /** MassCancelResponse(531). */
+    public static final int MASS_CANCEL_REJECTED = 0;
+
+    private Codes() {}
+
+    public static boolean isPending(byte execType) {
+        return execType == PENDING_NEW || execType == PENDING_CANCEL || execType == PENDING_REPLACE;
+    }
+
+    public static boolean isOpen(byte ordStatus) {
+        return ordStatus == NEW || ordStatus == PARTIALLY_FILLED;
+    }
+}

@@ -1,0 +1,371 @@
+package io.holdfast.loadgen.history;
+
+import org.agrona.concurrent.UnsafeBuffer;
+
+/**
+ * Flyweight over one fixed-size event of a {@link SessionHistory}. The number in a ClOrdID is the index of the request
+ * that introduced it, so a report leads to its request without a lookup table.
+ */
+@SuppressWarnings("EnumOrdinal") // The file version covers the order of the enum constants.
+public final class Event {
+    public static final int LENGTH = 80;
+
+    /** A ClOrdID that this run did not issue. */
+    public static final int FOREIGN_ID = -1;
+
+    public static final short NO_SYMBOL = -1;
+
+    /** PossDupFlag(43) on a received message. On a request: it was resent with that flag. */
+    public static final int POSS_DUP = 1;
+
+    public static final int POSS_RESEND = 1 << 1;
+
+    /** ResetSeqNumFlag(141) on a Logon. */
+    public static final int RESET = 1 << 2;
+
+    /** The broker skipped this request in a resend, so the venue may never have seen it. */
+    public static final int GAP_FILLED = 1 << 3;
+
+    /** The broker knows that this ClOrdID no longer names an open order. */
+    public static final int CLOSED = 1 << 4;
+
+    private static final EventType[] TYPES = EventType.values();
+    private static final Outcome[] OUTCOMES = Outcome.values();
+
+    private static final int TYPE = 12;
+    private static final int FLAGS = 13;
+    private static final int TIME = 0;
+    private static final int SEQ_NUM = 8;
+    private static final int EXEC_TYPE = 14;
+    private static final int ORD_STATUS = 15;
+    private static final int CL_ORD_ID = 16;
+    private static final int ORIG_CL_ORD_ID = 20;
+    private static final int SYMBOL = 24;
+    private static final int SIDE = 26;
+    private static final int CODE = 27;
+    private static final int ORDER_QUANTITY = 28;
+    private static final int PRICE = 32;
+    private static final int LINK = 36;
+    private static final int EXEC_ID = 40;
+    private static final int TRADE_ID = 48;
+    private static final int ORDER_ID = 56;
+    private static final int BODY_HASH = 60;
+    private static final int CUMULATIVE_QUANTITY = 64;
+    private static final int LEAVES_QUANTITY = 68;
+    private static final int LAST_QUANTITY = 72;
+    private static final int AVERAGE_PRICE = 76;
+
+    // Requests and session messages reuse the space of fields that only reports have.
+    private static final int OUTCOME = CODE;
+    private static final int ORD_TYPE = EXEC_TYPE;
+    private static final int TIME_IN_FORCE = ORD_STATUS;
+    private static final int WRITTEN_TIME = EXEC_ID;
+    private static final int ANSWERED_TIME = TRADE_ID;
+    private static final int RANGE_BEGIN = CL_ORD_ID;
+    private static final int RANGE_END = ORIG_CL_ORD_ID;
+
+    private UnsafeBuffer buffer = new UnsafeBuffer();
+    private int offset;
+    private int index;
+
+    Event wrap(UnsafeBuffer buffer, int offset, int index) {
+        this.buffer = buffer;
+        this.offset = offset;
+        this.index = index;
+        return this;
+    }
+
+    public int getIndex() {
+        return index;
+    }
+
+    public EventType getType() {
+        return TYPES[buffer.getByte(offset + TYPE)];
+    }
+
+    void setType(EventType type) {
+        buffer.putByte(offset + TYPE, (byte) type.ordinal());
+    }
+
+    public Outcome getOutcome() {
+        return OUTCOMES[buffer.getByte(offset + OUTCOME)];
+    }
+
+    public void setOutcome(Outcome outcome) {
+        buffer.putByte(offset + OUTCOME, (byte) outcome.ordinal());
+    }
+
+    public DisconnectReason getDisconnectReason() {
+        return DisconnectReason.values()[getCode()];
+    }
+
+    public void setDisconnectReason(DisconnectReason reason) {
+        setCode((byte) reason.ordinal());
+    }
+
+    public boolean hasFlag(int flag) {
+        return (buffer.getByte(offset + FLAGS) & flag) != 0;
+    }
+
+    public void addFlag(int flag) {
+        buffer.putByte(offset + FLAGS, (byte) (buffer.getByte(offset + FLAGS) | flag));
+    }
+
+    public boolean isPendingNotice() {
+        return getType() == EventType.EXECUTION_REPORT && Codes.isPending(getExecType());
+    }
+
+    /** Returns how this received application message ends the request at {@link #getLink}. */
+    public Outcome getReportedOutcome() {
+        return switch (getType()) {
+            case BUSINESS_REJECT -> Outcome.BUSINESS_REJECTED;
+            case CANCEL_REJECT -> Outcome.REJECTED;
+            case MASS_CANCEL_REPORT -> getCode() == Codes.MASS_CANCEL_REJECTED ? Outcome.REJECTED : Outcome.ACCEPTED;
+            default -> {
+                if (isPendingNotice()) {
+                    yield Outcome.UNANSWERED;
+                }
+                yield getExecType() == Codes.REJECTED ? Outcome.REJECTED : Outcome.ACCEPTED;
+            }
+        };
+    }
+
+    /** Returns the intended send time of a sent message, else the time of arrival. */
+    public long getTimeNs() {
+        return buffer.getLong(offset + TIME);
+    }
+
+    public void setTimeNs(long value) {
+        buffer.putLong(offset + TIME, value);
+    }
+
+    public int getSeqNum() {
+        return buffer.getInt(offset + SEQ_NUM);
+    }
+
+    public void setSeqNum(int value) {
+        buffer.putInt(offset + SEQ_NUM, value);
+    }
+
+    public byte getExecType() {
+        return buffer.getByte(offset + EXEC_TYPE);
+    }
+
+    public void setExecType(byte value) {
+        buffer.putByte(offset + EXEC_TYPE, value);
+    }
+
+    public byte getOrdStatus() {
+        return buffer.getByte(offset + ORD_STATUS);
+    }
+
+    public void setOrdStatus(byte value) {
+        buffer.putByte(offset + ORD_STATUS, value);
+    }
+
+    /** Returns the index of the request that introduced the ClOrdID, 0 if absent, or {@link #FOREIGN_ID}. */
+    public int getClOrdId() {
+        return buffer.getInt(offset + CL_ORD_ID);
+    }
+
+    public void setClOrdId(int value) {
+        buffer.putInt(offset + CL_ORD_ID, value);
+    }
+
+    public int getOrigClOrdId() {
+        return buffer.getInt(offset + ORIG_CL_ORD_ID);
+    }
+
+    public void setOrigClOrdId(int value) {
+        buffer.putInt(offset + ORIG_CL_ORD_ID, value);
+    }
+
+    /** Returns the index of the instrument, or {@link #NO_SYMBOL}. */
+    public short getSymbol() {
+        return buffer.getShort(offset + SYMBOL);
+    }
+
+    public void setSymbol(short value) {
+        buffer.putShort(offset + SYMBOL, value);
+    }
+
+    public byte getSide() {
+        return buffer.getByte(offset + SIDE);
+    }
+
+    public void setSide(byte value) {
+        buffer.putByte(offset + SIDE, value);
+    }
+
+    /** Returns the reject reason or MassCancelResponse of a report; see {@link EventType} for other events. */
+    public byte getCode() {
+        return buffer.getByte(offset + CODE);
+    }
+
+    public void setCode(byte value) {
+        buffer.putByte(offset + CODE, value);
+    }
+
+    public int getOrderQuantity() {
+        return buffer.getInt(offset + ORDER_QUANTITY);
+    }
+
+    public void setOrderQuantity(int value) {
+        buffer.putInt(offset + ORDER_QUANTITY, value);
+    }
+
+    /** Returns the limit price of a request, or the LastPx of a fill. */
+    public int getPriceTicks() {
+        return buffer.getInt(offset + PRICE);
+    }
+
+    public void setPriceTicks(int value) {
+        buffer.putInt(offset + PRICE, value);
+    }
+
+    /** Returns the request that a received message responds to, or the duplicate of a new order; 0 if none. */
+    public int getLink() {
+        return buffer.getInt(offset + LINK);
+    }
+
+    public void setLink(int value) {
+        buffer.putInt(offset + LINK, value);
+    }
+
+    public long getExecId() {
+        return buffer.getLong(offset + EXEC_ID);
+    }
+
+    public void setExecId(long value) {
+        buffer.putLong(offset + EXEC_ID, value);
+    }
+
+    public long getTradeId() {
+        return buffer.getLong(offset + TRADE_ID);
+    }
+
+    public void setTradeId(long value) {
+        buffer.putLong(offset + TRADE_ID, value);
+    }
+
+    public int getOrderIdHash() {
+        return buffer.getInt(offset + ORDER_ID);
+    }
+
+    public void setOrderIdHash(int value) {
+        buffer.putInt(offset + ORDER_ID, value);
+    }
+
+    public int getBodyHash() {
+        return buffer.getInt(offset + BODY_HASH);
+    }
+
+    public void setBodyHash(int value) {
+        buffer.putInt(offset + BODY_HASH, value);
+    }
+
+    public int getCumulativeQuantity() {
+        return buffer.getInt(offset + CUMULATIVE_QUANTITY);
+    }
+
+    public void setCumulativeQuantity(int value) {
+        buffer.putInt(offset + CUMULATIVE_QUANTITY, value);
+    }
+
+    public int getLeavesQuantity() {
+        return buffer.getInt(offset + LEAVES_QUANTITY);
+    }
+
+    public void setLeavesQuantity(int value) {
+        buffer.putInt(offset + LEAVES_QUANTITY, value);
+    }
+
+    public int getLastQuantity() {
+        return buffer.getInt(offset + LAST_QUANTITY);
+    }
+
+    public void setLastQuantity(int value) {
+        buffer.putInt(offset + LAST_QUANTITY, value);
+    }
+
+    public int getAveragePriceCentiticks() {
+        return buffer.getInt(offset + AVERAGE_PRICE);
+    }
+
+    public void setAveragePriceCentiticks(int value) {
+        buffer.putInt(offset + AVERAGE_PRICE, value);
+    }
+
+    public byte getOrdType() {
+        return buffer.getByte(offset + ORD_TYPE);
+    }
+
+    public void setOrdType(byte value) {
+        buffer.putByte(offset + ORD_TYPE, value);
+    }
+
+    public byte getTimeInForce() {
+        return buffer.getByte(offset + TIME_IN_FORCE);
+    }
+
+    public void setTimeInForce(byte value) {
+        buffer.putByte(offset + TIME_IN_FORCE, value);
+    }
+
+    /** Returns when a request was first handed to a socket, or 0. */
+    public long getWrittenNs() {
+        return buffer.getLong(offset + WRITTEN_TIME);
+    }
+
+    public void setWrittenNs(long value) {
+        buffer.putLong(offset + WRITTEN_TIME, value);
+    }
+
+    /** Returns when the outcome of a request arrived. */
+    public long getAnsweredNs() {
+        return buffer.getLong(offset + ANSWERED_TIME);
+    }
+
+    public void setAnsweredNs(long value) {
+        buffer.putLong(offset + ANSWERED_TIME, value);
+    }
+
+    /** Returns BeginSeqNo(7), or the NextExpectedMsgSeqNum(789) of a Logon. */
+    public int getRangeBegin() {
+        return buffer.getInt(offset + RANGE_BEGIN);
+    }
+
+    public void setRangeBegin(int value) {
+        buffer.putInt(offset + RANGE_BEGIN, value);
+    }
+
+    /** Returns EndSeqNo(16), or the NewSeqNo(36) of a gap fill. */
+    public int getRangeEnd() {
+        return buffer.getInt(offset + RANGE_END);
+    }
+
+    public void setRangeEnd(int value) {
+        buffer.putInt(offset + RANGE_END, value);
+    }
+
+    @Override
+    public String toString() {
+        String common = "#%d %s 34=%d".formatted(index, getType(), getSeqNum());
+        if (getType().isRequest()) {
+            return common + " 11=#%d 41=#%d 38=%d".formatted(getClOrdId(), getOrigClOrdId(), getOrderQuantity());
+        }
+        if (getType() != EventType.EXECUTION_REPORT) {
+            return common;
+        }
+        return common
+                + " 11=#%d 17=%d 150=%c 39=%c 38=%d 14=%d 151=%d"
+                        .formatted(
+                                getClOrdId(),
+                                getExecId(),
+                                (char) getExecType(),
+                                (char) getOrdStatus(),
+                                getOrderQuantity(),
+                                getCumulativeQuantity(),
+                                getLeavesQuantity());
+    }
+}

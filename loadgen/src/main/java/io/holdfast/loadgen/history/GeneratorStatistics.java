@@ -1,0 +1,21 @@
+package io.holdfast.loadgen.history;
+
+/**
+ * How well the generator kept its schedule in the timed phase.
+ *
+ * @param targetRate the configured order requests per second
+ * @param skippedCount scheduled requests that were dropped because their session was not logged on
+ * @param lagP99Ns delay from the intended send time to the creation of a request
+ * @param stallCount how often a thread fell more than 1 ms behind
+ */
+public record GeneratorStatistics(double targetRate, long skippedCount, long lagP99Ns, long lagMaxNs, long stallCount) {
+    /** Returns the statistics of two threads or shards together. The p99 is the worse of the two. */
+    public GeneratorStatistics mergeWith(GeneratorStatistics other) {
+        return new GeneratorStatistics(
+                targetRate + other.targetRate,
+                skippedCount + other.skippedCount,
+                Math.max(lagP99Ns, other.lagP99Ns),
+                Math.max(lagMaxNs, other.lagMaxNs),
+                stallCount + other.stallCount);
+    }
+}

@@ -1,0 +1,15 @@
+package io.holdfast.loadgen.history;
+
+import java.util.List;
+
+/**
+ * All that one load generator process recorded.
+ *
+ * @param venueSessionCount how many sessions the venue has; both sides of a trade are expected only if all are recorded
+ */
+public record Recording(
+        int venueSessionCount,
+        RunTimes times,
+        GeneratorStatistics generator,
+        List<Fault> faults,
+        List<SessionHistory> sessions) {}

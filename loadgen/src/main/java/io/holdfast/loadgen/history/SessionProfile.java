@@ -1,0 +1,15 @@
+package io.holdfast.loadgen.history;
+
+/**
+ * What the checker must know about a session.
+ *
+ * @param selfTradePrevention the venue may cancel this session's orders to prevent a self-trade
+ * @param delaysItself the broker reads slowly or asks for large resends, so no time limit applies to its responses
+ */
+public record SessionProfile(
+        String name,
+        String firm,
+        boolean dropCopy,
+        boolean cancelOnDisconnect,
+        boolean selfTradePrevention,
+        boolean delaysItself) {}

@@ -1,0 +1,130 @@
+package io.holdfast.loadgen.options;
+
+import io.holdfast.loadgen.check.CheckOptions;
+import java.time.Duration;
+
+/**
+ * The parameters of one load run.
+ *
+ * @param rate new orders, cancels and replaces per second, over all selected sessions
+ * @param duration of the timed phase
+ * @param warmUp load before the timed phase, which is checked but not timed
+ * @param restingOrderCount how many orders are placed before the load, which then holds the book near that size
+ * @param threadCount how many event loops share the sessions; 0 chooses by the rate and the machine
+ */
+public record LoadOptions(
+        VenueDescription venue,
+        double rate,
+        Duration duration,
+        Duration warmUp,
+        int restingOrderCount,
+        long seed,
+        int threadCount,
+        TrafficShape traffic,
+        SessionSettings sessions,
+        Misbehavior misbehavior,
+        AuditSettings audit,
+        CheckOptions check) {
+    public LoadOptions {
+        Ranges.checkRange("rate", rate, 0, 100_000_000);
+        Ranges.checkRange("duration in seconds", (double) duration.toSeconds(), 0, 86_400);
+        Ranges.checkRange("warmUp in seconds", (double) warmUp.toSeconds(), 0, 86_400);
+        Ranges.checkRange("restingOrderCount", restingOrderCount, 0, Integer.MAX_VALUE);
+        Ranges.checkRange("threadCount", threadCount, 0, 256);
+    }
+
+    public static Builder builder(VenueDescription venue) {
+        return new Builder(venue);
+    }
+
+    /** Starts from 10,000 requests/s for 10 s after 5 s of warm-up, with well-behaved brokers and no preload. */
+    public static final class Builder {
+        private final VenueDescription venue;
+        private double rate = 10_000;
+        private Duration duration = Duration.ofSeconds(10);
+        private Duration warmUp = Duration.ofSeconds(5);
+        private int restingOrderCount;
+        private long seed = 1;
+        private int threadCount;
+        private TrafficShape traffic = TrafficShape.DEFAULT;
+        private SessionSettings sessions = SessionSettings.DEFAULT;
+        private Misbehavior misbehavior = Misbehavior.NONE;
+        private AuditSettings audit = AuditSettings.DEFAULT;
+        private CheckOptions check = CheckOptions.DEFAULT;
+
+        private Builder(VenueDescription venue) {
+            this.venue = venue;
+        }
+
+        public Builder setRate(double rate) {
+            this.rate = rate;
+            return this;
+        }
+
+        public Builder setDuration(Duration duration) {
+            this.duration = duration;
+            return this;
+        }
+
+        public Builder setWarmUp(Duration warmUp) {
+            this.warmUp = warmUp;
+            return this;
+        }
+
+        public Builder setRestingOrderCount(int restingOrderCount) {
+            this.restingOrderCount = restingOrderCount;
+            return this;
+        }
+
+        public Builder setSeed(long seed) {
+            this.seed = seed;
+            return this;
+        }
+
+        public Builder setThreadCount(int threadCount) {
+            this.threadCount = threadCount;
+            return this;
+        }
+
+        public Builder setTraffic(TrafficShape traffic) {
+            this.traffic = traffic;
+            return this;
+        }
+
+        public Builder setSessions(SessionSettings sessions) {
+            this.sessions = sessions;
+            return this;
+        }
+
+        public Builder setMisbehavior(Misbehavior misbehavior) {
+            this.misbehavior = misbehavior;
+            return this;
+        }
+
+        public Builder setAudit(AuditSettings audit) {
+            this.audit = audit;
+            return this;
+        }
+
+        public Builder setCheck(CheckOptions check) {
+            this.check = check;
+            return this;
+        }
+
+        public LoadOptions build() {
+            return new LoadOptions(
+                    venue,
+                    rate,
+                    duration,
+                    warmUp,
+                    restingOrderCount,
+                    seed,
+                    threadCount,
+                    traffic,
+                    sessions,
+                    misbehavior,
+                    audit,
+                    check);
+        }
+    }
+}
