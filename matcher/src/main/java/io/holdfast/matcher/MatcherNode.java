@@ -212,7 +212,11 @@ public final class MatcherNode implements Agent {
 
         @Override
         public void onStorageCorrupt(String description) {
-            environment.stopNode(description + "; empty the data directory to rebuild this matcher from its peers");
+            if (log instanceof RaftLog raftLog) {
+                raftLog.reportCorruption(description);
+            } else {
+                environment.stopNode(description);
+            }
         }
 
         @Override

@@ -5,7 +5,6 @@ import io.holdfast.consensus.raft.RaftConfig;
 import io.holdfast.engine.EngineConfig;
 import io.holdfast.matcher.delivery.DeliveryLimits;
 import io.holdfast.platform.link.LinkTransport;
-import io.holdfast.protocol.Messages;
 
 /** The sizes of a matcher's buffers and files, which cluster.toml does not set. */
 public record MatcherOptions(
@@ -14,13 +13,8 @@ public record MatcherOptions(
         LinkTransport.Options linkOptions,
         DeliveryLimits deliveryLimits) {
     private static final int PRODUCTION_LINK_BUFFER_BYTES = 128 * 1024;
-    private static final int MIN_ENTRY_LENGTH = Messages.LENGTH_PREFIX_SIZE + Messages.MAX_BATCH_LENGTH;
 
     public MatcherOptions {
-        if (logSizes.maxEntryLength() < MIN_ENTRY_LENGTH) {
-            throw new IllegalArgumentException(
-                    "maxEntryLength is " + logSizes.maxEntryLength() + ", expected at least " + MIN_ENTRY_LENGTH);
-        }
         if (linkOptions.maxSendBufferBytes() < 2 * deliveryLimits.reportQueueBytes()) {
             throw new IllegalArgumentException("maxSendBufferBytes is " + linkOptions.maxSendBufferBytes()
                     + ", expected at least twice reportQueueBytes=" + deliveryLimits.reportQueueBytes());
@@ -44,17 +38,11 @@ public record MatcherOptions(
                 DeliveryLimits.DEFAULT);
     }
 
-    /** Small heap buffers and low limits, except that an entry must hold the longest RequestBatch. */
+    /** Small heap buffers and low limits. An entry holds 8 KiB, which is more than a gateway's window. */
     public static MatcherOptions createForSimulation() {
-        RaftConfig.Sizes sizes = RaftConfig.Sizes.SMALL;
         return new MatcherOptions(
                 EngineConfig.forSimulation(),
-                new RaftConfig.Sizes(
-                        MIN_ENTRY_LENGTH,
-                        2 * sizes.cacheBytes(),
-                        2 * sizes.segmentBytes(),
-                        sizes.snapshotThresholdBytes(),
-                        sizes.snapshotBytesPerSecond()),
+                RaftConfig.Sizes.SMALL,
                 LinkTransport.Options.DEFAULT,
                 DeliveryLimits.SMALL);
     }

@@ -7,7 +7,6 @@ import io.holdfast.matcher.replica.Proposer;
 import io.holdfast.matcher.replica.Replica;
 import io.holdfast.platform.link.Link;
 import io.holdfast.platform.link.LinkHandler;
-import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.FetchOpenOrdersDecoder;
 import io.holdfast.protocol.sbe.FetchResendDecoder;
 import io.holdfast.protocol.sbe.Flag;
@@ -99,7 +98,7 @@ public final class GatewayInput implements LinkHandler {
     /** A replica that does not lead drops the command: the gateway resubmits it to the leader of a later term. */
     private boolean submitCommand(GatewayLink gateway, int clientId, DirectBuffer buffer, int offset, int length) {
         MessageChecker.requireInRange("clientId", clientId, gateway.clientId, gateway.clientId);
-        MessageChecker.requireInRange("command length", length, 0, Messages.MAX_BATCH_LENGTH);
+        MessageChecker.requireInRange("command length", length, 0, proposer.getMaxCommandLength());
         if (!replica.isLeader() || proposer.appendCommand(buffer, offset, length)) {
             return true;
         }

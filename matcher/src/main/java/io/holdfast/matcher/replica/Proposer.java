@@ -30,9 +30,13 @@ public final class Proposer {
         commitLatency = metrics.addHistogram("commit_latency_seconds", "From the proposal of an entry to its apply.");
     }
 
+    public int getMaxCommandLength() {
+        return entry.capacity() - Messages.LENGTH_PREFIX_SIZE;
+    }
+
     /** Adds a command to the entry being gathered, or returns false if it does not fit. Only a leader may call it. */
     public boolean appendCommand(DirectBuffer buffer, int offset, int length) {
-        if (entryLength + Messages.LENGTH_PREFIX_SIZE + length > entry.capacity()) {
+        if (length > getMaxCommandLength() - entryLength) {
             return false;
         }
         entry.putInt(entryLength, length, ByteOrder.LITTLE_ENDIAN);

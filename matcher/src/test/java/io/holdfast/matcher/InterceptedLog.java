@@ -1,0 +1,45 @@
+package io.holdfast.matcher;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.holdfast.consensus.ReplicatedLog;
+import io.holdfast.consensus.Role;
+import io.holdfast.consensus.StateMachine;
+import io.holdfast.consensus.raft.RaftConfig;
+import io.holdfast.consensus.raft.RaftLog;
+import io.holdfast.platform.Environment;
+import io.holdfast.platform.link.Transport;
+import io.holdfast.platform.simulation.SimulatedNode;
+import io.holdfast.protocol.Messages;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** Creates Raft logs, and lets a test call their state machines as a faulty log or engine would. */
+final class InterceptedLog implements LogFactory {
+    private final StateMachine[] stateMachines = new StateMachine[TestCluster.MATCHER_COUNT];
+    private final ReplicatedLog[] logs = new ReplicatedLog[TestCluster.MATCHER_COUNT];
+
+    @Override
+    public ReplicatedLog createLog(
+            RaftConfig config, Environment environment, Transport transport, StateMachine stateMachine) {
+        stateMachines[config.selfIndex()] = stateMachine;
+        logs[config.selfIndex()] = new RaftLog(config, environment, transport, stateMachine);
+        return logs[config.selfIndex()];
+    }
+
+    /** Tells one replica's state machine of a role in its current term, which the log itself does not take. */
+    void reportRole(int matcherIndex, Role role) {
+        stateMachines[matcherIndex].onRoleChanged(role, logs[matcherIndex].getTerm());
+    }
+
+    /** Applies {@code command} on one replica alone, under the index of its last entry, so that it diverges. */
+    void applyLocally(int matcherIndex, DirectBuffer command) {
+        UnsafeBuffer entry = new UnsafeBuffer(new byte[Messages.LENGTH_PREFIX_SIZE + command.capacity()]);
+        entry.putInt(0, command.capacity());
+        entry.putBytes(Messages.LENGTH_PREFIX_SIZE, command, 0, command.capacity());
+        ReplicatedLog log = logs[matcherIndex];
+        assertThat(stateMachines[matcherIndex].applyEntry(
+                        log.getAppliedIndex(), log.getTerm(), SimulatedNode.START_EPOCH_NS, entry, 0, entry.capacity()))
+                .isTrue();
+    }
+}

@@ -1,0 +1,117 @@
+package io.holdfast.matcher;
+
+import static io.holdfast.matcher.TestCluster.SECOND_NS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.holdfast.config.TradingDay;
+import io.holdfast.platform.simulation.SimulatedNode;
+import io.holdfast.protocol.sbe.Reason;
+import io.holdfast.protocol.sbe.ReportDecoder;
+import java.time.Instant;
+import java.time.LocalTime;
+import java.time.ZoneId;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.junit.jupiter.api.Test;
+
+class LeaderTasksTest {
+    private static final long HOUR_NS = TimeUnit.HOURS.toNanos(1);
+
+    /** The simulation starts at 04:00 on 4 January in this zone. */
+    private static final TradingDay TRADING_DAY = new TradingDay(LocalTime.of(17, 0), ZoneId.of("America/New_York"));
+
+    private final InterceptedLog logs = new InterceptedLog();
+    private final TestCluster cluster = new TestCluster(TRADING_DAY, logs);
+    private final ScriptedGateway gateway = cluster.addRegisteredGateway(0);
+    private final int epoch = gateway.logOn(0, 1);
+    private final int leader = cluster.waitForLeader();
+    private final int follower = cluster.waitForFollower();
+
+    @Test
+    void aSilentGatewayLosesItsCancelOnDisconnectOrders() {
+        gateway.subscribe(follower, 0, epoch, 1);
+        gateway.submitOrders(0, epoch, 2, 1000);
+        cluster.getNodes()
+                .forEach(node -> cluster.simulator.getNetwork().blockDirection(gateway.client.getNode(), node));
+        long silenceStartNs = cluster.simulator.getNowNs();
+
+        assertThat(gateway.waitForReport(follower, 0, 1001).reason()).isEqualTo(Reason.DISCONNECT);
+        assertThat(cluster.simulator.getNowNs() - silenceStartNs).isGreaterThan(SECOND_NS * 9 / 10);
+        assertThat(gateway.waitForReport(follower, 0, 2000).reason()).isEqualTo(Reason.DISCONNECT);
+    }
+
+    @Test
+    void aPauseOfTheMatchersIsNotSilenceOfTheGateway() {
+        gateway.submitOrders(0, epoch, 2, 1);
+        gateway.client.getNode().pause();
+        cluster.simulator.runFor(SECOND_NS / 10);
+        cluster.getNodes().forEach(SimulatedNode::pause);
+        cluster.simulator.runFor(SECOND_NS * 3 / 2);
+        cluster.getNodes().forEach(SimulatedNode::resume);
+        cluster.simulator.runFor(SECOND_NS / 10);
+        gateway.client.getNode().resume();
+
+        assertThat(listReportsAfterOneSecond()).containsExactly(1L);
+    }
+
+    @Test
+    void theDayClosesAtItsLocalTimeAndNotAtTheFirstStart() {
+        gateway.submitOrders(0, epoch, 2, 1);
+        shiftWallClocks(13 * HOUR_NS - 5 * SECOND_NS);
+
+        assertThat(listReportsAfterOneSecond()).containsExactly(1L);
+        ReportDecoder expiry = gateway.waitForReport(leader, 0, 2);
+        assertThat(expiry.reason()).isEqualTo(Reason.END_OF_DAY);
+        assertThat(Instant.EPOCH.plusNanos(expiry.transactTimeNs()))
+                .isBetween("2027-01-04T22:00:00Z", "2027-01-04T22:00:01Z");
+    }
+
+    @Test
+    void closesThatWereMissedHappenOnceEvenAcrossALeaderChange() {
+        gateway.subscribe(leader, 0, epoch, 1);
+        gateway.submitOrders(0, epoch, 2, 1);
+        shiftWallClocks(10 * 24 * HOUR_NS);
+        assertThat(gateway.waitForReport(leader, 0, 2).reason()).isEqualTo(Reason.END_OF_DAY);
+        gateway.submitOrders(0, epoch, 3, 1);
+        cluster.simulator.runFor(SECOND_NS);
+        cluster.getNode(leader).kill();
+
+        int newLeader = cluster.waitForLeader();
+        gateway.subscribe(newLeader, 0, epoch, 3);
+        cluster.simulator.runFor(2 * SECOND_NS);
+        assertThat(gateway.listReportIndexes(newLeader, 0)).containsExactly(3L);
+    }
+
+    @Test
+    void aFollowerThatDivergesStops() {
+        assertOnlyDivergedReplicaStops(follower);
+    }
+
+    @Test
+    void aLeaderThatDivergesStopsAndItsFollowersGoOn() {
+        assertOnlyDivergedReplicaStops(leader);
+    }
+
+    private void assertOnlyDivergedReplicaStops(int matcherIndex) {
+        gateway.waitForLastRequest(matcherIndex);
+        UnsafeBuffer batch = gateway.numberRequests(List.of(TestMessages.encodeOrder(0, epoch, 2)));
+        cluster.getNode(matcherIndex).execute(() -> logs.applyLocally(matcherIndex, batch));
+        cluster.simulator.runFor(10 * SECOND_NS);
+
+        assertThat(cluster.getNode(matcherIndex).getStopReason().orElseThrow()).contains("differs from the majority");
+        assertThat(cluster.getNodes()).filteredOn(SimulatedNode::isRunning).hasSize(2);
+    }
+
+    private List<Long> listReportsAfterOneSecond() {
+        cluster.simulator.runFor(SECOND_NS / 2);
+        int currentLeader = cluster.waitForLeader();
+        gateway.subscribe(currentLeader, 0, epoch, 1);
+        cluster.simulator.runFor(SECOND_NS / 2);
+        return gateway.listReportIndexes(currentLeader, 0);
+    }
+
+    private void shiftWallClocks(long deltaNs) {
+        cluster.getNodes().forEach(node -> node.shiftWallClock(deltaNs));
+    }
+}
