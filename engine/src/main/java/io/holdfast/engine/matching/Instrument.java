@@ -30,8 +30,7 @@ record Instrument(
         return price > 0 && price >= minPrice && price <= maxPrice && price % tickSize == 0;
     }
 
-    /** Reports hold executed quantities in 32 bits, which caps {@code maxQuantity}. */
     boolean isValidQuantity(long quantity) {
-        return quantity > 0 && quantity <= Math.min(maxQuantity, Integer.MAX_VALUE) && quantity % lotSize == 0;
+        return quantity > 0 && quantity <= maxQuantity && quantity % lotSize == 0;
     }
 }

@@ -29,6 +29,7 @@ final class MassStatusSweeper {
     private static final int SIDE = 32;
     private static final int REQUEST_ID = 36;
     private static final int SYMBOL = 40;
+    private static final int ACCOUNT = 44;
 
     private final RecordTable queues;
     private final RecordPool jobs;
@@ -64,6 +65,7 @@ final class MassStatusSweeper {
         jobs.putInt(job, SIDE, request.side);
         jobs.putInt(job, REQUEST_ID, state.texts.addText(sessionId, request.origClOrdId, job));
         jobs.putInt(job, SYMBOL, state.texts.addText(sessionId, request.symbol, job));
+        jobs.putInt(job, ACCOUNT, state.texts.addText(sessionId, request.account, job));
         if (queues.addInt(sessionId, JOB_COUNT, 1) == 1) {
             queues.putInt(sessionId, FIRST_JOB, job);
         } else {
@@ -104,12 +106,14 @@ final class MassStatusSweeper {
             storedRequest.side = (byte) jobs.getInt(job, SIDE);
             loadRequestId(job);
             state.texts.loadText(jobs.getInt(job, SYMBOL), storedRequest.symbol);
+            state.texts.loadText(jobs.getInt(job, ACCOUNT), storedRequest.account);
             reports.reportEmptyMassStatus(storedRequest, Reason.NO_MATCHING_ORDERS);
         }
         queues.putInt(sessionId, FIRST_JOB, jobs.getInt(job, NEXT_JOB));
         queues.addInt(sessionId, JOB_COUNT, -1);
         state.texts.freeText(jobs.getInt(job, REQUEST_ID));
         state.texts.freeText(jobs.getInt(job, SYMBOL));
+        state.texts.freeText(jobs.getInt(job, ACCOUNT));
         jobs.freeRecord(job);
     }
 

@@ -71,7 +71,7 @@ final class Orders {
     /** Sets the price and quantity, and the account if the request has one. */
     void setTerms(int order, Request request) {
         records.putLong(order, PRICE, request.price);
-        records.putInt(order, QUANTITY, request.quantity <= Integer.MAX_VALUE ? (int) request.quantity : 0);
+        records.putInt(order, QUANTITY, request.quantity);
         if (!request.account.isEmpty()) {
             texts.freeText(records.getInt(order, ACCOUNT));
             records.putInt(order, ACCOUNT, texts.addText(request.sessionId, request.account, order));

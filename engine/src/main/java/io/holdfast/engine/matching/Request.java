@@ -28,7 +28,8 @@ final class Request {
     TimeInForce timeInForce = TimeInForce.DAY;
     boolean hasUnknownTimeInForce;
     long price;
-    long quantity;
+    /** 0 if it is negative or exceeds the 32 bits in which reports hold executed quantities. */
+    int quantity;
 
     /** A text exceeded its maximum length, so it must not be used as a key. */
     boolean isTruncated;
@@ -48,7 +49,7 @@ final class Request {
         hasUnknownTimeInForce = decoder.timeInForceRaw() > TimeInForce.FILL_OR_KILL.value();
         timeInForce = hasUnknownTimeInForce ? TimeInForce.DAY : decoder.timeInForce();
         price = orderType == OrderType.MARKET ? 0 : Math.max(0, decoder.price());
-        quantity = Math.max(0, decoder.quantity());
+        quantity = decoder.quantity() > Integer.MAX_VALUE ? 0 : (int) Math.max(0, decoder.quantity());
 
         isTruncated = false;
         DirectBuffer buffer = decoder.buffer();

@@ -1,0 +1,208 @@
+package io.holdfast.engine.matching;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.holdfast.engine.memory.MemoryCapture;
+import io.holdfast.engine.memory.PagedRegion;
+import io.holdfast.engine.memory.StateMemory;
+import io.holdfast.protocol.Messages;
+import io.holdfast.protocol.sbe.CommandOutcome;
+import io.holdfast.protocol.sbe.DefineInstrumentDecoder;
+import io.holdfast.protocol.sbe.DefineInstrumentEncoder;
+import io.holdfast.protocol.sbe.DefineSessionDecoder;
+import io.holdfast.protocol.sbe.DefineSessionEncoder;
+import io.holdfast.protocol.sbe.MessageHeaderDecoder;
+import io.holdfast.protocol.sbe.MessageHeaderEncoder;
+import io.holdfast.protocol.sbe.OrderRequestDecoder;
+import io.holdfast.protocol.sbe.OrderRequestEncoder;
+import io.holdfast.protocol.sbe.ReportDecoder;
+import io.holdfast.protocol.sbe.SelfTradePolicy;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.zip.CRC32;
+import org.agrona.DirectBuffer;
+import org.agrona.MutableDirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/**
+ * An engine with instruments AAA and BBB, and with one session for each of 4 firms. It asserts that ExecIDs and
+ * OrderIDs rise, and numbers the accepted orders from 1 in the reports that it returns.
+ */
+final class MatchingFixture {
+    static final int SESSION_COUNT = 4;
+    static final long MAX_PRICE = 1_000_000 * Messages.PRICE_SCALE;
+    static final long MAX_QUANTITY = 1_600_000_000;
+
+    private static final int CHUNK_SIZE = 4096;
+
+    MatchingEngine engine;
+    long inboundSeqNum;
+    int resumeCount;
+
+    private final int quantum;
+    private final UnsafeBuffer buffer = new UnsafeBuffer(new byte[1024]);
+    private final List<TestReport> reports = new ArrayList<>();
+    private final Map<Long, Long> orderNumbersById = new HashMap<>();
+    private final CRC32 checksum = new CRC32();
+    private StateMemory memory = StateMemory.onHeap(CHUNK_SIZE);
+    private long lastExecId;
+    private long lastOrderId;
+
+    MatchingFixture(int quantum) {
+        this.quantum = quantum;
+        engine = new MatchingEngine(memory, this::onReport, quantum);
+        for (int sessionId = 0; sessionId < SESSION_COUNT; sessionId++) {
+            defineSession(sessionId, TestPolicy.createUnlimited(sessionId, SelfTradePolicy.ALLOW));
+        }
+        defineInstrument("AAA", 0, 1, 1, false);
+        defineInstrument("BBB", 0, 5, 10, false);
+    }
+
+    void defineSession(int sessionId, TestPolicy policy) {
+        new DefineSessionEncoder()
+                .wrapAndApplyHeader(buffer, 0, new MessageHeaderEncoder())
+                .fileFingerprint(sessionId)
+                .enabled(Messages.toFlag(policy.isEnabled()))
+                .dropCopy(Messages.toFlag(policy.isDropCopy()))
+                .cancelOnDisconnect(Messages.toFlag(policy.cancelsOnDisconnect()))
+                .selfTradePolicy(policy.selfTradePolicy())
+                .maxOpenOrders(policy.maxOpenOrders())
+                .maxOrderQuantity(policy.maxQuantity())
+                .maxOrderNotional(policy.maxNotional());
+        engine.defineSession(
+                sessionId,
+                policy.firmId(),
+                new DefineSessionDecoder().wrapAndApplyHeader(buffer, 0, new MessageHeaderDecoder()));
+    }
+
+    CommandOutcome defineInstrument(String symbol, long fingerprint, long tickSize, long lotSize, boolean isHalted) {
+        new DefineInstrumentEncoder()
+                .wrapAndApplyHeader(buffer, 0, new MessageHeaderEncoder())
+                .fileFingerprint(fingerprint)
+                .tickSize(tickSize)
+                .lotSize(lotSize)
+                .minPrice(tickSize)
+                .maxPrice(MAX_PRICE)
+                .maxQuantity(MAX_QUANTITY)
+                .halted(Messages.toFlag(isHalted))
+                .symbol(symbol);
+        return engine.defineInstrument(
+                new DefineInstrumentDecoder().wrapAndApplyHeader(buffer, 0, new MessageHeaderDecoder()));
+    }
+
+    DefineInstrumentDecoder getInstrument(int index) {
+        engine.encodeInstrument(
+                index, new DefineInstrumentEncoder().wrapAndApplyHeader(buffer, 0, new MessageHeaderEncoder()));
+        return new DefineInstrumentDecoder().wrapAndApplyHeader(buffer, 0, new MessageHeaderDecoder());
+    }
+
+    /** Applies the requests to the end and returns their reports. */
+    List<TestReport> submitRequests(TestRequest... requests) {
+        for (TestRequest request : requests) {
+            applyRequest(request, _ -> {});
+        }
+        return takeReports();
+    }
+
+    void applyRequest(TestRequest request, Consumer<MutableDirectBuffer> corruption) {
+        request.encodeRequest(
+                new OrderRequestEncoder().wrapAndApplyHeader(buffer, 0, new MessageHeaderEncoder()), ++inboundSeqNum);
+        corruption.accept(buffer);
+        OrderRequestDecoder decoder =
+                new OrderRequestDecoder().wrapAndApplyHeader(buffer, 0, new MessageHeaderDecoder());
+        for (boolean isFinished = engine.onOrderRequest(decoder, inboundSeqNum); !isFinished; resumeCount++) {
+            isFinished = engine.resumeRequest();
+        }
+    }
+
+    List<TestReport> runBackgroundStep() {
+        engine.runBackgroundStep(inboundSeqNum);
+        return takeReports();
+    }
+
+    List<TestReport> finishBackgroundWork() {
+        while (engine.hasBackgroundWork()) {
+            engine.runBackgroundStep(inboundSeqNum);
+        }
+        return takeReports();
+    }
+
+    /** Adds one page of open orders to {@code page} and returns the next cursor. */
+    long scanPage(int sessionId, long cursor, int pageSize, List<TestReport> page) {
+        return engine.scanOpenOrders(
+                sessionId,
+                cursor,
+                pageSize,
+                0,
+                (_, report, offset, _) -> page.add(decodeReport(wrapReport(report, offset))));
+    }
+
+    List<TestReport> scanOpenOrders(int sessionId) {
+        List<TestReport> orders = new ArrayList<>();
+        long cursor = 0;
+        do {
+            cursor = scanPage(sessionId, cursor, 3, orders);
+        } while (cursor != 0);
+        return orders;
+    }
+
+    /** Replaces the engine with one over a copy of its memory. */
+    void restoreFromSnapshot() {
+        StateMemory copy = StateMemory.onHeap(CHUNK_SIZE);
+        List<String> names = memory.getRegionNames();
+        MemoryCapture capture = memory.startCapture((region, address, page, offset) ->
+                copy.getRegion(names.get(region)).putBytes(address, page, offset, PagedRegion.PAGE_SIZE));
+        while (!capture.isComplete()) {
+            capture.scanPage();
+        }
+        memory = copy;
+        engine = new MatchingEngine(memory, this::onReport, quantum);
+    }
+
+    long getAllocatedBytes() {
+        return memory.getAllocatedBytes();
+    }
+
+    /** Returns a checksum of every byte of every report so far. */
+    long getChecksum() {
+        return checksum.getValue();
+    }
+
+    List<TestReport> takeReports() {
+        List<TestReport> taken = List.copyOf(reports);
+        reports.clear();
+        return taken;
+    }
+
+    static void assertReports(List<TestReport> actual, String... expectedSummaries) {
+        assertThat(actual).map(TestReport::formatSummary).containsExactly(expectedSummaries);
+    }
+
+    private void onReport(int sessionId, DirectBuffer encoded, int offset, int length) {
+        byte[] bytes = new byte[length];
+        encoded.getBytes(offset, bytes);
+        checksum.update(bytes);
+        ReportDecoder report = wrapReport(new UnsafeBuffer(bytes), 0);
+        assertThat(report.sessionId()).isEqualTo(sessionId);
+        assertThat(report.execId()).isGreaterThan(lastExecId);
+        assertThat(report.transactTimeNs()).isEqualTo(inboundSeqNum);
+        lastExecId = report.execId();
+        if (report.execType() == '0') {
+            assertThat(report.orderId()).isGreaterThan(lastOrderId);
+            lastOrderId = report.orderId();
+            orderNumbersById.put(lastOrderId, orderNumbersById.size() + 1L);
+        }
+        reports.add(decodeReport(report));
+    }
+
+    private TestReport decodeReport(ReportDecoder report) {
+        return TestReport.decodeReport(report, orderNumbersById.getOrDefault(report.orderId(), 0L));
+    }
+
+    private static ReportDecoder wrapReport(DirectBuffer encoded, int offset) {
+        return new ReportDecoder().wrapAndApplyHeader(encoded, offset, new MessageHeaderDecoder());
+    }
+}

@@ -1,0 +1,437 @@
+package io.holdfast.engine.matching;
+
+import io.holdfast.engine.matching.TestReport.Fill;
+import io.holdfast.engine.matching.TestReport.OrderState;
+import io.holdfast.protocol.Messages;
+import io.holdfast.protocol.sbe.OrderType;
+import io.holdfast.protocol.sbe.Reason;
+import io.holdfast.protocol.sbe.ReportKind;
+import io.holdfast.protocol.sbe.RequestType;
+import io.holdfast.protocol.sbe.SelfTradePolicy;
+import io.holdfast.protocol.sbe.TimeInForce;
+import java.math.BigInteger;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+
+/** The matching rules on plain collections, with no deferred work. It has the instruments of {@link MatchingFixture}. */
+final class ReferenceModel {
+    private static final Map<String, Integer> TICK_SIZES = Map.of("AAA", 1, "BBB", 5);
+    private static final Map<String, Integer> LOT_SIZES = Map.of("AAA", 1, "BBB", 10);
+
+    final Map<Integer, TestPolicy> policies = new HashMap<>();
+    final Set<String> haltedSymbols = new HashSet<>();
+    final List<TestReport> reports = new ArrayList<>();
+
+    /** In time priority. */
+    private final List<Order> restingOrders = new ArrayList<>();
+    /** The value is null for a ClOrdID without an order. */
+    private final Map<Key, Order> ordersByClOrdId = new HashMap<>();
+
+    private long inboundSeqNum;
+    private long orderCount;
+    private long tradeCount;
+
+    private record Key(int sessionId, String clOrdId) {}
+
+    private static final class Order {
+        final TestRequest entry;
+        long orderId;
+        String clOrdId;
+        String account;
+        long price;
+        long quantity;
+        long filledQuantity;
+        BigInteger notional = BigInteger.ZERO;
+        char status = '8';
+        Reason reason = Reason.NONE;
+
+        Order(TestRequest entry) {
+            this.entry = entry;
+            clOrdId = entry.clOrdId;
+            account = entry.account;
+            price = entry.price;
+            quantity = entry.quantity;
+        }
+
+        boolean isOpen() {
+            return status == '0' || status == '1';
+        }
+
+        boolean isBuy() {
+            return entry.side == '1';
+        }
+
+        long getLeavesQuantity() {
+            return isOpen() ? quantity - filledQuantity : 0;
+        }
+
+        OrderState getState() {
+            long averagePrice = notional.divide(BigInteger.valueOf(Math.max(1, filledQuantity)))
+                    .longValueExact();
+            return new OrderState(
+                    orderId, status, entry.side, price, quantity, filledQuantity, getLeavesQuantity(), averagePrice);
+        }
+    }
+
+    int getClOrdIdCount() {
+        return ordersByClOrdId.size();
+    }
+
+    int getRestingOrderCount() {
+        return restingOrders.size();
+    }
+
+    List<OrderState> getOpenOrders(int sessionId) {
+        return selectOrders(order -> order.entry.sessionId == sessionId).stream()
+                .map(Order::getState)
+                .toList();
+    }
+
+    void cancelOnDisconnect(int sessionId) {
+        if (policies.get(sessionId).cancelsOnDisconnect()) {
+            cancelOrders(order -> order.entry.sessionId == sessionId && isDayOrder(order), Reason.DISCONNECT);
+        }
+    }
+
+    void cancelFirmOrders(int firmId) {
+        cancelOrders(order -> getFirmId(order) == firmId, Reason.OPERATOR);
+    }
+
+    void closeDay() {
+        cancelOrders(ReferenceModel::isDayOrder, Reason.END_OF_DAY);
+        ordersByClOrdId.values().removeIf(order -> order == null || !order.isOpen());
+    }
+
+    void applyRequest(TestRequest request, long inboundSeqNum) {
+        this.inboundSeqNum = inboundSeqNum;
+        Key key = new Key(request.sessionId, request.clOrdId);
+        Order first = ordersByClOrdId.get(key);
+        Order target = ordersByClOrdId.get(new Key(request.sessionId, request.origClOrdId));
+        if (request.type == RequestType.STATUS || request.type == RequestType.MASS_STATUS) {
+            answerQuery(request, first);
+        } else if (!ordersByClOrdId.containsKey(key)) {
+            ordersByClOrdId.put(
+                    key,
+                    switch (request.type) {
+                        case NEW_ORDER -> applyNewOrder(request);
+                        case MASS_CANCEL -> applyMassCancel(request);
+                        default -> applyAmendment(request, target);
+                    });
+        } else if (!request.isPossDup) {
+            if (request.isPossResend && first != null && request.type != RequestType.MASS_CANCEL) {
+                addAnswer(request.withOrigClOrdId(""), first, 'I', first.reason);
+            } else {
+                addAnswer(
+                        request,
+                        request.type == RequestType.NEW_ORDER ? first : target,
+                        '8',
+                        Reason.DUPLICATE_CL_ORD_ID);
+            }
+        }
+    }
+
+    private void answerQuery(TestRequest request, Order order) {
+        if (request.refusal == Reason.EXPIRED) {
+            return;
+        }
+        if (request.type == RequestType.STATUS) {
+            addAnswer(request, order, 'I', order == null ? Reason.UNKNOWN_ORDER : order.reason);
+            return;
+        }
+        Reason reason = validateRequest(request, null);
+        List<Order> selected =
+                reason == Reason.NONE ? selectOrders(candidate -> isInScope(request, candidate)) : List.of();
+        if (selected.isEmpty()) {
+            addAnswer(request, null, 'I', reason == Reason.NONE ? Reason.NO_MATCHING_ORDERS : reason);
+        }
+        for (int index = 0; index < selected.size(); index++) {
+            Order listed = selected.get(index);
+            reports.add(new TestReport(
+                    request.sessionId,
+                    index == 0 ? inboundSeqNum : 0,
+                    ReportKind.EXECUTION,
+                    request.type,
+                    'I',
+                    Reason.NONE,
+                    index == selected.size() - 1,
+                    Fill.NONE,
+                    listed.getState(),
+                    listed.clOrdId,
+                    request.origClOrdId,
+                    listed.entry.symbol,
+                    listed.account));
+        }
+    }
+
+    private Order applyNewOrder(TestRequest request) {
+        Order order = new Order(request);
+        order.reason = validateRequest(request, null);
+        if (order.reason == Reason.NONE) {
+            order.orderId = ++orderCount;
+            order.status = '0';
+        }
+        addAnswer(request, order, order.status, order.reason);
+        matchOrder(order);
+        return order;
+    }
+
+    private Order applyMassCancel(TestRequest request) {
+        Reason reason = validateRequest(request, null);
+        addAnswer(request, null, reason == Reason.NONE ? '4' : '8', reason);
+        cancelOrders(order -> reason == Reason.NONE && isInScope(request, order), Reason.MASS_CANCEL);
+        return null;
+    }
+
+    private Order applyAmendment(TestRequest request, Order order) {
+        Reason reason = validateRequest(request, order);
+        if (reason != Reason.NONE) {
+            addAnswer(request, order, '8', reason);
+            return null;
+        }
+        order.clOrdId = request.clOrdId;
+        if (request.type == RequestType.CANCEL) {
+            order.status = '4';
+            restingOrders.remove(order);
+            addAnswer(request, order, '4', reason);
+            return order;
+        }
+        boolean losesPriority = request.price != order.price || request.quantity >= order.quantity;
+        order.price = request.price;
+        order.quantity = request.quantity;
+        order.account = request.account.isEmpty() ? order.account : request.account;
+        addAnswer(request, order, '5', reason);
+        if (losesPriority) {
+            restingOrders.remove(order);
+            matchOrder(order);
+        }
+        return order;
+    }
+
+    private void matchOrder(Order taker) {
+        int sign = taker.isBuy() ? 1 : -1;
+        List<Order> makers = restingOrders.stream()
+                .filter(maker -> maker.entry.symbol.equals(taker.entry.symbol) && maker.isBuy() != taker.isBuy())
+                .filter(maker -> taker.price == 0 || sign * maker.price <= sign * taker.price)
+                .sorted(Comparator.comparingLong(maker -> sign * maker.price))
+                .toList();
+        if (taker.isOpen() && taker.entry.timeInForce == TimeInForce.FILL_OR_KILL) {
+            killUnlessFillable(taker, makers);
+        }
+        for (Order maker : makers) {
+            if (taker.isOpen()) {
+                matchPair(taker, maker);
+            }
+        }
+        if (taker.isOpen() && canRest(taker.entry)) {
+            restingOrders.add(taker);
+        } else if (taker.isOpen()) {
+            cancelOrder(taker, Reason.UNFILLED_REMAINDER);
+        }
+    }
+
+    private void killUnlessFillable(Order taker, List<Order> makers) {
+        long availableQuantity = 0;
+        for (Order maker : makers) {
+            Reason reason = findReasonNotToTrade(taker, maker);
+            if (reason == Reason.NONE) {
+                availableQuantity += maker.getLeavesQuantity();
+            } else if (reason != Reason.SELF_TRADE
+                    || getPolicy(taker).selfTradePolicy() != SelfTradePolicy.CANCEL_RESTING) {
+                cancelOrder(taker, reason);
+                return;
+            }
+            if (availableQuantity >= taker.quantity) {
+                return;
+            }
+        }
+        cancelOrder(taker, Reason.UNFILLED_REMAINDER);
+    }
+
+    private void matchPair(Order taker, Order maker) {
+        Reason reason = findReasonNotToTrade(taker, maker);
+        SelfTradePolicy policy = getPolicy(taker).selfTradePolicy();
+        if (reason == Reason.NONE) {
+            Fill fill =
+                    new Fill(++tradeCount, Math.min(taker.getLeavesQuantity(), maker.getLeavesQuantity()), maker.price);
+            for (Order order : List.of(taker, maker)) {
+                order.filledQuantity += fill.quantity();
+                order.notional = order.notional.add(multiplyExactly(fill.price(), fill.quantity()));
+                order.status = order.filledQuantity == order.quantity ? '2' : '1';
+                addUnsolicitedReport(order, 'F', fill);
+            }
+            restingOrders.removeIf(order -> !order.isOpen());
+            return;
+        }
+        if (reason == Reason.SELF_TRADE && policy != SelfTradePolicy.CANCEL_INCOMING) {
+            cancelOrder(maker, reason);
+        }
+        if (reason != Reason.SELF_TRADE || policy != SelfTradePolicy.CANCEL_RESTING) {
+            cancelOrder(taker, reason);
+        }
+    }
+
+    private Reason findReasonNotToTrade(Order taker, Order maker) {
+        if (getPolicy(taker).selfTradePolicy() != SelfTradePolicy.ALLOW && getFirmId(taker) == getFirmId(maker)) {
+            return Reason.SELF_TRADE;
+        }
+        return taker.price == 0 && exceedsNotional(getPolicy(taker), maker.price, taker.quantity)
+                ? Reason.NOTIONAL_LIMIT
+                : Reason.NONE;
+    }
+
+    /** Lists the rules in order of precedence and returns the first that {@code request} breaks. */
+    private Reason validateRequest(TestRequest request, Order target) {
+        TestPolicy policy = policies.get(request.sessionId);
+        boolean isNew = request.type == RequestType.NEW_ORDER;
+        boolean isReplace = request.type == RequestType.REPLACE;
+        boolean isAmendment = isReplace || request.type == RequestType.CANCEL;
+        boolean isMass = !isNew && !isAmendment;
+        boolean hasTerms = isNew || isReplace;
+        boolean hasTarget = isAmendment && target != null;
+        boolean isKnownSymbol = TICK_SIZES.containsKey(request.symbol) || (isMass && request.symbol.isEmpty());
+        boolean isKnownSide = "1256".indexOf(request.side) >= 0 || (isMass && request.side == 0);
+        List<Map.Entry<Reason, Boolean>> rules = List.of(
+                Map.entry(request.refusal, request.refusal != Reason.NONE),
+                Map.entry(Reason.READ_ONLY_SESSION, policy.isDropCopy() && request.type != RequestType.MASS_STATUS),
+                Map.entry(Reason.SESSION_DISABLED, hasTerms && !policy.isEnabled()),
+                Map.entry(Reason.UNKNOWN_ORDER, isAmendment && target == null),
+                Map.entry(Reason.ORDER_NOT_OPEN, hasTarget && !target.isOpen()),
+                Map.entry(
+                        Reason.ORDER_MISMATCH,
+                        hasTarget
+                                && (target.entry.side != request.side || !target.entry.symbol.equals(request.symbol))),
+                Map.entry(Reason.UNKNOWN_SYMBOL, !isKnownSymbol),
+                Map.entry(Reason.UNSUPPORTED_SIDE, !isKnownSide),
+                Map.entry(Reason.UNSUPPORTED_ORDER_TYPE, isReplace && request.orderType != OrderType.LIMIT),
+                Map.entry(Reason.INSTRUMENT_HALTED, hasTerms && haltedSymbols.contains(request.symbol)),
+                Map.entry(
+                        Reason.INVALID_QUANTITY,
+                        hasTerms
+                                && (request.quantity == 0
+                                        || request.quantity > MatchingFixture.MAX_QUANTITY
+                                        || request.quantity % LOT_SIZES.getOrDefault(request.symbol, 1) != 0)),
+                Map.entry(
+                        Reason.INVALID_PRICE,
+                        hasTerms
+                                && (request.price > MatchingFixture.MAX_PRICE
+                                        || request.price % TICK_SIZES.getOrDefault(request.symbol, 1) != 0)),
+                Map.entry(
+                        Reason.QUANTITY_LIMIT,
+                        hasTerms && policy.maxQuantity() != 0 && request.quantity > policy.maxQuantity()),
+                Map.entry(Reason.NOTIONAL_LIMIT, hasTerms && exceedsNotional(policy, request.price, request.quantity)),
+                Map.entry(
+                        Reason.QUANTITY_NOT_ABOVE_FILLED,
+                        isReplace && hasTarget && request.quantity <= target.filledQuantity),
+                Map.entry(
+                        Reason.OPEN_ORDER_LIMIT,
+                        isNew
+                                && canRest(request)
+                                && policy.maxOpenOrders() != 0
+                                && getOpenOrders(request.sessionId).size() >= policy.maxOpenOrders()));
+        return rules.stream()
+                .filter(Map.Entry::getValue)
+                .map(Map.Entry::getKey)
+                .findFirst()
+                .orElse(Reason.NONE);
+    }
+
+    private void cancelOrders(Predicate<Order> isSelected, Reason reason) {
+        selectOrders(isSelected).forEach(order -> cancelOrder(order, reason));
+    }
+
+    private void cancelOrder(Order order, Reason reason) {
+        order.status = reason == Reason.END_OF_DAY ? 'C' : '4';
+        order.reason = reason;
+        restingOrders.remove(order);
+        addUnsolicitedReport(order, order.status, Fill.NONE);
+    }
+
+    private List<Order> selectOrders(Predicate<Order> isSelected) {
+        return restingOrders.stream()
+                .filter(isSelected)
+                .sorted(Comparator.comparingLong(order -> order.orderId))
+                .toList();
+    }
+
+    private void addAnswer(TestRequest request, Order existingOrder, char execType, Reason reason) {
+        Order order = existingOrder != null ? existingOrder : new Order(request);
+        ReportKind kind = ReportKind.EXECUTION;
+        if (request.type == RequestType.MASS_CANCEL) {
+            kind = ReportKind.MASS_CANCEL;
+            order.status = execType;
+        } else if (execType == '8' && request.type != RequestType.NEW_ORDER) {
+            kind = ReportKind.CANCEL_REJECT;
+        }
+        reports.add(new TestReport(
+                request.sessionId,
+                inboundSeqNum,
+                kind,
+                request.type,
+                execType,
+                reason,
+                request.type == RequestType.MASS_STATUS,
+                Fill.NONE,
+                order.getState(),
+                request.clOrdId,
+                request.origClOrdId,
+                TICK_SIZES.containsKey(order.entry.symbol) ? order.entry.symbol : request.symbol,
+                order.account.isEmpty() ? request.account : order.account));
+    }
+
+    private void addUnsolicitedReport(Order order, char execType, Fill fill) {
+        reports.add(new TestReport(
+                order.entry.sessionId,
+                0,
+                ReportKind.EXECUTION,
+                RequestType.NONE,
+                execType,
+                order.reason,
+                false,
+                fill,
+                order.getState(),
+                order.clOrdId,
+                "",
+                order.entry.symbol,
+                order.account));
+    }
+
+    private TestPolicy getPolicy(Order order) {
+        return policies.get(order.entry.sessionId);
+    }
+
+    private int getFirmId(Order order) {
+        return getPolicy(order).firmId();
+    }
+
+    private static boolean isInScope(TestRequest request, Order order) {
+        return order.entry.sessionId == request.sessionId
+                && (request.symbol.isEmpty() || request.symbol.equals(order.entry.symbol))
+                && (request.side == 0 || (request.side == '1') == order.isBuy());
+    }
+
+    private static boolean isDayOrder(Order order) {
+        return order.entry.timeInForce == TimeInForce.DAY;
+    }
+
+    private static boolean canRest(TestRequest request) {
+        return request.price != 0
+                && (request.timeInForce == TimeInForce.DAY || request.timeInForce == TimeInForce.GOOD_TILL_CANCEL);
+    }
+
+    private static boolean exceedsNotional(TestPolicy policy, long price, long quantity) {
+        return policy.maxNotional() != 0
+                && multiplyExactly(price, quantity)
+                                .compareTo(multiplyExactly(policy.maxNotional(), Messages.PRICE_SCALE))
+                        > 0;
+    }
+
+    private static BigInteger multiplyExactly(long first, long second) {
+        return BigInteger.valueOf(first).multiply(BigInteger.valueOf(second));
+    }
+}

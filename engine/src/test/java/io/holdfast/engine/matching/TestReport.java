@@ -1,0 +1,81 @@
+package io.holdfast.engine.matching;
+
+import io.holdfast.protocol.sbe.Flag;
+import io.holdfast.protocol.sbe.Reason;
+import io.holdfast.protocol.sbe.ReportDecoder;
+import io.holdfast.protocol.sbe.ReportKind;
+import io.holdfast.protocol.sbe.RequestType;
+
+/** A decoded {@code Report} without its ExecID and time. */
+record TestReport(
+        int sessionId,
+        long inboundSeqNum,
+        ReportKind kind,
+        RequestType requestType,
+        char execType,
+        Reason reason,
+        boolean isLast,
+        Fill fill,
+        OrderState order,
+        String clOrdId,
+        String origClOrdId,
+        String symbol,
+        String account) {
+
+    record Fill(long tradeId, long quantity, long price) {
+        static final Fill NONE = new Fill(0, 0, 0);
+    }
+
+    record OrderState(
+            long orderId,
+            char status,
+            char side,
+            long price,
+            long quantity,
+            long filledQuantity,
+            long leavesQuantity,
+            long averagePrice) {}
+
+    /** {@code orderId} replaces the report's own. */
+    static TestReport decodeReport(ReportDecoder report, long orderId) {
+        return new TestReport(
+                report.sessionId(),
+                report.inboundSeqNum(),
+                report.kind(),
+                report.requestType(),
+                (char) report.execType(),
+                report.reason(),
+                report.lastInResponse() == Flag.TRUE,
+                new Fill(report.tradeId(), report.lastQuantity(), report.lastPrice()),
+                new OrderState(
+                        orderId,
+                        (char) report.ordStatus(),
+                        (char) report.side(),
+                        report.price(),
+                        report.orderQuantity(),
+                        report.cumulativeQuantity(),
+                        report.leavesQuantity(),
+                        report.averagePrice()),
+                report.clOrdId(),
+                report.origClOrdId(),
+                report.symbol(),
+                report.account());
+    }
+
+    /** Tells whether a sweep may write this report later than the command that caused it. */
+    boolean isFromBulkCancel() {
+        return requestType == RequestType.NONE
+                && switch (reason) {
+                    case MASS_CANCEL, DISCONNECT, OPERATOR, END_OF_DAY -> true;
+                    default -> false;
+                };
+    }
+
+    /** Returns ClOrdID, ExecType/OrdStatus, and the fill or the reason if there is one. */
+    String formatSummary() {
+        String prefix = kind == ReportKind.EXECUTION ? "" : kind + " ";
+        String fillText = fill.quantity() == 0 ? "" : " " + fill.quantity() + "@" + fill.price();
+        return prefix + clOrdId + " " + execType + "/" + order.status() + fillText
+                + (reason == Reason.NONE ? "" : " " + reason);
+    }
+}

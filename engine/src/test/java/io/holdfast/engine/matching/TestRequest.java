@@ -1,0 +1,129 @@
+package io.holdfast.engine.matching;
+
+import io.holdfast.protocol.Messages;
+import io.holdfast.protocol.sbe.OrderRequestEncoder;
+import io.holdfast.protocol.sbe.OrderType;
+import io.holdfast.protocol.sbe.Reason;
+import io.holdfast.protocol.sbe.RequestType;
+import io.holdfast.protocol.sbe.TimeInForce;
+
+/** A builder of one {@code OrderRequest}. */
+final class TestRequest {
+    final RequestType type;
+    final int sessionId;
+    final String clOrdId;
+    String origClOrdId = "";
+    String symbol = "AAA";
+    String account = "";
+    char side = '1';
+    OrderType orderType = OrderType.NONE;
+    TimeInForce timeInForce = TimeInForce.DAY;
+    Reason refusal = Reason.NONE;
+    boolean isPossDup;
+    boolean isPossResend;
+    long price;
+    long quantity;
+
+    TestRequest(RequestType type, int sessionId, String clOrdId) {
+        this.type = type;
+        this.sessionId = sessionId;
+        this.clOrdId = clOrdId;
+    }
+
+    static TestRequest createBuy(int sessionId, String clOrdId, long quantity, long price) {
+        return new TestRequest(RequestType.NEW_ORDER, sessionId, clOrdId).withTerms(quantity, price);
+    }
+
+    static TestRequest createSell(int sessionId, String clOrdId, long quantity, long price) {
+        return createBuy(sessionId, clOrdId, quantity, price).withSide('2');
+    }
+
+    static TestRequest createCancel(int sessionId, String clOrdId, String origClOrdId) {
+        return new TestRequest(RequestType.CANCEL, sessionId, clOrdId).withOrigClOrdId(origClOrdId);
+    }
+
+    static TestRequest createReplace(int sessionId, String clOrdId, String origClOrdId, long quantity, long price) {
+        return new TestRequest(RequestType.REPLACE, sessionId, clOrdId)
+                .withOrigClOrdId(origClOrdId)
+                .withTerms(quantity, price);
+    }
+
+    static TestRequest createStatus(int sessionId, String clOrdId) {
+        return new TestRequest(RequestType.STATUS, sessionId, clOrdId);
+    }
+
+    static TestRequest createMassCancel(int sessionId, String clOrdId) {
+        return new TestRequest(RequestType.MASS_CANCEL, sessionId, clOrdId)
+                .withSymbol("")
+                .withSide('\0');
+    }
+
+    static TestRequest createMassStatus(int sessionId, String requestId) {
+        return new TestRequest(RequestType.MASS_STATUS, sessionId, "")
+                .withOrigClOrdId(requestId)
+                .withSymbol("")
+                .withSide('\0');
+    }
+
+    /** A {@code price} of 0 makes a market order. */
+    TestRequest withTerms(long quantity, long price) {
+        this.quantity = quantity;
+        this.price = price;
+        this.orderType = price == 0 ? OrderType.MARKET : OrderType.LIMIT;
+        return this;
+    }
+
+    TestRequest withOrigClOrdId(String origClOrdId) {
+        this.origClOrdId = origClOrdId;
+        return this;
+    }
+
+    TestRequest withSymbol(String symbol) {
+        this.symbol = symbol;
+        return this;
+    }
+
+    TestRequest withAccount(String account) {
+        this.account = account;
+        return this;
+    }
+
+    TestRequest withSide(char side) {
+        this.side = side;
+        return this;
+    }
+
+    TestRequest withTimeInForce(TimeInForce timeInForce) {
+        this.timeInForce = timeInForce;
+        return this;
+    }
+
+    TestRequest withRefusal(Reason refusal) {
+        this.refusal = refusal;
+        return this;
+    }
+
+    TestRequest withResendFlags(boolean isPossDup, boolean isPossResend) {
+        this.isPossDup = isPossDup;
+        this.isPossResend = isPossResend;
+        return this;
+    }
+
+    void encodeRequest(OrderRequestEncoder encoder, long inboundSeqNum) {
+        encoder.sessionId(sessionId)
+                .inboundSeqNum(inboundSeqNum)
+                .requestType(type)
+                .refusal(refusal)
+                .possDup(Messages.toFlag(isPossDup))
+                .possResend(Messages.toFlag(isPossResend))
+                .side((byte) side)
+                .orderType(orderType)
+                .timeInForce(timeInForce)
+                .price(price)
+                .quantity(quantity)
+                .clOrdId(clOrdId)
+                .origClOrdId(origClOrdId)
+                .symbol(symbol)
+                .account(account);
+    }
+}
