@@ -1,6 +1,7 @@
 package io.holdfast.engine.matching;
 
 import io.holdfast.engine.matching.table.HashIndex;
+import io.holdfast.engine.matching.table.PrefetchQueue;
 import io.holdfast.engine.matching.table.RecordPool;
 import io.holdfast.engine.matching.table.RecordTable;
 import io.holdfast.engine.memory.StateMemory;
@@ -40,8 +41,8 @@ final class CancelBarriers {
     private Reason earliestReason = Reason.NONE;
 
     CancelBarriers(StateMemory memory, Orders orders, Counters counters) {
-        this.sessionRecords = new RecordTable(memory.getRegion("matching.barriers"), SESSION_RECORD_SIZE);
-        this.instrumentRecords = new RecordPool(memory.getRegion("matching.symbolBarriers"), INSTRUMENT_RECORD_SIZE);
+        this.sessionRecords = new RecordTable(memory, "matching.barriers", SESSION_RECORD_SIZE);
+        this.instrumentRecords = new RecordPool(memory, "matching.symbolBarriers", INSTRUMENT_RECORD_SIZE);
         this.instrumentIndex = new HashIndex(memory, "matching.symbolBarriers");
         this.orders = orders;
         this.counters = counters;
@@ -87,6 +88,10 @@ final class CancelBarriers {
     /** Returns the reason of the earliest barrier that covers an open order, or NONE. */
     Reason getCancelReason(int sessionId, int order) {
         return getUnsweptBarrier(sessionId) == 0 ? Reason.NONE : findEarliestReason(sessionId, order);
+    }
+
+    void prefetchSession(int sessionId, PrefetchQueue queue) {
+        queue.addRecord(sessionRecords, sessionId);
     }
 
     private Reason findEarliestReason(int sessionId, int order) {

@@ -19,7 +19,7 @@ final class CancelSweeper {
     private final OrderCloser closer;
 
     CancelSweeper(StateMemory memory, MatchingState state, OrderCloser closer) {
-        this.passes = new RecordTable(memory.getRegion("matching.cancelSweeps"), RECORD_SIZE);
+        this.passes = new RecordTable(memory, "matching.cancelSweeps", RECORD_SIZE);
         this.state = state;
         this.closer = closer;
     }

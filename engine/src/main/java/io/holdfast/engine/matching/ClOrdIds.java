@@ -1,6 +1,7 @@
 package io.holdfast.engine.matching;
 
 import io.holdfast.engine.matching.table.HashIndex;
+import io.holdfast.engine.matching.table.PrefetchQueue;
 import io.holdfast.engine.matching.table.Text;
 import io.holdfast.engine.matching.table.TextPool;
 import io.holdfast.engine.memory.PagedRegion;
@@ -89,6 +90,21 @@ final class ClOrdIds {
             removeFromIndex(clOrdId);
             texts.freeText(clOrdId);
         }
+        return clOrdId;
+    }
+
+    void prefetchHomeBucket(int hash, PrefetchQueue queue) {
+        index.prefetchHomeBucket(hash, queue);
+    }
+
+    void prefetchOverflowBucket(int hash, PrefetchQueue queue) {
+        index.prefetchOverflowBucket(hash, queue);
+    }
+
+    /** Returns the first ClOrdID with {@code hash}, whose text it queues but does not compare, or 0. */
+    int prefetchText(int hash, PrefetchQueue queue) {
+        int clOrdId = index.findHandle(hash, _ -> true);
+        texts.prefetchText(clOrdId, queue);
         return clOrdId;
     }
 

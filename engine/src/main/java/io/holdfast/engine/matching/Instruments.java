@@ -37,7 +37,7 @@ final class Instruments {
     private final Map<Text, Instrument> instrumentsBySymbol = new HashMap<>();
 
     Instruments(StateMemory memory, TextPool texts, PriceLevels levels) {
-        this.records = new RecordPool(memory.getRegion("matching.instruments"), RECORD_SIZE);
+        this.records = new RecordPool(memory, "matching.instruments", RECORD_SIZE);
         this.texts = texts;
         this.levels = levels;
         for (int index = 1; index <= records.getHighestRecord(); index++) {

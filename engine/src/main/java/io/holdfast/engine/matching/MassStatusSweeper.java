@@ -39,8 +39,8 @@ final class MassStatusSweeper {
     private final Request storedRequest = new Request();
 
     MassStatusSweeper(StateMemory memory, MatchingState state, OrderCloser closer, ReportWriter reports) {
-        this.queues = new RecordTable(memory.getRegion("matching.statusQueues"), QUEUE_SIZE);
-        this.jobs = new RecordPool(memory.getRegion("matching.statusJobs"), JOB_SIZE);
+        this.queues = new RecordTable(memory, "matching.statusQueues", QUEUE_SIZE);
+        this.jobs = new RecordPool(memory, "matching.statusJobs", JOB_SIZE);
         this.state = state;
         this.closer = closer;
         this.reports = reports;

@@ -12,6 +12,9 @@ import io.holdfast.protocol.sbe.OrderRequestDecoder;
  * Bulk cancels take effect at once, and their reports follow from {@link #runBackgroundStep}.
  */
 public final class MatchingEngine {
+    /** How many requests {@link #prefetchRequests} covers at once. */
+    public static final int MAX_PREFETCH_COUNT = RequestPrefetcher.MAX_GROUP_SIZE;
+
     /** How many orders one step visits. Replicas must agree on it, because it decides the order of reports. */
     private static final int QUANTUM = 256;
 
@@ -25,6 +28,7 @@ public final class MatchingEngine {
     private final RequestHandler handler;
     private final MemoryReclaimer reclaimer;
     private final OpenOrderScanner scanner;
+    private final RequestPrefetcher prefetcher;
     private final Request request = new Request();
     private final int quantum;
 
@@ -45,6 +49,7 @@ public final class MatchingEngine {
         handler = new RequestHandler(state, closer, matcher, sweeps, reports);
         reclaimer = new MemoryReclaimer(memory, state);
         scanner = new OpenOrderScanner(state, reclaimer, reports);
+        prefetcher = new RequestPrefetcher(state);
     }
 
     /** Adds or updates a session. IDs are dense from 0. Only the fixed-size fields of {@code definition} are read. */
@@ -97,6 +102,16 @@ public final class MatchingEngine {
         }
         matcher.matchTaker(quantum);
         return !matcher.hasTaker();
+    }
+
+    /** Names a request that will be applied soon. No other call may come before {@link #prefetchRequests}. */
+    public void addRequestToPrefetch(OrderRequestDecoder decoder) {
+        prefetcher.addRequest(decoder);
+    }
+
+    /** Loads what the named requests will need into the CPU cache. It is optional, and changes no state. */
+    public void prefetchRequests() {
+        prefetcher.prefetchGroup();
     }
 
     /** Cancels the session's open orders except GTC, if its policy asks for that. */

@@ -13,15 +13,16 @@ final class MatchingState {
     final Instruments instruments;
     final Orders orders;
     final ClOrdIds clOrdIds;
+    final PriceLevels levels;
     final OrderBooks books;
     final SessionOrders sessionOrders;
     final CancelBarriers barriers;
 
     MatchingState(StateMemory memory) {
-        TextPool clOrdIdTexts = new TextPool(memory.getRegion("matching.clOrdIds.texts"));
-        PriceLevels levels = new PriceLevels(memory);
+        TextPool clOrdIdTexts = new TextPool(memory, "matching.clOrdIds.texts");
+        levels = new PriceLevels(memory);
         counters = new Counters(memory.getRegion("matching.counters"));
-        texts = new TextPool(memory.getRegion("matching.texts"));
+        texts = new TextPool(memory, "matching.texts");
         policies = new SessionPolicies(memory);
         instruments = new Instruments(memory, texts, levels);
         orders = new Orders(memory, clOrdIdTexts, texts);

@@ -1,5 +1,6 @@
 package io.holdfast.engine.matching;
 
+import io.holdfast.engine.matching.table.PrefetchQueue;
 import io.holdfast.engine.matching.table.RecordPool;
 import io.holdfast.engine.matching.table.Text;
 import io.holdfast.engine.matching.table.TextPool;
@@ -44,7 +45,7 @@ final class Orders {
     private final TextPool texts;
 
     Orders(StateMemory memory, TextPool clOrdIdTexts, TextPool texts) {
-        this.records = new RecordPool(memory.getRegion("matching.orders"), RECORD_SIZE);
+        this.records = new RecordPool(memory, "matching.orders", RECORD_SIZE);
         this.clOrdIdTexts = clOrdIdTexts;
         this.texts = texts;
     }
@@ -207,6 +208,22 @@ final class Orders {
 
     void setLink(int order, int link, int target) {
         records.putInt(order, link, target);
+    }
+
+    /** Does nothing unless {@code order} is positive. */
+    void prefetchOrder(int order, PrefetchQueue queue) {
+        if (order > 0) {
+            queue.addRecord(records, order);
+        }
+    }
+
+    /** Queues what removing and reporting an order reads or writes. */
+    void prefetchReferences(int order, PrefetchQueue queue) {
+        clOrdIdTexts.prefetchText(records.getInt(order, CL_ORD_ID), queue);
+        texts.prefetchText(records.getInt(order, ACCOUNT), queue);
+        for (int link = PREVIOUS_IN_LEVEL; link <= NEXT_IN_SESSION; link += Integer.BYTES) {
+            prefetchOrder(getLink(order, link), queue);
+        }
     }
 
     private int getAttributes(int order) {

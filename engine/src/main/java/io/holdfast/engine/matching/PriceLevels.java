@@ -1,5 +1,6 @@
 package io.holdfast.engine.matching;
 
+import io.holdfast.engine.matching.table.PrefetchQueue;
 import io.holdfast.engine.matching.table.RecordPool;
 import io.holdfast.engine.memory.StateMemory;
 
@@ -33,8 +34,8 @@ final class PriceLevels {
     private final RecordPool nodes;
 
     PriceLevels(StateMemory memory) {
-        levels = new RecordPool(memory.getRegion("matching.levels"), LEVEL_SIZE);
-        nodes = new RecordPool(memory.getRegion("matching.levelNodes"), NODE_SIZE);
+        levels = new RecordPool(memory, "matching.levels", LEVEL_SIZE);
+        nodes = new RecordPool(memory, "matching.levelNodes", NODE_SIZE);
     }
 
     int createBook() {
@@ -65,13 +66,13 @@ final class PriceLevels {
 
     /** Returns the level with the next higher key, or 0. */
     int findNextLevel(int book, int level) {
-        return findLevelAbove(nodes.getInt(book, ROOT), getKey(level));
+        return findLevelAbove(getRoot(book), getKey(level));
     }
 
     int findOrCreateLevel(int book, long key) {
         int parent = book;
         int slot = ROOT;
-        int child = nodes.getInt(book, ROOT);
+        int child = getRoot(book);
         while (child > 0 && comparePrefix(child, key) == 0) {
             parent = child;
             slot = getSlot(child, key);
@@ -101,20 +102,36 @@ final class PriceLevels {
         long key = getKey(level);
         int parent = book;
         int slot = ROOT;
-        int node = nodes.getInt(book, ROOT);
+        int node = getRoot(book);
         if (node == -level) {
             nodes.putInt(book, ROOT, 0);
         } else {
-            for (int child; (child = nodes.getInt(node, getSlot(node, key))) != -level; node = child) {
+            for (int child; (child = getChild(node, key)) != -level; node = child) {
                 parent = node;
                 slot = getSlot(node, key);
             }
             nodes.putInt(parent, slot, removeChild(node, key));
         }
         if (getBestLevel(book) == level) {
-            setBestLevel(book, findFirstLevel(nodes.getInt(book, ROOT)));
+            setBestLevel(book, findFirstLevel(getRoot(book)));
         }
         levels.freeRecord(level);
+    }
+
+    int getRoot(int book) {
+        return nodes.getInt(book, ROOT);
+    }
+
+    /** Returns the child for the digit of {@code key}, whether or not the node's prefix matches. */
+    int getChild(int node, long key) {
+        return nodes.getInt(node, getSlot(node, key));
+    }
+
+    /** {@code child} may also be a book. */
+    void prefetchChild(int child, PrefetchQueue queue) {
+        if (child != 0) {
+            queue.addRecord(child > 0 ? nodes : levels, Math.abs(child));
+        }
     }
 
     /** Returns a node above {@code child} that branches at the highest digit in which {@code key} differs from it. */

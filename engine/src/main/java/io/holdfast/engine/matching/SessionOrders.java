@@ -3,6 +3,7 @@ package io.holdfast.engine.matching;
 import static io.holdfast.engine.matching.Orders.NEXT_IN_SESSION;
 import static io.holdfast.engine.matching.Orders.PREVIOUS_IN_SESSION;
 
+import io.holdfast.engine.matching.table.PrefetchQueue;
 import io.holdfast.engine.matching.table.RecordTable;
 import io.holdfast.engine.memory.StateMemory;
 
@@ -24,7 +25,7 @@ final class SessionOrders {
     private final Counters counters;
 
     SessionOrders(StateMemory memory, Orders orders, Counters counters) {
-        this.lists = new RecordTable(memory.getRegion("matching.sessionOrders"), RECORD_SIZE);
+        this.lists = new RecordTable(memory, "matching.sessionOrders", RECORD_SIZE);
         this.orders = orders;
         this.counters = counters;
     }
@@ -58,6 +59,15 @@ final class SessionOrders {
             linkNeighbors(sessionId, previous, getNextOrder(order));
             addToCounts(sessionId, -1);
         }
+    }
+
+    /** Returns 0 if the session has no resting order. */
+    int getLastOrder(int sessionId) {
+        return Math.max(0, lists.getInt(sessionId, LAST_ORDER));
+    }
+
+    void prefetchList(int sessionId, PrefetchQueue queue) {
+        queue.addRecord(lists, sessionId);
     }
 
     private void linkNeighbors(int sessionId, int previous, int next) {

@@ -1,5 +1,6 @@
 package io.holdfast.engine.matching;
 
+import io.holdfast.engine.matching.table.PrefetchQueue;
 import io.holdfast.engine.matching.table.RecordTable;
 import io.holdfast.engine.matching.table.TextPool;
 import io.holdfast.engine.memory.StateMemory;
@@ -26,11 +27,11 @@ final class SessionPolicies {
     private final RecordTable records;
 
     SessionPolicies(StateMemory memory) {
-        records = new RecordTable(memory.getRegion("matching.policies"), RECORD_SIZE);
+        records = new RecordTable(memory, "matching.policies", RECORD_SIZE);
     }
 
     void defineSession(int sessionId, int firmId, DefineSessionDecoder definition) {
-        if (sessionId > TextPool.MAX_SESSION_ID || (sessionId != 0 && !isDefined(sessionId - 1))) {
+        if (!isInRange(sessionId) || (sessionId != 0 && !isDefined(sessionId - 1))) {
             throw new IllegalArgumentException("sessionId must be dense from 0: " + sessionId);
         }
         int flags = DEFINED
@@ -45,8 +46,16 @@ final class SessionPolicies {
         records.putLong(sessionId, MAX_ORDER_NOTIONAL, definition.maxOrderNotional());
     }
 
+    static boolean isInRange(int sessionId) {
+        return sessionId >= 0 && sessionId <= TextPool.MAX_SESSION_ID;
+    }
+
     boolean isDefined(int sessionId) {
-        return sessionId >= 0 && sessionId <= TextPool.MAX_SESSION_ID && hasFlag(sessionId, DEFINED);
+        return isInRange(sessionId) && hasFlag(sessionId, DEFINED);
+    }
+
+    void prefetchPolicy(int sessionId, PrefetchQueue queue) {
+        queue.addRecord(records, sessionId);
     }
 
     boolean isEnabled(int sessionId) {

@@ -19,7 +19,7 @@ final class SweepScheduler {
     private final int quantum;
 
     SweepScheduler(StateMemory memory, MatchingState state, OrderCloser closer, ReportWriter reports, int quantum) {
-        this.queue = new RecordTable(memory.getRegion("matching.sweepQueue"), RECORD_SIZE);
+        this.queue = new RecordTable(memory, "matching.sweepQueue", RECORD_SIZE);
         this.cancelSweeper = new CancelSweeper(memory, state, closer);
         this.statusSweeper = new MassStatusSweeper(memory, state, closer, reports);
         this.quantum = quantum;

@@ -113,6 +113,8 @@ final class MatchingFixture {
         corruption.accept(buffer);
         OrderRequestDecoder decoder =
                 new OrderRequestDecoder().wrapAndApplyHeader(buffer, 0, new MessageHeaderDecoder());
+        engine.addRequestToPrefetch(decoder);
+        engine.prefetchRequests();
         for (boolean isFinished = engine.onOrderRequest(decoder, inboundSeqNum); !isFinished; resumeCount++) {
             isFinished = engine.resumeRequest();
         }

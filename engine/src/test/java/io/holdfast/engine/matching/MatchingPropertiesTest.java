@@ -132,8 +132,8 @@ class MatchingPropertiesTest {
         final MatchingFixture fixture;
         private final ReferenceModel model = new ReferenceModel();
         private final List<TestReport> actualReports = new ArrayList<>();
-        private final List<List<Object>> actualBulkCancels = new ArrayList<>();
-        private final List<List<Object>> expectedBulkCancels = new ArrayList<>();
+        private final List<TestReport> actualBulkCancels = new ArrayList<>();
+        private final List<TestReport> expectedBulkCancels = new ArrayList<>();
 
         ModelComparison(int quantum) {
             fixture = new MatchingFixture(quantum);
@@ -212,18 +212,9 @@ class MatchingPropertiesTest {
         }
 
         private static void partitionReports(
-                List<TestReport> reports, List<TestReport> ordered, List<List<Object>> bulkCancels) {
+                List<TestReport> reports, List<TestReport> ordered, List<TestReport> bulkCancels) {
             for (TestReport report : reports) {
-                if (report.isFromBulkCancel()) {
-                    bulkCancels.add(List.of(
-                            report.sessionId(),
-                            report.formatSummary(),
-                            report.order(),
-                            report.symbol(),
-                            report.account()));
-                } else {
-                    ordered.add(report);
-                }
+                (report.isFromBulkCancel() ? bulkCancels : ordered).add(report.normalizeReason());
             }
         }
     }

@@ -112,7 +112,9 @@ final class ReferenceModel {
         this.inboundSeqNum = inboundSeqNum;
         Key key = new Key(request.sessionId, request.clOrdId);
         Order first = ordersByClOrdId.get(key);
-        Order target = ordersByClOrdId.get(new Key(request.sessionId, request.origClOrdId));
+        Order target = request.type == RequestType.MASS_CANCEL
+                ? null
+                : ordersByClOrdId.get(new Key(request.sessionId, request.origClOrdId));
         if (request.type == RequestType.STATUS || request.type == RequestType.MASS_STATUS) {
             answerQuery(request, first);
         } else if (!ordersByClOrdId.containsKey(key)) {

@@ -62,6 +62,25 @@ record TestReport(
                 report.account());
     }
 
+    /** An order that several bulk cancels cover may be reported with the reason of any of them. */
+    TestReport normalizeReason() {
+        Reason normalized = reason == Reason.DISCONNECT || reason == Reason.OPERATOR ? Reason.MASS_CANCEL : reason;
+        return new TestReport(
+                sessionId,
+                inboundSeqNum,
+                kind,
+                requestType,
+                execType,
+                normalized,
+                isLast,
+                fill,
+                order,
+                clOrdId,
+                origClOrdId,
+                symbol,
+                account);
+    }
+
     /** Tells whether a sweep may write this report later than the command that caused it. */
     boolean isFromBulkCancel() {
         return requestType == RequestType.NONE

@@ -22,8 +22,8 @@ public final class HashIndex {
     private final long[] splitEntries = new long[ENTRIES_PER_BUCKET];
 
     public HashIndex(StateMemory memory, String name) {
-        homeBuckets = new RecordTable(memory.getRegion(name + ".buckets"), BUCKET_SIZE);
-        overflowBuckets = new RecordPool(memory.getRegion(name + ".overflow"), BUCKET_SIZE);
+        homeBuckets = new RecordTable(memory, name + ".buckets", BUCKET_SIZE);
+        overflowBuckets = new RecordPool(memory, name + ".overflow", BUCKET_SIZE);
     }
 
     public int getEntryCount() {
@@ -73,6 +73,14 @@ public final class HashIndex {
                 return;
             }
         }
+    }
+
+    public void prefetchHomeBucket(int hash, PrefetchQueue queue) {
+        queue.addRecord(homeBuckets, getHomeBucket(hash));
+    }
+
+    public void prefetchOverflowBucket(int hash, PrefetchQueue queue) {
+        queue.addRecord(overflowBuckets, homeBuckets.getInt(getHomeBucket(hash), OVERFLOW_BUCKET));
     }
 
     private boolean removeFromBucket(RecordTable table, int bucket, long entry) {

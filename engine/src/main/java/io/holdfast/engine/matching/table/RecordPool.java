@@ -1,6 +1,6 @@
 package io.holdfast.engine.matching.table;
 
-import io.holdfast.engine.memory.PagedRegion;
+import io.holdfast.engine.memory.StateMemory;
 
 /** Allocates records from a free list. A free record is zero except for its first four bytes. */
 public final class RecordPool extends RecordTable {
@@ -9,8 +9,8 @@ public final class RecordPool extends RecordTable {
     private static final int HIGHEST_RECORD = 4;
     private static final int NEXT_FREE = 0;
 
-    public RecordPool(PagedRegion region, int recordSize) {
-        super(region, recordSize);
+    public RecordPool(StateMemory memory, String name, int recordSize) {
+        super(memory, name, recordSize);
     }
 
     /** Returns the positive handle of a zeroed record. */

@@ -1,18 +1,25 @@
 package io.holdfast.engine.matching.table;
 
 import io.holdfast.engine.memory.PagedRegion;
+import io.holdfast.engine.memory.StateMemory;
+import org.agrona.BitUtil;
 
 /** An array of fixed-size records, all zero until written. A field is addressed by its byte offset. */
 public sealed class RecordTable permits RecordPool {
+    private static final int CACHE_SET_COUNT = 1021;
+
     private final PagedRegion region;
+    private final int baseAddress;
     private final int recordShift;
 
-    /** {@code recordSize} is a power of two, so that no record crosses a page, or a cache line if it fits in one. */
-    public RecordTable(PagedRegion region, int recordSize) {
-        if (Integer.bitCount(recordSize) != 1) {
-            throw new IllegalArgumentException("recordSize must be a power of two: " + recordSize);
+    /** {@code recordSize} is a power of two up to 64, so that no record crosses a cache line. */
+    public RecordTable(StateMemory memory, String name, int recordSize) {
+        if (Integer.bitCount(recordSize) != 1 || recordSize > BitUtil.CACHE_LINE_LENGTH) {
+            throw new IllegalArgumentException("recordSize must be a power of two up to 64: " + recordSize);
         }
-        this.region = region;
+        this.region = memory.getRegion(name);
+        // Regions are aligned to huge pages. Without an offset, the hot first records of all share one cache set.
+        this.baseAddress = Math.floorMod(name.hashCode(), CACHE_SET_COUNT) * BitUtil.CACHE_LINE_LENGTH;
         this.recordShift = Integer.numberOfTrailingZeros(recordSize);
     }
 
@@ -46,6 +53,6 @@ public sealed class RecordTable permits RecordPool {
     }
 
     private long toAddress(int record, int offset) {
-        return ((long) record << recordShift) + offset;
+        return baseAddress + ((long) record << recordShift) + offset;
     }
 }

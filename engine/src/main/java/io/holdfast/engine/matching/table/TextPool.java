@@ -1,6 +1,6 @@
 package io.holdfast.engine.matching.table;
 
-import io.holdfast.engine.memory.PagedRegion;
+import io.holdfast.engine.memory.StateMemory;
 
 /**
  * Stores texts of a session, each with a non-zero owner value. A text takes one header word and its own words, and its
@@ -22,8 +22,8 @@ public final class TextPool {
 
     private final RecordTable words;
 
-    public TextPool(PagedRegion region) {
-        words = new RecordTable(region, Long.BYTES);
+    public TextPool(StateMemory memory, String name) {
+        words = new RecordTable(memory, name, Long.BYTES);
     }
 
     public boolean isFull() {
@@ -78,6 +78,14 @@ public final class TextPool {
     public int getNextHandle(int handle) {
         int next = handle == 0 ? FIRST_HANDLE : handle + 1 + toStoredWordCount(getLength(handle));
         return next < FIRST_HANDLE + words.getInt(0, 0) ? next : 0;
+    }
+
+    /** Covers both cache lines of a text of up to 24 bytes, without reading its length. */
+    public void prefetchText(int handle, PrefetchQueue queue) {
+        if (handle != 0) {
+            queue.addRecord(words, handle);
+            queue.addRecord(words, handle + 3);
+        }
     }
 
     private int getLength(int handle) {
