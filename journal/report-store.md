@@ -1,0 +1,44 @@
+# Report store
+
+## Problem
+
+Every replica must serve any report of the day by session and index: 9 million of them, or 90 million at ten times the
+size. It shares one disk queue with the log, whose fsync is on the order path.
+
+## Layout
+
+| option | verdict |
+| --- | --- |
+| One file per session | 4,000 to 20,000 open files and random small writes. Not built. |
+| One stream, each record pointing to the session's previous one | No index memory, but finding a report is one dependent disk read per later report. Not built. |
+| One stream, and 8 bytes per report in state memory | Built. Writes are sequential, a drop copy is one more index entry, and the snapshot carries the index. |
+
+The index is a radix tree of 1 KiB nodes per session, 8.06 bytes per report. A doubling array would copy up to hundreds
+of megabytes in one step for a very busy session, and could not free its front.
+
+Positions are part of the replicated state, and the log can regenerate all that follows a snapshot. So the store needs
+no fsync on the order path and no recovery scan: a restore truncates it.
+
+Writes bypass the page cache in pieces of 128 KiB, because buffered writes would reach the disk in bursts ahead of the
+log's fsync. Reads use the page cache, and records less than 4 KiB apart share one call.
+
+## Reclaiming a day
+
+Copying the undelivered reports forward would free every old segment. But it needs disk reads inside a deterministic
+step, which would make the order path wait for the disk. Instead a pass, driven by `Tick` commands, trims each stream
+and marks the segments that still hold an undelivered report. The cost is that one such report keeps 64 MiB, and that a
+drop copy that never logs on keeps everything. Copying forward with reads issued ahead of the step would remove that.
+
+## Measurements
+
+Same setup as in snapshots.md.
+
+| | result |
+| --- | --- |
+| Disk per report, 16-character ClOrdIDs | 136 bytes |
+| Unpaced, 530,000 orders/s and 100 MB/s | Applying never waited for the disk |
+| Heap allocation per order | 0.13 bytes, which is the buffer views of the writes |
+| Closing a day with 4.1 million resting orders | 30,950 ticks of 0.2 to 0.26 ms; the longest step 3.0 to 3.6 ms |
+
+In a profile of those runs, cache misses on the per-session rows (numbering, stream header, firm) were about a sixth of
+the samples, and the matching tables over half. 90 million reports were not run.
