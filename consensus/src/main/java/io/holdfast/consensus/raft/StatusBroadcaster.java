@@ -1,5 +1,6 @@
 package io.holdfast.consensus.raft;
 
+import io.holdfast.consensus.ReplicatedLog;
 import io.holdfast.consensus.snapshot.Applier;
 
 /** Tells every member this replica's status: at once when a decision depends on the change, and periodically. */
@@ -30,7 +31,7 @@ final class StatusBroadcaster {
             heardMembers |= peer.isHeard(nowNs) ? 1 << peer.index : 0;
         }
         int summary = (heardMembers << 16)
-                | ((replica.getLeaderIndex() + 1) << 8)
+                | ((getSupportedLeader() + 1) << 8)
                 | (gate.isClosed() ? 2 : 0)
                 | (election.offersVote() ? 1 : 0);
         if (isDue
@@ -45,6 +46,11 @@ final class StatusBroadcaster {
         }
     }
 
+    /** A replica that cannot acknowledge entries must not count toward the majority that a leader needs to stay. */
+    private int getSupportedLeader() {
+        return gate.canAcknowledge() ? replica.getLeaderIndex() : ReplicatedLog.NO_NODE;
+    }
+
     private void broadcast(int heardMembers, int clientCount, long nowNs) {
         LogPosition required = gate.getRequiredPosition();
         replica.outbox
@@ -56,7 +62,7 @@ final class StatusBroadcaster {
                 .requiredIndex(required.getIndex())
                 .appliedIndex(applier.getAppliedIndex())
                 .clientCount(clientCount)
-                .leaderIndex((byte) replica.getLeaderIndex())
+                .leaderIndex((byte) getSupportedLeader())
                 .heardMembers((short) heardMembers)
                 .flags()
                 .clear()

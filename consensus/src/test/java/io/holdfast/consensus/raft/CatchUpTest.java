@@ -1,0 +1,92 @@
+package io.holdfast.consensus.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.holdfast.platform.simulation.SimulatedNode;
+import org.junit.jupiter.api.Test;
+
+class CatchUpTest {
+    private static final long MS = SimulatedCluster.MS;
+
+    private final SimulatedCluster cluster = SimulatedCluster.startLoaded(1, 5);
+    private final int leader = cluster.findLeader();
+    private final int follower = cluster.findFollower(1);
+    private final SimulatedNode node = cluster.getNode(follower);
+
+    @Test
+    void installsSnapshotOnEmptyDiskUnderLoad() {
+        cluster.runFor(1000 * MS);
+        node.kill();
+        cluster.wipeDisk(follower);
+
+        node.start();
+        cluster.waitUntil("it has state", () -> cluster.getLog(follower).getAppliedIndex() > 0);
+
+        assertThat(cluster.getLog(follower).getSnapshotIndex()).isGreaterThan(500);
+        cluster.waitForConvergence();
+        assertThat(cluster.findLeader()).isEqualTo(leader);
+        assertThat(node.getDisk().listFiles("incoming")).isEmpty();
+    }
+
+    @Test
+    void survivesPowerLossAtEveryStageOfInstall() {
+        cluster.runFor(500 * MS);
+        for (long delayNs = 5 * MS; delayNs < 40 * MS; delayNs += MS / 2) {
+            node.powerOff();
+            cluster.wipeDisk(follower);
+            node.start();
+            cluster.runFor(delayNs);
+
+            node.powerOff();
+            node.start();
+
+            cluster.waitForConvergence();
+        }
+        assertThat(cluster.findLeader()).isEqualTo(leader);
+    }
+
+    @Test
+    void boundsDiskUseWhileFollowerIsStuck() {
+        node.getDisk().setExtraLatencyNs(60_000 * MS);
+        long index = cluster.history.getLastIndex();
+
+        cluster.runFor(3000 * MS);
+
+        assertThat(cluster.history.getLastIndex()).isGreaterThan(index + 2700);
+        assertThat(cluster.getNode(leader).getDisk().listFiles("raft")).hasSizeLessThan(50);
+    }
+
+    @Test
+    void recoversFromDamagedSnapshot() {
+        cluster.setLoadIntervalNs(0);
+        cluster.getLog(follower).requestSnapshot();
+        cluster.runFor(50 * MS);
+        node.kill();
+        node.getDisk().corruptByte("state/snapshot-" + cluster.getLog(follower).getSnapshotIndex(), 100);
+
+        node.start();
+
+        cluster.waitForConvergence();
+    }
+
+    @Test
+    void replacesLeaderThatFindsItsDataCorrupt() {
+        cluster.getLog(leader).reportCorruption("test");
+
+        cluster.waitForLeaderOtherThan(leader);
+
+        cluster.waitForConvergence();
+    }
+
+    @Test
+    void stopsNodeWithFullDisk() {
+        node.getDisk().setFull(true);
+        cluster.waitUntil("it stops", () -> !node.isRunning());
+        assertThat(node.getStopReason().orElseThrow()).contains("No space left on device");
+
+        node.getDisk().setFull(false);
+        node.start();
+
+        cluster.waitForConvergence();
+    }
+}

@@ -1,0 +1,177 @@
+package io.holdfast.consensus.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.holdfast.consensus.Role;
+import io.holdfast.platform.simulation.SimulatedNetwork;
+import io.holdfast.platform.simulation.SimulatedNode;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Times are virtual, so the limits test the protocol's steps and not the machine. */
+class ElectionTest {
+    private static final long MS = SimulatedCluster.MS;
+
+    private final SimulatedCluster cluster = SimulatedCluster.startLoaded(1, 5);
+    private final SimulatedNetwork network = cluster.simulator.getNetwork();
+    private final int leader = cluster.findLeader();
+    private final int follower = cluster.findFollower(1);
+    private final long term = cluster.getLog(leader).getTerm();
+
+    @Test
+    void replacesDeadLeaderInOneTerm() {
+        for (int seed = 0; seed < 40; seed++) {
+            SimulatedCluster seeded = SimulatedCluster.startLoaded(seed, 3 + 2 * (seed % 3));
+            int oldLeader = seeded.findLeader();
+            long oldTerm = seeded.getLog(oldLeader).getTerm();
+            seeded.getNode(oldLeader).powerOff();
+
+            assertThat(seeded.waitForLeaderOtherThan(oldLeader)).isLessThan(14 * MS);
+            assertThat(seeded.getLog(seeded.findLeader()).getTerm()).isEqualTo(oldTerm + 1);
+        }
+    }
+
+    @Test
+    void keepsNewLeaderWhenPausedLeaderReturns() {
+        cluster.getNode(leader).pause();
+        cluster.waitForLeaderOtherThan(leader);
+        int newLeader = cluster.findLeader();
+        cluster.runFor(500 * MS);
+
+        cluster.getNode(leader).resume();
+        cluster.runFor(500 * MS);
+
+        assertLeader(newLeader, term + 1);
+        assertThat(cluster.getLog(follower).getFailureTimeoutNs()).isEqualTo(10 * MS);
+    }
+
+    @Test
+    void keepsLeaderWhenPartitionedFollowersReturn() {
+        network.isolate(cluster.getNode(follower));
+        network.partition(cluster.getNode(leader), cluster.getNode(cluster.findFollower(2)));
+        cluster.runFor(3000 * MS);
+
+        network.healAll();
+        cluster.waitForConvergence();
+
+        assertLeader(leader, term);
+    }
+
+    @Test
+    void keepsLeaderWhenAllMembersStallTogether() {
+        cluster.simulator.getNodes().forEach(SimulatedNode::pause);
+        cluster.runFor(300 * MS);
+
+        cluster.simulator.getNodes().stream()
+                .filter(node -> !node.equals(cluster.getNode(leader)))
+                .forEach(SimulatedNode::resume);
+        cluster.runFor(2 * MS);
+        cluster.getNode(leader).resume();
+        cluster.runFor(300 * MS);
+
+        assertLeader(leader, term);
+    }
+
+    @Test
+    void backsOffAfterFalseAlarmAndDecays() {
+        stallLeader(20 * MS);
+        assertThat(cluster.getLog(follower).getTerm()).isEqualTo(term + 1);
+
+        stallLeader(20 * MS);
+        stallLeader(20 * MS);
+        assertThat(cluster.getLog(follower).getTerm()).isEqualTo(term + 1);
+
+        cluster.setLoadIntervalNs(0);
+        cluster.runFor(15_000 * MS);
+        assertThat(cluster.getLog(cluster.findFollower(1)).getFailureTimeoutNs())
+                .isLessThan(15 * MS);
+    }
+
+    @Test
+    void replacesLeaderThatHearsNobody() {
+        IntStream.range(1, 5)
+                .forEach(distance ->
+                        network.blockDirection(cluster.getNode((leader + distance) % 5), cluster.getNode(leader)));
+
+        assertThat(cluster.waitForLeaderOtherThan(leader)).isLessThan(200 * MS);
+    }
+
+    @Test
+    void stepsDownWithoutMajority() {
+        network.isolate(cluster.getNode(leader));
+
+        assertThat(cluster.waitUntil(
+                        "it steps down", () -> cluster.getLog(leader).getRole() != Role.LEADER))
+                .isLessThan(200 * MS);
+    }
+
+    @Test
+    void transfersLeadership() {
+        assertThat(cluster.getLog(leader).transferLeadership(follower)).isTrue();
+
+        assertThat(cluster.waitForLeaderOtherThan(leader)).isLessThan(4 * MS);
+        assertLeader(follower, term + 1);
+    }
+
+    @Test
+    void resumesWhenSuccessorIsDead() {
+        cluster.getNode(follower).powerOff();
+        cluster.getLog(leader).transferLeadership(follower);
+        long index = cluster.getLog(leader).getLastIndex();
+
+        cluster.waitUntil("entries commit again", () -> cluster.history.getLastIndex() > index);
+
+        assertLeader(leader, term);
+    }
+
+    @Test
+    void yieldsToFollowerThatReachesMoreGateways() {
+        cluster.getLog(follower).setReachableClientCount(1);
+
+        assertThat(cluster.waitForLeaderOtherThan(leader)).isBetween(200 * MS, 250 * MS);
+        assertLeader(follower, term + 1);
+    }
+
+    @Test
+    void commitsWithoutLeaderDiskAndThenYields() {
+        cluster.setLoadIntervalNs(5 * MS);
+        cluster.getNode(leader).getDisk().setExtraLatencyNs(5000 * MS);
+        long index = cluster.history.getLastIndex();
+
+        cluster.runFor(150 * MS);
+        assertThat(cluster.history.getLastIndex()).isGreaterThan(index + 10);
+
+        assertThat(cluster.waitForLeaderOtherThan(leader)).isLessThan(100 * MS);
+    }
+
+    @Test
+    void yieldsWhenStateMachineIsStuck() {
+        cluster.getStateMachine(leader).isStuck = true;
+
+        assertThat(cluster.waitForLeaderOtherThan(leader)).isLessThan(250 * MS);
+    }
+
+    @Test
+    void electsLeaderOnSlowDisks() {
+        cluster.simulator.getNodes().forEach(node -> node.getDisk().setExtraLatencyNs(100 * MS));
+        cluster.runFor(1000 * MS);
+        assertLeader(leader, term);
+
+        cluster.getNode(leader).kill();
+
+        assertThat(cluster.waitForLeaderOtherThan(leader)).isLessThan(1000 * MS);
+    }
+
+    private void stallLeader(long durationNs) {
+        SimulatedNode node = cluster.getNode(cluster.findLeader());
+        node.pause();
+        cluster.runFor(durationNs);
+        node.resume();
+        cluster.runFor(100 * MS);
+    }
+
+    private void assertLeader(int expectedLeader, long expectedTerm) {
+        assertThat(cluster.findLeader()).isEqualTo(expectedLeader);
+        assertThat(cluster.getLog(expectedLeader).getTerm()).isEqualTo(expectedTerm);
+    }
+}

@@ -1,0 +1,125 @@
+package io.holdfast.consensus.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.holdfast.consensus.sbe.AppendAcceptedEncoder;
+import io.holdfast.consensus.sbe.AppendEncoder;
+import io.holdfast.consensus.sbe.AppendRejectedEncoder;
+import io.holdfast.consensus.sbe.ChunkEncoder;
+import io.holdfast.consensus.sbe.ChunkRequestEncoder;
+import io.holdfast.consensus.sbe.HandoverEncoder;
+import io.holdfast.consensus.sbe.MessageHeaderEncoder;
+import io.holdfast.consensus.sbe.SnapshotOfferEncoder;
+import io.holdfast.consensus.sbe.SnapshotRefusalEncoder;
+import io.holdfast.consensus.sbe.SnapshotRequestEncoder;
+import io.holdfast.consensus.sbe.StatusEncoder;
+import io.holdfast.consensus.sbe.VoteGrantedEncoder;
+import io.holdfast.consensus.sbe.VoteRequestEncoder;
+import io.holdfast.platform.NodeId;
+import io.holdfast.platform.link.Link;
+import java.util.Arrays;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Feeds a replica damaged copies of every message type. It may close the link, but must not throw. */
+class MessageFuzzTest {
+    private static final int[] BLOCK_LENGTHS = {
+        StatusEncoder.BLOCK_LENGTH, AppendEncoder.BLOCK_LENGTH, AppendAcceptedEncoder.BLOCK_LENGTH,
+        AppendRejectedEncoder.BLOCK_LENGTH, VoteRequestEncoder.BLOCK_LENGTH, VoteGrantedEncoder.BLOCK_LENGTH,
+        HandoverEncoder.BLOCK_LENGTH, SnapshotRequestEncoder.BLOCK_LENGTH, SnapshotOfferEncoder.BLOCK_LENGTH,
+        SnapshotRefusalEncoder.BLOCK_LENGTH, ChunkRequestEncoder.BLOCK_LENGTH, ChunkEncoder.BLOCK_LENGTH
+    };
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4, 5, 6})
+    void toleratesMalformedMessages(long seed) {
+        SimulatedCluster cluster = SimulatedCluster.startLoaded(seed, 3);
+        int target = cluster.findFollower((int) seed % 2);
+        RaftLog log = cluster.getLog(target);
+        RandomGenerator random = new SplittableRandom(seed);
+        DiscardingLink link = new DiscardingLink(NodeId.ofMatcher((target + 1) % 3));
+        log.onLinkOpened(link);
+        for (int i = 0; i < 20_000; i++) {
+            UnsafeBuffer message = createMessage(random, log.getTerm(), log.getLastIndex());
+            int closeCount = link.closeCount;
+            log.onMessage(link, message, 0, message.capacity());
+            if (link.closeCount > closeCount) {
+                log.onLinkOpened(link);
+            }
+        }
+        assertThat(link.closeCount).isBetween(1000, 19_000);
+    }
+
+    private static UnsafeBuffer createMessage(RandomGenerator random, long term, long lastIndex) {
+        int templateId = 1 + random.nextInt(BLOCK_LENGTHS.length);
+        int blockLength = BLOCK_LENGTHS[templateId - 1];
+        UnsafeBuffer buffer = new UnsafeBuffer(new byte[256]);
+        long[] values = {0, 1, -1, term, term, lastIndex, lastIndex + 1, Long.MIN_VALUE, random.nextInt(1000)};
+        for (int offset = 0; offset < buffer.capacity(); offset += Long.BYTES) {
+            buffer.putLong(offset, values[random.nextInt(values.length)]);
+        }
+        new MessageHeaderEncoder()
+                .wrap(buffer, 0)
+                .blockLength(blockLength)
+                .templateId(templateId)
+                .schemaId(MessageHeaderEncoder.SCHEMA_ID)
+                .version(MessageHeaderEncoder.SCHEMA_VERSION);
+        int length = random.nextBoolean() ? MessageHeaderEncoder.ENCODED_LENGTH + blockLength : random.nextInt(256);
+        if (random.nextInt(4) == 0) {
+            buffer.putByte(random.nextInt(64), (byte) random.nextInt());
+        }
+        return new UnsafeBuffer(Arrays.copyOf(buffer.byteArray(), length));
+    }
+
+    private static final class DiscardingLink implements Link {
+        private final NodeId peer;
+        private int closeCount;
+
+        DiscardingLink(NodeId peer) {
+            this.peer = peer;
+        }
+
+        @Override
+        public NodeId getPeer() {
+            return peer;
+        }
+
+        @Override
+        public boolean isOpen() {
+            return true;
+        }
+
+        @Override
+        public boolean offer(DirectBuffer buffer, int offset, int length) {
+            return true;
+        }
+
+        @Override
+        public boolean offer(
+                DirectBuffer header,
+                int headerOffset,
+                int headerLength,
+                DirectBuffer body,
+                int bodyOffset,
+                int bodyLength) {
+            return true;
+        }
+
+        @Override
+        public int getQueuedBytes() {
+            return 0;
+        }
+
+        @Override
+        public void flush() {}
+
+        @Override
+        public void close(String reason) {
+            closeCount++;
+        }
+    }
+}
