@@ -247,6 +247,13 @@
   </build>
 
   <profiles>
+    <!-- Echo benchmarks of other replicated logs. No product module depends on them. -->
+    <profile>
+      <id>benchmarks</id>
+      <modules>
+        <module>benchmarks</module>
+      </modules>
+    </profile>
     <!-- Spotless and Error Prone on all code, NullAway on the source alone. -Dquick skips them. -->
     <profile>
       <id>lint</id>
