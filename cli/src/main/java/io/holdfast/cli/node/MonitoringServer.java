@@ -3,6 +3,7 @@ package io.holdfast.cli.node;
 import com.sun.net.httpserver.HttpExchange;
 import io.holdfast.cli.operator.NodeStatus;
 import io.holdfast.config.Metrics;
+import io.holdfast.platform.Clock;
 import io.holdfast.protocol.sbe.NodeState;
 import io.prometheus.metrics.exporter.httpserver.HTTPServer;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
@@ -21,9 +22,16 @@ final class MonitoringServer implements AutoCloseable {
     private static final Duration STALL_TIMEOUT = Duration.ofSeconds(5);
 
     private final PrometheusRegistry registry = new PrometheusRegistry();
-    private final AtomicLong lastIterationNs = new AtomicLong(System.nanoTime());
+    private final Clock clock;
+    private final AtomicLong lastIterationNs;
     private volatile Metrics metrics = new Metrics();
     private @Nullable HTTPServer server;
+
+    /** {@code clock} is the event loop's, whose origin is its own. */
+    MonitoringServer(Clock clock) {
+        this.clock = clock;
+        this.lastIterationNs = new AtomicLong(clock.getNanoTime());
+    }
 
     /** A {@code port} of 0 turns the endpoints off. A node that cannot listen still trades, and fails its scrapes. */
     void startListening(String host, int port) {
@@ -47,7 +55,6 @@ final class MonitoringServer implements AutoCloseable {
         registry.register(new MetricsCollector(nodeMetrics));
     }
 
-    /** Called by the event loop, with the time of {@link System#nanoTime}. */
     void recordIteration(long nowNs) {
         lastIterationNs.setOpaque(nowNs);
     }
@@ -61,7 +68,7 @@ final class MonitoringServer implements AutoCloseable {
 
     private void handleProbe(HttpExchange exchange) throws IOException {
         NodeState state = metrics.getNodeState();
-        boolean isAlive = System.nanoTime() - lastIterationNs.getOpaque() < STALL_TIMEOUT.toNanos();
+        boolean isAlive = clock.getNanoTime() - lastIterationNs.getOpaque() < STALL_TIMEOUT.toNanos();
         String description = isAlive ? NodeStatus.formatState(state) : "stalled";
         try (exchange) {
             switch (exchange.getRequestURI().getPath()) {

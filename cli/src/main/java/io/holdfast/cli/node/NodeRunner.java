@@ -38,7 +38,7 @@ final class NodeRunner {
         CompletableFuture<Integer> exitCode = new CompletableFuture<>();
         // The HTTP server loads its classes before the node exists, so that no timer of the node runs meanwhile.
         try (EventLoop loop = new EventLoop(dataDirectory, options);
-                MonitoringServer server = new MonitoringServer()) {
+                MonitoringServer server = new MonitoringServer(loop.getClock())) {
             server.startListening(config.metricsBindHost(), config.getMetricsPort(nodeId));
             LOG.info(
                     "starting {} on {}, process {}",

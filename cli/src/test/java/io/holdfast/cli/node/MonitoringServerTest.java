@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.holdfast.cli.FreePorts;
 import io.holdfast.config.Metrics;
+import io.holdfast.platform.Clock;
 import io.holdfast.protocol.sbe.NodeState;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -17,7 +18,18 @@ import org.junit.jupiter.api.Test;
 class MonitoringServerTest {
     private final int port = FreePorts.findBasePort();
     private final Metrics metrics = new Metrics();
-    private final MonitoringServer server = new MonitoringServer();
+    private final MonitoringServer server = new MonitoringServer(new Clock() {
+        @Override
+        public long getNanoTime() {
+            return nowNs;
+        }
+
+        @Override
+        public long getEpochNanos() {
+            return 0;
+        }
+    });
+    private volatile long nowNs;
 
     @BeforeEach
     void startServer() {
@@ -53,13 +65,14 @@ class MonitoringServerTest {
 
     @Test
     void separatesHealthFromReadiness() throws Exception {
-        server.recordIteration(System.nanoTime() + Duration.ofMinutes(10).toNanos());
+        nowNs = Duration.ofMinutes(1).toNanos();
+        server.recordIteration(nowNs);
         assertThat(fetchPath("/health").statusCode()).isEqualTo(200);
         assertThat(fetchPath("/ready").statusCode()).isEqualTo(503);
         metrics.setNodeState(NodeState.FOLLOWER);
         assertThat(fetchPath("/ready").statusCode()).isEqualTo(200);
 
-        server.recordIteration(System.nanoTime() - Duration.ofMinutes(1).toNanos());
+        nowNs = Duration.ofMinutes(2).toNanos();
         assertThat(fetchPath("/health").statusCode()).isEqualTo(503);
         assertThat(fetchPath("/ready").body()).isEqualTo("stalled\n");
     }
