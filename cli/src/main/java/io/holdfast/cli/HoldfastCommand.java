@@ -7,6 +7,7 @@ import io.holdfast.cli.admin.NodeAdminCommands;
 import io.holdfast.cli.admin.SessionsCommand;
 import io.holdfast.cli.admin.StatusCommand;
 import io.holdfast.cli.admin.VenueCommands;
+import io.holdfast.cli.demo.DemoCommand;
 import io.holdfast.cli.load.CheckCommand;
 import io.holdfast.cli.load.LoadCommand;
 import io.holdfast.cli.local.InitCommand;
@@ -34,6 +35,7 @@ import picocli.CommandLine.ScopeType;
         description = "A FIX gateway and a replicated matching engine.")
 public final class HoldfastCommand {
     private static final List<Class<?>> SUBCOMMANDS = List.of(
+            DemoCommand.class,
             InitCommand.class,
             LocalCommand.class,
             NodeCommands.Format.class,

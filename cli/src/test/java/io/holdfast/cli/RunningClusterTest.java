@@ -5,6 +5,7 @@ import static io.holdfast.cli.CommandResult.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.holdfast.cli.local.FreePorts;
 import io.holdfast.cli.local.LocalCluster;
 import io.holdfast.config.SessionDefinition;
 import io.holdfast.config.file.BrokersFile;

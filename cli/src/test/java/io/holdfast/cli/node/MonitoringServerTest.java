@@ -2,7 +2,7 @@ package io.holdfast.cli.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.holdfast.cli.FreePorts;
+import io.holdfast.cli.local.FreePorts;
 import io.holdfast.config.Metrics;
 import io.holdfast.platform.Clock;
 import io.holdfast.protocol.sbe.NodeState;

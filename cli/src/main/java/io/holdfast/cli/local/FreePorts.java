@@ -1,5 +1,6 @@
-package io.holdfast.cli;
+package io.holdfast.cli.local;
 
+import io.holdfast.cli.CommandException;
 import io.holdfast.config.file.ClusterPlan;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -18,7 +19,7 @@ public final class FreePorts {
                 .filter(basePort -> IntStream.range(basePort, basePort + ClusterPlan.PORT_COUNT)
                         .allMatch(FreePorts::isFree))
                 .findFirst()
-                .orElseThrow();
+                .orElseThrow(() -> new CommandException("found no range of free ports"));
     }
 
     private static boolean isFree(int port) {
