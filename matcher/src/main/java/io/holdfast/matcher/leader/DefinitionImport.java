@@ -3,7 +3,6 @@ package io.holdfast.matcher.leader;
 import io.holdfast.config.ClusterConfig;
 import io.holdfast.engine.Engine;
 import io.holdfast.matcher.replica.Proposer;
-import io.holdfast.protocol.sbe.CloseDayEncoder;
 import io.holdfast.protocol.sbe.DefineVenueEncoder;
 
 /**
@@ -14,7 +13,6 @@ final class DefinitionImport implements LeaderTask {
     /** One step runs in cold code on the leader and on every follower, so it is small. */
     private static final int ROWS_PER_STEP = 16;
 
-    private final CloseDayEncoder closeDay = new CloseDayEncoder();
     private final DefineVenueEncoder defineVenue = new DefineVenueEncoder();
     private final ClusterConfig config;
     private final Engine engine;
@@ -38,11 +36,7 @@ final class DefinitionImport implements LeaderTask {
             return;
         }
         int rowCount = config.instruments().size() + config.sessions().size();
-        if (engine.getLastDayCloseTimeNs() == 0) {
-            // Closing the still empty venue records when its first day starts, from which the schedule counts.
-            closeDay.wrapAndApplyHeader(writer.buffer, 0, writer.header).scheduledTimeNs(0);
-            writer.submitFixedCommand(CloseDayEncoder.BLOCK_LENGTH);
-        } else if (nextRowIndex < rowCount) {
+        if (nextRowIndex < rowCount) {
             submitRows(Math.min(nextRowIndex + ROWS_PER_STEP, rowCount));
         } else {
             defineVenue
