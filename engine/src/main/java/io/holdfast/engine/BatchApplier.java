@@ -3,6 +3,7 @@ package io.holdfast.engine;
 import static io.holdfast.engine.MessageValidator.MALFORMED;
 import static io.holdfast.protocol.Messages.LENGTH_PREFIX_SIZE;
 
+import io.holdfast.engine.matching.MatchingEngine;
 import io.holdfast.protocol.sbe.JournalMarkDecoder;
 import io.holdfast.protocol.sbe.LogonDecoder;
 import io.holdfast.protocol.sbe.MessageHeaderDecoder;
@@ -14,6 +15,11 @@ import org.agrona.DirectBuffer;
 
 /** Deduplicates and applies the requests of one RequestBatch in resumable steps. */
 final class BatchApplier {
+    /** About eight requests. With fewer, too few cache misses overlap to pay for the extra pass. */
+    private static final int MIN_PREFETCH_LENGTH = 512;
+    /** A resumed order may visit this many resting orders without a report. */
+    private static final int OPERATIONS_PER_RESUME = 256;
+
     private final EngineState state;
     private final StepBudget budget;
     private final EngineListener listener;
@@ -62,6 +68,7 @@ final class BatchApplier {
             }
             budget.chargeOperations(1);
             if (isOrderUnfinished) {
+                budget.chargeOperations(OPERATIONS_PER_RESUME);
                 onOrderProgress(state.matching.resumeRequest());
                 continue;
             }
@@ -71,6 +78,9 @@ final class BatchApplier {
                 state.venue.recordMalformedMessage();
                 break;
             }
+            if (appliedCount % MatchingEngine.MAX_PREFETCH_COUNT == 0 && end - position >= MIN_PREFETCH_LENGTH) {
+                prefetchOrders(buffer, position, end);
+            }
             if (state.clients.admitRequest(clientId, batch.firstRequestNumber() + appliedCount)) {
                 applyRequest(clientId, timestampNs, buffer, position + LENGTH_PREFIX_SIZE, length);
             }
@@ -78,6 +88,22 @@ final class BatchApplier {
             appliedCount++;
         }
         return true;
+    }
+
+    private void prefetchOrders(DirectBuffer buffer, int start, int end) {
+        int position = start;
+        for (int i = 0; i < MatchingEngine.MAX_PREFETCH_COUNT; i++) {
+            int length = MessageValidator.getItemLength(buffer, position, end);
+            if (length == MALFORMED) {
+                break;
+            }
+            position += LENGTH_PREFIX_SIZE;
+            if (MessageValidator.getValidTemplateId(buffer, position, length) == OrderRequestDecoder.TEMPLATE_ID) {
+                state.matching.addRequestToPrefetch(order.wrapAndApplyHeader(buffer, position, header));
+            }
+            position += length;
+        }
+        state.matching.prefetchRequests();
     }
 
     private void applyRequest(int clientId, long timestampNs, DirectBuffer buffer, int offset, int length) {
