@@ -24,7 +24,7 @@ final class Leader {
     private final Applier applier;
     private final Clock clock;
     private final ReplicationStream[] streams;
-    private final long[] durableIndexes;
+
     private final HandoverPolicy handoverPolicy;
     private long termStartIndex;
     private long majorityContactNs;
@@ -41,8 +41,10 @@ final class Leader {
         streams = Arrays.stream(replica.peers)
                 .map(peer -> new ReplicationStream(replica, peer, maxMessageBytes))
                 .toArray(ReplicationStream[]::new);
-        durableIndexes = new long[config.getMemberCount()];
+
         handoverPolicy = new HandoverPolicy(replica, applier, streams);
+        // The first call loads classes, which would otherwise happen in the middle of an election.
+        clock.getEpochNanos();
     }
 
     /** Tells whether this replica leads and has applied an entry of its own term. */
@@ -131,14 +133,9 @@ final class Leader {
 
     /** Commits what any majority has made durable, with or without this replica. */
     void advanceCommitIndex() {
-        for (int slot = 0; slot < streams.length; slot++) {
-            durableIndexes[slot] = streams[slot].getMatchIndex();
-        }
-        durableIndexes[streams.length] = log.getDurableIndex();
-        Arrays.sort(durableIndexes);
-        long majorityIndex = durableIndexes[durableIndexes.length - config.getMajority()];
-        if (majorityIndex >= termStartIndex) {
-            log.advanceCommitIndex(majorityIndex);
+        commitIfOnMajority(log.getDurableIndex());
+        for (ReplicationStream stream : streams) {
+            commitIfOnMajority(stream.getMatchIndex());
         }
     }
 
@@ -155,6 +152,20 @@ final class Leader {
         }
         checkMajorityContact(nowNs);
         return workCount;
+    }
+
+    /** An entry of an earlier term commits only together with one of this term. */
+    private void commitIfOnMajority(long index) {
+        if (index < termStartIndex || index <= log.getCommitIndex()) {
+            return;
+        }
+        int copyCount = log.getDurableIndex() >= index ? 1 : 0;
+        for (ReplicationStream stream : streams) {
+            copyCount += stream.getMatchIndex() >= index ? 1 : 0;
+        }
+        if (copyCount >= config.getMajority()) {
+            log.advanceCommitIndex(index);
+        }
     }
 
     private boolean appendEntry(DirectBuffer buffer, int offset, int length) {

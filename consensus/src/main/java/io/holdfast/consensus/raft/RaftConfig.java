@@ -75,7 +75,7 @@ public record RaftConfig(
         }
 
         long getStatusIntervalNs() {
-            return 2 * minTimeoutNs;
+            return 3 * minTimeoutNs;
         }
 
         /** Returns the silence after which a member counts as unreachable. */

@@ -11,6 +11,9 @@ import org.slf4j.LoggerFactory;
 final class RecoveryGate {
     private static final Logger LOG = LoggerFactory.getLogger(RecoveryGate.class);
 
+    /** After a long catch-up the gate also waits for the entries that came meanwhile, except for this many. */
+    private static final int MAX_RECOVERED_LAG = 1000;
+
     private final Replica replica;
     private final RaftConfig config;
     private final LogPosition required = new LogPosition();
@@ -83,10 +86,8 @@ final class RecoveryGate {
 
     /** Notes the end of a leader's log, which includes every entry that this replica can have acknowledged before. */
     void onLeaderLog(long term, long lastIndex) {
-        if (isClosed && term != targetTerm) {
-            targetTerm = term;
-            targetIndex = lastIndex;
-        }
+        targetIndex = term == targetTerm ? Math.max(targetIndex, lastIndex - MAX_RECOVERED_LAG) : lastIndex;
+        targetTerm = term;
     }
 
     /** Opens the gate once the current leader's log is durable and applied up to the noted end. */

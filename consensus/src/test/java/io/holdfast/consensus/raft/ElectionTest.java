@@ -159,7 +159,22 @@ class ElectionTest {
 
         cluster.getNode(leader).kill();
 
-        assertThat(cluster.waitForLeaderOtherThan(leader)).isLessThan(1000 * MS);
+        assertThat(cluster.waitForLeaderOtherThan(leader)).isBetween(200 * MS, 1000 * MS);
+    }
+
+    @Test
+    void commitsOnlyWhatMajorityHasSynced() {
+        cluster.setLoadIntervalNs(0);
+        cluster.runFor(20 * MS);
+        IntStream.of(1, 2, 3)
+                .map(cluster::findFollower)
+                .forEach(member -> cluster.getNode(member).getDisk().setExtraLatencyNs(50 * MS));
+        long index = cluster.history.getLastIndex();
+
+        cluster.setLoadIntervalNs(MS);
+
+        assertThat(cluster.waitUntil("an entry commits", () -> cluster.history.getLastIndex() > index))
+                .isGreaterThan(50 * MS);
     }
 
     private void stallLeader(long durationNs) {

@@ -1,0 +1,38 @@
+# Failure detector
+
+## Problem
+
+The wait across a leader failure should be 25 ms, so detection gets about 10 ms. Heartbeat gaps of 12 to 18 ms occur on
+a loaded machine, and there must be no election without a fault. Raft's random timeouts would add half a timeout on
+average, and split votes a whole one.
+
+## Choices
+
+- **Statuses are the pre-vote.** A follower that times out broadcasts an offer to vote, with its log's end. Every member
+  ranks the offers in the same way, so one campaigns, without a pre-vote round trip or a random delay.
+- **Two members can each be the best of a different majority** if the offers arrive apart. So a follower joins another's
+  suspicion at three quarters of its own timeout, and the best one waits up to one heartbeat for a missing offer. In 40
+  simulated failures of 3, 5 and 7 members, each took one term and under 14 ms.
+- **Terms that are unique to a candidate** would rule out split votes, but a late candidate would then depose the winner.
+  Rejected without a trial.
+- **A stalled follower does not accuse.** It wakes at least every 3 ms and subtracts any lateness from the silence.
+- **Two decays.** With one slow decay, the stalls of a warming JVM would slow the first failover; with one fast decay, a
+  rare stall would cause an election each time. Observed gaps are forgotten in seconds, false elections in minutes. The
+  constants are reasoned, not fitted: the curve of timeout against false elections is not measured.
+- **Progress is relative.** Stopping heartbeats on a slow fsync would start an election whenever a shared disk stalls,
+  with no gain. A majority of followers commits without the leader's disk, so the leader hands over only after it has
+  lagged them for 200 ms. A blocked event loop sends no heartbeats anyway.
+
+## Measured
+
+Five processes on one 32-core machine with other jobs running (load average about 20), 7,500 entries/s, SIGKILL of the
+leader, JVMs that had never led. From the old leader's last entry to the new leader's first commit of a proposal: 20, 39,
+23, 50, 36 and 37 ms. The two best had detection 10.6, agreement 0.6 to 1.5, vote 1.6 and first commit 5.3 to 5.7 ms. In
+the others the timeout had grown to between 13 and 26 ms. That run also had one election without a fault, after a
+stall of the leader. At load average 40, the worst of two failures took 80 ms. A quiet machine remains to be measured.
+
+The class-loading log showed the wall clock's class being loaded in the middle of a JVM's first election. The
+constructor now reads the clock once.
+
+An idle follower used 7% of a core and the leader 10%, with statuses every 30 ms, 22 s after the start. With statuses
+every 20 ms and 7 s after the start, all used 11 to 12%.

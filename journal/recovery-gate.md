@@ -1,0 +1,44 @@
+# Recovery gate
+
+## Problem
+
+Raft assumes that a disk keeps its promises. An old or empty one has forgotten three kinds: acknowledged entries, votes,
+and the term below which it refuses leaders. A node cannot tell that its disk is old.
+
+## Choices
+
+- **The term comes first.** A node that forgot term T could help the leader of T-1 to commit. Any majority that elected
+  T overlaps a majority of its peers, so it acknowledges nothing before it has heard that many. Gated peers don't count
+  toward it, since they may have forgotten too. It never votes in a term up to the one that it learned.
+- **The target is the leader's last index, not its commit index.** An entry that the node acknowledged before its restart
+  may commit after it.
+- **A new link resets all that the member has said:** its match index, its vote and its status.
+- **An empty disk counts as absent** in "all but one". Otherwise an entry on an old, an empty and an absent disk would be
+  lost without an operator's decision. Its log is not required of a candidate either: it cannot campaign, so a cluster
+  in which it has the longest log would wait forever.
+- **A gateway that has seen no commit is no witness.** After a power loss of everything, all gateways would otherwise
+  attest to an empty log.
+- **"All but one" waits 500 ms.** With three members it means any two, so an old disk and a lagging member could
+  otherwise outrun a third that is only slow to connect. Gateways' reports also veto a shorter log.
+- **An election without all members skips 16 terms.** An absent member may have won the next term with a forgotten vote,
+  and two leaders in one term would give different entries the same index and term.
+- **A node whose committed entry conflicts with the leader's stops.** Discarding its data would heal the cluster by itself,
+  but could destroy the only copy of confirmed orders.
+
+## What failed
+
+- A gated follower that could not acknowledge still counted toward the leader's majority, so a leader that could commit
+  nothing stayed leader. A scenario test found it.
+- With the target fixed at the first contact, a replica left the gate about 120,000 entries behind, after a 16 s snapshot
+  download. That was safe, but `FOLLOWER` no longer meant caught up. The target now follows the leader.
+
+## Known gap
+
+A vote or an acknowledgement that is still in flight, or held by a partitioned member, while its sender restarts on an
+old disk can count after the gate has asked the others. Closing that needs incarnation numbers in every quorum. It takes
+an old disk and a partition that outlasts the restart, and the 2 s link timeout bounds it.
+
+## Does the simulation find bugs?
+
+Failing seeds of 300, with one bug planted: no fdatasync 242; commit on a minority 13; free votes behind the gate 13; a
+reader that ignores terms 5; an acknowledgement before the sync 0. The last one now has a scenario test of its own.
