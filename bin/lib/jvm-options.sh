@@ -18,7 +18,7 @@ add_node_options() {
   fi
 }
 
-# A class data archive halves the start-up time. Writing one takes a second, which "status" cannot spare, so it
+# A class data archive shortens the start-up. Writing one takes a second, which "status" cannot spare, so it
 # reads the archive of "local", which loads the same classes.
 add_short_command_options() {
   jvm_options+=(-XX:+UseSerialGC -XX:TieredStopAtLevel=1)
@@ -45,7 +45,8 @@ select_jvm_options() {
       ;;
     gateway) add_node_options 128m 1g ;;
     load | check | demo | bench | chaos)
-      jvm_options+=(-XX:+UseZGC -XX:MaxRAMPercentage=50 -XX:MaxDirectMemorySize=1024g)
+      # Above 32 GiB, ZGC needs more memory mappings than Linux allows by default.
+      jvm_options+=(-XX:+UseZGC -XX:MaxRAMPercentage=50 -XX:ErgoHeapSizeLimit=32g -XX:MaxDirectMemorySize=1024g)
       ;;
     *) add_short_command_options "$1" ;;
   esac

@@ -34,7 +34,7 @@ public final class DemoCommand implements Callable<Integer> {
     private static final int INTERVALS_BEFORE_KILL = 4;
 
     /** Part of the line that a gateway logs for each failover. */
-    private static final String FAILOVER_LOG_TEXT = "in doubt";
+    private static final String FAILOVER_LOG_TEXT = "in_doubt=";
 
     @Override
     public Integer call() throws IOException, InterruptedException {

@@ -15,7 +15,9 @@ final class LatencyChart {
 
     static String formatChart(List<TimelineBucket> timeline, long faultOffsetMs) {
         Map<Long, Long> maxUsByInterval = new TreeMap<>();
-        timeline.forEach(bucket -> maxUsByInterval.merge(bucket.offsetMs() / INTERVAL_MS, bucket.maxUs(), Math::max));
+        timeline.stream()
+                .filter(bucket -> bucket.count() > 0)
+                .forEach(bucket -> maxUsByInterval.merge(bucket.offsetMs() / INTERVAL_MS, bucket.maxUs(), Math::max));
         long scaleUs = maxUsByInterval.values().stream().reduce(1L, Math::max);
         StringBuilder chart = new StringBuilder();
         maxUsByInterval.forEach((interval, maxUs) -> chart.append(String.format(

@@ -19,7 +19,7 @@ public final class LocalCommand {
             @Mixin DirectoryOption directory,
             @Option(
                             names = "--timeout",
-                            defaultValue = "120",
+                            defaultValue = "180",
                             paramLabel = "SECONDS",
                             description = "How long to wait.")
                     int timeoutSeconds) {
