@@ -51,18 +51,23 @@ public final class GatewayNode implements Agent {
     private long shutdownDeadlineNs;
 
     public GatewayNode(ClusterConfig config, int index, Environment environment) {
-        this(config, index, environment, DEFAULT_MAX_IN_FLIGHT_COUNT);
+        this(config, index, environment, DEFAULT_MAX_IN_FLIGHT_COUNT, Messages.MAX_BATCH_LENGTH);
     }
 
-    /** Creates a gateway with at most {@code maxInFlightCount} uncommitted requests, a power of two from 256. */
-    public GatewayNode(ClusterConfig config, int index, Environment environment, int maxInFlightCount) {
+    /**
+     * Creates a gateway with at most {@code maxInFlightCount} uncommitted requests, a power of two from 256. A batch of
+     * {@code maxBatchLength} bytes must fit in one log entry.
+     */
+    public GatewayNode(
+            ClusterConfig config, int index, Environment environment, int maxInFlightCount, int maxBatchLength) {
         this.environment = environment;
         NodeId nodeId = NodeId.ofGateway(index);
         DataDirectory.open(environment.getDisk(), config.clusterId(), nodeId);
         int matcherCount = config.matchers().size();
         metrics = new GatewayMetrics(environment.getClock());
         records = new RecordStream(environment);
-        ClusterClient.Options options = new ClusterClient.Options(index, matcherCount, maxInFlightCount);
+        ClusterClient.Options options =
+                new ClusterClient.Options(index, matcherCount, maxInFlightCount, maxBatchLength);
         client = new ClusterClient(options, environment, records, new Listener(), metrics);
         context = new SessionContext(environment, config.gatewaySettings(), client, records, directory, metrics);
         logons = new LogonService(context, config.gatewaySettings(), environment.getRandom());

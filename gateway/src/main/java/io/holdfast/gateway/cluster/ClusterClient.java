@@ -55,7 +55,7 @@ public final class ClusterClient implements LinkHandler, RecordStream.EntryConsu
     private long nowNs;
 
     /** The sizes of a {@link ClusterClient}. {@code maxInFlightCount} is a power of two. */
-    public record Options(int clientId, int matcherCount, int maxInFlightCount) {}
+    public record Options(int clientId, int matcherCount, int maxInFlightCount, int maxBatchLength) {}
 
     public ClusterClient(
             Options options,
@@ -69,7 +69,7 @@ public final class ClusterClient implements LinkHandler, RecordStream.EntryConsu
         clientId = options.clientId();
         incarnation = environment.getRandom().nextLong();
         matchers = new MatcherLinks(options.matcherCount());
-        inFlight = new InFlightRequests(options.maxInFlightCount());
+        inFlight = new InFlightRequests(options.maxInFlightCount(), options.maxBatchLength());
         recordSlotCount = options.maxInFlightCount() / 8;
         failoverLog = new FailoverLog(metrics);
         new RegisterClientEncoder()

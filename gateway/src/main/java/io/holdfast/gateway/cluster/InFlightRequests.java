@@ -24,6 +24,7 @@ final class InFlightRequests {
     private final long[] recordPositions;
     private final boolean[] expired;
     private final int indexMask;
+    private final int maxBatchLength;
     private final UnsafeBuffer batchHeader = new UnsafeBuffer(new byte[BATCH_HEADER_LENGTH]);
     private final RequestBatchEncoder batchEncoder = new RequestBatchEncoder();
     private final OrderRequestEncoder orderEncoder = new OrderRequestEncoder();
@@ -34,7 +35,8 @@ final class InFlightRequests {
     private long lastNumber;
 
     /** Creates the queue for at most {@code maxCount} requests, a power of two. */
-    InFlightRequests(int maxCount) {
+    InFlightRequests(int maxCount, int maxBatchLength) {
+        this.maxBatchLength = maxBatchLength;
         positions = new long[maxCount];
         recordPositions = new long[maxCount];
         expired = new boolean[maxCount];
@@ -129,7 +131,7 @@ final class InFlightRequests {
     }
 
     private long findBatchEnd(long startPosition) {
-        long limit = startPosition + Messages.MAX_BATCH_LENGTH - BATCH_HEADER_LENGTH;
+        long limit = startPosition + maxBatchLength - BATCH_HEADER_LENGTH;
         if (bytes.getTail() <= limit) {
             return lastNumber;
         }
