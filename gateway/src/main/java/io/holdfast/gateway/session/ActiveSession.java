@@ -51,7 +51,6 @@ public final class ActiveSession implements SocketListener, SessionHost {
     private State state = State.CONNECTED;
     private @Nullable DisconnectReason closeReason;
     private @Nullable LogonRequest restartLogon;
-    private boolean ordersLoaded;
     private long nextWatermarkNs;
 
     private enum State {
@@ -84,7 +83,6 @@ public final class ActiveSession implements SocketListener, SessionHost {
                 context, entry.getSessionId(), grant, encoder, output, delivery, this::getDurableInboundSeqNum);
         resender = new Resender(context, this, encoder, output, delivery);
         subscription = new ReportSubscription(context, entry.getSessionId(), grant.sessionEpoch());
-        ordersLoaded = grant.lastReportIndex() == 0;
         nextWatermarkNs = nowNs + WATERMARK_INTERVAL_NS;
         if (logon.nextExpectedSeqNum() == grant.replySeqNum()) {
             delivery.onRecovered(grant.replyReportIndex());
@@ -94,6 +92,9 @@ public final class ActiveSession implements SocketListener, SessionHost {
     void start() {
         socket.setListener(this);
         protocol.answerLogon();
+        if (grant.lastReportIndex() > 0) {
+            context.openOrderFetches.schedule(new OpenOrderLoader(context, this, flow.getOrders()));
+        }
         socket.processInput();
     }
 
@@ -357,10 +358,6 @@ public final class ActiveSession implements SocketListener, SessionHost {
         }
         if (context.client.getLeaderLink() != null) {
             outbound.appendWatermarkIfChanged();
-        }
-        if (!ordersLoaded) {
-            ordersLoaded = true;
-            context.openOrderFetches.schedule(new OpenOrderLoader(context, this, flow.getOrders()));
         }
         output.shrink();
         flow.shrink();
