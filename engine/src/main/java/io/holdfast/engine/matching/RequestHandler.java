@@ -66,7 +66,9 @@ final class RequestHandler {
     }
 
     private void handleDuplicate(Request request, int firstOrder) {
-        if (request.isPossDup) {
+        // The gateway marks a resend only if its inbound MsgSeqNum was never applied, so that one is owed an answer.
+        boolean isUnseen = request.refusal == Reason.RESENT_UNSEEN || request.refusal == Reason.EXPIRED;
+        if (request.isPossDup && !isUnseen) {
             return;
         }
         if (request.isPossResend && firstOrder != 0 && request.type != RequestType.MASS_CANCEL) {

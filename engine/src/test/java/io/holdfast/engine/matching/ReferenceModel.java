@@ -125,7 +125,7 @@ final class ReferenceModel {
                         case MASS_CANCEL -> applyMassCancel(request);
                         default -> applyAmendment(request, target);
                     });
-        } else if (!request.isPossDup) {
+        } else if (!request.isPossDup || request.refusal == Reason.RESENT_UNSEEN || request.refusal == Reason.EXPIRED) {
             if (request.isPossResend && first != null && request.type != RequestType.MASS_CANCEL) {
                 addAnswer(request.withOrigClOrdId(""), first, 'I', first.reason);
             } else {
