@@ -59,6 +59,8 @@ class EndOfDayTest {
         assertThat(listSegments()).hasSizeGreaterThan(30);
 
         closeDay();
+        assertThat(absent.resendAll()).as("the day that has just closed").hasSize(9);
+        closeDay();
         trade(busy, 1);
         busy.sendWatermark(4004, 4004);
         assertThat(fixture.restoreSnapshot(fixture.takeSnapshot())).isTrue();
@@ -69,6 +71,7 @@ class EndOfDayTest {
 
         absent.logOn(PRIMARY);
         absent.sendWatermark(8, 8);
+        closeDay();
         closeDay();
         fixture.takeSnapshot();
         assertThat(listSegments()).hasSize(1);

@@ -14,7 +14,8 @@ public final class SegmentTable {
     private static final int STARTED_PASS = 2;
     private static final int FINISHED_PASS = 3;
     private static final int SWEPT_SEGMENT_COUNT = 4;
-    private static final int COLUMN_COUNT = 5;
+    private static final int DAY_START_POSITION = 5;
+    private static final int COLUMN_COUNT = 6;
 
     private final LongTable header;
     private final LongTable markPasses;
@@ -35,10 +36,14 @@ public final class SegmentTable {
         return header.getValue(0, STARTED_PASS) != header.getValue(0, FINISHED_PASS);
     }
 
-    /** Starts a pass over all that the store holds now. It supersedes an unfinished one. */
+    /**
+     * Ends a day, and starts a pass over the days before it, which supersedes an unfinished one. The day itself stays:
+     * a report that was written to a socket may never have been read, and its broker asks for it at the next Logon.
+     */
     public void startReclaimPass() {
         header.addValue(0, STARTED_PASS, 1);
-        header.setValue(0, RECLAIM_POSITION, getEndPosition());
+        header.setValue(0, RECLAIM_POSITION, header.getValue(0, DAY_START_POSITION));
+        header.setValue(0, DAY_START_POSITION, getEndPosition());
     }
 
     /** Keeps the segment that contains {@code position}, and returns the position at which it ends. */
