@@ -12,7 +12,9 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +34,11 @@ record SessionPlan(BrokerEntry entry, SessionProfile profile, Role role, double 
     static List<SessionPlan> createPlans(LoadOptions options) {
         Map<String, SessionDefinition> definitions = new HashMap<>();
         options.venue().definitions().forEach(definition -> definitions.put(definition.senderCompId(), definition));
+        // The incoming order's session decides, so one session's policy can cancel any order of its firm.
+        Set<String> selfTradePreventionFirms = definitions.values().stream()
+                .filter(definition -> definition.selfTradePolicy() != SelfTradePolicy.ALLOW)
+                .map(SessionDefinition::firm)
+                .collect(Collectors.toSet());
         SplittableRandom random = new SplittableRandom(options.seed());
         List<BrokerEntry> entries = new ArrayList<>(options.venue().brokers());
         Collections.shuffle(entries, random);
@@ -51,7 +58,7 @@ record SessionPlan(BrokerEntry entry, SessionProfile profile, Role role, double 
                     entry.firm(),
                     isDropCopy,
                     definition != null && definition.cancelOnDisconnect(),
-                    definition != null && definition.selfTradePolicy() != SelfTradePolicy.ALLOW,
+                    selfTradePreventionFirms.contains(entry.firm()),
                     role != Role.NORMAL);
             boolean sendsNextExpected = random.nextDouble() < options.sessions().nextExpectedRatio();
             plans.add(new SessionPlan(entry, profile, role, isDropCopy ? 0 : shares[rank++], sendsNextExpected));

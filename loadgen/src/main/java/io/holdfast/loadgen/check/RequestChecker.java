@@ -99,6 +99,10 @@ final class RequestChecker {
             }
             return;
         }
+        if (type == EventType.STATUS || type == EventType.MASS_STATUS) {
+            // A query gets the BusinessMessageReject even if a matcher has seen it, so its answer may still follow.
+            return;
+        }
         // A gateway that takes over asks for a request whose BusinessMessageReject never reached the log.
         boolean hasExecuted = type.isOrderRequest() && (first == Outcome.ACCEPTED || outcome == Outcome.ACCEPTED);
         if (hasExecuted || !request.hasFlag(Event.POSS_DUP)) {

@@ -209,9 +209,11 @@ final class SequenceChecker {
     }
 
     private long getIdentity() {
+        // A drop copy's ClOrdIDs are those of other sessions, so its links mean nothing.
+        int link = history.getProfile().dropCopy() ? 0 : event.getLink();
         return event.getType() == EventType.EXECUTION_REPORT
                 ? event.getExecId()
-                : ~((long) event.getLink() << Integer.SIZE | Integer.toUnsignedLong(event.getBodyHash()));
+                : ~((long) link << Integer.SIZE | Integer.toUnsignedLong(event.getBodyHash()));
     }
 
     /** A takeover may gap-fill a report that it repeats, and a local message that never reached the log. */
