@@ -31,6 +31,12 @@ If `sessions rekey` changed only the cluster, the next edit of that row would br
 command also rewrites its row, and `apply-config` compares content rather than row fingerprints. With fingerprints, a row
 edited back to an earlier text would have looked unchanged.
 
+## The 2 s of `status`
+
+The command costs about 0.65 s of CPU with a class data archive, and then waits for silent nodes until 1.4 s after the
+JVM's start. With 17 nodes pinned to 2 cores it took 0.9 s, and 1.6 s with a paused matcher. Two runs while other
+processes saturated those cores (load average 40 on 32 cores) took 3.2 and 5.2 s. An ahead-of-time cache is untried.
+
 ## What failed
 
 `/health` first compared `System.nanoTime` with the event loop's time, whose origin differs, and called every node

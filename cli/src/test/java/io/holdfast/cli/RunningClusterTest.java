@@ -37,9 +37,14 @@ class RunningClusterTest {
     private static LocalCluster cluster;
 
     @BeforeAll
-    static void createCluster() {
+    static void createCluster() throws IOException {
         cluster = LocalCluster.createCluster(
                 directory, new ClusterPlan(3, 1, SESSION_COUNT, 10, 2, FreePorts.findBasePort()));
+        // A command fails by design if the leader changes under it, so a busy machine must not cause an election.
+        Files.writeString(
+                directory.resolve("cluster.toml"),
+                "[replication]\nmin_failure_timeout_ms = 1000\n",
+                StandardOpenOption.APPEND);
     }
 
     @BeforeEach
