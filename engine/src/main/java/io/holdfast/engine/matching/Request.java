@@ -21,7 +21,6 @@ final class Request {
     long inboundSeqNum;
     RequestType type = RequestType.NONE;
     Reason refusal = Reason.NONE;
-    boolean isPossDup;
     boolean isPossResend;
     byte side;
     OrderType orderType = OrderType.NONE;
@@ -42,7 +41,6 @@ final class Request {
         if (refusal == Reason.SBE_UNKNOWN || refusal == Reason.NULL_VAL) {
             refusal = Reason.CAPACITY_EXHAUSTED;
         }
-        isPossDup = decoder.possDupRaw() == Flag.TRUE.value();
         isPossResend = decoder.possResendRaw() == Flag.TRUE.value();
         side = decoder.side();
         orderType = decoder.orderTypeRaw() <= OrderType.LIMIT.value() ? decoder.orderType() : OrderType.NONE;

@@ -66,11 +66,6 @@ final class RequestHandler {
     }
 
     private void handleDuplicate(Request request, int firstOrder) {
-        // The gateway marks a resend only if its inbound MsgSeqNum was never applied, so that one is owed an answer.
-        boolean isUnseen = request.refusal == Reason.RESENT_UNSEEN || request.refusal == Reason.EXPIRED;
-        if (request.isPossDup && !isUnseen) {
-            return;
-        }
         if (request.isPossResend && firstOrder != 0 && request.type != RequestType.MASS_CANCEL) {
             reportStatus(request, firstOrder);
         } else {

@@ -101,7 +101,7 @@ class MatchingRulesTest {
         fixture.submitRequests(createBuy(0, "a", 5, 100));
         assertRequest(createSell(0, "a", 5, 100), "a 8/0 DUPLICATE_CL_ORD_ID");
         assertRequest(createSell(0, "a", 5, 100).withResendFlags(false, true), "a I/0");
-        assertRequest(createSell(0, "a", 5, 100).withResendFlags(true, false));
+        assertRequest(createSell(0, "a", 5, 100).withResendFlags(true, false), "a 8/0 DUPLICATE_CL_ORD_ID");
         assertRequest(createCancel(0, "a", "a"), "CANCEL_REJECT a 8/0 DUPLICATE_CL_ORD_ID");
         assertRequest(createBuy(1, "a", 5, 100), "a 0/0");
     }

@@ -125,16 +125,10 @@ final class ReferenceModel {
                         case MASS_CANCEL -> applyMassCancel(request);
                         default -> applyAmendment(request, target);
                     });
-        } else if (!request.isPossDup || request.refusal == Reason.RESENT_UNSEEN || request.refusal == Reason.EXPIRED) {
-            if (request.isPossResend && first != null && request.type != RequestType.MASS_CANCEL) {
-                addAnswer(request.withOrigClOrdId(""), first, 'I', first.reason);
-            } else {
-                addAnswer(
-                        request,
-                        request.type == RequestType.NEW_ORDER ? first : target,
-                        '8',
-                        Reason.DUPLICATE_CL_ORD_ID);
-            }
+        } else if (request.isPossResend && first != null && request.type != RequestType.MASS_CANCEL) {
+            addAnswer(request.withOrigClOrdId(""), first, 'I', first.reason);
+        } else {
+            addAnswer(request, request.type == RequestType.NEW_ORDER ? first : target, '8', Reason.DUPLICATE_CL_ORD_ID);
         }
     }
 
