@@ -199,6 +199,9 @@ public final class RequestTranslator {
         if (message.hasField(Tags.SIDE) && !FieldValues.isDefinedSide(message.getChar(Tags.SIDE), version)) {
             return Tags.SIDE;
         }
+        if (message.hasField(Tags.ORD_TYPE) && !FieldValues.isDefinedOrderType(message.getChar(Tags.ORD_TYPE))) {
+            return Tags.ORD_TYPE;
+        }
         // parseTimeInForce reads a NUL byte as an absent field.
         if (message.hasField(Tags.TIME_IN_FORCE) && message.getChar(Tags.TIME_IN_FORCE) == 0) {
             return Tags.TIME_IN_FORCE;
