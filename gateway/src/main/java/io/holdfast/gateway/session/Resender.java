@@ -40,6 +40,10 @@ final class Resender implements Fetch {
     /** One request. It starts when the output before it is written and its watermark is released. */
     private static final class Range {
         private long nextSeqNum;
+
+        /** Numbers from {@code nextSeqNum} up to this one wait for their gap fill, which may span batches. */
+        private long fetchSeqNum;
+
         private long endSeqNum;
         private long outputPosition;
         private long watermarkPosition;
@@ -70,6 +74,7 @@ final class Resender implements Fetch {
     void addRange(long beginSeqNum, long endSeqNum, long watermarkPosition) {
         Range range = new Range();
         range.nextSeqNum = beginSeqNum;
+        range.fetchSeqNum = beginSeqNum;
         range.endSeqNum = endSeqNum;
         range.outputPosition = output.getMessages().getTail();
         range.watermarkPosition = watermarkPosition;
@@ -121,7 +126,7 @@ final class Resender implements Fetch {
                 .fetchId(fetchId)
                 .sessionId(session.getSessionId())
                 .sessionEpoch(session.getEpoch())
-                .fromSeqNum(range.nextSeqNum)
+                .fromSeqNum(range.fetchSeqNum)
                 .toSeqNum(range.endSeqNum);
         return HEADER_LENGTH + request.encodedLength();
     }
@@ -142,7 +147,10 @@ final class Resender implements Fetch {
         for (; position < limit; position += LENGTH_PREFIX_SIZE + buffer.getInt(position)) {
             resendItem(range, buffer, position + LENGTH_PREFIX_SIZE);
         }
-        fillGap(range, batch.nextSeqNum());
+        range.fetchSeqNum = batch.nextSeqNum();
+        if (range.fetchSeqNum > range.endSeqNum) {
+            fillGap(range, range.fetchSeqNum);
+        }
         fetching = false;
         return true;
     }
