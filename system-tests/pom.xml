@@ -14,6 +14,17 @@
       <groupId>io.holdfast</groupId>
       <artifactId>holdfast-cli</artifactId>
       <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>org.quickfixj</groupId>
+      <artifactId>quickfixj-core</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>org.quickfixj</groupId>
+      <artifactId>quickfixj-messages-all</artifactId>
+      <scope>test</scope>
     </dependency>
   </dependencies>
 </project>

@@ -1,0 +1,88 @@
+package io.holdfast.systemtests.clients;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.holdfast.systemtests.fixture.FixText;
+import io.holdfast.systemtests.fixture.TestSession;
+import java.io.ByteArrayInputStream;
+import java.net.InetSocketAddress;
+import quickfix.ApplicationAdapter;
+import quickfix.CompositeLogFactory;
+import quickfix.ConfigError;
+import quickfix.DefaultMessageFactory;
+import quickfix.LogFactory;
+import quickfix.MemoryStoreFactory;
+import quickfix.Message;
+import quickfix.SessionID;
+import quickfix.SessionSettings;
+import quickfix.SocketInitiator;
+
+/** A QuickFIX/J initiator in this process. */
+final class QuickFixJavaEngine extends StockEngine {
+    private final SocketInitiator initiator;
+
+    QuickFixJavaEngine(TestSession session, InetSocketAddress address) throws ConfigError {
+        SessionSettings settings = new SessionSettings(
+                new ByteArrayInputStream(formatSettings(session, address).getBytes(ISO_8859_1)));
+        initiator = new SocketInitiator(
+                new Application(session),
+                new MemoryStoreFactory(),
+                settings,
+                new CompositeLogFactory(new LogFactory[0]),
+                new DefaultMessageFactory());
+        initiator.start();
+    }
+
+    @Override
+    void sendMessage(String fields) {
+        Message message = new Message();
+        FixText.parseFields(fields)
+                .forEach((tag, value) -> (tag == 35 ? message.getHeader() : message).setString(tag, value));
+        assertThat(initiator.getManagedSessions().getFirst().send(message))
+                .as("sent %s", fields)
+                .isTrue();
+    }
+
+    @Override
+    public void close() {
+        initiator.stop(true);
+    }
+
+    private final class Application extends ApplicationAdapter {
+        private final TestSession session;
+
+        Application(TestSession session) {
+            this.session = session;
+        }
+
+        @Override
+        public void onLogon(SessionID sessionId) {
+            onLogonState(true);
+        }
+
+        @Override
+        public void onLogout(SessionID sessionId) {
+            onLogonState(false);
+        }
+
+        @Override
+        public void toAdmin(Message message, SessionID sessionId) {
+            if (message.getHeader().getOptionalString(35).orElseThrow().equals("A")) {
+                message.setString(553, session.senderCompId());
+                message.setString(554, session.password());
+            }
+            onSessionMessage(message.toString());
+        }
+
+        @Override
+        public void fromAdmin(Message message, SessionID sessionId) {
+            onSessionMessage(message.toString());
+        }
+
+        @Override
+        public void fromApp(Message message, SessionID sessionId) {
+            onApplicationMessage(message.toString());
+        }
+    }
+}

@@ -1,0 +1,98 @@
+package io.holdfast.systemtests.clients;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.holdfast.cli.Polling;
+import io.holdfast.systemtests.fixture.ReceivedMessage;
+import io.holdfast.systemtests.fixture.TestCluster;
+import io.holdfast.systemtests.fixture.TestSession;
+import java.net.InetSocketAddress;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+
+/** One session of a third-party initiator. Subclasses run the engine and report what its application sees. */
+abstract class StockEngine implements AutoCloseable {
+    private final BlockingQueue<ReceivedMessage> applicationMessages = new LinkedBlockingQueue<>();
+    private final List<ReceivedMessage> sessionMessages = new CopyOnWriteArrayList<>();
+    private final List<Boolean> logonStates = new CopyOnWriteArrayList<>();
+
+    /** Sends an application message whose {@code fields} start with tag 35. */
+    abstract void sendMessage(String fields);
+
+    @Override
+    public abstract void close();
+
+    void expectMessage(String fields) throws InterruptedException {
+        ReceivedMessage message = applicationMessages.poll(TestCluster.TIMEOUT.toSeconds(), TimeUnit.SECONDS);
+        assertThat(message).as("%s after %s", fields, sessionMessages).isNotNull();
+        message.assertFields(fields);
+    }
+
+    void expectResponse(String request, String responseFields) throws InterruptedException {
+        sendMessage(request);
+        expectMessage(responseFields);
+    }
+
+    void waitUntilLoggedOn(int logonCount) {
+        Polling.waitUntil(() -> Collections.frequency(logonStates, true) >= logonCount, TestCluster.TIMEOUT);
+        assertThat(Collections.frequency(logonStates, true))
+                .as("Logons in %s", sessionMessages)
+                .isEqualTo(logonCount);
+    }
+
+    /** Asserts that neither side has sent a session message of {@code msgTypes}. */
+    void assertNoSessionMessage(String... msgTypes) {
+        assertThat(sessionMessages).noneMatch(message -> List.of(msgTypes).contains(message.getValue(35)));
+    }
+
+    void assertNeverLoggedOut() {
+        assertThat(logonStates).containsExactly(true);
+    }
+
+    /** Takes an application message that has passed the engine's validation. */
+    protected void onApplicationMessage(String wireText) {
+        applicationMessages.add(ReceivedMessage.parseMessage(wireText));
+    }
+
+    /** Takes a session message of either direction. */
+    protected void onSessionMessage(String wireText) {
+        sessionMessages.add(ReceivedMessage.parseMessage(wireText));
+    }
+
+    protected void onLogonState(boolean isLoggedOn) {
+        logonStates.add(isLoggedOn);
+    }
+
+    /** Returns the settings file that both QuickFIX engines read. Its dictionary names are relative. */
+    static String formatSettings(TestSession session, InetSocketAddress address) {
+        String dictionarySettings = session.beginString().equals("FIXT.1.1")
+                ? "DefaultApplVerID=FIX.5.0SP2\nTransportDataDictionary=FIXT11.xml\nAppDataDictionary=FIX50SP2.xml"
+                : "DataDictionary=" + session.beginString().replace(".", "") + ".xml";
+        return """
+                [DEFAULT]
+                ConnectionType=initiator
+                ReconnectInterval=1
+                StartTime=00:00:00
+                EndTime=00:00:00
+                HeartBtInt=30
+                UseDataDictionary=Y
+                [SESSION]
+                BeginString=%s
+                SenderCompID=%s
+                TargetCompID=%s
+                SocketConnectHost=%s
+                SocketConnectPort=%d
+                %s
+                """.formatted(
+                        session.beginString(),
+                        session.senderCompId(),
+                        session.targetCompId(),
+                        address.getHostString(),
+                        address.getPort(),
+                        dictionarySettings);
+    }
+}

@@ -1,0 +1,2 @@
+/** Unmodified third-party FIX engines, with dictionary validation on, trading through failures. */
+package io.holdfast.systemtests.clients;
