@@ -130,9 +130,6 @@ final class RequestHandler {
     }
 
     private void handleQuery(Request request) {
-        if (request.refusal == Reason.EXPIRED) {
-            return;
-        }
         // A refusal of a status request would carry 39=8, which is false for a live order and no cheaper than the
         // truth.
         if (request.type == RequestType.STATUS) {

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.holdfast.engine.matching.TestReport.OrderState;
 import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.OrderRequestEncoder;
-import io.holdfast.protocol.sbe.Reason;
 import io.holdfast.protocol.sbe.ReportKind;
 import io.holdfast.protocol.sbe.RequestType;
 import io.holdfast.protocol.sbe.SelfTradePolicy;
@@ -175,7 +174,6 @@ class MatchingPropertiesTest {
             addActualReports(fixture.submitRequests(request));
             model.applyRequest(request, fixture.inboundSeqNum);
             while (request.type == RequestType.MASS_STATUS
-                    && request.refusal != Reason.EXPIRED
                     && actualReports.stream().noneMatch(TestReport::isLast)) {
                 assertThat(fixture.engine.hasBackgroundWork()).isTrue();
                 addActualReports(fixture.runBackgroundStep());

@@ -111,7 +111,7 @@ class MatchingRulesTest {
         assertRequest(createBuy(0, "a", 5, 100).withRefusal(Reason.EXPIRED), "a 8/8 EXPIRED");
         assertRequest(createBuy(0, "a", 5, 100), "a 8/8 DUPLICATE_CL_ORD_ID");
         assertRequest(createStatus(0, "a"), "a I/8 EXPIRED");
-        assertRequest(createStatus(0, "a").withRefusal(Reason.EXPIRED));
+        assertRequest(createStatus(0, "a").withRefusal(Reason.EXPIRED), "a I/8 EXPIRED");
     }
 
     @Test

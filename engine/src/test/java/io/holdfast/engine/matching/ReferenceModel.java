@@ -133,9 +133,6 @@ final class ReferenceModel {
     }
 
     private void answerQuery(TestRequest request, Order order) {
-        if (request.refusal == Reason.EXPIRED) {
-            return;
-        }
         if (request.type == RequestType.STATUS) {
             addAnswer(request, order, 'I', order == null ? Reason.UNKNOWN_ORDER : order.reason);
             return;

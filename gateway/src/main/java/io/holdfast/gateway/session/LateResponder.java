@@ -56,12 +56,14 @@ final class LateResponder {
         long requestNumber = queue.getHeadRequestNumber();
         boolean isCancel = type == RequestType.CANCEL || type == RequestType.MASS_CANCEL;
         boolean isCommitted = requestNumber != 0 && client.isCommitted(requestNumber);
-        if (!isCancel && requestNumber != 0 && !isCommitted) {
+        // A transmitted query is still answered: it uses up its inbound number, and a takeover may lose the reject.
+        boolean isQuery = type == RequestType.STATUS || type == RequestType.MASS_STATUS;
+        if (!isCancel && !isQuery && requestNumber != 0 && !isCommitted) {
             client.expire(requestNumber);
         }
         boolean mayHaveBeenSeen =
                 requestNumber != 0 || request.possDup() == Flag.TRUE || request.possResend() == Flag.TRUE;
-        if (type == RequestType.STATUS || type == RequestType.MASS_STATUS || !(isCancel || mayHaveBeenSeen)) {
+        if (isQuery || !(isCancel || mayHaveBeenSeen)) {
             return encodeUnavailableReject(epochNs);
         }
         if (!isCommitted) {
