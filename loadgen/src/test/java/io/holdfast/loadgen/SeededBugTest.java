@@ -1,0 +1,143 @@
+package io.holdfast.loadgen;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.holdfast.loadgen.check.ViolationKind;
+import io.holdfast.loadgen.mock.Message;
+import io.holdfast.loadgen.mock.MockSession;
+import io.holdfast.loadgen.mock.MockVenue.Bug;
+import io.holdfast.loadgen.options.Misbehavior;
+import java.util.function.BiConsumer;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Each kind of violation has a bug that changes one message of a correct venue, and the checker must name it. */
+class SeededBugTest {
+    private static final Predicate<Message> ACKNOWLEDGEMENT = hasExecType("0").and(report -> report.has(59, "1"));
+    private static final Predicate<Message> FILL = hasExecType("F").and(report -> report.has(59, "1"));
+    private static final Predicate<Message> STATUS = hasExecType("I").and(report -> report.has(39, "0"));
+    private static final Predicate<Message> REQUESTED_CANCEL = hasExecType("4").and(report -> report.get(41) != null);
+    private static final Predicate<Message> UNSOLICITED_CANCEL =
+            hasExecType("4").and(report -> report.get(41) == null);
+    private static final String UNUSED_EXEC_ID = "X1";
+
+    @ParameterizedTest
+    @EnumSource(ViolationKind.class)
+    void checkerReportsSeededBug(ViolationKind kind) {
+        SimulatedRun run = startRun(kind == ViolationKind.MISSING_CANCEL ? 0.02 : 0);
+        run.venue.bug = createBug(kind, run);
+
+        assertThat(run.finishRun().check().violationCounts()).containsKey(kind);
+        assertThat(run.venue.bug).as("the untriggered bug").isNull();
+    }
+
+    @Test
+    void checkerPassesSameRunWithoutBug() {
+        assertThat(startRun(0).finishRun().check().examples()).isEmpty();
+        assertThat(startRun(0.02).finishRun().check().examples()).isEmpty();
+    }
+
+    @Test
+    void checkerAcceptsTruthfulPendingNotice() {
+        SimulatedRun run = startRun(0);
+        run.venue.bug = prependReport(ACKNOWLEDGEMENT, ack -> ack.set(150, "A").set(39, "A"));
+
+        assertThat(run.finishRun().check().examples()).isEmpty();
+        assertThat(run.venue.bug).as("the untriggered change").isNull();
+    }
+
+    private static SimulatedRun startRun(double massRequestRatio) {
+        return new SimulatedRun(1)
+                .startBrokers(SimulatedRun.createOptions()
+                        .setMisbehavior(new Misbehavior(0, 0, 0, 0, 0, 0.05, massRequestRatio)));
+    }
+
+    private static Bug createBug(ViolationKind kind, SimulatedRun run) {
+        return switch (kind) {
+            case ORDER_LOST -> changeField(STATUS, 39, "8");
+            case DUPLICATE_OUTCOME -> prependReport(ACKNOWLEDGEMENT, ack -> ack);
+            case WRONG_DUPLICATE_HANDLING -> changeField(report -> report.has(103, "6"), 103, "99");
+            case DUPLICATE_EXEC_ID -> changeField(FILL, 17, "2");
+            case ILLEGAL_REPEAT ->
+                runAfterReport(
+                        FILL, (session, fill) -> session.sendMessage(fill.copy().set(97, "Y")));
+            case REQUEST_LOST -> dropReport(REQUESTED_CANCEL);
+            case RESPONSE_TIMEOUT ->
+                runAfterReport(ACKNOWLEDGEMENT, (_, _) -> {
+                    run.simulator.schedule(0, run.venueNode::pause);
+                    run.simulator.schedule(2_100_000_000L, run.venueNode::resume);
+                });
+            case FALSE_BUSINESS_REJECT ->
+                runAfterReport(
+                        ACKNOWLEDGEMENT,
+                        (session, ack) -> session.sendMessage(Message.ofType("j")
+                                .set(45, session.nextInboundSeqNum - 1)
+                                .set(379, ack.get(11))));
+            case WRONG_PENDING_NOTICE ->
+                prependReport(REQUESTED_CANCEL, cancel -> cancel.set(150, "6").set(14, 7777));
+            case UNFILLED_GAP ->
+                runAfterReport(FILL, (session, _) -> {
+                    session.nextSeqNum++;
+                    session.ignoresResendRequests = true;
+                });
+            case SEQUENCE_NUMBER_REUSED -> runAfterReport(FILL, (session, _) -> session.nextSeqNum--);
+            case REPORT_OUT_OF_ORDER -> prependReport(ACKNOWLEDGEMENT, ack -> ack.set(150, "F"));
+            case REQUEST_OUT_OF_ORDER -> new Bug(ACKNOWLEDGEMENT, (session, ack) -> session.deferredReport = ack);
+            case REPORT_MISMATCH -> changeField(FILL, 37, "0");
+            case WRONG_ARITHMETIC -> changeField(FILL, 151, "7777");
+            case LOGON_NUMBER_TOO_LOW ->
+                runAfterReport(FILL.and(report -> report.has(54, "1")), (session, _) -> {
+                    session.closeConnection();
+                    session.nextSeqNum = 2;
+                });
+            case RESENT_BODY_DIFFERS -> runAfterReport(FILL, (_, storedFill) -> storedFill.set(58, "changed"));
+            case REPORT_GAP_FILLED ->
+                runAfterReport(FILL, (session, _) -> session.storedMessages.remove(session.nextSeqNum - 1));
+            case STATUS_MISMATCH -> changeField(STATUS, 14, "1");
+            case SESSION_TIMED_OUT -> runAfterReport(FILL, (session, _) -> session.stalledUntilNs = Long.MAX_VALUE);
+            case LIMIT_PRICE_EXCEEDED -> changeField(FILL.and(fill -> fill.has(54, "1")), 31, "9000");
+            case TIME_IN_FORCE_IGNORED -> dropReport(UNSOLICITED_CANCEL.and(cancel -> "34".contains(cancel.get(59))));
+            case TRADE_MISMATCH -> changeField(FILL, 527, "0");
+            case UNEXPECTED_CANCEL ->
+                runAfterReport(
+                        ACKNOWLEDGEMENT,
+                        (session, ack) -> session.sendMessage(ack.copy()
+                                .set(17, UNUSED_EXEC_ID)
+                                .set(150, "4")
+                                .set(39, "4")
+                                .set(151, 0)));
+            case MISSING_CANCEL -> dropReport(UNSOLICITED_CANCEL.and(cancel -> cancel.has(59, "1")));
+            case DROP_COPY_INCOMPLETE -> dropReport(report -> report.has(797, "Y"));
+            case PROTOCOL_ERROR -> runAfterReport(FILL, (session, _) -> session.sendMessage(Message.ofType("3")));
+        };
+    }
+
+    private static Predicate<Message> hasExecType(String execType) {
+        return report -> report.has(150, execType) && !report.has(797, "Y");
+    }
+
+    private static Bug changeField(Predicate<Message> trigger, int tag, String value) {
+        return new Bug(trigger, (session, report) -> session.sendMessage(report.set(tag, value)));
+    }
+
+    private static Bug dropReport(Predicate<Message> trigger) {
+        return new Bug(trigger, (_, _) -> {});
+    }
+
+    private static Bug prependReport(Predicate<Message> trigger, UnaryOperator<Message> change) {
+        return new Bug(trigger, (session, report) -> {
+            session.sendMessage(change.apply(report.copy().set(17, UNUSED_EXEC_ID)));
+            session.sendMessage(report);
+        });
+    }
+
+    private static Bug runAfterReport(Predicate<Message> trigger, BiConsumer<MockSession, Message> action) {
+        return new Bug(trigger, (session, report) -> {
+            session.sendMessage(report);
+            action.accept(session, report);
+        });
+    }
+}
