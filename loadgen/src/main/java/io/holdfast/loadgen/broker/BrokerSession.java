@@ -71,8 +71,8 @@ final class BrokerSession implements SessionSocket.Listener, Trader.RequestQueue
         this.socket = new SessionSocket(context, this);
         this.outbound = new OutboundStream(plan, history, context);
         BrokerEntry entry = plan.entry();
-        InetSocketAddress primary = new InetSocketAddress(entry.host(), entry.port());
-        InetSocketAddress backup = new InetSocketAddress(entry.backupHost(), entry.backupPort());
+        InetSocketAddress primary = InetSocketAddress.createUnresolved(entry.host(), entry.port());
+        InetSocketAddress backup = InetSocketAddress.createUnresolved(entry.backupHost(), entry.backupPort());
         this.addresses = settings.useBackup() && !backup.equals(primary)
                 ? new InetSocketAddress[] {primary, backup}
                 : new InetSocketAddress[] {primary};
@@ -177,10 +177,10 @@ final class BrokerSession implements SessionSocket.Listener, Trader.RequestQueue
         }
     }
 
-    /** Makes at most one write. The session queues itself again if more output is ready. */
+    /** Makes one write, unless the output exceeds a buffer. The session queues itself again if more output is ready. */
     void flushOutput(long nowNs) {
         isDirty = false;
-        writeBatch(nowNs);
+        writeOutput(nowNs);
         if (socket.canWrite()) {
             scheduleFlush();
         }
@@ -347,7 +347,7 @@ final class BrokerSession implements SessionSocket.Listener, Trader.RequestQueue
         } else {
             sendMessage(EventType.SENT_LOGOUT, nowNs);
             context.encoder.readClock(context.environment.getClock());
-            writeBatch(nowNs);
+            writeOutput(nowNs);
             disconnect(DisconnectReason.LOGOUT_BY_VENUE, nowNs);
         }
     }
@@ -378,8 +378,10 @@ final class BrokerSession implements SessionSocket.Listener, Trader.RequestQueue
         }
     }
 
-    private void writeBatch(long nowNs) {
-        if (socket.canWrite() && outbound.hasOutput()) {
+    private void writeOutput(long nowNs) {
+        for (int count = 0;
+                count < SessionSocket.MAX_BUFFERS_PER_STEP && socket.canWrite() && outbound.hasOutput();
+                count++) {
             outbound.encodeBatch(context.encoder);
             socket.writeBatch(context.encoder.getBatch(), context.encoder.getBatchLength());
             lastSentNs = nowNs;

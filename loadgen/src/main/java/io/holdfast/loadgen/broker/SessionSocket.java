@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 final class SessionSocket implements ConnectionHandler {
     static final int UNLIMITED = Integer.MAX_VALUE;
 
+    /** Lets one busy session carry all the requests that a step can generate, in either direction. */
+    static final int MAX_BUFFERS_PER_STEP = 16;
+
     /** Receives the events of a socket. */
     interface Listener {
         void onConnected(long nowNs);
@@ -99,9 +102,17 @@ final class SessionSocket implements ConnectionHandler {
 
     @Override
     public void onReadable() {
+        int bufferCount = 1;
+        while (readInput() && bufferCount < MAX_BUFFERS_PER_STEP) {
+            bufferCount++;
+        }
+    }
+
+    /** Reads and dispatches once. Returns true if that filled the buffer, so that more input is likely. */
+    private boolean readInput() {
         Connection current = connection;
         if (current == null) {
-            return;
+            return false;
         }
         UnsafeBuffer buffer = context.readBuffer;
         int maxCount = Math.clamp(readBudget, 1, buffer.capacity() - partialFrameLength);
@@ -109,7 +120,7 @@ final class SessionSocket implements ConnectionHandler {
         long nowNs = context.getNowNs();
         if (readCount < 0) {
             listener.onConnectionLost(nowNs);
-            return;
+            return false;
         }
         if (readBudget != UNLIMITED) {
             setReadBudget(Math.max(0, readBudget - readCount));
@@ -123,6 +134,7 @@ final class SessionSocket implements ConnectionHandler {
         if (partialFrameLength > 0) {
             partialFrame.putBytes(0, buffer, offset, partialFrameLength);
         }
+        return limit == buffer.capacity();
     }
 
     /** Returns the offset of the first byte that is not part of a complete frame. */

@@ -108,7 +108,7 @@ final class MockExchange {
         int sign = order.terms.has(54, "1") ? 1 : -1;
         List<Order> counterparts = findOpenOrders(other -> other.terms.has(55, order.terms.get(55))
                 && !other.terms.has(54, order.terms.get(54))
-                && sign * Long.compare(order.getLimitPrice(), other.getLimitPrice()) >= 0);
+                && sign * (order.getLimitPrice() - other.getLimitPrice()) >= 0);
         if (order.terms.has(59, "4")
                 && counterparts.stream().mapToInt(Order::getLeavesQuantity).sum() < order.getLeavesQuantity()) {
             return;

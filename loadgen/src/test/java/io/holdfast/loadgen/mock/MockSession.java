@@ -57,7 +57,7 @@ public final class MockSession {
     }
 
     boolean usesConnection(Connection candidate) {
-        return connection == candidate;
+        return candidate.equals(connection);
     }
 
     void acceptLogon(Connection newConnection, Message logon) {

@@ -43,7 +43,7 @@ public final class MockVenue implements Agent {
         for (int port : ports) {
             environment
                     .getNetwork()
-                    .listen(new InetSocketAddress(HOST, port), connection -> new Reader(connection, port));
+                    .listen(InetSocketAddress.createUnresolved(HOST, port), connection -> new Reader(connection, port));
         }
     }
 
