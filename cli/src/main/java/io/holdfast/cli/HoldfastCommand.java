@@ -7,6 +7,7 @@ import io.holdfast.cli.admin.NodeAdminCommands;
 import io.holdfast.cli.admin.SessionsCommand;
 import io.holdfast.cli.admin.StatusCommand;
 import io.holdfast.cli.admin.VenueCommands;
+import io.holdfast.cli.bench.BenchCommand;
 import io.holdfast.cli.demo.DemoCommand;
 import io.holdfast.cli.load.CheckCommand;
 import io.holdfast.cli.load.LoadCommand;
@@ -44,6 +45,7 @@ public final class HoldfastCommand {
             StatusCommand.class,
             LoadCommand.class,
             CheckCommand.class,
+            BenchCommand.class,
             SessionsCommand.class,
             InstrumentsCommand.class,
             ApplyConfigCommand.class,

@@ -151,11 +151,11 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     public void pauseNode(NodeId node) {
-        getProcess(node).sendSignal("STOP");
+        findProcess(node).ifPresent(Signal.STOP::sendTo);
     }
 
     public void resumeNode(NodeId node) {
-        getProcess(node).sendSignal("CONT");
+        findProcess(node).ifPresent(Signal.CONT::sendTo);
     }
 
     /** Kills {@code node} and deletes its data directory, so that it next starts as a replacement. */

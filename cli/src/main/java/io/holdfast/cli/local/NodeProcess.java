@@ -58,26 +58,11 @@ record NodeProcess(Path directory, String name) {
         return readPid().flatMap(ProcessHandle::of).filter(this::isNodeProcess);
     }
 
-    /** Sends a signal such as {@code STOP}, if the node runs. The JDK itself can send only TERM and KILL. */
-    void sendSignal(String signalName) {
-        findProcess().ifPresent(process -> {
-            try {
-                new ProcessBuilder("/bin/sh", "-c", "kill -s " + signalName + " " + process.pid())
-                        .redirectError(ProcessBuilder.Redirect.DISCARD)
-                        .start()
-                        .onExit()
-                        .join();
-            } catch (IOException e) {
-                throw new UncheckedIOException("cannot signal " + name + ": " + e.getMessage(), e);
-            }
-        });
-    }
-
     /** Asks the node to shut down, also if it is paused, and returns its process. */
     Optional<ProcessHandle> requestShutdown() {
         Optional<ProcessHandle> process = findProcess();
         process.ifPresent(ProcessHandle::destroy);
-        sendSignal("CONT");
+        process.ifPresent(Signal.CONT::sendTo);
         return process;
     }
 

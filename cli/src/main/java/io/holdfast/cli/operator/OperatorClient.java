@@ -63,6 +63,10 @@ public final class OperatorClient implements AutoCloseable {
         return queryNodes(config.listNodes(), timeout);
     }
 
+    public ClusterStatus queryMatchers() {
+        return queryNodes(config.listNodes(NodeId.Kind.MATCHER), STATUS_TIMEOUT);
+    }
+
     public NodeId findLeader() {
         return waitForLeader(_ -> true, "there is no leader").node();
     }
@@ -180,10 +184,6 @@ public final class OperatorClient implements AutoCloseable {
                 .filter(condition)
                 .orElseThrow(() -> new CommandException(
                         CommandException.UNAVAILABLE, problems.isEmpty() ? failure : failure + ": " + problems));
-    }
-
-    private ClusterStatus queryMatchers() {
-        return queryNodes(config.listNodes(NodeId.Kind.MATCHER), STATUS_TIMEOUT);
     }
 
     private ClusterStatus queryNodes(List<NodeId> nodes, Duration timeout) {

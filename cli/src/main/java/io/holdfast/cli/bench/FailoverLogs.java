@@ -1,0 +1,65 @@
+package io.holdfast.cli.bench;
+
+import io.holdfast.cli.testbed.TemporaryCluster;
+import io.holdfast.platform.NodeId;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+import java.util.stream.LongStream;
+
+/** The lines that the nodes logged for the leader changes in a range of terms. */
+record FailoverLogs(List<MatchResult> elections, List<MatchResult> settlements) {
+    static final List<String> ELECTION_PHASES = List.of("detection", "agreement", "vote", "commit");
+
+    private static final Pattern ELECTION = Pattern.compile("leads term (?<term>\\d+): detection (?<detection>\\d+) us,"
+            + " agreement (?<agreement>\\d+) us, vote (?<vote>\\d+) us, first commit (?<commit>\\d+) us");
+    private static final Pattern SETTLEMENT = Pattern.compile("in term (?<term>\\d+): took_us=(?<took>\\d+)"
+            + " repoint_us=(?<repoint>\\d+) in_doubt=(?<doubt>\\d+) committed=(?<committed>\\d+)"
+            + " resubmitted=(?<resubmitted>\\d+) expired=(?<expired>\\d+)");
+
+    /** Reads the lines whose term is above {@code startTerm} and at most {@code endTerm}. */
+    static FailoverLogs read(TemporaryCluster cluster, long startTerm, long endTerm) {
+        return new FailoverLogs(
+                readLines(cluster, cluster.listMatchers(), ELECTION, startTerm, endTerm),
+                readLines(cluster, cluster.listGateways(), SETTLEMENT, startTerm, endTerm));
+    }
+
+    static long getValue(MatchResult line, String field) {
+        return Long.parseLong(line.group(field));
+    }
+
+    Optional<MatchResult> findElectionAfter(long term) {
+        return elections.stream().filter(line -> getValue(line, "term") > term).findFirst();
+    }
+
+    /** Returns each gateway's value of {@code field} for the failover that followed {@code election}. */
+    LongStream getGatewayValues(MatchResult election, String field) {
+        return settlements.stream()
+                .filter(line -> getValue(line, "term") == getValue(election, "term"))
+                .mapToLong(line -> getValue(line, field));
+    }
+
+    private static List<MatchResult> readLines(
+            TemporaryCluster cluster, List<NodeId> nodes, Pattern pattern, long startTerm, long endTerm) {
+        List<MatchResult> lines = new ArrayList<>();
+        for (NodeId node : nodes) {
+            try {
+                pattern.matcher(Files.readString(cluster.getNodes().getLogFile(node), StandardCharsets.ISO_8859_1))
+                        .results()
+                        .filter(line -> getValue(line, "term") > startTerm && getValue(line, "term") <= endTerm)
+                        .forEach(lines::add);
+            } catch (IOException e) {
+                throw new UncheckedIOException("cannot read the log of " + node + ": " + e, e);
+            }
+        }
+        lines.sort(Comparator.comparingLong(line -> getValue(line, "term")));
+        return lines;
+    }
+}

@@ -1,0 +1,59 @@
+package io.holdfast.cli.bench;
+
+import java.util.Arrays;
+import java.util.stream.DoubleStream;
+import org.jspecify.annotations.Nullable;
+
+/** The figures whose names share a prefix. Once the group is invalid, so is every figure that is added to it. */
+final class Figures {
+    private final Report report;
+    private final String prefix;
+    private boolean isValid = true;
+
+    Figures(Report report, String prefix) {
+        this.report = report;
+        this.prefix = prefix;
+    }
+
+    String getPrefix() {
+        return prefix;
+    }
+
+    Figures createGroup(String name) {
+        Figures group = new Figures(report, prefix + "." + name);
+        group.isValid = isValid;
+        return group;
+    }
+
+    void invalidate(String reason) {
+        isValid = false;
+        report.addProblem(prefix, reason);
+    }
+
+    void addFigure(String name, double value) {
+        addFigure(name, value, null);
+    }
+
+    void addFigure(String name, double value, @Nullable Target target) {
+        report.addFigure(prefix + "." + name, value, target, isValid);
+    }
+
+    /** Adds a count that explains a run, and so holds whether or not the run is valid. */
+    void addDiagnostic(String name, double value) {
+        report.addFigure(prefix + "." + name, value, null, true);
+    }
+
+    /** Adds nothing if {@code values} is empty. */
+    void addMedian(String name, DoubleStream values, @Nullable Target target) {
+        double[] sorted = values.toArray();
+        Arrays.sort(sorted);
+        if (sorted.length > 0) {
+            addFigure(name, (sorted[(sorted.length - 1) / 2] + sorted[sorted.length / 2]) / 2, target);
+        }
+    }
+
+    /** Adds nothing if {@code values} is empty. */
+    void addMaximum(String name, DoubleStream values, @Nullable Target target) {
+        values.max().ifPresent(maximum -> addFigure(name, maximum, target));
+    }
+}

@@ -1,0 +1,26 @@
+package io.holdfast.cli.bench;
+
+import java.util.Locale;
+import java.util.function.BiConsumer;
+
+/** The scenarios, by their names on the command line. Each gets a running cluster and leaves it running. */
+@SuppressWarnings("ImmutableEnumChecker")
+enum Scenario {
+    STEADY(LoadScenarios::runSteady),
+    FAILOVER(MatcherScenarios::runFailover);
+
+    private final BiConsumer<Bench, Figures> steps;
+
+    Scenario(BiConsumer<Bench, Figures> steps) {
+        this.steps = steps;
+    }
+
+    void runScenario(Bench bench, Figures figures) {
+        steps.accept(bench, figures);
+    }
+
+    @Override
+    public String toString() {
+        return name().toLowerCase(Locale.ROOT).replace('_', '-');
+    }
+}

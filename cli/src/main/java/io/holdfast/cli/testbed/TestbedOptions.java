@@ -1,0 +1,114 @@
+package io.holdfast.cli.testbed;
+
+import io.holdfast.cli.local.FreePorts;
+import io.holdfast.config.file.ClusterPlan;
+import io.holdfast.loadgen.options.LoadOptions;
+import java.nio.file.Path;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options that size a temporary cluster and its load. The constructor sets a command's defaults. */
+public final class TestbedOptions {
+    @Option(names = "--matchers", paramLabel = "N", description = "1, 3, 5 or 7.")
+    private int matcherCount = 5;
+
+    @Option(names = "--gateways", paramLabel = "N", description = "Number of gateways.")
+    private int gatewayCount;
+
+    @Option(names = "--sessions", paramLabel = "N", description = "Number of FIX sessions.")
+    private int sessionCount;
+
+    @Option(names = "--firms", paramLabel = "N", description = "Firms that share the sessions.")
+    private int firmCount;
+
+    @Option(names = "--symbols", paramLabel = "N", description = "Number of instruments.")
+    private int symbolCount;
+
+    @Option(names = "--resting", paramLabel = "N", description = "Orders to place before the load.")
+    private int restingOrderCount;
+
+    @Option(names = "--rate", paramLabel = "N", description = "New orders, cancels and replaces per second.")
+    private int rate;
+
+    @Option(names = "--seed", paramLabel = "N", description = "Seed of the workload and the faults.")
+    private long seed = 1;
+
+    @Option(names = "--threads", paramLabel = "N", description = "Broker event loops; 0 chooses by rate and cores.")
+    private int threadCount;
+
+    @Option(names = "--dir", paramLabel = "DIR", description = "Where to create the cluster's temporary directory.")
+    private Path parentDirectory = TemporaryCluster.getDefaultParentDirectory();
+
+    @Option(names = "--base-port", paramLabel = "PORT", description = "First of 500 ports; 0 finds free ones.")
+    private int basePort;
+
+    @Option(names = "--output", paramLabel = "DIR", description = "Save the node logs and the latency timeline here.")
+    private @Nullable Path outputDirectory;
+
+    @Option(names = "--keep", description = "Leave the cluster's directory on disk.")
+    private boolean keepsDirectory;
+
+    public TestbedOptions(
+            int gatewayCount, int sessionCount, int firmCount, int symbolCount, int restingOrderCount, int rate) {
+        this.gatewayCount = gatewayCount;
+        this.sessionCount = sessionCount;
+        this.firmCount = firmCount;
+        this.symbolCount = symbolCount;
+        this.restingOrderCount = restingOrderCount;
+        this.rate = rate;
+    }
+
+    /** Creates a cluster with default settings, and starts nothing. */
+    public TemporaryCluster createCluster() {
+        TemporaryCluster cluster = new TemporaryCluster(
+                parentDirectory,
+                new ClusterPlan(
+                        matcherCount,
+                        gatewayCount,
+                        sessionCount,
+                        Math.min(firmCount, sessionCount),
+                        symbolCount,
+                        basePort > 0 ? basePort : FreePorts.findBasePort()));
+        if (keepsDirectory) {
+            cluster.keepDirectory();
+        }
+        return cluster;
+    }
+
+    public LoadOptions.Builder planLoad(TemporaryCluster cluster) {
+        return LoadOptions.builder(cluster.readVenue())
+                .setRate(rate)
+                .setRestingOrderCount(restingOrderCount)
+                .setSeed(seed)
+                .setThreadCount(threadCount);
+    }
+
+    public int getRate() {
+        return rate;
+    }
+
+    public int getRestingOrderCount() {
+        return restingOrderCount;
+    }
+
+    public long getSeed() {
+        return seed;
+    }
+
+    public Optional<Path> findOutputDirectory() {
+        return Optional.ofNullable(outputDirectory);
+    }
+
+    public String describeSize() {
+        return "%d matchers, %d gateways, %d sessions, %d symbols, %d resting orders, %d requests/s, %d cores"
+                .formatted(
+                        matcherCount,
+                        gatewayCount,
+                        sessionCount,
+                        symbolCount,
+                        restingOrderCount,
+                        rate,
+                        Runtime.getRuntime().availableProcessors());
+    }
+}
