@@ -96,7 +96,7 @@ public final class FixSession {
             inbound.queueHandled(logon.seqNum());
             inbound.startRecovery(logon.seqNum(), nowNs);
             // Tag 789 in the reply is itself the request for a resend.
-            if (logon.nextExpectedSeqNum() == 0) {
+            if (!messages.repliesWithNextExpectedSeqNum(logon)) {
                 messages.sendResendRequest(inbound.getNextSeqNum());
             }
         }

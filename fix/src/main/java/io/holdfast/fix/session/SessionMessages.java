@@ -30,6 +30,11 @@ final class SessionMessages {
         this.version = version;
     }
 
+    /** FIX 4.2 does not define tag 789, and an engine that sends it there still rejects it in the reply. */
+    boolean repliesWithNextExpectedSeqNum(LogonRequest logon) {
+        return logon.nextExpectedSeqNum() != 0 && version != FixVersion.FIX_4_2;
+    }
+
     void sendLogon(LogonRequest logon, long nextInboundSeqNum) {
         FixWriter writer = host.beginMessage(MsgTypes.LOGON);
         writer.putLong(Tags.ENCRYPT_METHOD, 0);
@@ -37,7 +42,7 @@ final class SessionMessages {
         if (logon.reset()) {
             writer.putFlag(Tags.RESET_SEQ_NUM_FLAG, true);
         }
-        if (logon.nextExpectedSeqNum() != 0) {
+        if (repliesWithNextExpectedSeqNum(logon)) {
             writer.putLong(Tags.NEXT_EXPECTED_MSG_SEQ_NUM, nextInboundSeqNum);
         }
         if (version == FixVersion.FIX_5_0_SP2) {
