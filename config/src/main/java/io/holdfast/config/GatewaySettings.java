@@ -7,7 +7,7 @@ import java.time.Duration;
  *
  * @param logonTimeout how long a new connection may take to send its Logon
  * @param maxPendingLogons how many connections may be open without a Logon
- * @param maxFailedLogonsPerMinute how many Logons of one remote host may fail in a minute
+ * @param maxFailedLogonsPerMinute how many Logons of one session from one remote host may fail in a minute
  * @param sendingTimeTolerance how far SendingTime(52) may differ from the gateway's clock
  * @param slowReaderTimeout how long a broker's socket may accept nothing while output waits
  */

@@ -22,9 +22,10 @@ import quickfix.SocketInitiator;
 final class QuickFixJavaEngine extends StockEngine {
     private final SocketInitiator initiator;
 
-    QuickFixJavaEngine(TestSession session, InetSocketAddress address) throws ConfigError {
+    /** Starts the engine with {@code extraSettings}, which are lines of its settings file. */
+    QuickFixJavaEngine(TestSession session, InetSocketAddress address, String extraSettings) throws ConfigError {
         SessionSettings settings = new SessionSettings(
-                new ByteArrayInputStream(formatSettings(session, address).getBytes(ISO_8859_1)));
+                new ByteArrayInputStream((formatSettings(session, address) + extraSettings).getBytes(ISO_8859_1)));
         initiator = new SocketInitiator(
                 new Application(session),
                 new MemoryStoreFactory(),

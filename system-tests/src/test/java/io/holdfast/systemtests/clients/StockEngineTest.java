@@ -24,6 +24,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Execution(ExecutionMode.SAME_THREAD)
 class StockEngineTest {
@@ -64,9 +66,34 @@ class StockEngineTest {
         cluster.startAllNodes();
     }
 
-    @Test
-    void quickFixJavaTradesThroughFailures() throws Exception {
-        tradeThroughFailures(QuickFixJavaEngine::new);
+    @ParameterizedTest
+    @ValueSource(strings = {"EnableNextExpectedMsgSeqNum=N", "EnableNextExpectedMsgSeqNum=Y"})
+    void quickFixJavaTradesThroughFailures(String setting) throws Exception {
+        tradeThroughFailures((session, address) -> new QuickFixJavaEngine(session, address, setting));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"EnableNextExpectedMsgSeqNum=N", "EnableNextExpectedMsgSeqNum=Y"})
+    void quickFixJavaMovesToBackupAddressWithoutReset(String setting) throws Exception {
+        InetSocketAddress backup = cluster.getFixAddress(1);
+        String settings = "SocketConnectHost1=%s\nSocketConnectPort1=%d\n%s"
+                .formatted(backup.getHostString(), backup.getPort(), setting);
+        TestSession session = cluster.addSession();
+        StockEngine engine = new QuickFixJavaEngine(session, cluster.getFixAddress(0), settings);
+        Broker broker = new Broker(engine, cluster.allocateSymbol(), false);
+        brokers.add(broker);
+        engine.waitUntilLoggedOn(1);
+        engine.expectResponse(formatBuy("A", broker.symbol(), 100, "5"), "150=0");
+        TestCluster.waitUntil(
+                "the watermark", () -> cluster.findSession(session).backlogCount() == 0);
+
+        cluster.getNodes().killNode(NodeId.ofGateway(0));
+        sellToBroker(broker, "S");
+
+        engine.waitUntilLoggedOn(2);
+        engine.expectMessage("150=F|11=A|14=10");
+        engine.expectResponse(formatCancel("A2", "A", broker.symbol()), "150=4|14=10");
+        engine.assertNoSessionMessage("3", "5");
     }
 
     @Test
