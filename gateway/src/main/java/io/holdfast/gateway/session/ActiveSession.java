@@ -220,6 +220,7 @@ public final class ActiveSession implements SocketListener, SessionHost {
 
     @Override
     public void onMessage(FixMessage message, int offset, int length) {
+        delivery.onBrokerMessage();
         protocol.onMessage(message, offset, length, context.getNowNs(), context.getEpochNs());
         if (!protocol.canAcceptMessage() || context.client.getLeaderLink() == null) {
             scheduler.scheduleWork(this);

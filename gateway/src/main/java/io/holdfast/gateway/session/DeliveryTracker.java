@@ -11,6 +11,7 @@ final class DeliveryTracker {
     private final LogonGrant grant;
     private final long logonNs;
     private boolean hasGap;
+    private boolean hasBrokerResponded;
     private long writtenReportIndex;
 
     DeliveryTracker(LogonGrant grant, long nowNs) {
@@ -21,7 +22,12 @@ final class DeliveryTracker {
     }
 
     long getDeliveredReportIndex() {
-        return hasGap ? grant.deliveredReportIndex() : writtenReportIndex;
+        return hasGap || !hasBrokerResponded ? grant.deliveredReportIndex() : writtenReportIndex;
+    }
+
+    /** Until a message follows its Logon, the broker may have given up on the reply, and would then reset again. */
+    void onBrokerMessage() {
+        hasBrokerResponded = true;
     }
 
     void onWritten(long reportIndex) {
