@@ -1,0 +1,46 @@
+# The deterministic simulation
+
+## Problem
+
+The promises depend on how crashes, lost writes and elections interleave with a protocol that spans broker, gateway and
+matchers. A test on real processes tries a few dozen interleavings a minute and cannot repeat one.
+
+## Design
+
+| question | options | choice |
+| --- | --- | --- |
+| The log | The starting design had a model of the log. Our Raft is single-threaded, so it can run as it is. | The real log. It adds the recovery gate, snapshot installs and torn log files. |
+| Which faults per seed | All types in every seed, or a random subset. | A subset of 2, 4, 8 or all. A small subset repeats one fault into its own recovery, which a mix of 35 types rarely does. |
+| Planting bugs | Switches in production code, decorators, or class transformation. | A class loader replaces one call with the JDK's ClassFile API. A decorator can skip an fsync, but cannot reach the resubmission. |
+| Observing nodes | Listeners, or what an operator sees. | Log statements and metrics. Each counts as a path reached, and an error line fails the run. |
+| Cost | The production failure timeout of 10 ms means a heartbeat every 2 ms. | One seed in six uses it; the others use 25 or 50 ms. 20,000 seeds took 39 ms of CPU each, and 51 ms after longer faults were added. The profile is flat: no method has over 6%. |
+
+## Bugs found
+
+The seeds belong to the schedule of that time; a change to the schedule or to any node changes what a seed does.
+
+| seed | symptom | cause | fix |
+| --- | --- | --- | --- |
+| 1 | An order expired that was never acknowledged; 56 numbers were gap-filled. | The close of the day reclaimed every report that had been written to a socket, but this broker had not read them. | A closed day stays until the next close. The store holds two days instead of one. An acknowledged frontier would need a TestRequest per session. |
+| 5 | A request had no response. | A 43=Y request with a known ClOrdID was ignored as a repeat, though its MsgSeqNum had never been applied. | It is refused as a duplicate. |
+| 8, 2754 | A pending notice had 151=0 for an open order. | The gateway loaded a session's older orders 500 ms after the Logon. | It loads them at once. Seed 2754 hit the remaining window, 7 ms after the Logon. Closing it would delay each Logon reply by the load, an estimated 2 s at the venue's size, so it is a stated limit, and the checker allows exactly that notice. |
+| 55 | The leader closed a gateway's link for ever. | A batch of 18 KB did not fit in the simulated log's 8 KiB entries. Production sizes were not affected. | The batch length is a parameter. |
+| 755 | A status request had no response. | Its expiry marker used up the inbound number without a report, and a takeover lost the record of its BusinessMessageReject. | A transmitted query is never expired. |
+| 5783, 18772 | A fill and a cancel were lost across a reset. | The reports followed the reply to a reset Logon that the broker had given up on. They counted as written, so its second reset waived them. | Reports count as delivered only once the broker has sent a message after its Logon. |
+
+Three failures were the checker's: self-trade prevention spans a firm (seed 9), a rejected status request may still be
+answered (86), and a drop copy's ClOrdIDs link to nothing (142). One was the simulator's: it sends no zero-window probes,
+so a broker with a full socket notices a rebooted gateway only by its heartbeat timeout (32, with HeartBtInt=30). The
+seeds now use at most 5 s.
+
+## What the planted bugs showed
+
+- Blind resubmission alone changes nothing that a broker sees: the state machine also deduplicates by inbound MsgSeqNum.
+  The test shows that each defect alone is harmless, and that both together give duplicate outcomes.
+- A skipped journal fsync shows first as a takeover on an intact disk or as a repeated report, not as a reused number:
+  it loses marks too, so the gateway counts as having an old disk.
+
+## What stays open
+
+The old gateway disk that no mark detects (sequence-numbers.md) has no sound fix inside the venue: during an outage
+nothing but that disk knows what was sent. The schedule reads the mark from the journal and skips exactly those images.

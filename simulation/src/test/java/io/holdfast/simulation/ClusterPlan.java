@@ -1,0 +1,99 @@
+package io.holdfast.simulation;
+
+import io.holdfast.config.BrokerEntry;
+import io.holdfast.config.ClusterConfig;
+import io.holdfast.config.GatewayConfig;
+import io.holdfast.config.GatewaySettings;
+import io.holdfast.config.InstrumentDefinition;
+import io.holdfast.config.MatcherConfig;
+import io.holdfast.config.MatcherSettings;
+import io.holdfast.config.PasswordHash;
+import io.holdfast.config.Secret;
+import io.holdfast.config.SessionDefinition;
+import io.holdfast.loadgen.options.VenueDescription;
+import io.holdfast.matcher.MatcherOptions;
+import io.holdfast.platform.NodeId;
+import io.holdfast.platform.simulation.Simulator;
+import io.holdfast.protocol.Messages;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+
+/**
+ * The nodes of one simulated cluster and their sizes.
+ *
+ * @param maxInFlightCount the limit on each gateway's uncommitted requests
+ */
+record ClusterPlan(
+        ClusterConfig config, Simulator.Options machines, MatcherOptions matcherOptions, int maxInFlightCount) {
+    private static final String HOST = ClusterConfig.LOOPBACK_HOST;
+    private static final String VENUE_COMP_ID = "VENUE";
+    private static final Secret PASSWORD = new Secret("password");
+    private static final PasswordHash PASSWORD_HASH =
+            PasswordHash.hashPassword(PASSWORD.text(), new SplittableRandom(1));
+
+    /** Creates a configuration without sessions or instruments. */
+    static ClusterConfig createConfig(
+            int matcherCount, int gatewayCount, MatcherSettings matcherSettings, GatewaySettings gatewaySettings) {
+        return new ClusterConfig(
+                "simulation",
+                new Secret("secret"),
+                IntStream.range(0, matcherCount)
+                        .mapToObj(index -> new MatcherConfig(HOST, 100 + index, 0))
+                        .toList(),
+                IntStream.range(0, gatewayCount)
+                        .mapToObj(index -> new GatewayConfig(HOST, 200 + index, 300 + index, 0))
+                        .toList(),
+                matcherSettings,
+                gatewaySettings,
+                List.of(),
+                List.of());
+    }
+
+    /** Creates a session without policies. Sessions alternate between two firms. */
+    static SessionDefinition createSession(int index) {
+        return new SessionDefinition("S" + index, VENUE_COMP_ID, "F" + index % 2, PASSWORD_HASH);
+    }
+
+    static List<InstrumentDefinition> createInstruments(int count) {
+        return IntStream.range(0, count)
+                .mapToObj(index -> new InstrumentDefinition("SYM" + index, Messages.PRICE_SCALE / 100, 1))
+                .toList();
+    }
+
+    /** Spreads the sessions over the gateways round-robin. The next gateway is a session's backup. */
+    VenueDescription createVenue() {
+        List<BrokerEntry> brokers = IntStream.range(0, config.sessions().size())
+                .mapToObj(this::createBroker)
+                .toList();
+        return VenueDescription.of(brokers, config.instruments(), config.sessions());
+    }
+
+    int getPrimaryGatewayIndex(String senderCompId) {
+        return config.sessions().stream()
+                        .map(SessionDefinition::senderCompId)
+                        .toList()
+                        .indexOf(senderCompId)
+                % config.gateways().size();
+    }
+
+    long getSequenceLease() {
+        return config.matcherSettings().sequenceLease();
+    }
+
+    private BrokerEntry createBroker(int index) {
+        SessionDefinition session = config.sessions().get(index);
+        int gatewayCount = config.gateways().size();
+        return new BrokerEntry(
+                session.senderCompId(),
+                VENUE_COMP_ID,
+                session.firm(),
+                NodeId.ofGateway(index % gatewayCount).toString(),
+                HOST,
+                config.gateways().get(index % gatewayCount).fixPort(),
+                HOST,
+                config.gateways().get((index + 1) % gatewayCount).fixPort(),
+                session.username(),
+                PASSWORD);
+    }
+}

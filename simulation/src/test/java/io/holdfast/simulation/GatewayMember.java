@@ -1,0 +1,41 @@
+package io.holdfast.simulation;
+
+import io.holdfast.gateway.GatewayNode;
+import io.holdfast.platform.Agent;
+import io.holdfast.platform.Environment;
+import io.holdfast.platform.NodeId;
+import io.holdfast.platform.simulation.Simulator;
+import io.holdfast.protocol.Messages;
+import java.util.ArrayList;
+import java.util.List;
+
+/** A machine that runs a {@link GatewayNode}. */
+final class GatewayMember extends ClusterMember {
+    /** When its disk was replaced or damaged, on the brokers' clock. */
+    final List<Long> diskLossTimesNs = new ArrayList<>();
+
+    private GatewayNode gateway;
+
+    GatewayMember(int index, ClusterPlan plan, Simulator simulator, RunReport report) {
+        super(NodeId.ofGateway(index), plan, simulator, report);
+    }
+
+    GatewayNode getGateway() {
+        return gateway;
+    }
+
+    @Override
+    Agent createAgent(Environment environment) {
+        int maxBatchLength = Math.min(
+                Messages.MAX_BATCH_LENGTH,
+                plan.matcherOptions().logSizes().maxEntryLength() - Messages.LENGTH_PREFIX_SIZE);
+        gateway = new GatewayNode(plan.config(), id.index(), environment, plan.maxInFlightCount(), maxBatchLength);
+        addMetrics(gateway.getMetrics());
+        return gateway;
+    }
+
+    @Override
+    void requestShutdown(Runnable onDone) {
+        gateway.requestShutdown(onDone);
+    }
+}

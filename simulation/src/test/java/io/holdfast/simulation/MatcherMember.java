@@ -1,0 +1,58 @@
+package io.holdfast.simulation;
+
+import io.holdfast.consensus.ReplicatedLog;
+import io.holdfast.consensus.StateMachine;
+import io.holdfast.consensus.raft.RaftConfig;
+import io.holdfast.consensus.raft.RaftLog;
+import io.holdfast.matcher.MatcherNode;
+import io.holdfast.platform.Agent;
+import io.holdfast.platform.Environment;
+import io.holdfast.platform.NodeId;
+import io.holdfast.platform.link.Transport;
+import io.holdfast.platform.simulation.Simulator;
+import io.holdfast.protocol.sbe.NodeState;
+import org.agrona.collections.Long2LongHashMap;
+
+/** A machine that runs a {@link MatcherNode} on the Raft log. */
+final class MatcherMember extends ClusterMember {
+    private final Long2LongHashMap entryHashes;
+    private MatcherNode matcher;
+    private ReplicatedLog log;
+    private ObservedStateMachine stateMachine;
+
+    MatcherMember(int index, ClusterPlan plan, Simulator simulator, RunReport report, Long2LongHashMap entryHashes) {
+        super(NodeId.ofMatcher(index), plan, simulator, report);
+        this.entryHashes = entryHashes;
+    }
+
+    ReplicatedLog getLog() {
+        return log;
+    }
+
+    ObservedStateMachine getStateMachine() {
+        return stateMachine;
+    }
+
+    boolean isServing() {
+        return hasState(NodeState.FOLLOWER) || hasState(NodeState.LEADER);
+    }
+
+    @Override
+    Agent createAgent(Environment environment) {
+        matcher = new MatcherNode(plan.config(), id.index(), environment, plan.matcherOptions(), this::createLog);
+        addMetrics(matcher.getMetrics());
+        return matcher;
+    }
+
+    @Override
+    void requestShutdown(Runnable onDone) {
+        matcher.requestShutdown(onDone);
+    }
+
+    private ReplicatedLog createLog(
+            RaftConfig config, Environment environment, Transport transport, StateMachine target) {
+        stateMachine = new ObservedStateMachine(target, entryHashes);
+        log = new RaftLog(config, environment, transport, stateMachine);
+        return log;
+    }
+}

@@ -1,0 +1,62 @@
+package io.holdfast.simulation;
+
+import io.holdfast.platform.simulation.Simulator;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+
+/** The failures and counts of one run, and its trace if one is printed. */
+final class RunReport {
+    private static final int MAX_FAILURE_COUNT = 8;
+
+    private final List<String> failures = new ArrayList<>();
+    private final SortedMap<String, Long> counts = new TreeMap<>();
+    private final Simulator simulator;
+    private final boolean printsTrace;
+    private String nodeName = "";
+
+    RunReport(Simulator simulator, boolean printsTrace) {
+        this.simulator = simulator;
+        this.printsTrace = printsTrace;
+    }
+
+    List<String> getFailures() {
+        return List.copyOf(failures);
+    }
+
+    SortedMap<String, Long> getCounts() {
+        return counts;
+    }
+
+    long getCount(String name) {
+        return counts.getOrDefault(name, 0L);
+    }
+
+    void addFailure(String description) {
+        printTrace(() -> "FAILURE " + description);
+        if (failures.size() < MAX_FAILURE_COUNT) {
+            failures.add(description);
+        }
+    }
+
+    void addCount(String name, long amount) {
+        counts.merge(name, amount, Long::sum);
+    }
+
+    /** Names the node whose code runs from now on. */
+    void setNodeName(String name) {
+        nodeName = name;
+    }
+
+    String getNodeName() {
+        return nodeName;
+    }
+
+    void printTrace(Supplier<String> line) {
+        if (printsTrace) {
+            System.out.printf("%11.6f %s%n", simulator.getNowNs() / 1e9, line.get());
+        }
+    }
+}

@@ -1,0 +1,164 @@
+package io.holdfast.simulation;
+
+import io.holdfast.config.ClusterConfig;
+import io.holdfast.config.GatewaySettings;
+import io.holdfast.config.MatcherSettings;
+import io.holdfast.config.SessionDefinition;
+import io.holdfast.config.SessionLimits;
+import io.holdfast.config.TradingDay;
+import io.holdfast.consensus.raft.RaftConfig;
+import io.holdfast.loadgen.options.AuditSettings;
+import io.holdfast.loadgen.options.LoadOptions;
+import io.holdfast.loadgen.options.Misbehavior;
+import io.holdfast.loadgen.options.SessionSettings;
+import io.holdfast.loadgen.options.TrafficShape;
+import io.holdfast.matcher.MatcherOptions;
+import io.holdfast.platform.simulation.SimulatedNode;
+import io.holdfast.platform.simulation.Simulator;
+import io.holdfast.protocol.sbe.SelfTradePolicy;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.LocalTime;
+import java.time.ZoneOffset;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+
+/** Draws the cluster and the workload of one seed. */
+final class SeedPlanner {
+    /** The values that a draw returns are listed by frequency. */
+    private static final List<Integer> MATCHER_COUNTS = List.of(1, 3, 3, 3, 3, 5, 5, 5);
+
+    private static final List<Integer> FAILURE_TIMEOUTS_MS = List.of(10, 25, 50, 50, 50, 50);
+    private static final List<Long> SEQUENCE_LEASES = List.of(64L, 256L, 4096L, 1L << 22);
+    private static final Duration PROGRESS_TIMEOUT = Duration.ofSeconds(20);
+
+    private final RandomGenerator random;
+    private final Duration loadDuration;
+    private final boolean closesDay;
+
+    SeedPlanner(RandomGenerator random) {
+        this.random = random;
+        loadDuration = Duration.ofMillis(random.nextInt(1500, random.nextInt(3) == 0 ? 20_000 : 8000));
+        closesDay = random.nextInt(8) == 0;
+    }
+
+    ClusterPlan createClusterPlan() {
+        GatewaySettings defaults = GatewaySettings.DEFAULT;
+        GatewaySettings gatewaySettings = new GatewaySettings(
+                defaults.logonTimeout(),
+                defaults.maxPendingLogons(),
+                defaults.maxFailedLogonsPerMinute(),
+                defaults.sendingTimeTolerance(),
+                drawValue(List.of(Duration.ofSeconds(1), defaults.slowReaderTimeout())));
+        ClusterConfig config = ClusterPlan.createConfig(
+                        drawValue(MATCHER_COUNTS),
+                        drawValue(List.of(1, 2, 2, 3)),
+                        createMatcherSettings(),
+                        gatewaySettings)
+                .withDefinitions(
+                        IntStream.range(0, random.nextInt(1, 7))
+                                .mapToObj(this::createSession)
+                                .toList(),
+                        ClusterPlan.createInstruments(random.nextInt(1, 4)));
+        return new ClusterPlan(config, createMachines(), createMatcherOptions(), 256);
+    }
+
+    LoadOptions createLoad(ClusterPlan plan) {
+        SessionSettings sessions = new SessionSettings(
+                drawValue(List.of(1, 1, 2, 5)),
+                /* useBackup= */ random.nextInt(3) > 0,
+                Duration.ofMillis(drawValue(List.of(0, 300, 1500))),
+                /* nextExpectedRatio= */ 0.4,
+                /* gapFillRatio= */ 0.25);
+        // The close of the day frees ClOrdIDs, so a duplicate would be a new order.
+        Misbehavior misbehavior = new Misbehavior(
+                /* slowReaderCount= */ drawOneIn(6),
+                /* nonReaderCount= */ drawOneIn(10),
+                /* resendRequesterCount= */ drawOneIn(6),
+                /* disconnectsPerSecond= */ drawOneIn(3) * random.nextDouble(2),
+                /* resetsPerSecond= */ drawOneIn(4) * random.nextDouble(4),
+                /* duplicateRatio= */ closesDay ? 0 : 0.03,
+                /* massRequestRatio= */ drawOneIn(2) * 0.03);
+        return LoadOptions.builder(plan.createVenue())
+                .setSeed(random.nextLong())
+                .setRate(drawValue(List.of(10, 30, 30, 60, 60, 60, 150, 500)))
+                .setWarmUp(Duration.ZERO)
+                .setDuration(loadDuration)
+                .setRestingOrderCount(drawValue(List.of(0, 0, 20, 300)))
+                .setTraffic(new TrafficShape(drawValue(List.of(1, 4, 30)), 0, 0))
+                .setSessions(sessions)
+                .setMisbehavior(misbehavior)
+                .setAudit(new AuditSettings(1, Integer.MAX_VALUE, PROGRESS_TIMEOUT))
+                .build();
+    }
+
+    private MatcherSettings createMatcherSettings() {
+        Instant closeTime =
+                Instant.EPOCH.plusNanos(SimulatedNode.START_EPOCH_NS + random.nextLong(loadDuration.toNanos()));
+        return new MatcherSettings(
+                drawValue(SEQUENCE_LEASES),
+                MatcherSettings.DEFAULT.gatewayLostTimeout(),
+                Duration.ofMillis(drawValue(FAILURE_TIMEOUTS_MS)),
+                MatcherSettings.DEFAULT.snapshotThresholdBytes(),
+                closesDay ? new TradingDay(LocalTime.ofInstant(closeTime, ZoneOffset.UTC), ZoneOffset.UTC) : null);
+    }
+
+    /** A slow snapshot install lasts long enough for a fault to interrupt it. */
+    private MatcherOptions createMatcherOptions() {
+        MatcherOptions small = MatcherOptions.createForSimulation();
+        RaftConfig.Sizes sizes = small.logSizes();
+        return new MatcherOptions(
+                small.engineConfig(),
+                new RaftConfig.Sizes(
+                        sizes.maxEntryLength(),
+                        sizes.cacheBytes(),
+                        sizes.segmentBytes(),
+                        sizes.snapshotThresholdBytes(),
+                        drawValue(List.of(1L << 20, sizes.snapshotBytesPerSecond()))),
+                small.linkOptions(),
+                small.deliveryLimits());
+    }
+
+    private Simulator.Options createMachines() {
+        Simulator.Options defaults = Simulator.Options.DEFAULT;
+        return new Simulator.Options(
+                new Simulator.Delay(30_000, drawValue(List.of(100_000L, 200_000L, 2_000_000L))),
+                new Simulator.Delay(100_000, drawValue(List.of(200_000L, 500_000L, 3_000_000L))),
+                defaults.iterationDelay(),
+                drawValue(List.of(4096, 16_384, defaults.socketBufferBytes())),
+                drawValue(List.of(0.0, defaults.shortTransferProbability())));
+    }
+
+    /** The first session always trades. */
+    private SessionDefinition createSession(int index) {
+        SessionDefinition plain = ClusterPlan.createSession(index);
+        return new SessionDefinition(
+                plain.senderCompId(),
+                plain.targetCompId(),
+                plain.firm(),
+                plain.username(),
+                plain.passwordHash(),
+                plain.fixVersion(),
+                /* enabled= */ true,
+                /* dropCopy= */ index > 0 && random.nextInt(6) == 0,
+                /* cancelOnDisconnect= */ random.nextInt(3) == 0,
+                /* resetAtEndOfDay= */ false,
+                random.nextInt(4) > 0
+                        ? SelfTradePolicy.ALLOW
+                        : drawValue(List.of(
+                                SelfTradePolicy.CANCEL_INCOMING,
+                                SelfTradePolicy.CANCEL_RESTING,
+                                SelfTradePolicy.CANCEL_BOTH)),
+                random.nextInt(5) > 0 ? SessionLimits.NONE : new SessionLimits(20, 40, 30, 0, 0));
+    }
+
+    /** Returns 1 with probability {@code 1 / bound}, and otherwise 0. */
+    private int drawOneIn(int bound) {
+        return random.nextInt(bound) == 0 ? 1 : 0;
+    }
+
+    private <T> T drawValue(List<T> values) {
+        return values.get(random.nextInt(values.size()));
+    }
+}

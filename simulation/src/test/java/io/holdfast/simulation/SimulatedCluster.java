@@ -1,0 +1,114 @@
+package io.holdfast.simulation;
+
+import static io.holdfast.simulation.Durations.MILLISECOND_NS;
+import static io.holdfast.simulation.Durations.SECOND_NS;
+
+import io.holdfast.platform.simulation.Simulator;
+import io.holdfast.protocol.sbe.NodeState;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
+import org.agrona.collections.Long2LongHashMap;
+
+/** The matchers and gateways of one run. */
+final class SimulatedCluster {
+    private static final long RECOVERY_TIMEOUT_NS = 20 * SECOND_NS;
+    private static final long POLL_INTERVAL_NS = 5 * MILLISECOND_NS;
+
+    final List<MatcherMember> matchers = new ArrayList<>();
+    final List<GatewayMember> gateways = new ArrayList<>();
+    final List<ClusterMember> members = new ArrayList<>();
+
+    private final Simulator simulator;
+    private final RunReport report;
+
+    SimulatedCluster(ClusterPlan plan, Simulator simulator, RunReport report) {
+        this.simulator = simulator;
+        this.report = report;
+        Long2LongHashMap entryHashes = new Long2LongHashMap(0);
+        for (int index = 0; index < plan.config().matchers().size(); index++) {
+            matchers.add(new MatcherMember(index, plan, simulator, report, entryHashes));
+        }
+        for (int index = 0; index < plan.config().gateways().size(); index++) {
+            gateways.add(new GatewayMember(index, plan, simulator, report));
+        }
+        members.addAll(matchers);
+        members.addAll(gateways);
+    }
+
+    Optional<MatcherMember> findLeader() {
+        return matchers.stream()
+                .filter(matcher -> matcher.hasState(NodeState.LEADER))
+                .max(Comparator.comparingLong(matcher -> matcher.getLog().getTerm()));
+    }
+
+    /** Ends every fault that can be ended, and starts every node. */
+    void repairAll() {
+        simulator.getNetwork().healAll();
+        for (ClusterMember member : members) {
+            member.node.resume();
+            member.node.getDisk().setExtraLatencyNs(0);
+            member.node.getDisk().setFull(false);
+            member.startIfStopped();
+        }
+    }
+
+    void waitUntilLive() {
+        waitUntil(
+                "the cluster is live",
+                () -> findLeader().isPresent()
+                        && matchers.stream().allMatch(MatcherMember::isServing)
+                        && gateways.stream().allMatch(gateway -> gateway.hasState(NodeState.READY)));
+    }
+
+    /** Runs the simulation until {@code condition} holds, and throws AssertionError if it takes too long. */
+    void waitUntil(String description, BooleanSupplier condition) {
+        waitUntil(description, condition, RECOVERY_TIMEOUT_NS);
+    }
+
+    void waitUntil(String description, BooleanSupplier condition, long timeoutNs) {
+        long deadlineNs = simulator.getNowNs() + timeoutNs;
+        while (!condition.getAsBoolean()) {
+            if (simulator.getNowNs() >= deadlineNs) {
+                throw new AssertionError("timeout until " + description + ": " + members);
+            }
+            simulator.runFor(POLL_INTERVAL_NS);
+        }
+    }
+
+    /**
+     * Makes every replica apply a checksum round that covers all reports so far. A replica that differs logs an error,
+     * which fails the run.
+     */
+    void compareReplicas() {
+        long index = matchers.stream()
+                .mapToLong(matcher -> matcher.getLog().getAppliedIndex())
+                .max()
+                .orElseThrow();
+        // A leader publishes its checksum within a second of any change.
+        long deadlineNs = simulator.getNowNs() + SECOND_NS + 100 * MILLISECOND_NS;
+        waitUntil(
+                "the checksums are compared",
+                () -> simulator.getNowNs() >= deadlineNs
+                        || matchers.stream()
+                                .allMatch(matcher -> matcher.getStateMachine().getCheckpointIndex() > index));
+        waitUntil(
+                "the replicas hold the same orders",
+                () -> matchers.stream()
+                                .map(matcher ->
+                                        List.of(matcher.getGauge("resting_orders"), matcher.getGauge("cl_ord_ids")))
+                                .distinct()
+                                .count()
+                        == 1);
+    }
+
+    void finishRun() {
+        members.forEach(ClusterMember::checkStopReason);
+        members.forEach(ClusterMember::reportCounters);
+        if (report.getCount("metric malformed_commands") > 0) {
+            report.addFailure("the engine skipped a malformed command");
+        }
+    }
+}

@@ -1,0 +1,57 @@
+package io.holdfast.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class SimulationTest {
+    private static final int MAX_THREAD_COUNT = 6;
+    private static final int SEEDS_PER_THREAD = 200;
+
+    @Test
+    void keepsEveryPromiseUnderSeededFaults() {
+        int threadCount = Math.min(Runtime.getRuntime().availableProcessors(), MAX_THREAD_COUNT);
+        SeedBatch batch = new SeedBatch(false);
+
+        batch.runSeeds(1, (long) SEEDS_PER_THREAD * threadCount, threadCount);
+
+        assertThat(batch.getFailuresBySeed()).isEmpty();
+        List<String> reachedPaths = batch.getCounts().entrySet().stream()
+                .filter(count -> count.getValue() > 0)
+                .map(Map.Entry::getKey)
+                .toList();
+        assertThat(reachedPaths)
+                .containsAll(Stream.of(FaultType.values())
+                        .map(FaultType::getCountName)
+                        .toList())
+                .contains(
+                        "brokers FILLS",
+                        "brokers PENDING_NOTICES",
+                        "brokers BUSINESS_REJECTS",
+                        "brokers REPEATED_REPORTS",
+                        "metric gateway_in_doubt_orders",
+                        "metric gateway_throttled_requests",
+                        "reconnects checked for exact numbering",
+                        "stops on a full disk")
+                .anyMatch(path -> path.startsWith("log SnapshotInstaller"))
+                .anyMatch(path -> path.startsWith("log DayCloseScheduler"));
+    }
+
+    @Test
+    void replaysSeedExactly() {
+        List<Long> traceHashes = new ArrayList<>();
+        for (long seed = 1; seed <= 20; seed++) {
+            Simulation first = Simulation.runSeed(seed, false);
+            Simulation second = Simulation.runSeed(seed, false);
+
+            assertThat(second.simulator.getTraceHash()).isEqualTo(first.simulator.getTraceHash());
+            assertThat(second.report.getCounts()).isEqualTo(first.report.getCounts());
+            traceHashes.add(first.simulator.getTraceHash());
+        }
+        assertThat(traceHashes).doesNotHaveDuplicates();
+    }
+}
