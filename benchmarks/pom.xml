@@ -15,6 +15,7 @@
     <module>harness</module>
     <module>aeron-echo</module>
     <module>log-echo</module>
+    <module>micro</module>
   </modules>
 
   <build>

@@ -1,0 +1,82 @@
+package io.holdfast.benchmarks.micro;
+
+import static io.holdfast.benchmarks.micro.EntryWriter.GATEWAY_COUNT;
+
+import io.holdfast.protocol.Messages;
+import io.holdfast.protocol.sbe.DefineInstrumentEncoder;
+import io.holdfast.protocol.sbe.DefineSessionEncoder;
+import io.holdfast.protocol.sbe.DefineVenueEncoder;
+import io.holdfast.protocol.sbe.Flag;
+import io.holdfast.protocol.sbe.LogonEncoder;
+import io.holdfast.protocol.sbe.RegisterClientEncoder;
+import java.util.stream.IntStream;
+
+/** Defines the venue and logs every session on. Session n belongs to gateway n modulo the gateway count. */
+final class VenueCommands {
+    static final int SESSION_COUNT = 4_000;
+    static final int SYMBOL_COUNT = 1_000;
+    static final long TICK_SIZE = Messages.PRICE_SCALE / 100;
+
+    private static final int FIRM_COUNT = 400;
+    private static final long LIMIT = 1_000_000;
+
+    private VenueCommands() {}
+
+    static String getSymbol(int index) {
+        return "SYM" + (SYMBOL_COUNT + index);
+    }
+
+    static void writeEntry(EntryWriter writer) {
+        writer.startEntry();
+        writer.finishMessage(new DefineVenueEncoder()
+                .wrapAndApplyHeader(writer.buffer, writer.getMessageOffset(), writer.header)
+                .sequenceLease(LIMIT)
+                .limit());
+        IntStream.range(0, SYMBOL_COUNT).forEach(index -> writeInstrument(writer, index));
+        IntStream.range(0, SESSION_COUNT).forEach(sessionId -> writeSession(writer, sessionId));
+        IntStream.range(0, GATEWAY_COUNT).forEach(gateway -> writeLogons(writer, gateway));
+        writer.finishEntry();
+    }
+
+    private static void writeInstrument(EntryWriter writer, int index) {
+        writer.finishMessage(new DefineInstrumentEncoder()
+                .wrapAndApplyHeader(writer.buffer, writer.getMessageOffset(), writer.header)
+                .tickSize(TICK_SIZE)
+                .lotSize(1)
+                .minPrice(TICK_SIZE)
+                .maxPrice(LIMIT * TICK_SIZE)
+                .maxQuantity(LIMIT)
+                .symbol(getSymbol(index))
+                .limit());
+    }
+
+    private static void writeSession(EntryWriter writer, int sessionId) {
+        writer.finishMessage(new DefineSessionEncoder()
+                .wrapAndApplyHeader(writer.buffer, writer.getMessageOffset(), writer.header)
+                .enabled(Flag.TRUE)
+                .senderCompId("BROKER" + sessionId)
+                .targetCompId("VENUE")
+                .firm("FIRM" + sessionId % FIRM_COUNT)
+                .username("")
+                .passwordHash("")
+                .limit());
+    }
+
+    private static void writeLogons(EntryWriter writer, int gateway) {
+        writer.finishMessage(new RegisterClientEncoder()
+                .wrapAndApplyHeader(writer.buffer, writer.getMessageOffset(), writer.header)
+                .clientId(gateway)
+                .incarnation(1)
+                .limit());
+        writer.startBatch(gateway);
+        for (int sessionId = gateway; sessionId < SESSION_COUNT; sessionId += GATEWAY_COUNT) {
+            writer.finishRequest(new LogonEncoder()
+                    .wrapAndApplyHeader(writer.buffer, writer.getMessageOffset(), writer.header)
+                    .sessionId(sessionId)
+                    .logonId(1)
+                    .inboundSeqNum(1)
+                    .limit());
+        }
+        writer.finishBatch();
+    }
+}
