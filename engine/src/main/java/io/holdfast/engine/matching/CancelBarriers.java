@@ -1,9 +1,9 @@
 package io.holdfast.engine.matching;
 
 import io.holdfast.engine.matching.table.HashIndex;
-import io.holdfast.engine.matching.table.PrefetchQueue;
 import io.holdfast.engine.matching.table.RecordPool;
 import io.holdfast.engine.matching.table.RecordTable;
+import io.holdfast.engine.memory.PrefetchQueue;
 import io.holdfast.engine.memory.StateMemory;
 import io.holdfast.protocol.sbe.Reason;
 import io.holdfast.protocol.sbe.TimeInForce;
@@ -91,7 +91,7 @@ final class CancelBarriers {
     }
 
     void prefetchSession(int sessionId, PrefetchQueue queue) {
-        queue.addRecord(sessionRecords, sessionId);
+        sessionRecords.prefetchRecord(sessionId, queue);
     }
 
     private Reason findEarliestReason(int sessionId, int order) {

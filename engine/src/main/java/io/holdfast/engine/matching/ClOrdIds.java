@@ -1,10 +1,10 @@
 package io.holdfast.engine.matching;
 
 import io.holdfast.engine.matching.table.HashIndex;
-import io.holdfast.engine.matching.table.PrefetchQueue;
 import io.holdfast.engine.matching.table.Text;
 import io.holdfast.engine.matching.table.TextPool;
 import io.holdfast.engine.memory.PagedRegion;
+import io.holdfast.engine.memory.PrefetchQueue;
 import io.holdfast.engine.memory.StateMemory;
 import java.util.function.IntPredicate;
 

@@ -1,9 +1,9 @@
 package io.holdfast.engine.matching;
 
-import io.holdfast.engine.matching.table.PrefetchQueue;
 import io.holdfast.engine.matching.table.RecordPool;
 import io.holdfast.engine.matching.table.Text;
 import io.holdfast.engine.matching.table.TextPool;
+import io.holdfast.engine.memory.PrefetchQueue;
 import io.holdfast.engine.memory.StateMemory;
 import io.holdfast.protocol.sbe.OrderType;
 import io.holdfast.protocol.sbe.Reason;
@@ -213,7 +213,7 @@ final class Orders {
     /** Does nothing unless {@code order} is positive. */
     void prefetchOrder(int order, PrefetchQueue queue) {
         if (order > 0) {
-            queue.addRecord(records, order);
+            records.prefetchRecord(order, queue);
         }
     }
 

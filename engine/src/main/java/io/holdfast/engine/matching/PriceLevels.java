@@ -1,7 +1,7 @@
 package io.holdfast.engine.matching;
 
-import io.holdfast.engine.matching.table.PrefetchQueue;
 import io.holdfast.engine.matching.table.RecordPool;
+import io.holdfast.engine.memory.PrefetchQueue;
 import io.holdfast.engine.memory.StateMemory;
 
 /**
@@ -130,7 +130,7 @@ final class PriceLevels {
     /** {@code child} may also be a book. */
     void prefetchChild(int child, PrefetchQueue queue) {
         if (child != 0) {
-            queue.addRecord(child > 0 ? nodes : levels, Math.abs(child));
+            (child > 0 ? nodes : levels).prefetchRecord(Math.abs(child), queue);
         }
     }
 

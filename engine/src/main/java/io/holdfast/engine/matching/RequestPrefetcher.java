@@ -1,6 +1,6 @@
 package io.holdfast.engine.matching;
 
-import io.holdfast.engine.matching.table.PrefetchQueue;
+import io.holdfast.engine.memory.PrefetchQueue;
 import io.holdfast.protocol.sbe.OrderRequestDecoder;
 import io.holdfast.protocol.sbe.OrderType;
 import io.holdfast.protocol.sbe.RequestType;
@@ -67,11 +67,11 @@ final class RequestPrefetcher {
     }
 
     void prefetchGroup() {
-        queue.readRecords();
+        queue.readLines();
         for (int index = 0; index < groupSize; index++) {
             startChains(group[index]);
         }
-        for (int round = 0; queue.readRecords() && round < MAX_ROUND_COUNT; round++) {
+        for (int round = 0; queue.readLines() && round < MAX_ROUND_COUNT; round++) {
             for (int index = 0; index < groupSize; index++) {
                 advanceOrderChain(group[index]);
                 advanceTrieChain(group[index]);

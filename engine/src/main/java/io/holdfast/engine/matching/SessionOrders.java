@@ -3,8 +3,8 @@ package io.holdfast.engine.matching;
 import static io.holdfast.engine.matching.Orders.NEXT_IN_SESSION;
 import static io.holdfast.engine.matching.Orders.PREVIOUS_IN_SESSION;
 
-import io.holdfast.engine.matching.table.PrefetchQueue;
 import io.holdfast.engine.matching.table.RecordTable;
+import io.holdfast.engine.memory.PrefetchQueue;
 import io.holdfast.engine.memory.StateMemory;
 
 /**
@@ -67,7 +67,7 @@ final class SessionOrders {
     }
 
     void prefetchList(int sessionId, PrefetchQueue queue) {
-        queue.addRecord(lists, sessionId);
+        lists.prefetchRecord(sessionId, queue);
     }
 
     private void linkNeighbors(int sessionId, int previous, int next) {

@@ -1,8 +1,8 @@
 package io.holdfast.engine.matching;
 
-import io.holdfast.engine.matching.table.PrefetchQueue;
 import io.holdfast.engine.matching.table.RecordTable;
 import io.holdfast.engine.matching.table.TextPool;
+import io.holdfast.engine.memory.PrefetchQueue;
 import io.holdfast.engine.memory.StateMemory;
 import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.DefineSessionDecoder;
@@ -55,7 +55,7 @@ final class SessionPolicies {
     }
 
     void prefetchPolicy(int sessionId, PrefetchQueue queue) {
-        queue.addRecord(records, sessionId);
+        records.prefetchRecord(sessionId, queue);
     }
 
     boolean isEnabled(int sessionId) {

@@ -3,6 +3,7 @@ package io.holdfast.engine.memory;
 import io.holdfast.platform.Disk;
 import io.holdfast.platform.DiskFile;
 import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
 
 /** Source of zero-filled chunks of one size. Any thread may allocate and free. */
 public interface ChunkAllocator {
@@ -13,6 +14,11 @@ public interface ChunkAllocator {
     Chunk allocateChunk();
 
     void freeChunk(Chunk chunk);
+
+    /** Returns the address range for a new region, or null if the region must stay on the heap. */
+    default @Nullable Reservation reserveAddressRange() {
+        return null;
+    }
 
     /** Opens a file for I/O from chunks. Only off-heap chunks have the alignment that direct I/O needs. */
     default DiskFile openFile(Disk disk, String path) {

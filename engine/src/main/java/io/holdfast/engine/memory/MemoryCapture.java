@@ -1,6 +1,6 @@
 package io.holdfast.engine.memory;
 
-import java.util.ArrayDeque;
+import java.util.PriorityQueue;
 import java.util.Queue;
 
 /**
@@ -8,39 +8,36 @@ import java.util.Queue;
  * its first change, whichever comes first.
  */
 public final class MemoryCapture {
-    private final Queue<CapturedChunk> pendingChunks = new ArrayDeque<>();
-    private int scanOffset;
+    /** A write is slower until the scan has passed it, so the small regions, which take most writes, come first. */
+    private final Queue<CapturedRegion> pendingRegions = new PriorityQueue<>();
 
-    MemoryCapture() {}
-
-    void addChunk(CapturedChunk chunk) {
-        pendingChunks.add(chunk);
+    MemoryCapture(Iterable<PagedRegion> regions, PageSink sink) {
+        int regionIndex = 0;
+        for (PagedRegion region : regions) {
+            if (region.getEndAddress() > 0) {
+                CapturedRegion captured = new CapturedRegion(region, regionIndex, sink);
+                region.setCapture(captured);
+                pendingRegions.add(captured);
+            }
+            regionIndex++;
+        }
     }
 
     public boolean isComplete() {
-        return pendingChunks.isEmpty();
+        return pendingRegions.isEmpty();
     }
 
     /** Advances the scan by one page. The capture must not be complete. */
     public void scanPage() {
-        CapturedChunk captured = pendingChunks.element();
-        captured.copyPages(scanOffset, PagedRegion.PAGE_SIZE);
-        scanOffset += PagedRegion.PAGE_SIZE;
-        if (scanOffset == captured.chunk.buffer.capacity()) {
-            finishChunk();
+        if (!pendingRegions.element().scanPage()) {
+            pendingRegions.remove();
         }
     }
 
     /** Ends the capture without its remaining pages. */
     public void abort() {
         while (!isComplete()) {
-            finishChunk();
+            pendingRegions.remove().abort();
         }
-    }
-
-    private void finishChunk() {
-        CapturedChunk captured = pendingChunks.remove();
-        captured.region.endCapture(captured);
-        scanOffset = 0;
     }
 }

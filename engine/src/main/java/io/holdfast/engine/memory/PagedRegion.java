@@ -1,113 +1,83 @@
 package io.holdfast.engine.memory;
 
 import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Objects;
+import org.agrona.BitUtil;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
 import org.agrona.UnsafeApi;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A sparse byte range with long addresses. It reads as zero until written, and a write allocates its chunk, so it
- * needs no sizing. A primitive or a view must not cross a multiple of {@link #PAGE_SIZE}; a byte range may.
+ * A contiguous byte range with long addresses. It reads as zero until written, so it needs no sizing. It lies in a
+ * {@link Reservation} if the allocator has one, and otherwise in a growing array. A primitive must not cross a multiple
+ * of {@link #PAGE_SIZE}; a byte range may.
  */
 public final class PagedRegion {
     /** The unit of copy-on-write, and the smallest chunk size. */
     public static final int PAGE_SIZE = 1024;
 
-    private static final long SLOW_PATH = 0;
+    private static final int MAX_CHUNK_SIZE = 256 * 1024;
+    private static final int MAX_ARRAY_SIZE = Integer.MAX_VALUE - MAX_CHUNK_SIZE + 1;
+    private static final byte[] EMPTY_ARRAY = {};
 
-    final int regionIndex;
-    private final ChunkAllocator allocator;
-    private final Chunk zeroChunk;
-    private final boolean isOffHeap;
+    // An access below its limit is one comparison and one instruction. In an array both limits are 0.
+    private long base;
+    private long directReadLimit;
+
+    /** Every page below it is allocated, and no capture still needs it. */
+    private long directWriteLimit;
+
     private final int chunkShift;
-    private final int chunkSize;
-    private Chunk[] chunks = {};
-    private @Nullable CapturedChunk[] capturedChunks = {};
-    private long[] readBases = {};
-    /** {@link #SLOW_PATH} for a chunk that is unallocated or captured, so that a write makes one check. */
-    private long[] writeBases = {};
+    private final BitSet allocatedChunks = new BitSet();
+    private final UnsafeBuffer view = new UnsafeBuffer(EMPTY_ARRAY);
+    private @Nullable Reservation reservation;
+    private byte[] array = EMPTY_ARRAY;
+    private long allocatedPrefixSize;
+    private @Nullable CapturedRegion capture;
 
-    private int allocatedChunkCount;
-
-    PagedRegion(int regionIndex, ChunkAllocator allocator, Chunk zeroChunk) {
-        this.regionIndex = regionIndex;
-        this.allocator = allocator;
-        this.zeroChunk = zeroChunk;
-        this.isOffHeap = allocator.isOffHeap();
-        this.chunkSize = allocator.getChunkSize();
-        this.chunkShift = Integer.numberOfTrailingZeros(chunkSize);
+    PagedRegion(ChunkAllocator allocator, String name) {
+        chunkShift = Integer.numberOfTrailingZeros(Math.min(allocator.getChunkSize(), MAX_CHUNK_SIZE));
+        reservation = allocator.reserveAddressRange();
+        if (reservation != null) {
+            base = reservation.getBaseAddress(name.hashCode());
+            directReadLimit = Reservation.CAPACITY;
+        }
     }
 
     public byte getByte(long address) {
-        int index = toChunkIndex(address);
-        if (index >= readBases.length) {
-            return 0;
-        }
-        long location = readBases[index] + toChunkOffset(address, Byte.BYTES);
-        return isOffHeap ? UnsafeApi.getByte(location) : UnsafeApi.getByte(getArray(index), location);
+        return (byte) readValue(address, Byte.BYTES);
     }
 
     public void putByte(long address, byte value) {
-        long location = prepareWrite(address, Byte.BYTES);
-        if (isOffHeap) {
-            UnsafeApi.putByte(location, value);
-        } else {
-            UnsafeApi.putByte(getArray(toChunkIndex(address)), location, value);
-        }
-    }
-
-    public short getShort(long address) {
-        int index = toChunkIndex(address);
-        if (index >= readBases.length) {
-            return 0;
-        }
-        long location = readBases[index] + toChunkOffset(address, Short.BYTES);
-        return isOffHeap ? UnsafeApi.getShort(location) : UnsafeApi.getShort(getArray(index), location);
-    }
-
-    public void putShort(long address, short value) {
-        long location = prepareWrite(address, Short.BYTES);
-        if (isOffHeap) {
-            UnsafeApi.putShort(location, value);
-        } else {
-            UnsafeApi.putShort(getArray(toChunkIndex(address)), location, value);
-        }
+        writeValue(address, Byte.BYTES, value);
     }
 
     public int getInt(long address) {
-        int index = toChunkIndex(address);
-        if (index >= readBases.length) {
-            return 0;
-        }
-        long location = readBases[index] + toChunkOffset(address, Integer.BYTES);
-        return isOffHeap ? UnsafeApi.getInt(location) : UnsafeApi.getInt(getArray(index), location);
+        return isBelow(address, directReadLimit)
+                ? UnsafeApi.getInt(base + address)
+                : (int) readValue(address, Integer.BYTES);
     }
 
     public void putInt(long address, int value) {
-        long location = prepareWrite(address, Integer.BYTES);
-        if (isOffHeap) {
-            UnsafeApi.putInt(location, value);
+        if (isBelow(address, directWriteLimit)) {
+            UnsafeApi.putInt(base + address, value);
         } else {
-            UnsafeApi.putInt(getArray(toChunkIndex(address)), location, value);
+            writeValue(address, Integer.BYTES, value);
         }
     }
 
     public long getLong(long address) {
-        int index = toChunkIndex(address);
-        if (index >= readBases.length) {
-            return 0;
-        }
-        long location = readBases[index] + toChunkOffset(address, Long.BYTES);
-        return isOffHeap ? UnsafeApi.getLong(location) : UnsafeApi.getLong(getArray(index), location);
+        return isBelow(address, directReadLimit) ? UnsafeApi.getLong(base + address) : readValue(address, Long.BYTES);
     }
 
     public void putLong(long address, long value) {
-        long location = prepareWrite(address, Long.BYTES);
-        if (isOffHeap) {
-            UnsafeApi.putLong(location, value);
+        if (isBelow(address, directWriteLimit)) {
+            UnsafeApi.putLong(base + address, value);
         } else {
-            UnsafeApi.putLong(getArray(toChunkIndex(address)), location, value);
+            writeValue(address, Long.BYTES, value);
         }
     }
 
@@ -119,169 +89,117 @@ public final class PagedRegion {
     }
 
     public void getBytes(long address, MutableDirectBuffer target, int targetOffset, int length) {
-        for (int done = 0; done < length; ) {
-            int count = getContiguousLength(address + done, length - done);
-            target.putBytes(
-                    targetOffset + done, getChunk(address + done).buffer, toChunkOffset(address + done, count), count);
-            done += count;
-        }
+        target.putBytes(targetOffset, wrapRange(address, length), 0, length);
     }
 
     public void putBytes(long address, DirectBuffer source, int sourceOffset, int length) {
-        for (int done = 0; done < length; ) {
-            int count = getContiguousLength(address + done, length - done);
-            prepareWrite(address + done, count);
-            getChunk(address + done)
-                    .buffer
-                    .putBytes(toChunkOffset(address + done, count), source, sourceOffset + done, count);
-            done += count;
-        }
+        prepareWrite(address, length);
+        wrapRange(address, length).putBytes(0, source, sourceOffset, length);
     }
 
     public boolean equalsBytes(long address, DirectBuffer other, int otherOffset, int length) {
-        int done = 0;
-        if (getContiguousLength(address, length) == length) {
-            for (; done + Long.BYTES <= length; done += Long.BYTES) {
-                if (getLong(address + done) != other.getLong(otherOffset + done)) {
-                    return false;
-                }
-            }
+        return wrapRange(address, length).equals(new UnsafeBuffer(other, otherOffset, length));
+    }
+
+    /** Queues the cache line at {@code address}. Does nothing if that is out of range or in an array. */
+    public void prefetchLine(long address, PrefetchQueue queue) {
+        if (isBelow(address, directReadLimit)) {
+            queue.addNativeAddress(base + address);
         }
-        for (; done < length; done++) {
-            if (getByte(address + done) != other.getByte(otherOffset + done)) {
-                return false;
-            }
-        }
-        return true;
     }
 
-    /** Points {@code view} at a record for reading. It is valid until the next write to this region. */
-    public void wrapForRead(long address, int length, DirectBuffer view) {
-        view.wrap(getChunk(address).buffer, toChunkOffset(address, length), length);
-    }
-
-    /** Points {@code view} at a record for writing. It is valid until the next clear or the end of the log entry. */
-    public void wrapForWrite(long address, int length, MutableDirectBuffer view) {
-        prepareWrite(address, length);
-        wrapForRead(address, length, view);
-    }
-
-    /** Zeroes the whole region and frees its memory, in time proportional to its chunk count. */
+    /** Zeroes the whole region and frees its memory. No capture may be running. */
     public void clear() {
-        clear(0, (long) chunks.length << chunkShift);
+        if (reservation != null) {
+            reservation.release();
+        }
+        reservation = null;
+        array = EMPTY_ARRAY;
+        allocatedChunks.clear();
+        allocatedPrefixSize = 0;
+        directReadLimit = 0;
+        directWriteLimit = 0;
     }
 
-    /** Zeroes a range. The chunks that it covers entirely are freed instead of written. */
-    public void clear(long address, long length) {
-        long end = Math.min(address + length, (long) chunks.length << chunkShift);
-        for (long position = address; position < end; ) {
-            int count = getContiguousLength(position, end - position);
-            int index = toChunkIndex(position);
-            if (chunks[index] != zeroChunk) {
-                if (count == chunkSize) {
-                    freeChunk(index);
-                } else {
-                    prepareWrite(position, count);
-                    chunks[index].buffer.setMemory(toChunkOffset(position, count), count, (byte) 0);
-                }
-            }
-            position += count;
-        }
+    public void clear(long address, int length) {
+        prepareWrite(address, length);
+        wrapRange(address, length).setMemory(0, length, (byte) 0);
     }
 
     public long getAllocatedBytes() {
-        return (long) allocatedChunkCount << chunkShift;
+        return (long) allocatedChunks.cardinality() << chunkShift;
     }
 
-    void startCapture(MemoryCapture capture, PageSink sink) {
-        for (int index = 0; index < chunks.length; index++) {
-            if (chunks[index] != zeroChunk) {
-                CapturedChunk captured = new CapturedChunk(this, index, chunks[index], sink);
-                capturedChunks[index] = captured;
-                writeBases[index] = SLOW_PATH;
-                capture.addChunk(captured);
-            }
-        }
+    /** Returns the address from which all bytes are zero. */
+    long getEndAddress() {
+        return (long) allocatedChunks.length() << chunkShift;
     }
 
-    void endCapture(CapturedChunk captured) {
-        int index = captured.chunkIndex;
-        if (capturedChunks[index] == captured) {
-            capturedChunks[index] = null;
-            writeBases[index] = readBases[index];
+    /** Must be called again whenever the scan of {@code capture} advances, and with null when it ends. */
+    void setCapture(@Nullable CapturedRegion capture) {
+        this.capture = capture;
+        long limit = Math.min(directReadLimit, allocatedPrefixSize);
+        directWriteLimit = capture == null ? limit : Math.min(limit, capture.getScanAddress());
+    }
+
+    /** Returns a view that is valid until the next call of a method of this region. */
+    UnsafeBuffer wrapRange(long address, int length) {
+        ensureCapacity(address, length);
+        if (reservation != null) {
+            view.wrap(base + address, length);
         } else {
-            allocator.freeChunk(captured.chunk);
+            view.wrap(array, (int) address, length);
+        }
+        return view;
+    }
+
+    private static boolean isBelow(long address, long limit) {
+        return Long.compareUnsigned(address, limit) < 0;
+    }
+
+    private long readValue(long address, int size) {
+        if (address >= Math.max(directReadLimit, array.length)) {
+            return 0;
+        }
+        DirectBuffer bytes = wrapRange(address, size);
+        return size == Long.BYTES ? bytes.getLong(0) : size == Integer.BYTES ? bytes.getInt(0) : bytes.getByte(0);
+    }
+
+    private void writeValue(long address, int size, long value) {
+        prepareWrite(address, size);
+        UnsafeBuffer bytes = wrapRange(address, size);
+        switch (size) {
+            case Long.BYTES -> bytes.putLong(0, value);
+            case Integer.BYTES -> bytes.putInt(0, (int) value);
+            default -> bytes.putByte(0, (byte) value);
         }
     }
 
-    private long prepareWrite(long address, int length) {
-        int index = toChunkIndex(address);
-        int offset = toChunkOffset(address, length);
-        long base = index < writeBases.length ? writeBases[index] : SLOW_PATH;
-        return (base != SLOW_PATH ? base : prepareSlowWrite(index, offset, length)) + offset;
-    }
-
-    private long prepareSlowWrite(int index, int offset, int length) {
-        if (index >= chunks.length) {
-            growTables(Math.max(index + 1, 2 * chunks.length));
+    private void prepareWrite(long address, int length) {
+        if (capture != null) {
+            capture.copyPages(address, length);
         }
-        CapturedChunk captured = capturedChunks[index];
-        if (captured != null) {
-            captured.copyPages(offset, length);
-        } else {
-            setChunk(index, allocator.allocateChunk());
-            allocatedChunkCount++;
-        }
-        return readBases[index];
-    }
-
-    private void freeChunk(int index) {
-        // A capture keeps the chunk, and frees it in endCapture.
-        if (capturedChunks[index] == null) {
-            allocator.freeChunk(chunks[index]);
-        }
-        capturedChunks[index] = null;
-        setChunk(index, zeroChunk);
-        allocatedChunkCount--;
-    }
-
-    private void growTables(int chunkCount) {
-        int oldCount = chunks.length;
-        chunks = Arrays.copyOf(chunks, chunkCount);
-        capturedChunks = Arrays.copyOf(capturedChunks, chunkCount);
-        readBases = Arrays.copyOf(readBases, chunkCount);
-        writeBases = Arrays.copyOf(writeBases, chunkCount);
-        for (int index = oldCount; index < chunkCount; index++) {
-            setChunk(index, zeroChunk);
+        if (address + length > allocatedPrefixSize) {
+            allocateChunks(address, length);
         }
     }
 
-    private void setChunk(int index, Chunk chunk) {
-        chunks[index] = chunk;
-        readBases[index] = chunk.buffer.addressOffset();
-        writeBases[index] = chunk == zeroChunk ? SLOW_PATH : readBases[index];
+    private void allocateChunks(long address, int length) {
+        ensureCapacity(address, length);
+        allocatedChunks.set((int) (address >> chunkShift), (int) ((address + length - 1) >> chunkShift) + 1);
+        allocatedPrefixSize = (long) allocatedChunks.nextClearBit(0) << chunkShift;
+        setCapture(capture);
+        if (reservation != null) {
+            reservation.touchAhead(getEndAddress());
+        }
     }
 
-    private Chunk getChunk(long address) {
-        int index = toChunkIndex(address);
-        return index < chunks.length ? chunks[index] : zeroChunk;
-    }
-
-    private byte[] getArray(int index) {
-        return chunks[index].buffer.byteArray();
-    }
-
-    private int getContiguousLength(long address, long length) {
-        return (int) Math.min(length, chunkSize - (address & (chunkSize - 1)));
-    }
-
-    private int toChunkIndex(long address) {
-        return (int) (address >> chunkShift);
-    }
-
-    private int toChunkOffset(long address, int length) {
-        int offset = (int) address & (chunkSize - 1);
-        assert offset + length <= chunkSize : "access crosses a chunk: address=" + address + ", length=" + length;
-        return offset;
+    private void ensureCapacity(long address, int length) {
+        long capacity = reservation != null ? Reservation.CAPACITY : MAX_ARRAY_SIZE;
+        Objects.checkFromIndexSize(address, length, capacity);
+        if (reservation == null && address + length > array.length) {
+            long alignedEnd = BitUtil.align(address + length, 1L << chunkShift);
+            array = Arrays.copyOf(array, (int) Math.min(capacity, Math.max(alignedEnd, 2L * array.length)));
+        }
     }
 }

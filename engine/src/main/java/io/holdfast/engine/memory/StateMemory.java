@@ -10,12 +10,11 @@ import java.util.Map;
  */
 public final class StateMemory {
     private final ChunkAllocator allocator;
-    private final Chunk zeroChunk;
+
     private final Map<String, PagedRegion> regionsByName = new LinkedHashMap<>();
 
     public StateMemory(ChunkAllocator allocator) {
         this.allocator = allocator;
-        this.zeroChunk = allocator.allocateChunk();
     }
 
     /** Returns a memory of heap chunks, for tests. */
@@ -25,7 +24,7 @@ public final class StateMemory {
 
     /** Returns the region called {@code name}, which is all zeros unless it was restored or written before. */
     public PagedRegion getRegion(String name) {
-        return regionsByName.computeIfAbsent(name, _ -> new PagedRegion(regionsByName.size(), allocator, zeroChunk));
+        return regionsByName.computeIfAbsent(name, _ -> new PagedRegion(allocator, name));
     }
 
     /** Returns the names in the order of the region indexes that a {@link PageSink} receives. */
@@ -41,14 +40,11 @@ public final class StateMemory {
 
     /** Starts a capture without copying a page. The previous one must be complete or aborted. */
     public MemoryCapture startCapture(PageSink sink) {
-        MemoryCapture capture = new MemoryCapture();
-        regionsByName.values().forEach(region -> region.startCapture(capture, sink));
-        return capture;
+        return new MemoryCapture(regionsByName.values(), sink);
     }
 
-    /** Frees every chunk. The regions must not be used afterwards. */
+    /** Frees every region. The regions must not be used afterwards. */
     public void free() {
         regionsByName.values().forEach(PagedRegion::clear);
-        allocator.freeChunk(zeroChunk);
     }
 }

@@ -11,17 +11,35 @@ import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 import org.agrona.BitUtil;
 import org.agrona.SystemUtil;
+import org.agrona.UnsafeApi;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Reserves zero-filled address space: with transparent huge pages on Linux, and from the C heap elsewhere. */
 @SuppressWarnings("restricted")
 final class VirtualMemory {
+    private static final Logger LOG = LoggerFactory.getLogger(VirtualMemory.class);
+    private static final int SMALL_PAGE_SIZE = 4096;
+
     private VirtualMemory() {}
 
     /** The range stays mapped for the life of the process, so a stale address cannot crash it. */
     static MemorySegment reserve(long size, long alignment) {
-        return SystemUtil.isLinux()
-                ? Linux.map(size, alignment)
-                : Arena.global().allocate(size, alignment);
+        MemorySegment segment = reserveSparse(size, alignment);
+        return segment != null ? segment : Arena.global().allocate(size, alignment);
+    }
+
+    /** Like {@link #reserve}, for a {@code size} that may exceed physical memory. Returns null if the system cannot. */
+    static @Nullable MemorySegment reserveSparse(long size, long alignment) {
+        return SystemUtil.isLinux() ? Linux.map(size, alignment) : null;
+    }
+
+    /** Faults every page in. The atomic operation changes nothing, so another thread may be writing to the pages. */
+    static void touchPages(MemorySegment segment) {
+        for (long offset = 0; offset < segment.byteSize(); offset += SMALL_PAGE_SIZE) {
+            UnsafeApi.compareAndSetLong(null, segment.address() + offset, 0, 0);
+        }
     }
 
     /** Zero-fills {@code segment}, and returns its physical memory to the operating system where possible. */
@@ -33,7 +51,7 @@ final class VirtualMemory {
 
     private static final class Linux {
         private static final int PROT_READ_WRITE = 0x3;
-        private static final int MAP_PRIVATE_ANONYMOUS = 0x22;
+        private static final int MAP_PRIVATE_ANONYMOUS_NORESERVE = 0x4022;
         private static final int MADV_DONTNEED = 4;
         private static final int MADV_HUGEPAGE = 14;
         private static final long MAP_FAILED = -1;
@@ -47,16 +65,17 @@ final class VirtualMemory {
             return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), descriptor);
         }
 
-        static MemorySegment map(long size, long alignment) {
+        static @Nullable MemorySegment map(long size, long alignment) {
             MemorySegment mapping;
             try {
                 mapping = (MemorySegment) MMAP.invokeExact(
-                        MemorySegment.NULL, size + alignment, PROT_READ_WRITE, MAP_PRIVATE_ANONYMOUS, -1, 0L);
+                        MemorySegment.NULL, size + alignment, PROT_READ_WRITE, MAP_PRIVATE_ANONYMOUS_NORESERVE, -1, 0L);
             } catch (Throwable e) {
                 throw new IllegalStateException("mmap call failed", e);
             }
             if (mapping.address() == MAP_FAILED) {
-                throw new OutOfMemoryError("mmap failed: size=" + size);
+                LOG.warn("mmap failed: size={}. Check vm.overcommit_memory and the address space limit.", size);
+                return null;
             }
             MemorySegment segment = MemorySegment.ofAddress(BitUtil.align(mapping.address(), alignment))
                     .reinterpret(size);

@@ -1,5 +1,6 @@
 package io.holdfast.engine.matching.table;
 
+import io.holdfast.engine.memory.PrefetchQueue;
 import io.holdfast.engine.memory.StateMemory;
 import java.util.function.IntPredicate;
 
@@ -76,11 +77,11 @@ public final class HashIndex {
     }
 
     public void prefetchHomeBucket(int hash, PrefetchQueue queue) {
-        queue.addRecord(homeBuckets, getHomeBucket(hash));
+        homeBuckets.prefetchRecord(getHomeBucket(hash), queue);
     }
 
     public void prefetchOverflowBucket(int hash, PrefetchQueue queue) {
-        queue.addRecord(overflowBuckets, homeBuckets.getInt(getHomeBucket(hash), OVERFLOW_BUCKET));
+        overflowBuckets.prefetchRecord(homeBuckets.getInt(getHomeBucket(hash), OVERFLOW_BUCKET), queue);
     }
 
     private boolean removeFromBucket(RecordTable table, int bucket, long entry) {

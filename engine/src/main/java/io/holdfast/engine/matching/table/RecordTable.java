@@ -1,15 +1,15 @@
 package io.holdfast.engine.matching.table;
 
 import io.holdfast.engine.memory.PagedRegion;
+import io.holdfast.engine.memory.PrefetchQueue;
 import io.holdfast.engine.memory.StateMemory;
 import org.agrona.BitUtil;
 
 /** An array of fixed-size records, all zero until written. A field is addressed by its byte offset. */
 public sealed class RecordTable permits RecordPool {
-    private static final int CACHE_SET_COUNT = 1021;
 
     private final PagedRegion region;
-    private final int baseAddress;
+
     private final int recordShift;
 
     /** {@code recordSize} is a power of two up to 64, so that no record crosses a cache line. */
@@ -18,8 +18,7 @@ public sealed class RecordTable permits RecordPool {
             throw new IllegalArgumentException("recordSize must be a power of two up to 64: " + recordSize);
         }
         this.region = memory.getRegion(name);
-        // Regions are aligned to huge pages. Without an offset, the hot first records of all share one cache set.
-        this.baseAddress = Math.floorMod(name.hashCode(), CACHE_SET_COUNT) * BitUtil.CACHE_LINE_LENGTH;
+
         this.recordShift = Integer.numberOfTrailingZeros(recordSize);
     }
 
@@ -46,6 +45,11 @@ public sealed class RecordTable permits RecordPool {
         region.putLong(toAddress(record, offset), value);
     }
 
+    /** Does nothing if {@code record} is negative. */
+    public final void prefetchRecord(int record, PrefetchQueue queue) {
+        region.prefetchLine(toAddress(record, 0), queue);
+    }
+
     final void clearRecord(int record) {
         for (int offset = 0; offset < 1 << recordShift; offset += Long.BYTES) {
             putLong(record, offset, 0);
@@ -53,6 +57,6 @@ public sealed class RecordTable permits RecordPool {
     }
 
     private long toAddress(int record, int offset) {
-        return baseAddress + ((long) record << recordShift) + offset;
+        return ((long) record << recordShift) + offset;
     }
 }

@@ -1,5 +1,6 @@
 package io.holdfast.engine.matching.table;
 
+import io.holdfast.engine.memory.PrefetchQueue;
 import io.holdfast.engine.memory.StateMemory;
 
 /**
@@ -83,8 +84,8 @@ public final class TextPool {
     /** Covers both cache lines of a text of up to 24 bytes, without reading its length. */
     public void prefetchText(int handle, PrefetchQueue queue) {
         if (handle != 0) {
-            queue.addRecord(words, handle);
-            queue.addRecord(words, handle + 3);
+            words.prefetchRecord(handle, queue);
+            words.prefetchRecord(handle + 3, queue);
         }
     }
 

@@ -1,0 +1,68 @@
+package io.holdfast.engine.memory;
+
+import static io.holdfast.engine.memory.HugePageAllocator.CHUNK_SIZE;
+
+import java.lang.foreign.MemorySegment;
+import java.util.Queue;
+import java.util.concurrent.Executor;
+import org.agrona.BitUtil;
+
+/**
+ * The address range of one region. Only the touched part takes physical memory. A background thread touches pages ahead
+ * of the writes, so that the event loop takes no page fault.
+ */
+public final class Reservation {
+    /** Holds an order for each ClOrdID that has a handle. */
+    static final long CAPACITY = 64L << 30;
+
+    /** Leaves room for the offset of {@link #getBaseAddress}. */
+    static final long SEGMENT_SIZE = CAPACITY + CHUNK_SIZE;
+
+    private static final int CACHE_SET_COUNT = 1021;
+    private static final int MAX_BASE_OFFSET = CACHE_SET_COUNT * BitUtil.CACHE_LINE_LENGTH;
+    private static final long MAX_LOOKAHEAD_SIZE = 2L * CHUNK_SIZE;
+
+    private final MemorySegment segment;
+    private final Executor background;
+    private final Queue<MemorySegment> freeSegments;
+    private long touchedSize;
+    private volatile boolean isReleased;
+
+    /** {@code background} runs its jobs in submission order. */
+    Reservation(MemorySegment segment, Executor background, Queue<MemorySegment> freeSegments) {
+        this.segment = segment;
+        this.background = background;
+        this.freeSegments = freeSegments;
+        touchAhead(0);
+    }
+
+    /** Segments are aligned to huge pages. Without an offset, the hot first records of all would share a cache set. */
+    long getBaseAddress(int nameHash) {
+        return segment.address() + (long) Math.floorMod(nameHash, CACHE_SET_COUNT) * BitUtil.CACHE_LINE_LENGTH;
+    }
+
+    /** Must precede any write above the previous {@code usedSize}. A small region stays within one huge page. */
+    void touchAhead(long usedSize) {
+        long targetSize = Math.min(SEGMENT_SIZE, MAX_BASE_OFFSET + usedSize + Math.min(usedSize, MAX_LOOKAHEAD_SIZE));
+        for (; touchedSize < targetSize; touchedSize += CHUNK_SIZE) {
+            MemorySegment hugePage = segment.asSlice(touchedSize, CHUNK_SIZE);
+            background.execute(() -> {
+                if (!isReleased) {
+                    VirtualMemory.touchPages(hugePage);
+                }
+            });
+        }
+    }
+
+    /** Frees the physical memory in the background, and then offers the range for reuse. */
+    void release() {
+        isReleased = true;
+        background.execute(() -> {
+            // One call for the whole range would hold the process's mapping lock for too long.
+            for (long offset = 0; offset < touchedSize; offset += CHUNK_SIZE) {
+                VirtualMemory.discard(segment.asSlice(offset, CHUNK_SIZE));
+            }
+            freeSegments.add(segment);
+        });
+    }
+}
