@@ -9,6 +9,9 @@ import org.jspecify.annotations.Nullable;
  * limit, because a new leader is no cure for a stall that all members share.
  */
 final class HandoverPolicy {
+    /** A saturated leader always lags its followers, which deliver no reports, and so would any successor. */
+    private static final int APPLY_LAG_FACTOR = 5;
+
     private final Replica replica;
     private final Applier applier;
     private final ReplicationStream[] streams;
@@ -55,7 +58,7 @@ final class HandoverPolicy {
         if (diskLagNs > limitNs) {
             return "its disk lags behind the followers'";
         }
-        return applyLagNs > limitNs ? "its state machine lags behind a follower's" : null;
+        return applyLagNs > APPLY_LAG_FACTOR * limitNs ? "its state machine lags behind a follower's" : null;
     }
 
     /** Returns {@code targetIndex} if it can lead, or for NO_NODE the follower with the most gateways and entries. */

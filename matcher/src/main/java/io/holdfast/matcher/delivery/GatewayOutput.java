@@ -30,7 +30,7 @@ public final class GatewayOutput implements Agent {
         subscriptions = new Subscriptions(engine, replica);
         catchUpSender = new CatchUpSender(environment, engine, subscriptions);
         fetchServer = new FetchServer(environment, engine, replica);
-        stateSender = new StateSender(engine, replica, limits.windowBytes());
+        stateSender = new StateSender(engine, replica, limits.getWindowBytes(gatewayCount));
     }
 
     @Override
