@@ -6,7 +6,7 @@ add_node_options() {
   # State and buffers are off the heap, so the heap stays at its small initial size unless a burst needs more.
   local heap_size=$1 max_heap_size=$2
   jvm_options+=(
-    -XX:+UseZGC "-Xms$heap_size" "-XX:SoftMaxHeapSize=$heap_size" "-Xmx$max_heap_size" -XX:+AlwaysPreTouch
+    -XX:+UseZGC "-Xms$heap_size" -XX:SoftMaxHeapSize=384m "-Xmx$max_heap_size" -XX:+AlwaysPreTouch
     -XX:MaxDirectMemorySize=1024g -XX:+UseTransparentHugePages -XX:+ExitOnOutOfMemoryError
     # The selector boxes each ready file descriptor.
     -XX:AutoBoxCacheMax=65536
@@ -43,10 +43,10 @@ select_jvm_options() {
       # The JVM option covers only the heap and code; this asks for huge pages for the off-heap state too.
       export GLIBC_TUNABLES=${GLIBC_TUNABLES:-glibc.malloc.hugetlb=1}
       ;;
-    gateway) add_node_options 128m 1g ;;
+    gateway) add_node_options 128m 2g ;;
     load | check | demo | bench | chaos)
       # Above 32 GiB, ZGC needs more memory mappings than Linux allows by default.
-      jvm_options+=(-XX:+UseZGC -XX:MaxRAMPercentage=50 -XX:ErgoHeapSizeLimit=32g -XX:MaxDirectMemorySize=1024g)
+      jvm_options+=(-XX:+UseZGC -XX:MaxRAMPercentage=25 -XX:ErgoHeapSizeLimit=32g -XX:MaxDirectMemorySize=1024g)
       ;;
     *) add_short_command_options "$1" ;;
   esac
