@@ -3,12 +3,18 @@ package io.holdfast.cli.node;
 import io.holdfast.cli.ConfigOption;
 import io.holdfast.cli.NodeNames;
 import io.holdfast.config.ClusterConfig;
+import io.holdfast.consensus.raft.RaftLog;
+import io.holdfast.engine.Engine;
+import io.holdfast.fix.codec.FixMessage;
 import io.holdfast.gateway.GatewayNode;
 import io.holdfast.matcher.MatcherNode;
 import io.holdfast.platform.DataDirectory;
+import io.holdfast.platform.Environment;
 import io.holdfast.platform.FileDisk;
 import io.holdfast.platform.NodeId;
+import io.holdfast.protocol.Messages;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -64,6 +70,7 @@ public final class NodeCommands {
         public Integer call() {
             ClusterConfig config = options.configOption.readFile().config();
             NodeId nodeId = NodeNames.parseNode(config, NodeId.Kind.GATEWAY, "gateway-" + index);
+            ClassPreloader.loadModules(List.of(Environment.class, Messages.class, FixMessage.class, GatewayNode.class));
             return NodeRunner.runNode(config, nodeId, options.dataDirectory, environment -> {
                 GatewayNode node = new GatewayNode(config, index, environment);
                 return new NodeRunner.Node(node, node.getMetrics(), node::requestShutdown);
@@ -84,6 +91,8 @@ public final class NodeCommands {
         public Integer call() {
             ClusterConfig config = options.configOption.readFile().readDefinitions();
             NodeId nodeId = NodeNames.parseNode(config, NodeId.Kind.MATCHER, "matcher-" + index);
+            ClassPreloader.loadModules(
+                    List.of(Environment.class, Messages.class, RaftLog.class, Engine.class, MatcherNode.class));
             return NodeRunner.runNode(config, nodeId, options.dataDirectory, environment -> {
                 MatcherNode node = new MatcherNode(config, index, environment);
                 return new NodeRunner.Node(node, node.getMetrics(), node::requestShutdown);
