@@ -2,6 +2,10 @@
 
 small_machine_core_count=4
 
+# By default the JIT leaves out the branches that it has not seen taken, and a failover takes many for the first time.
+# Each would throw the compiled order path away at the worst moment. See journal/failover.md.
+compile_all_branches=(-XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0)
+
 add_node_options() {
   # State and buffers are off the heap, so the heap stays at its small initial size unless a burst needs more.
   local heap_size=$1 max_heap_size=$2
@@ -10,6 +14,7 @@ add_node_options() {
     -XX:MaxDirectMemorySize=1024g -XX:+UseTransparentHugePages -XX:+ExitOnOutOfMemoryError
     # The selector boxes each ready file descriptor.
     -XX:AutoBoxCacheMax=65536
+    "${compile_all_branches[@]}"
   )
   if (($(nproc 2>/dev/null || getconf _NPROCESSORS_ONLN) <= small_machine_core_count)); then
     jvm_options+=(-XX:ConcGCThreads=1 -XX:CICompilerCount=2)
@@ -46,7 +51,8 @@ select_jvm_options() {
     gateway) add_node_options 128m 2g ;;
     load | check | demo | bench | chaos)
       # Above 32 GiB, ZGC needs more memory mappings than Linux allows by default.
-      jvm_options+=(-XX:+UseZGC -XX:MaxRAMPercentage=25 -XX:ErgoHeapSizeLimit=32g -XX:MaxDirectMemorySize=1024g)
+      jvm_options+=(-XX:+UseZGC -XX:MaxRAMPercentage=50 -XX:ErgoHeapSizeLimit=32g -XX:MaxDirectMemorySize=1024g)
+      jvm_options+=("${compile_all_branches[@]}")
       ;;
     *) add_short_command_options "$1" ;;
   esac
