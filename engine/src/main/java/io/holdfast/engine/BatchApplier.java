@@ -3,7 +3,6 @@ package io.holdfast.engine;
 import static io.holdfast.engine.MessageValidator.MALFORMED;
 import static io.holdfast.protocol.Messages.LENGTH_PREFIX_SIZE;
 
-import io.holdfast.engine.matching.MatchingEngine;
 import io.holdfast.protocol.sbe.JournalMarkDecoder;
 import io.holdfast.protocol.sbe.LogonDecoder;
 import io.holdfast.protocol.sbe.MessageHeaderDecoder;
@@ -15,14 +14,14 @@ import org.agrona.DirectBuffer;
 
 /** Deduplicates and applies the requests of one RequestBatch in resumable steps. */
 final class BatchApplier {
-    /** About eight requests. With fewer, too few cache misses overlap to pay for the extra pass. */
-    private static final int MIN_PREFETCH_LENGTH = 512;
+
     /** A resumed order may visit this many resting orders without a report. */
     private static final int OPERATIONS_PER_RESUME = 256;
 
     private final EngineState state;
     private final StepBudget budget;
     private final EngineListener listener;
+    private final OrderLookahead lookahead;
     private final MessageHeaderDecoder header = new MessageHeaderDecoder();
     private final RequestBatchDecoder batch = new RequestBatchDecoder();
     private final OrderRequestDecoder order = new OrderRequestDecoder();
@@ -40,10 +39,12 @@ final class BatchApplier {
         this.state = state;
         this.budget = budget;
         this.listener = listener;
+        this.lookahead = new OrderLookahead(state);
     }
 
     /** Returns false if the well-formed batch at {@code offset} is unfinished and must be passed again. */
-    boolean applyBatch(long timestampNs, DirectBuffer buffer, int offset) {
+    boolean applyBatch(long timestampNs, DirectBuffer buffer, int offset, int length, int entryEnd) {
+        lookahead.startBatch(offset + length, entryEnd);
         batch.wrapAndApplyHeader(buffer, offset, header);
         int clientId = batch.clientId();
         if (state.clients.isCurrentEpoch(clientId, batch.clientEpoch())) {
@@ -59,6 +60,10 @@ final class BatchApplier {
             listener.onBatchApplied(clientId);
         }
         return true;
+    }
+
+    void finishEntry() {
+        lookahead.clear();
     }
 
     private boolean applyRequests(int clientId, long timestampNs, DirectBuffer buffer, int start, int end) {
@@ -78,11 +83,15 @@ final class BatchApplier {
                 state.venue.recordMalformedMessage();
                 break;
             }
-            if (appliedCount % MatchingEngine.MAX_PREFETCH_COUNT == 0 && end - position >= MIN_PREFETCH_LENGTH) {
-                prefetchOrders(buffer, position, end);
-            }
+
             if (state.clients.admitRequest(clientId, batch.firstRequestNumber() + appliedCount)) {
-                applyRequest(clientId, timestampNs, buffer, position + LENGTH_PREFIX_SIZE, length);
+                int offset = position + LENGTH_PREFIX_SIZE;
+                int groupIndex = lookahead.findOrder(buffer, position, end);
+                if (groupIndex != OrderLookahead.NOT_FOUND) {
+                    applyOrder(clientId, timestampNs, order.wrapAndApplyHeader(buffer, offset, header), groupIndex);
+                } else {
+                    applyOtherRequest(clientId, buffer, offset, length);
+                }
             }
             appliedLength += LENGTH_PREFIX_SIZE + length;
             appliedCount++;
@@ -90,26 +99,8 @@ final class BatchApplier {
         return true;
     }
 
-    private void prefetchOrders(DirectBuffer buffer, int start, int end) {
-        int position = start;
-        for (int i = 0; i < MatchingEngine.MAX_PREFETCH_COUNT; i++) {
-            int length = MessageValidator.getItemLength(buffer, position, end);
-            if (length == MALFORMED) {
-                break;
-            }
-            position += LENGTH_PREFIX_SIZE;
-            if (MessageValidator.getValidTemplateId(buffer, position, length) == OrderRequestDecoder.TEMPLATE_ID) {
-                state.matching.addRequestToPrefetch(order.wrapAndApplyHeader(buffer, position, header));
-            }
-            position += length;
-        }
-        state.matching.prefetchRequests();
-    }
-
-    private void applyRequest(int clientId, long timestampNs, DirectBuffer buffer, int offset, int length) {
+    private void applyOtherRequest(int clientId, DirectBuffer buffer, int offset, int length) {
         switch (MessageValidator.getValidTemplateId(buffer, offset, length)) {
-            case OrderRequestDecoder.TEMPLATE_ID ->
-                applyOrder(clientId, timestampNs, order.wrapAndApplyHeader(buffer, offset, header));
             case LogonDecoder.TEMPLATE_ID ->
                 state.numbering.applyLogon(
                         clientId, logon.wrapAndApplyHeader(buffer, offset, header), state.venue.getSequenceLease());
@@ -124,11 +115,11 @@ final class BatchApplier {
         }
     }
 
-    private void applyOrder(int clientId, long timestampNs, OrderRequestDecoder request) {
+    private void applyOrder(int clientId, long timestampNs, OrderRequestDecoder request, int groupIndex) {
         orderSessionId = request.sessionId();
         if (state.numbering.admitRequest(clientId, orderSessionId, request.sessionEpoch(), request.inboundSeqNum())) {
             state.venue.recordOrderRequest();
-            onOrderProgress(state.matching.onOrderRequest(request, timestampNs));
+            onOrderProgress(state.matching.applyRequest(groupIndex, timestampNs));
         }
     }
 

@@ -36,12 +36,13 @@ final class EntryApplier {
             int templateId = MessageValidator.getValidTemplateId(buffer, commandOffset, commandLength);
             if (templateId != RequestBatchDecoder.TEMPLATE_ID) {
                 commands.applyCommand(templateId, timestampNs, buffer, commandOffset, commandLength);
-            } else if (!batches.applyBatch(timestampNs, buffer, commandOffset)) {
+            } else if (!batches.applyBatch(timestampNs, buffer, commandOffset, commandLength, offset + length)) {
                 return false;
             }
             appliedLength += LENGTH_PREFIX_SIZE + commandLength;
         }
         appliedLength = 0;
+        batches.finishEntry();
         venue.recordAppliedEntry(index);
         return true;
     }

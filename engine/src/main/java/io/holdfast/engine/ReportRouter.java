@@ -1,6 +1,7 @@
 package io.holdfast.engine;
 
 import io.holdfast.engine.matching.ReportSink;
+import io.holdfast.engine.memory.PrefetchQueue;
 import io.holdfast.engine.session.ReportStreams;
 import io.holdfast.engine.session.SessionDirectory;
 import io.holdfast.engine.store.ReportStore;
@@ -46,6 +47,17 @@ final class ReportRouter implements ReportSink {
                 listener.onReportAppended(copyId, streams.appendReport(copyId, locator), buffer, offset, length);
             }
         }
+    }
+
+    @Override
+    public void prefetchStream(int sessionId, PrefetchQueue queue) {
+        streams.prefetchStream(sessionId, queue);
+        directory.prefetchRow(sessionId, queue);
+    }
+
+    @Override
+    public void prefetchStreamEnd(int sessionId, PrefetchQueue queue) {
+        streams.prefetchStreamEnd(sessionId, queue);
     }
 
     private boolean isStatusAnswer(DirectBuffer buffer, int offset) {

@@ -1,9 +1,10 @@
 package io.holdfast.engine.matching;
 
+import static io.holdfast.engine.matching.SessionRecord.UNSWEPT_BARRIER;
+
 import io.holdfast.engine.matching.table.HashIndex;
 import io.holdfast.engine.matching.table.RecordPool;
 import io.holdfast.engine.matching.table.RecordTable;
-import io.holdfast.engine.memory.PrefetchQueue;
 import io.holdfast.engine.memory.StateMemory;
 import io.holdfast.protocol.sbe.Reason;
 import io.holdfast.protocol.sbe.TimeInForce;
@@ -16,7 +17,7 @@ import org.agrona.collections.Hashing;
  * overwrites an earlier one of the same scope, so a test takes constant time however many are pending.
  */
 final class CancelBarriers {
-    private static final int SESSION_RECORD_SIZE = 64;
+    private static final int SESSION_RECORD_SIZE = 32;
     private static final int INSTRUMENT_RECORD_SIZE = 32;
 
     // In both kinds of record.
@@ -27,9 +28,9 @@ final class CancelBarriers {
 
     private static final int DISCONNECT_BARRIER = 16;
     private static final int OPERATOR_BARRIER = 24;
-    private static final int UNSWEPT_BARRIER = 32;
 
     private final RecordTable sessionRecords;
+    private final RecordTable sessionBarriers;
     private final RecordPool instrumentRecords;
     private final HashIndex instrumentIndex;
     private final Orders orders;
@@ -40,8 +41,9 @@ final class CancelBarriers {
     private long earliestBarrier;
     private Reason earliestReason = Reason.NONE;
 
-    CancelBarriers(StateMemory memory, Orders orders, Counters counters) {
-        this.sessionRecords = new RecordTable(memory, "matching.barriers", SESSION_RECORD_SIZE);
+    CancelBarriers(StateMemory memory, RecordTable sessionRecords, Orders orders, Counters counters) {
+        this.sessionRecords = sessionRecords;
+        this.sessionBarriers = new RecordTable(memory, "matching.barriers", SESSION_RECORD_SIZE);
         this.instrumentRecords = new RecordPool(memory, "matching.symbolBarriers", INSTRUMENT_RECORD_SIZE);
         this.instrumentIndex = new HashIndex(memory, "matching.symbolBarriers");
         this.orders = orders;
@@ -50,7 +52,7 @@ final class CancelBarriers {
 
     /** {@code instrument} is an instrument index, or 0 for all. */
     void addMassCancelBarrier(int sessionId, int instrument, byte side, long barrier) {
-        RecordTable table = instrument == 0 ? sessionRecords : instrumentRecords;
+        RecordTable table = instrument == 0 ? sessionBarriers : instrumentRecords;
         int record = instrument == 0 ? sessionId : findOrCreateInstrumentRecord(sessionId, instrument);
         if (FixCodes.selectsSide(side, true)) {
             table.putLong(record, BUY_BARRIER, barrier);
@@ -90,23 +92,19 @@ final class CancelBarriers {
         return getUnsweptBarrier(sessionId) == 0 ? Reason.NONE : findEarliestReason(sessionId, order);
     }
 
-    void prefetchSession(int sessionId, PrefetchQueue queue) {
-        sessionRecords.prefetchRecord(sessionId, queue);
-    }
-
     private Reason findEarliestReason(int sessionId, int order) {
         earliestBarrier = Long.MAX_VALUE;
         earliestReason = Reason.NONE;
         long orderId = orders.getOrderId(order);
         int sideBarrier = orders.isBuy(order) ? BUY_BARRIER : SELL_BARRIER;
-        testBarrier(orderId, sessionRecords.getLong(sessionId, sideBarrier), Reason.MASS_CANCEL);
-        testBarrier(orderId, sessionRecords.getLong(sessionId, OPERATOR_BARRIER), Reason.OPERATOR);
+        testBarrier(orderId, sessionBarriers.getLong(sessionId, sideBarrier), Reason.MASS_CANCEL);
+        testBarrier(orderId, sessionBarriers.getLong(sessionId, OPERATOR_BARRIER), Reason.OPERATOR);
         int instrumentRecord = findInstrumentRecord(sessionId, orders.getInstrumentIndex(order));
         if (instrumentRecord != 0) {
             testBarrier(orderId, instrumentRecords.getLong(instrumentRecord, sideBarrier), Reason.MASS_CANCEL);
         }
         if (orders.getTimeInForce(order) != TimeInForce.GOOD_TILL_CANCEL) {
-            testBarrier(orderId, sessionRecords.getLong(sessionId, DISCONNECT_BARRIER), Reason.DISCONNECT);
+            testBarrier(orderId, sessionBarriers.getLong(sessionId, DISCONNECT_BARRIER), Reason.DISCONNECT);
             testBarrier(orderId, counters.getEndOfDayBarrier(), Reason.END_OF_DAY);
         }
         return earliestReason;
@@ -121,7 +119,7 @@ final class CancelBarriers {
 
     private void addSessionBarrier(int sessionId, int offset) {
         long barrier = counters.allocateOrderId();
-        sessionRecords.putLong(sessionId, offset, barrier);
+        sessionBarriers.putLong(sessionId, offset, barrier);
         setUnsweptBarrier(sessionId, barrier);
     }
 

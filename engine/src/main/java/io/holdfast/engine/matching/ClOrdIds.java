@@ -34,7 +34,7 @@ final class ClOrdIds {
 
     /** Mixes a value that brokers don't know into the hash seed, which is fixed once the first ClOrdID is stored. */
     void addSeedEntropy(long entropy) {
-        if (texts.getNextHandle(0) == 0) {
+        if (texts.isUnused()) {
             seed.putLong(0, Text.mixWords(seed.getLong(0) + entropy + 1, 0xD6E8FEB86659FD93L));
         }
     }
@@ -49,6 +49,21 @@ final class ClOrdIds {
 
     int computeHash(int sessionId, Text text) {
         return text.computeHash(seed.getLong(0), sessionId);
+    }
+
+    void hashRequest(Request request) {
+        request.hashSeed = seed.getLong(0);
+        request.clOrdIdHash = computeHash(request.sessionId, request.clOrdId);
+        if (request.isAmendment()) {
+            request.origClOrdIdHash = computeHash(request.sessionId, request.origClOrdId);
+        }
+    }
+
+    /** Hashes {@code request} again if the seed has changed since {@link #hashRequest}. */
+    void refreshHashes(Request request) {
+        if (request.hashSeed != seed.getLong(0)) {
+            hashRequest(request);
+        }
     }
 
     /** Returns the handle of a ClOrdID, which may be {@linkplain #isReleased released}, or 0. */

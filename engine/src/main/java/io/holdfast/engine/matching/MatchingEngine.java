@@ -1,19 +1,25 @@
 package io.holdfast.engine.matching;
 
+import io.holdfast.engine.memory.PrefetchQueue;
 import io.holdfast.engine.memory.StateMemory;
 import io.holdfast.protocol.sbe.CommandOutcome;
 import io.holdfast.protocol.sbe.DefineInstrumentDecoder;
 import io.holdfast.protocol.sbe.DefineInstrumentEncoder;
 import io.holdfast.protocol.sbe.DefineSessionDecoder;
 import io.holdfast.protocol.sbe.OrderRequestDecoder;
+import java.util.Arrays;
+import java.util.Objects;
 
 /**
  * The deterministic matching state machine: the same calls on the same {@link StateMemory} give the same reports.
  * Bulk cancels take effect at once, and their reports follow from {@link #runBackgroundStep}.
  */
 public final class MatchingEngine {
-    /** How many requests {@link #prefetchRequests} covers at once. */
-    public static final int MAX_PREFETCH_COUNT = RequestPrefetcher.MAX_GROUP_SIZE;
+    /** How many requests are decoded and prefetched together. */
+    public static final int MAX_GROUP_SIZE = 64;
+
+    /** The capacity that the queue of {@link #prefetchGroup} needs. */
+    public static final int MAX_PREFETCH_LINE_COUNT = 12 * MAX_GROUP_SIZE;
 
     /** How many orders one step visits. Replicas must agree on it, because it decides the order of reports. */
     private static final int QUANTUM = 256;
@@ -29,9 +35,11 @@ public final class MatchingEngine {
     private final MemoryReclaimer reclaimer;
     private final OpenOrderScanner scanner;
     private final RequestPrefetcher prefetcher;
-    private final Request request = new Request();
+    private final Request[] group = new Request[MAX_GROUP_SIZE];
     private final int quantum;
 
+    private int groupSize;
+    private Request request;
     private boolean isRequestUnanswered;
 
     /** {@code memory} is new or restored from a snapshot. */
@@ -49,7 +57,9 @@ public final class MatchingEngine {
         handler = new RequestHandler(state, closer, matcher, sweeps, reports);
         reclaimer = new MemoryReclaimer(memory, state);
         scanner = new OpenOrderScanner(state, reclaimer, reports);
-        prefetcher = new RequestPrefetcher(state);
+        prefetcher = new RequestPrefetcher(state, sink);
+        Arrays.setAll(group, _ -> new Request());
+        request = group[0];
     }
 
     /** Adds or updates a session. IDs are dense from 0. Only the fixed-size fields of {@code definition} are read. */
@@ -72,20 +82,37 @@ public final class MatchingEngine {
         state.instruments.encodeInstrument(index + 1, encoder);
     }
 
+    /** Starts a new group of requests. No instrument may be defined until the last of them is applied. */
+    public void clearGroup() {
+        requireFinishedRequest();
+        groupSize = 0;
+    }
+
+    /** Copies a request to the next index of the group, which must not be full. It changes no replicated state. */
+    public void addToGroup(OrderRequestDecoder decoder) {
+        Request added = group[groupSize++];
+        added.decodeRequest(decoder);
+        added.instrument = state.instruments.findInstrument(added.symbol);
+        state.clOrdIds.hashRequest(added);
+    }
+
+    /** Loads what the group will need into the CPU cache, together with the lines in {@code queue}. It is optional. */
+    public void prefetchGroup(PrefetchQueue queue) {
+        prefetcher.prefetchGroup(group, groupSize, queue);
+    }
+
     /**
-     * Applies a request, or ignores it if its session is undefined. {@code decoder} is not used after the call.
+     * Applies a request of the group, or ignores it if its session is undefined.
      *
      * @return false if it is unfinished: the caller must then call {@link #resumeRequest} until that returns true, and
      *     neither change state nor start a snapshot in between
      */
-    public boolean onOrderRequest(OrderRequestDecoder decoder, long timestampNs) {
-        if (isRequestUnanswered || matcher.hasTaker()) {
-            throw new IllegalStateException(
-                    "the request with inboundSeqNum " + request.inboundSeqNum + " is unfinished");
-        }
-        request.decodeRequest(decoder);
+    public boolean applyRequest(int groupIndex, long timestampNs) {
+        requireFinishedRequest();
+        request = group[Objects.checkIndex(groupIndex, groupSize)];
         isRequestUnanswered = state.policies.isDefined(request.sessionId);
         state.clOrdIds.addSeedEntropy(timestampNs);
+        state.clOrdIds.refreshHashes(request);
         reports.setTimestamp(timestampNs);
         return resumeRequest();
     }
@@ -102,16 +129,6 @@ public final class MatchingEngine {
         }
         matcher.matchTaker(quantum);
         return !matcher.hasTaker();
-    }
-
-    /** Names a request that will be applied soon. No other call may come before {@link #prefetchRequests}. */
-    public void addRequestToPrefetch(OrderRequestDecoder decoder) {
-        prefetcher.addRequest(decoder);
-    }
-
-    /** Loads what the named requests will need into the CPU cache. It is optional, and changes no state. */
-    public void prefetchRequests() {
-        prefetcher.prefetchGroup();
     }
 
     /** Cancels the session's open orders except GTC, if its policy asks for that. */
@@ -178,6 +195,13 @@ public final class MatchingEngine {
     /** Includes the ClOrdIDs of an earlier day until they are reclaimed. */
     public long getClOrdIdCount() {
         return state.clOrdIds.getCount();
+    }
+
+    private void requireFinishedRequest() {
+        if (isRequestUnanswered || matcher.hasTaker()) {
+            throw new IllegalStateException(
+                    "the request with inboundSeqNum " + request.inboundSeqNum + " is unfinished");
+        }
     }
 
     private boolean hasRestingOrders(int sessionId) {

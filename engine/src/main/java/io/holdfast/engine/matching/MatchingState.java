@@ -1,5 +1,6 @@
 package io.holdfast.engine.matching;
 
+import io.holdfast.engine.matching.table.RecordTable;
 import io.holdfast.engine.matching.table.TextPool;
 import io.holdfast.engine.memory.StateMemory;
 
@@ -20,16 +21,17 @@ final class MatchingState {
 
     MatchingState(StateMemory memory) {
         TextPool clOrdIdTexts = new TextPool(memory, "matching.clOrdIds.texts");
+        RecordTable sessionRecords = new RecordTable(memory, "matching.sessions", SessionRecord.SIZE);
         levels = new PriceLevels(memory);
         counters = new Counters(memory.getRegion("matching.counters"));
         texts = new TextPool(memory, "matching.texts");
-        policies = new SessionPolicies(memory);
+        policies = new SessionPolicies(sessionRecords);
         instruments = new Instruments(memory, texts, levels);
         orders = new Orders(memory, clOrdIdTexts, texts);
         clOrdIds = new ClOrdIds(memory, clOrdIdTexts, orders, counters);
         books = new OrderBooks(orders, levels, instruments);
-        sessionOrders = new SessionOrders(memory, orders, counters);
-        barriers = new CancelBarriers(memory, orders, counters);
+        sessionOrders = new SessionOrders(sessionRecords, orders, counters);
+        barriers = new CancelBarriers(memory, sessionRecords, orders, counters);
     }
 
     boolean isAtOpenOrderLimit(int sessionId) {

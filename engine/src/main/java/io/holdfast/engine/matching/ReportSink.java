@@ -1,5 +1,6 @@
 package io.holdfast.engine.matching;
 
+import io.holdfast.engine.memory.PrefetchQueue;
 import org.agrona.DirectBuffer;
 
 /** Receives encoded SBE {@code Report} messages, header included, in match order. */
@@ -7,4 +8,10 @@ import org.agrona.DirectBuffer;
 public interface ReportSink {
     /** The bytes are valid only during the call, which must not re-enter the {@link MatchingEngine}. */
     void onReport(int sessionId, DirectBuffer buffer, int offset, int length);
+
+    /** Queues the first cache lines that a report for {@code sessionId} will need. */
+    default void prefetchStream(int sessionId, PrefetchQueue queue) {}
+
+    /** Queues the cache lines that those of {@link #prefetchStream} point to. */
+    default void prefetchStreamEnd(int sessionId, PrefetchQueue queue) {}
 }

@@ -42,7 +42,7 @@ final class ReportWriter {
 
     /** Answers a request with the state of {@code order}, or with the request's own fields and 39=8 if that is 0. */
     void reportAnswer(Request request, int order, byte execType, Reason reason) {
-        boolean isAmendment = request.type == RequestType.CANCEL || request.type == RequestType.REPLACE;
+        boolean isAmendment = request.isAmendment();
         boolean isRepeatedAmendment = isAmendment && execType == FixCodes.EXEC_ORDER_STATUS;
         encodeEvent(request.type, request.inboundSeqNum, execType, reason);
         encodeOrderOrRequest(request, order);

@@ -9,8 +9,9 @@ import io.holdfast.protocol.sbe.Reason;
 import io.holdfast.protocol.sbe.RequestType;
 import io.holdfast.protocol.sbe.TimeInForce;
 import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
 
-/** A reusable copy of the current {@code OrderRequest}, whose order fields are all safe to store and to echo. */
+/** A reusable copy of an {@code OrderRequest}, whose order fields are all safe to store and to echo. */
 final class Request {
     final Text clOrdId = new Text();
     final Text origClOrdId = new Text();
@@ -32,6 +33,15 @@ final class Request {
 
     /** A text exceeded its maximum length, so it must not be used as a key. */
     boolean isTruncated;
+
+    /** Null for an unknown or empty symbol. */
+    @Nullable
+    Instrument instrument;
+
+    // Set by ClOrdIds.hashRequest. Only an amendment has an origClOrdIdHash.
+    long hashSeed;
+    int clOrdIdHash;
+    int origClOrdIdHash;
 
     void decodeRequest(OrderRequestDecoder decoder) {
         sessionId = decoder.sessionId();
@@ -56,6 +66,10 @@ final class Request {
         offset = decodeText(origClOrdId, buffer, offset, Messages.MAX_CL_ORD_ID_LENGTH);
         offset = decodeText(symbol, buffer, offset, Messages.MAX_SYMBOL_LENGTH);
         decodeText(account, buffer, offset, Messages.MAX_ACCOUNT_LENGTH);
+    }
+
+    boolean isAmendment() {
+        return type == RequestType.CANCEL || type == RequestType.REPLACE;
     }
 
     /** Tells whether this is a new order whose remainder would rest in the book. */

@@ -46,7 +46,7 @@ final class RequestHandler {
             handleUnstorableUpdate(request);
             return;
         }
-        int hash = clOrdIds.computeHash(request.sessionId, request.clOrdId);
+        int hash = request.clOrdIdHash;
         int firstUse = findClOrdId(request.sessionId, request.clOrdId, hash);
         if (firstUse != 0) {
             handleDuplicate(request, clOrdIds.getOrder(firstUse));
@@ -75,7 +75,7 @@ final class RequestHandler {
     }
 
     private void handleNewOrder(Request request, int hash) {
-        Instrument instrument = state.instruments.findInstrument(request.symbol);
+        Instrument instrument = request.instrument;
         Reason reason = validator.validateNewOrder(request, instrument);
         long orderId = reason == Reason.NONE ? state.counters.allocateOrderId() : 0;
         int order = orders.createOrder(request, orderId, instrument == null ? 0 : instrument.index());
@@ -90,7 +90,7 @@ final class RequestHandler {
     }
 
     private void handleAmendment(Request request, int hash) {
-        int order = findOrder(request, request.origClOrdId);
+        int order = clOrdIds.getOrder(findClOrdId(request.sessionId, request.origClOrdId, request.origClOrdIdHash));
         Reason reason = validator.validateAmendment(request, order);
         clOrdIds.addClOrdId(request.sessionId, request.clOrdId, hash, reason == Reason.NONE ? order : 0);
         if (reason != Reason.NONE) {
@@ -115,7 +115,7 @@ final class RequestHandler {
     }
 
     private void handleMassCancel(Request request, int hash) {
-        Instrument instrument = state.instruments.findInstrument(request.symbol);
+        Instrument instrument = request.instrument;
         Reason reason = validator.validateMassRequest(request, instrument);
         clOrdIds.addClOrdId(request.sessionId, request.clOrdId, hash, 0);
         if (reason != Reason.NONE) {
@@ -136,7 +136,7 @@ final class RequestHandler {
             reportStatus(request, findOrder(request, request.clOrdId));
             return;
         }
-        Instrument instrument = state.instruments.findInstrument(request.symbol);
+        Instrument instrument = request.instrument;
         Reason reason = request.isTruncated || state.texts.isFull()
                 ? Reason.CAPACITY_EXHAUSTED
                 : validator.validateMassRequest(request, instrument);

@@ -1,144 +1,215 @@
 package io.holdfast.engine.matching;
 
 import io.holdfast.engine.memory.PrefetchQueue;
-import io.holdfast.protocol.sbe.OrderRequestDecoder;
 import io.holdfast.protocol.sbe.OrderType;
 import io.holdfast.protocol.sbe.RequestType;
-import java.util.Arrays;
 
 /**
- * Warms the cache for a group of requests, and changes no state. One request follows a chain of about ten pointers, each
- * a cache miss. Here all chains of the group advance one pointer per round, so that the misses of a round overlap.
+ * Warms the cache for a group of requests, and changes no state. One request follows chains of up to seven pointers,
+ * each a cache miss. Here all chains of the group advance one pointer per round, so that the misses of a round overlap.
+ * A chain waits in the list of the record that it has queued, so the loops have few unpredictable branches.
  */
 final class RequestPrefetcher {
-    static final int MAX_GROUP_SIZE = 32;
-
-    private static final int MAX_RECORDS_PER_REQUEST = 12;
-    private static final int MAX_ROUND_COUNT = 8;
+    private static final int MAX_ROUND_COUNT = 9;
 
     private final MatchingState state;
-    private final PrefetchQueue queue = new PrefetchQueue(MAX_GROUP_SIZE * MAX_RECORDS_PER_REQUEST);
-    private final Request request = new Request();
-    private final Chains[] group = new Chains[MAX_GROUP_SIZE];
-    private int groupSize;
+    private final Orders orders;
+    private final PriceLevels levels;
+    private final ReportSink sink;
 
-    /** The positions of one request. A handle is 0 where its chain has not arrived or has ended. */
+    // The order that a cancel or a replace removes.
+    private final Chains targetClOrdIds = new Chains();
+    private final Chains targetOrders = new Chains();
+
+    // The orders that a taker trades with. The value is the taker's remaining quantity.
+    private final Chains makerLevels = new Chains();
+    private final Chains makers = new Chains();
+    private final Chains makerClOrdIds = new Chains();
+    private final Chains makerSessions = new Chains();
+
+    // The path to a level that is joined or removed. The value is the level's key.
+    private final Chains trieNodes = new Chains();
+    private final Chains joinedLevels = new Chains();
+
+    /** Handles of records that the next round reads, each with a value. A full list drops further ones. */
     private static final class Chains {
-        int sessionId;
-        int clOrdIdHash;
-        boolean hasTarget;
-        int targetHash;
-        int targetClOrdId;
-        int order;
+        final int[] handles = new int[MatchingEngine.MAX_GROUP_SIZE];
+        final long[] values = new long[MatchingEngine.MAX_GROUP_SIZE];
+        int count;
 
-        int makerBook;
-        long maxMakerKey;
-        int makerLevel;
-
-        int restingBook;
-        long restingKey;
-        int trieChild;
-    }
-
-    RequestPrefetcher(MatchingState state) {
-        this.state = state;
-        Arrays.setAll(group, _ -> new Chains());
-    }
-
-    /** Does nothing if the group is full. */
-    void addRequest(OrderRequestDecoder decoder) {
-        request.decodeRequest(decoder);
-        if (groupSize == MAX_GROUP_SIZE || !SessionPolicies.isInRange(request.sessionId)) {
-            return;
-        }
-        Chains chains = group[groupSize++];
-        chains.sessionId = request.sessionId;
-        chains.clOrdIdHash = state.clOrdIds.computeHash(request.sessionId, request.clOrdId);
-        chains.hasTarget = request.type == RequestType.CANCEL || request.type == RequestType.REPLACE;
-        state.clOrdIds.prefetchHomeBucket(chains.clOrdIdHash, queue);
-        if (chains.hasTarget) {
-            chains.targetHash = state.clOrdIds.computeHash(request.sessionId, request.origClOrdId);
-            state.clOrdIds.prefetchHomeBucket(chains.targetHash, queue);
-        }
-        state.policies.prefetchPolicy(request.sessionId, queue);
-        state.sessionOrders.prefetchList(request.sessionId, queue);
-        state.barriers.prefetchSession(request.sessionId, queue);
-        addBooks(chains);
-    }
-
-    void prefetchGroup() {
-        queue.readLines();
-        for (int index = 0; index < groupSize; index++) {
-            startChains(group[index]);
-        }
-        for (int round = 0; queue.readLines() && round < MAX_ROUND_COUNT; round++) {
-            for (int index = 0; index < groupSize; index++) {
-                advanceOrderChain(group[index]);
-                advanceTrieChain(group[index]);
+        void addChain(int handle, long value) {
+            if (count < handles.length) {
+                handles[count] = handle;
+                values[count++] = value;
             }
         }
-        groupSize = 0;
-    }
 
-    private void addBooks(Chains chains) {
-        boolean hasPrice = request.type == RequestType.NEW_ORDER || request.type == RequestType.REPLACE;
-        Instrument instrument = hasPrice ? state.instruments.findInstrument(request.symbol) : null;
-        chains.makerBook = 0;
-        if (instrument != null) {
-            boolean isBuy = request.side == FixCodes.BUY;
-            chains.restingBook = instrument.getBook(isBuy);
-            chains.restingKey = instrument.toLevelKey(isBuy, request.price);
-            chains.makerBook = instrument.getBook(!isBuy);
-            chains.maxMakerKey = request.orderType == OrderType.MARKET
-                    ? Long.MAX_VALUE
-                    : instrument.toLevelKey(!isBuy, request.price);
-            state.levels.prefetchChild(chains.restingBook, queue);
-            state.levels.prefetchChild(chains.makerBook, queue);
+        /** Empties the list and returns its count. The loop over it may add one chain for each that it has read. */
+        int takeCount() {
+            int takenCount = count;
+            count = 0;
+            return takenCount;
         }
     }
 
-    private void startChains(Chains chains) {
-        state.clOrdIds.prefetchOverflowBucket(chains.clOrdIdHash, queue);
-        chains.targetClOrdId = chains.hasTarget ? state.clOrdIds.prefetchText(chains.targetHash, queue) : 0;
-        chains.order = 0;
-        chains.makerLevel = 0;
-        chains.trieChild = 0;
-        if (chains.makerBook == 0) {
+    RequestPrefetcher(MatchingState state, ReportSink sink) {
+        this.state = state;
+        this.orders = state.orders;
+        this.levels = state.levels;
+        this.sink = sink;
+    }
+
+    void prefetchGroup(Request[] requests, int requestCount, PrefetchQueue queue) {
+        for (int index = 0; index < requestCount; index++) {
+            queueFirstRecords(requests[index], queue);
+        }
+        queue.readLines();
+        for (int index = 0; index < requestCount; index++) {
+            startChains(requests[index], queue);
+        }
+        // Later stages come first, so that no chain advances twice in one round.
+        for (int round = 0; queue.readLines() && round < MAX_ROUND_COUNT; round++) {
+            advanceTrieChains(queue);
+            advanceMakerChains(queue);
+            advanceTargetChains(queue);
+        }
+        dropChains();
+    }
+
+    private void queueFirstRecords(Request request, PrefetchQueue queue) {
+        if (!state.policies.isDefined(request.sessionId)) {
             return;
         }
-        if (state.levels.hasLevelUpTo(chains.makerBook, chains.maxMakerKey)) {
-            chains.makerLevel = state.levels.getBestLevel(chains.makerBook);
-            state.levels.prefetchChild(-chains.makerLevel, queue);
+        state.policies.prefetchSession(request.sessionId, queue);
+        sink.prefetchStream(request.sessionId, queue);
+        state.clOrdIds.prefetchHomeBucket(request.clOrdIdHash, queue);
+        if (request.isAmendment()) {
+            state.clOrdIds.prefetchHomeBucket(request.origClOrdIdHash, queue);
+        }
+        Instrument instrument = request.instrument;
+        if (instrument != null) {
+            levels.prefetchChild(instrument.bidBook(), queue);
+            levels.prefetchChild(instrument.askBook(), queue);
+        }
+    }
+
+    private void startChains(Request request, PrefetchQueue queue) {
+        if (!state.policies.isDefined(request.sessionId)) {
+            return;
+        }
+        sink.prefetchStreamEnd(request.sessionId, queue);
+        state.clOrdIds.prefetchOverflowBucket(request.clOrdIdHash, queue);
+        if (request.isAmendment()) {
+            targetClOrdIds.addChain(state.clOrdIds.prefetchText(request.origClOrdIdHash, queue), 0);
+        }
+        Instrument instrument = request.instrument;
+        if (instrument != null && (request.type == RequestType.NEW_ORDER || request.type == RequestType.REPLACE)) {
+            startBookChain(request, instrument, queue);
+        }
+    }
+
+    private void startBookChain(Request request, Instrument instrument, PrefetchQueue queue) {
+        boolean isBuy = request.side == FixCodes.BUY;
+        int makerBook = instrument.getBook(!isBuy);
+        long maxMakerKey =
+                request.orderType == OrderType.MARKET ? Long.MAX_VALUE : instrument.toLevelKey(!isBuy, request.price);
+        if (levels.hasLevelUpTo(makerBook, maxMakerKey)) {
+            int level = levels.getBestLevel(makerBook);
+            levels.prefetchChild(-level, queue);
+            makerLevels.addChain(level, request.quantity);
         } else {
-            chains.trieChild = state.levels.getRoot(chains.restingBook);
-            state.levels.prefetchChild(chains.trieChild, queue);
-            state.orders.prefetchOrder(state.sessionOrders.getLastOrder(chains.sessionId), queue);
+            addTrieChild(levels.getRoot(instrument.getBook(isBuy)), instrument.toLevelKey(isBuy, request.price), queue);
+            orders.prefetchOrder(state.sessionOrders.getLastOrder(request.sessionId), queue);
         }
     }
 
-    /** Goes from a ClOrdID or the best level to the order that will be removed, and from there to its neighbors. */
-    private void advanceOrderChain(Chains chains) {
-        if (chains.order != 0) {
-            state.orders.prefetchReferences(chains.order, queue);
-            chains.order = 0;
-        } else if (chains.targetClOrdId != 0) {
-            chains.order = state.clOrdIds.getOrder(chains.targetClOrdId);
-            chains.targetClOrdId = 0;
-        } else if (chains.makerLevel != 0) {
-            chains.order = state.levels.getOrder(chains.makerLevel, PriceLevels.FIRST_ORDER);
-            chains.makerLevel = 0;
+    private void advanceTrieChains(PrefetchQueue queue) {
+        for (int index = 0, count = joinedLevels.takeCount(); index < count; index++) {
+            orders.prefetchOrder(levels.getOrder(joinedLevels.handles[index], PriceLevels.LAST_ORDER), queue);
         }
-        state.orders.prefetchOrder(chains.order, queue);
+        for (int index = 0, count = trieNodes.takeCount(); index < count; index++) {
+            long key = trieNodes.values[index];
+            addTrieChild(levels.getChild(trieNodes.handles[index], key), key, queue);
+        }
     }
 
-    /** Descends to the level at which the order will rest, and from there to that level's last order. */
-    private void advanceTrieChain(Chains chains) {
-        if (chains.trieChild > 0) {
-            chains.trieChild = state.levels.getChild(chains.trieChild, chains.restingKey);
-            state.levels.prefetchChild(chains.trieChild, queue);
-        } else if (chains.trieChild < 0) {
-            state.orders.prefetchOrder(state.levels.getOrder(-chains.trieChild, PriceLevels.LAST_ORDER), queue);
-            chains.trieChild = 0;
+    private void advanceMakerChains(PrefetchQueue queue) {
+        for (int index = 0, count = makerSessions.takeCount(); index < count; index++) {
+            sink.prefetchStreamEnd(makerSessions.handles[index], queue);
         }
+        for (int index = 0, count = makerClOrdIds.takeCount(); index < count; index++) {
+            int sessionId = orders.getSessionId(makerClOrdIds.handles[index]);
+            state.policies.prefetchSession(sessionId, queue);
+            sink.prefetchStream(sessionId, queue);
+            makerSessions.addChain(sessionId, 0);
+        }
+        for (int index = 0, count = makers.takeCount(); index < count; index++) {
+            int maker = makers.handles[index];
+            long remainingQuantity = makers.values[index] - orders.getLeavesQuantity(maker);
+            int next = orders.getLink(maker, Orders.NEXT_IN_LEVEL);
+            prefetchRemoval(maker, queue);
+            makerClOrdIds.addChain(maker, 0);
+            if (remainingQuantity > 0 && next > 0) {
+                makers.addChain(next, remainingQuantity);
+            }
+        }
+        for (int index = 0, count = makerLevels.takeCount(); index < count; index++) {
+            int maker = levels.getOrder(makerLevels.handles[index], PriceLevels.FIRST_ORDER);
+            orders.prefetchOrder(maker, queue);
+            makers.addChain(maker, makerLevels.values[index]);
+        }
+    }
+
+    private void advanceTargetChains(PrefetchQueue queue) {
+        for (int index = 0, count = targetOrders.takeCount(); index < count; index++) {
+            prefetchRemoval(targetOrders.handles[index], queue);
+        }
+        for (int index = 0, count = targetClOrdIds.takeCount(); index < count; index++) {
+            int order = state.clOrdIds.getOrder(targetClOrdIds.handles[index]);
+            if (order != 0) {
+                orders.prefetchOrder(order, queue);
+                targetOrders.addChain(order, 0);
+            }
+        }
+    }
+
+    private void prefetchRemoval(int order, PrefetchQueue queue) {
+        if (!orders.isOpen(order)) {
+            return;
+        }
+        orders.prefetchReferences(order, queue);
+        int previous = orders.getLink(order, Orders.PREVIOUS_IN_LEVEL);
+        int next = orders.getLink(order, Orders.NEXT_IN_LEVEL);
+        if (previous == next) {
+            Instrument instrument = state.instruments.getInstrument(orders.getInstrumentIndex(order));
+            boolean isBuy = orders.isBuy(order);
+            addTrieChild(
+                    levels.getRoot(instrument.getBook(isBuy)),
+                    instrument.toLevelKey(isBuy, orders.getPrice(order)),
+                    queue);
+        } else {
+            levels.prefetchChild(Math.min(0, Math.min(previous, next)), queue);
+        }
+    }
+
+    private void addTrieChild(int child, long key, PrefetchQueue queue) {
+        levels.prefetchChild(child, queue);
+        if (child > 0) {
+            trieNodes.addChain(child, key);
+        } else if (child < 0) {
+            joinedLevels.addChain(-child, 0);
+        }
+    }
+
+    /** A handle may be freed before the next group. */
+    private void dropChains() {
+        targetClOrdIds.takeCount();
+        targetOrders.takeCount();
+        makerLevels.takeCount();
+        makers.takeCount();
+        makerClOrdIds.takeCount();
+        makerSessions.takeCount();
+        trieNodes.takeCount();
+        joinedLevels.takeCount();
     }
 }

@@ -52,8 +52,10 @@ final class RequestValidator {
         if (!orders.isOpen(order)) {
             return Reason.ORDER_NOT_OPEN;
         }
-        Instrument instrument = state.instruments.getInstrument(orders.getInstrumentIndex(order));
-        if (request.side != orders.getSide(order) || !request.symbol.equals(instrument.symbol())) {
+        Instrument instrument = request.instrument;
+        if (request.side != orders.getSide(order)
+                || instrument == null
+                || instrument.index() != orders.getInstrumentIndex(order)) {
             return Reason.ORDER_MISMATCH;
         }
         if (request.type == RequestType.CANCEL) {

@@ -2,20 +2,17 @@ package io.holdfast.engine.matching;
 
 import static io.holdfast.engine.matching.Orders.NEXT_IN_SESSION;
 import static io.holdfast.engine.matching.Orders.PREVIOUS_IN_SESSION;
+import static io.holdfast.engine.matching.SessionRecord.FIRST_ORDER;
+import static io.holdfast.engine.matching.SessionRecord.LAST_ORDER;
+import static io.holdfast.engine.matching.SessionRecord.ORDER_COUNT;
 
 import io.holdfast.engine.matching.table.RecordTable;
-import io.holdfast.engine.memory.PrefetchQueue;
-import io.holdfast.engine.memory.StateMemory;
 
 /**
  * The resting orders of each session, in OrderID order. A removed order keeps its forward link, so a cursor that
  * points at it still reaches every later order that was resting then, until {@link MemoryReclaimer} frees orders.
  */
 final class SessionOrders {
-    private static final int RECORD_SIZE = 16;
-    private static final int FIRST_ORDER = 0;
-    private static final int LAST_ORDER = 4;
-    private static final int ORDER_COUNT = 8;
 
     /** The backward link of a first order. It is not 0, which marks an order that never rested. */
     private static final int NO_PREVIOUS_ORDER = -1;
@@ -24,8 +21,8 @@ final class SessionOrders {
     private final Orders orders;
     private final Counters counters;
 
-    SessionOrders(StateMemory memory, Orders orders, Counters counters) {
-        this.lists = new RecordTable(memory, "matching.sessionOrders", RECORD_SIZE);
+    SessionOrders(RecordTable sessionRecords, Orders orders, Counters counters) {
+        this.lists = sessionRecords;
         this.orders = orders;
         this.counters = counters;
     }
@@ -64,10 +61,6 @@ final class SessionOrders {
     /** Returns 0 if the session has no resting order. */
     int getLastOrder(int sessionId) {
         return Math.max(0, lists.getInt(sessionId, LAST_ORDER));
-    }
-
-    void prefetchList(int sessionId, PrefetchQueue queue) {
-        lists.prefetchRecord(sessionId, queue);
     }
 
     private void linkNeighbors(int sessionId, int previous, int next) {

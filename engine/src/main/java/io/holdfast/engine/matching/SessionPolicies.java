@@ -1,9 +1,15 @@
 package io.holdfast.engine.matching;
 
+import static io.holdfast.engine.matching.SessionRecord.FIRM_ID;
+import static io.holdfast.engine.matching.SessionRecord.FLAGS;
+import static io.holdfast.engine.matching.SessionRecord.MAX_OPEN_ORDERS;
+import static io.holdfast.engine.matching.SessionRecord.MAX_ORDER_NOTIONAL;
+import static io.holdfast.engine.matching.SessionRecord.MAX_ORDER_QUANTITY;
+import static io.holdfast.engine.matching.SessionRecord.SELF_TRADE_POLICY;
+
 import io.holdfast.engine.matching.table.RecordTable;
 import io.holdfast.engine.matching.table.TextPool;
 import io.holdfast.engine.memory.PrefetchQueue;
-import io.holdfast.engine.memory.StateMemory;
 import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.DefineSessionDecoder;
 import io.holdfast.protocol.sbe.Flag;
@@ -11,13 +17,6 @@ import io.holdfast.protocol.sbe.SelfTradePolicy;
 
 /** What each session may do. Session IDs are dense, from 0. A limit of 0 or less means none. */
 final class SessionPolicies {
-    private static final int RECORD_SIZE = 32;
-    private static final int FLAGS = 0;
-    private static final int FIRM_ID = 4;
-    private static final int SELF_TRADE_POLICY = 8;
-    private static final int MAX_OPEN_ORDERS = 12;
-    private static final int MAX_ORDER_QUANTITY = 16;
-    private static final int MAX_ORDER_NOTIONAL = 24;
 
     private static final int DEFINED = 1;
     private static final int ENABLED = 2;
@@ -25,19 +24,24 @@ final class SessionPolicies {
     private static final int CANCEL_ON_DISCONNECT = 8;
 
     private final RecordTable records;
+    private int sessionCount;
 
-    SessionPolicies(StateMemory memory) {
-        records = new RecordTable(memory, "matching.policies", RECORD_SIZE);
+    SessionPolicies(RecordTable records) {
+        this.records = records;
+        while ((records.getInt(sessionCount, FLAGS) & DEFINED) != 0) {
+            sessionCount++;
+        }
     }
 
     void defineSession(int sessionId, int firmId, DefineSessionDecoder definition) {
-        if (!isInRange(sessionId) || (sessionId != 0 && !isDefined(sessionId - 1))) {
+        if (sessionId < 0 || sessionId > Math.min(sessionCount, TextPool.MAX_SESSION_ID)) {
             throw new IllegalArgumentException("sessionId must be dense from 0: " + sessionId);
         }
         int flags = DEFINED
                 | (definition.enabled() == Flag.TRUE ? ENABLED : 0)
                 | (definition.dropCopy() == Flag.TRUE ? DROP_COPY : 0)
                 | (definition.cancelOnDisconnect() == Flag.TRUE ? CANCEL_ON_DISCONNECT : 0);
+        sessionCount = Math.max(sessionCount, sessionId + 1);
         records.putInt(sessionId, FLAGS, flags);
         records.putInt(sessionId, FIRM_ID, firmId);
         records.putInt(sessionId, SELF_TRADE_POLICY, definition.selfTradePolicyRaw());
@@ -46,15 +50,11 @@ final class SessionPolicies {
         records.putLong(sessionId, MAX_ORDER_NOTIONAL, definition.maxOrderNotional());
     }
 
-    static boolean isInRange(int sessionId) {
-        return sessionId >= 0 && sessionId <= TextPool.MAX_SESSION_ID;
-    }
-
     boolean isDefined(int sessionId) {
-        return isInRange(sessionId) && hasFlag(sessionId, DEFINED);
+        return sessionId >= 0 && sessionId < sessionCount;
     }
 
-    void prefetchPolicy(int sessionId, PrefetchQueue queue) {
+    void prefetchSession(int sessionId, PrefetchQueue queue) {
         records.prefetchRecord(sessionId, queue);
     }
 

@@ -69,6 +69,15 @@ public final class LongListPool {
         lists.raiseValue(listId, START_INDEX, startIndex);
     }
 
+    public void prefetchList(int listId, PrefetchQueue queue) {
+        lists.prefetchRow(listId, queue);
+    }
+
+    /** Queues the slot of the next appended element. It reads the line of {@link #prefetchList}. */
+    public void prefetchListEnd(int listId, PrefetchQueue queue) {
+        nodes.prefetchLine(toSlot(lists.getValue(listId, LAST_LEAF), getEndIndex(listId), 1), queue);
+    }
+
     private long findNode(int listId, long index, int targetLevel) {
         long node = lists.getValue(listId, ROOT);
         for (int level = (int) lists.getValue(listId, HEIGHT); level > targetLevel; level--) {

@@ -38,6 +38,11 @@ public final class LongTable {
         }
     }
 
+    /** Queues the cache line of the row's first column. */
+    public void prefetchRow(long row, PrefetchQueue queue) {
+        region.prefetchLine(toAddress(row, 0), queue);
+    }
+
     private long toAddress(long row, int column) {
         return (row * columnCount + column) * Long.BYTES;
     }

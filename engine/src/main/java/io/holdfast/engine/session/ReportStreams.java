@@ -1,6 +1,7 @@
 package io.holdfast.engine.session;
 
 import io.holdfast.engine.memory.LongListPool;
+import io.holdfast.engine.memory.PrefetchQueue;
 import io.holdfast.engine.memory.StateMemory;
 import io.holdfast.engine.store.Locator;
 
@@ -28,6 +29,14 @@ public final class ReportStreams {
     /** Returns the report's index. */
     public long appendReport(int sessionId, long locator) {
         return locators.appendElement(sessionId, locator);
+    }
+
+    public void prefetchStream(int sessionId, PrefetchQueue queue) {
+        locators.prefetchList(sessionId, queue);
+    }
+
+    public void prefetchStreamEnd(int sessionId, PrefetchQueue queue) {
+        locators.prefetchListEnd(sessionId, queue);
     }
 
     /** Returns the first retained report at or after {@code position}, or the index after the last report. */

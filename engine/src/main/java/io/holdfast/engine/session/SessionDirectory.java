@@ -2,6 +2,7 @@ package io.holdfast.engine.session;
 
 import io.holdfast.engine.memory.LongTable;
 import io.holdfast.engine.memory.PagedRegion;
+import io.holdfast.engine.memory.PrefetchQueue;
 import io.holdfast.engine.memory.StateMemory;
 import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.DefineSessionDecoder;
@@ -91,6 +92,10 @@ public final class SessionDirectory {
 
     public int getFirmId(int sessionId) {
         return (int) rows.getValue(sessionId, FIRM_ID);
+    }
+
+    public void prefetchRow(int sessionId, PrefetchQueue queue) {
+        rows.prefetchRow(sessionId, queue);
     }
 
     public boolean isDropCopy(int sessionId) {

@@ -23,6 +23,7 @@ import static io.holdfast.engine.session.SessionColumns.WAS_DELIVERY_UNCERTAIN;
 import static io.holdfast.engine.session.SessionColumns.WAS_RESET;
 
 import io.holdfast.engine.memory.LongTable;
+import io.holdfast.engine.memory.PrefetchQueue;
 import io.holdfast.engine.memory.StateMemory;
 import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.LogonOutcome;
@@ -56,6 +57,12 @@ public final class SessionTable {
 
     public boolean isLoggedOn(int sessionId) {
         return rows.getValue(sessionId, CONNECTION) == OPEN;
+    }
+
+    public void prefetchRow(int sessionId, PrefetchQueue queue) {
+        if (directory.hasSession(sessionId)) {
+            rows.prefetchRow(sessionId, queue);
+        }
     }
 
     public SessionSummary getSummary(int sessionId) {

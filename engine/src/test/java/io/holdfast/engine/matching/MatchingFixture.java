@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.holdfast.engine.memory.MemoryCapture;
 import io.holdfast.engine.memory.PagedRegion;
+import io.holdfast.engine.memory.PrefetchQueue;
 import io.holdfast.engine.memory.StateMemory;
 import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.CommandOutcome;
@@ -113,9 +114,10 @@ final class MatchingFixture {
         corruption.accept(buffer);
         OrderRequestDecoder decoder =
                 new OrderRequestDecoder().wrapAndApplyHeader(buffer, 0, new MessageHeaderDecoder());
-        engine.addRequestToPrefetch(decoder);
-        engine.prefetchRequests();
-        for (boolean isFinished = engine.onOrderRequest(decoder, inboundSeqNum); !isFinished; resumeCount++) {
+        engine.clearGroup();
+        engine.addToGroup(decoder);
+        engine.prefetchGroup(new PrefetchQueue(MatchingEngine.MAX_PREFETCH_LINE_COUNT));
+        for (boolean isFinished = engine.applyRequest(0, inboundSeqNum); !isFinished; resumeCount++) {
             isFinished = engine.resumeRequest();
         }
     }

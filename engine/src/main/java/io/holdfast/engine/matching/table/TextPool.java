@@ -27,6 +27,11 @@ public final class TextPool {
         words = new RecordTable(memory, name, Long.BYTES);
     }
 
+    /** Tells whether no text was ever added. */
+    public boolean isUnused() {
+        return words.getInt(0, 0) == 0;
+    }
+
     public boolean isFull() {
         return words.getInt(0, 0) > MAX_ALLOCATED_WORDS;
     }
