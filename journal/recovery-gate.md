@@ -32,11 +32,22 @@ and the term below which it refuses leaders. A node cannot tell that its disk is
 - With the target fixed at the first contact, a replica left the gate about 120,000 entries behind, after a 16 s snapshot
   download. That was safe, but `FOLLOWER` no longer meant caught up. The target now follows the leader.
 
-## Known gap
+## Promises that outlive their sender
 
-A vote or an acknowledgement that is still in flight, or held by a partitioned member, while its sender restarts on an
-old disk can count after the gate has asked the others. Closing that needs incarnation numbers in every quorum. It takes
-an old disk and a partition that outlasts the restart, and the 2 s link timeout bounds it.
+Three scenarios lost a committed entry with one old disk and a partition. Each now has a test.
+
+| scenario | fix |
+| --- | --- |
+| Three members: the old disk and a lagging member outwait the cut-off leader. | "All but one" needs both of them to have restarted. Otherwise the gate waits for the gateways or the third member. |
+| A candidate holds a forgotten vote. The voter helps the old leader to commit, and then a delayed request reaches a third member. | The request echoes that member's link epoch, which rose when it met the restarted voter. |
+| A leader holds a forgotten acknowledgement. Its sender helps to elect another, and then the entry reaches a third member. | That member's acknowledgement carries its link epoch, and a new one voids the leader's other acknowledgements. |
+
+Expiring votes by time was rejected: a slow disk needs a long limit, which every restart would then have to wait for.
+Incarnation numbers per member were rejected because random ones have no order, and an old disk cannot count them. The
+link epoch costs one more round trip, or one more election, when a link opens at that moment.
+
+What remains needs a majority in which the restarted member has heard nobody else. No protocol among the matchers can
+tell that from a crashed leader, and a bare majority is required to serve. docs/replication.md states the cases.
 
 ## Does the simulation find bugs?
 

@@ -57,6 +57,7 @@
     <field name="leaderIndex" id="8" type="int8"/>
     <field name="heardMembers" id="9" type="uint8" description="One bit per member whose Status arrived recently"/>
     <field name="flags" id="10" type="StatusFlags"/>
+    <field name="linkEpoch" id="11" type="int32" description="Rises whenever the sender opens a link to a member"/>
   </sbe:message>
 
   <!-- Entries fill the rest of the message. Without any it is a heartbeat. -->
@@ -74,6 +75,7 @@
     <field name="term" id="1" type="int64"/>
     <field name="durableIndex" id="2" type="int64"/>
     <field name="streamId" id="3" type="int32"/>
+    <field name="linkEpoch" id="4" type="int32"/>
   </sbe:message>
 
   <sbe:message name="AppendRejected" id="4">
@@ -86,6 +88,7 @@
     <field name="term" id="1" type="int64"/>
     <field name="lastTerm" id="2" type="int64"/>
     <field name="lastIndex" id="3" type="int64"/>
+    <field name="linkEpoch" id="4" type="int32" description="The receiver's, as known when the campaign started"/>
   </sbe:message>
 
   <sbe:message name="VoteGranted" id="6">

@@ -81,6 +81,7 @@ final class Election {
             return;
         }
         if (canVote(term)
+                && request.linkEpoch() == replica.getLinkEpoch()
                 && candidatePosition
                         .set(request.lastTerm(), request.lastIndex())
                         .covers(gate.getRequiredPosition())) {
@@ -257,7 +258,9 @@ final class Election {
     private void startCampaign(long term, long nowNs) {
         log.advanceTerm(term);
         log.setVote(config.selfIndex());
-        replica.outbox.broadcastVoteRequest(term, log.getLastTerm(), log.getLastIndex());
+        for (Peer peer : replica.peers) {
+            replica.outbox.sendVoteRequest(peer.index, term, log.getLastTerm(), log.getLastIndex(), peer.linkEpoch);
+        }
         log.flush();
         campaignTerm = term;
         grantedMembers = 0;

@@ -76,7 +76,8 @@ final class Follower {
         }
         long durableIndex = getDurableMatchIndex();
         if ((durableIndex > acknowledgedIndex || streamId != acknowledgedStreamId)
-                && replica.outbox.sendAppendAccepted(matchLeader, matchTerm, durableIndex, streamId)) {
+                && replica.outbox.sendAppendAccepted(
+                        matchLeader, matchTerm, durableIndex, streamId, replica.getLinkEpoch())) {
             acknowledgedIndex = durableIndex;
             acknowledgedStreamId = streamId;
         }

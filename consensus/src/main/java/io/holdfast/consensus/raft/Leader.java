@@ -87,7 +87,11 @@ final class Leader {
 
     void onAccepted(int member, AppendAcceptedDecoder accepted) {
         if (replica.isLeading() && accepted.term() == replica.getTerm()) {
-            getStream(member).onAccepted(accepted.streamId(), accepted.durableIndex());
+            ReplicationStream source = getStream(member);
+            if (source.updateLinkEpoch(accepted.linkEpoch())) {
+                requestAcknowledgements(source);
+            }
+            source.onAccepted(accepted.streamId(), accepted.durableIndex());
         }
     }
 
@@ -152,6 +156,15 @@ final class Leader {
         }
         checkMajorityContact(nowNs);
         return workCount;
+    }
+
+    /** {@code source} may have met a restarted member whose old link is still open here. */
+    private void requestAcknowledgements(ReplicationStream source) {
+        for (ReplicationStream stream : streams) {
+            if (stream.peer.index != source.peer.index) {
+                stream.requestAcknowledgement(clock.getNanoTime());
+            }
+        }
     }
 
     /** An entry of an earlier term commits only together with one of this term. */

@@ -11,6 +11,7 @@ final class Peer {
     long term;
     long appliedIndex;
     int clientCount;
+    int linkEpoch;
     int leaderIndex = ReplicatedLog.NO_NODE;
     boolean hearsThisReplica;
     boolean isGated;
@@ -33,6 +34,7 @@ final class Peer {
         required.set(status.requiredTerm(), status.requiredIndex());
         appliedIndex = status.appliedIndex();
         clientCount = status.clientCount();
+        linkEpoch = status.linkEpoch();
         leaderIndex = status.leaderIndex();
         hearsThisReplica = (status.heardMembers() & (1 << selfIndex)) != 0;
         isGated = status.flags().isGated();
@@ -45,6 +47,7 @@ final class Peer {
 
     void clearStatus() {
         hasStatus = false;
+        linkEpoch = 0;
     }
 
     /** Tells whether the status is recent. The other fields mean nothing otherwise. */

@@ -216,6 +216,7 @@ public final class RaftLog implements ReplicatedLog {
             return;
         }
         outbox.setLink(peer.index(), link);
+        replica.advanceLinkEpoch();
         resetMember(peer.index());
         broadcaster.requestBroadcast();
     }

@@ -137,8 +137,9 @@ final class RecoveryGate {
             required.raiseTo(witnessed);
         }
         boolean hasRecoveredMajority = recoveredCount >= config.getMajority();
-        boolean hasEvidence =
-                hasPartialEvidence(formattedCount, nowNs) || isForced || heardCount == config.getMemberCount();
+        boolean hasEvidence = hasPartialEvidence(formattedCount, recoveredCount, nowNs)
+                || isForced
+                || heardCount == config.getMemberCount();
         hasVoteEvidence = hasEvidence && !hasRecoveredMajority && !isReplacement();
         if (!isTermKnown && (hasEvidence || hasRecoveredMajority)) {
             replica.observeTerm(witnessed.getTerm(), nowNs);
@@ -148,7 +149,7 @@ final class RecoveryGate {
     }
 
     /** Decides whether a majority of formatted disks may proceed although members are absent. */
-    private boolean hasPartialEvidence(int formattedCount, long nowNs) {
+    private boolean hasPartialEvidence(int formattedCount, int recoveredCount, long nowNs) {
         if (isReplacement() || formattedCount < config.getMajority()) {
             minorityHeardNs = nowNs;
             return false;
@@ -160,6 +161,10 @@ final class RecoveryGate {
             return false;
         }
         isFirstElection |= required.getIndex() == 0;
-        return isFirstElection || formattedCount >= config.getMemberCount() - 1;
+        // With three members, this disk and the absent one may be the only copies. That risk is accepted only if the
+        // other member has restarted too, so that a majority has failed.
+        boolean survivesOldDisk = formattedCount > config.getMajority();
+        return isFirstElection
+                || (formattedCount >= config.getMemberCount() - 1 && (survivesOldDisk || recoveredCount == 0));
     }
 }

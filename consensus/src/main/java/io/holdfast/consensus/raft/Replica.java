@@ -32,6 +32,7 @@ final class Replica {
     private final LogPosition lastPosition = new LogPosition();
     private State state = State.SUSPECTING;
     private int leaderIndex = ReplicatedLog.NO_NODE;
+    private int linkEpoch;
 
     Replica(RaftConfig config, LogStore log, Outbox outbox, FailureDetector detector) {
         this.config = config;
@@ -63,6 +64,18 @@ final class Replica {
 
     int getLeaderIndex() {
         return leaderIndex;
+    }
+
+    /**
+     * Returns how many member links have opened. Each may come from a process that has forgotten its votes and
+     * acknowledgements and now relies on this replica's status, so those must not form a majority with later ones from here.
+     */
+    int getLinkEpoch() {
+        return linkEpoch;
+    }
+
+    void advanceLinkEpoch() {
+        linkEpoch++;
     }
 
     long getTerm() {

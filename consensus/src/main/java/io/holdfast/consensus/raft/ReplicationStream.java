@@ -23,6 +23,7 @@ final class ReplicationStream {
     private long nextIndex;
     private long matchIndex;
     private int streamId;
+    private int linkEpoch;
     private boolean isProbing;
     private long heartbeatDueNs;
 
@@ -53,8 +54,22 @@ final class ReplicationStream {
     /** Forgets what the follower has acknowledged, since on a new link it may hold less. */
     void restart(long previousIndex, long nowNs) {
         matchIndex = 0;
+        linkEpoch = peer.linkEpoch;
         isProbing = false;
         reposition(previousIndex, nowNs);
+    }
+
+    /** Returns whether the follower has opened a link since its previous acknowledgement. */
+    boolean updateLinkEpoch(int newLinkEpoch) {
+        boolean hasChanged = newLinkEpoch != linkEpoch;
+        linkEpoch = newLinkEpoch;
+        return hasChanged;
+    }
+
+    /** Counts only the acknowledgements that the follower sends from now on. */
+    void requestAcknowledgement(long nowNs) {
+        matchIndex = 0;
+        reposition(nextIndex - 1, nowNs);
     }
 
     void onAccepted(int acceptedStreamId, long durableIndex) {

@@ -62,6 +62,7 @@ final class StatusBroadcaster {
                 .requiredIndex(required.getIndex())
                 .appliedIndex(applier.getAppliedIndex())
                 .clientCount(clientCount)
+                .linkEpoch(replica.getLinkEpoch())
                 .leaderIndex((byte) getSupportedLeader())
                 .heardMembers((short) heardMembers)
                 .flags()

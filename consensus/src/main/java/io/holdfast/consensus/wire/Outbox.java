@@ -95,10 +95,11 @@ public final class Outbox {
         return send(member, AppendEncoder.BLOCK_LENGTH, entries, offset, length);
     }
 
-    public boolean sendAppendAccepted(int member, long term, long durableIndex, int streamId) {
+    public boolean sendAppendAccepted(int member, long term, long durableIndex, int streamId, int linkEpoch) {
         accepted.wrapAndApplyHeader(buffer, 0, header)
                 .term(term)
                 .durableIndex(durableIndex)
+                .linkEpoch(linkEpoch)
                 .streamId(streamId);
         return send(member, AppendAcceptedEncoder.BLOCK_LENGTH);
     }
@@ -111,13 +112,14 @@ public final class Outbox {
         send(member, AppendRejectedEncoder.BLOCK_LENGTH);
     }
 
-    public void broadcastVoteRequest(long term, long lastTerm, long lastIndex) {
+    public void sendVoteRequest(int member, long term, long lastTerm, long lastIndex, int linkEpoch) {
         voteRequest
                 .wrapAndApplyHeader(buffer, 0, header)
                 .term(term)
                 .lastTerm(lastTerm)
-                .lastIndex(lastIndex);
-        broadcast(VoteRequestEncoder.BLOCK_LENGTH);
+                .lastIndex(lastIndex)
+                .linkEpoch(linkEpoch);
+        send(member, VoteRequestEncoder.BLOCK_LENGTH);
     }
 
     public void sendVoteGranted(int member, long term) {

@@ -128,6 +128,103 @@ class RecoveryGateTest {
     }
 
     @Test
+    void restartsTwoOfThreeMembersWithoutGateways() {
+        SimulatedCluster cluster = SimulatedCluster.startLoaded(1, 3);
+        cluster.simulator.getNodes().forEach(SimulatedNode::powerOff);
+
+        startMembers(cluster, 0, 2);
+
+        cluster.waitForConvergence();
+    }
+
+    @Test
+    void waitsForLeaderOfThreeWhenOnlyOtherCopyIsLost() {
+        SimulatedCluster cluster = SimulatedCluster.startLoaded(1, 3);
+        SimulatedNode leader = cluster.getNode(cluster.findLeader());
+        SimulatedNode restored = cluster.getNode(cluster.findFollower(1));
+        SimulatedDisk.Image backup = restored.getDisk().captureImage();
+        cluster.simulator.getNetwork().partition(leader, cluster.getNode(cluster.findFollower(2)));
+        cluster.runFor(50 * MS);
+
+        cluster.simulator.getNetwork().isolate(leader);
+        restartOnImage(restored, backup);
+        assertNoLeader(cluster);
+
+        cluster.simulator.getNetwork().healAll();
+        cluster.waitForConvergence();
+    }
+
+    @Test
+    void ignoresVoteThatItsSenderHasForgotten() {
+        SimulatedCluster cluster = SimulatedCluster.startLoaded(1, 5);
+        SimulatedNetwork network = cluster.simulator.getNetwork();
+        int leaderIndex = cluster.findLeader();
+        int[] followers =
+                IntStream.range(0, 5).filter(member -> member != leaderIndex).toArray();
+        SimulatedNode leader = cluster.getNode(leaderIndex);
+        SimulatedNode candidate = cluster.getNode(followers[0]);
+        SimulatedNode lateVoter = cluster.getNode(followers[1]);
+        SimulatedNode restored = cluster.getNode(followers[3]);
+        List<SimulatedNode> others = List.of(leader, lateVoter, cluster.getNode(followers[2]));
+        cluster.setLoadIntervalNs(0);
+        cluster.runFor(20 * MS);
+        SimulatedDisk.Image backup = restored.getDisk().captureImage();
+        long term = cluster.getLog(leaderIndex).getTerm();
+        others.forEach(node -> network.blockDirection(candidate, node));
+        others.forEach(node -> network.blockDirection(restored, node));
+        List.of(candidate, lateVoter, restored).forEach(node -> network.blockDirection(leader, node));
+        cluster.waitUntil("it has voted", () -> cluster.getLog(followers[3]).getTerm() > term);
+        cluster.runFor(5 * MS);
+
+        network.partition(candidate, restored);
+        others.forEach(node -> network.resetConnections(restored, node));
+        others.forEach(node -> network.heal(restored, node));
+        restartOnImage(restored, backup);
+        cluster.setLoadIntervalNs(MS);
+        long index = cluster.history.getLastIndex();
+        cluster.waitUntil("the old leader commits", () -> cluster.history.getLastIndex() > index);
+        network.isolate(lateVoter);
+        network.heal(candidate, lateVoter);
+        cluster.runFor(20 * MS);
+
+        assertThat(cluster.getLog(followers[0]).getLeaderIndex()).isNotEqualTo(followers[0]);
+        network.healAll();
+        cluster.waitForConvergence();
+    }
+
+    @Test
+    void ignoresAcknowledgementThatItsSenderHasForgotten() {
+        SimulatedCluster cluster = SimulatedCluster.startLoaded(1, 5);
+        SimulatedNetwork network = cluster.simulator.getNetwork();
+        int leaderIndex = cluster.findLeader();
+        int[] followers =
+                IntStream.range(0, 5).filter(member -> member != leaderIndex).toArray();
+        SimulatedNode leader = cluster.getNode(leaderIndex);
+        SimulatedNode lateFollower = cluster.getNode(followers[0]);
+        SimulatedNode restored = cluster.getNode(followers[3]);
+        SimulatedDisk.Image backup = restored.getDisk().captureImage();
+        network.isolate(leader);
+        network.isolate(lateFollower);
+        network.heal(restored, leader);
+        network.heal(restored, lateFollower);
+        cluster.runFor(8 * MS);
+
+        network.partition(restored, leader);
+        restartOnImage(restored, backup);
+        cluster.runFor(20 * MS);
+        network.partition(restored, lateFollower);
+        cluster.reportWitnesses(SimulatedCluster.GATEWAY_COUNT);
+        cluster.waitForLeaderOtherThan(leaderIndex);
+        long commitIndex = cluster.getLog(leaderIndex).getCommitIndex();
+        network.heal(leader, lateFollower);
+        cluster.runFor(20 * MS);
+
+        assertThat(cluster.getLog(leaderIndex).getCommitIndex()).isEqualTo(commitIndex);
+        network.healAll();
+        cluster.waitForConvergence();
+    }
+
+    @Test
     void needsOperatorWhenMajorityOfDisksIsLost() {
         SimulatedCluster cluster = startAndPowerOff();
         IntStream.of(0, 1, 2).forEach(cluster::wipeDisk);
@@ -156,5 +253,11 @@ class RecoveryGateTest {
         cluster.runFor(200 * MS);
         assertThat(cluster.simulator.runUntil(() -> cluster.findLeader() != ReplicatedLog.NO_NODE, 2000 * MS))
                 .isFalse();
+    }
+
+    private static void restartOnImage(SimulatedNode node, SimulatedDisk.Image image) {
+        node.powerOff();
+        node.getDisk().restoreImage(image);
+        node.start();
     }
 }
