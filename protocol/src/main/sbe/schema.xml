@@ -88,11 +88,13 @@
       <validValue name="DISCONNECT">27</validValue>
       <validValue name="OPERATOR">28</validValue>
       <validValue name="END_OF_DAY">29</validValue>
+      <validValue name="UNSUPPORTED_INSTRUCTION">30</validValue>
     </enum>
     <!-- Why a gateway refused a message by itself. -->
     <enum name="BusinessRejectReason" encodingType="uint8">
       <validValue name="CLUSTER_UNAVAILABLE">0</validValue>
       <validValue name="UNSUPPORTED_MESSAGE_TYPE">1</validValue>
+      <validValue name="THROTTLED">2</validValue>
     </enum>
     <!-- What happens when an incoming order would trade with its own firm. -->
     <enum name="SelfTradePolicy" encodingType="uint8">

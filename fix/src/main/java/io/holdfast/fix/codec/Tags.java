@@ -12,6 +12,7 @@ public final class Tags {
     public static final int CUM_QTY = 14;
     public static final int END_SEQ_NO = 16;
     public static final int EXEC_ID = 17;
+    public static final int EXEC_INST = 18;
     public static final int EXEC_TRANS_TYPE = 20;
     public static final int HANDL_INST = 21;
     public static final int LAST_PX = 31;
@@ -42,15 +43,19 @@ public final class Tags {
     public static final int RAW_DATA = 96;
     public static final int POSS_RESEND = 97;
     public static final int ENCRYPT_METHOD = 98;
+    public static final int STOP_PX = 99;
     public static final int CXL_REJ_REASON = 102;
     public static final int ORD_REJ_REASON = 103;
     public static final int HEART_BT_INT = 108;
     public static final int CLIENT_ID = 109;
+    public static final int MIN_QTY = 110;
+    public static final int MAX_FLOOR = 111;
     public static final int TEST_REQ_ID = 112;
     public static final int ON_BEHALF_OF_COMP_ID = 115;
     public static final int ON_BEHALF_OF_SUB_ID = 116;
     public static final int ORIG_SENDING_TIME = 122;
     public static final int GAP_FILL_FLAG = 123;
+    public static final int EXPIRE_TIME = 126;
     public static final int DELIVER_TO_COMP_ID = 128;
     public static final int DELIVER_TO_SUB_ID = 129;
     public static final int RESET_SEQ_NUM_FLAG = 141;
@@ -65,6 +70,7 @@ public final class Tags {
     public static final int SESSION_REJECT_REASON = 373;
     public static final int BUSINESS_REJECT_REF_ID = 379;
     public static final int BUSINESS_REJECT_REASON = 380;
+    public static final int EXPIRE_DATE = 432;
     public static final int CXL_REJ_RESPONSE_TO = 434;
     public static final int SECONDARY_EXEC_ID = 527;
     public static final int MASS_CANCEL_REQUEST_TYPE = 530;

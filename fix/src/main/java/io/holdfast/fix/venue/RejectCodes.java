@@ -1,5 +1,6 @@
 package io.holdfast.fix.venue;
 
+import io.holdfast.protocol.sbe.BusinessRejectReason;
 import io.holdfast.protocol.sbe.FixVersion;
 import io.holdfast.protocol.sbe.Reason;
 
@@ -24,7 +25,11 @@ final class RejectCodes {
             case UNKNOWN_ORDER, NO_MATCHING_ORDERS -> 5;
             case DUPLICATE_CL_ORD_ID -> 6;
             case EXPIRED, RESENT_UNSEEN -> 8;
-            case UNSUPPORTED_SIDE, UNSUPPORTED_ORDER_TYPE, UNSUPPORTED_TIME_IN_FORCE, UNSUPPORTED_SCOPE -> 11;
+            case UNSUPPORTED_SIDE,
+                    UNSUPPORTED_ORDER_TYPE,
+                    UNSUPPORTED_TIME_IN_FORCE,
+                    UNSUPPORTED_SCOPE,
+                    UNSUPPORTED_INSTRUCTION -> 11;
             case INVALID_QUANTITY -> 13;
             default -> OTHER;
         };
@@ -50,6 +55,23 @@ final class RejectCodes {
         };
     }
 
+    /** Returns BusinessRejectReason(380). No stock dictionary defines a code for a throttle, so that is 0, "other". */
+    static int getBusinessRejectReason(BusinessRejectReason reason) {
+        return switch (reason) {
+            case THROTTLED -> 0;
+            case UNSUPPORTED_MESSAGE_TYPE -> 3;
+            default -> 4;
+        };
+    }
+
+    static String getText(BusinessRejectReason reason) {
+        return switch (reason) {
+            case THROTTLED -> getText(Reason.THROTTLED);
+            case UNSUPPORTED_MESSAGE_TYPE -> "Unsupported Message Type";
+            default -> "Matching engine unavailable; the request was not executed";
+        };
+    }
+
     /** Returns Text(58), which is empty for NONE. */
     static String getText(Reason reason) {
         return switch (reason) {
@@ -62,6 +84,8 @@ final class RejectCodes {
             case UNSUPPORTED_ORDER_TYPE -> "OrdType(40) is not supported for this request";
             case UNSUPPORTED_TIME_IN_FORCE -> "TimeInForce(59) is not supported for this request";
             case UNSUPPORTED_SCOPE -> "Mass request type must be 1 (one symbol) or 7 (all orders)";
+            case UNSUPPORTED_INSTRUCTION ->
+                "Unsupported ExecInst(18), StopPx(99), MinQty(110), MaxFloor(111) or expiry (126, 432)";
             case DUPLICATE_CL_ORD_ID -> "Duplicate ClOrdID(11)";
             case UNKNOWN_ORDER -> "Unknown order";
             case ORDER_NOT_OPEN -> "Order is no longer open";

@@ -5,7 +5,6 @@ import io.holdfast.fix.codec.MsgTypes;
 import io.holdfast.fix.codec.Tags;
 import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.BusinessRejectDecoder;
-import io.holdfast.protocol.sbe.BusinessRejectReason;
 import io.holdfast.protocol.sbe.FixVersion;
 import io.holdfast.protocol.sbe.MessageHeaderDecoder;
 import io.holdfast.protocol.sbe.PendingNoticeDecoder;
@@ -23,8 +22,6 @@ public final class ReportEncoder {
     private static final char RESPONSE_TO_CANCEL = '1';
     private static final char RESPONSE_TO_REPLACE = '2';
     private static final char MASS_CANCEL_REJECTED = '0';
-    private static final int BUSINESS_REJECT_UNSUPPORTED_TYPE = 3;
-    private static final int BUSINESS_REJECT_UNAVAILABLE = 4;
 
     private final MessageHeaderDecoder header = new MessageHeaderDecoder();
     private final ReportDecoder report = new ReportDecoder();
@@ -155,17 +152,11 @@ public final class ReportEncoder {
     private void writeBusinessReject(FixWriter writer) {
         DirectBuffer buffer = businessReject.buffer();
         refId.wrapField(buffer, refMsgType.wrapField(buffer, businessReject.limit()));
-        boolean isUnsupported = businessReject.reason() == BusinessRejectReason.UNSUPPORTED_MESSAGE_TYPE;
+
         writer.putLong(Tags.REF_SEQ_NUM, businessReject.refSeqNum());
         refMsgType.writeOptional(writer, Tags.REF_MSG_TYPE);
         refId.writeOptional(writer, Tags.BUSINESS_REJECT_REF_ID);
-        writer.putLong(
-                Tags.BUSINESS_REJECT_REASON,
-                isUnsupported ? BUSINESS_REJECT_UNSUPPORTED_TYPE : BUSINESS_REJECT_UNAVAILABLE);
-        writer.putText(
-                Tags.TEXT,
-                isUnsupported
-                        ? "Unsupported Message Type"
-                        : "Matching engine unavailable; the request was not executed");
+        writer.putLong(Tags.BUSINESS_REJECT_REASON, RejectCodes.getBusinessRejectReason(businessReject.reason()));
+        writer.putText(Tags.TEXT, RejectCodes.getText(businessReject.reason()));
     }
 }

@@ -127,6 +127,9 @@ public final class RequestTranslator {
         if (quantity == 0 || quantity > MAX_QUANTITY) {
             return Reason.INVALID_QUANTITY;
         }
+        if (OrderInstructions.hasUnsupportedInstruction(message, timeInForce, quantity)) {
+            return Reason.UNSUPPORTED_INSTRUCTION;
+        }
         return orderType == OrderType.LIMIT && price == 0 ? Reason.INVALID_PRICE : Reason.NONE;
     }
 

@@ -59,6 +59,15 @@ class RequestTranslatorTest {
                     D,  54=8|40=1|38=1|,                      UNSUPPORTED_SIDE
                     D,  54=1|40=3|38=1|,                      UNSUPPORTED_ORDER_TYPE
                     D,  54=1|40=1|38=1|59=6|,                 UNSUPPORTED_TIME_IN_FORCE
+                    D,  54=1|40=1|38=5|110=2|,                UNSUPPORTED_INSTRUCTION
+                    D,  54=1|40=1|38=5|111=4|,                UNSUPPORTED_INSTRUCTION
+                    D,  54=1|40=1|38=5|99=10|,                UNSUPPORTED_INSTRUCTION
+                    D,  54=1|40=1|38=5|432=20300101|,         UNSUPPORTED_INSTRUCTION
+                    D,  54=1|40=1|38=5|126=20300101-00:00:00|, UNSUPPORTED_INSTRUCTION
+                    D,  54=1|40=1|38=5|18=1 6|,               UNSUPPORTED_INSTRUCTION
+                    G,  54=1|40=1|38=5|18=G|,                 UNSUPPORTED_INSTRUCTION
+                    D,  54=1|40=1|38=5|18=G|110=5|59=4|,      NONE
+                    D,  54=1|40=1|38=5|18=1 B|110=1|111=5|99=0|, NONE
                     F,  54=1|38=1.5|,                         NONE
                     q,  530=7|54=2|,                          NONE
                     q,  530=7|54=8|,                          UNSUPPORTED_SIDE

@@ -12,6 +12,8 @@ import io.holdfast.fix.venue.RequestTranslator;
 import io.holdfast.gateway.broker.BrokerSocket;
 import io.holdfast.gateway.broker.OutputQueue;
 import io.holdfast.gateway.broker.SocketListener;
+import io.holdfast.protocol.sbe.Reason;
+import io.holdfast.protocol.sbe.RequestType;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -270,11 +272,16 @@ public final class ActiveSession implements SocketListener, SessionHost {
     @Override
     public void onApplicationMessage(FixMessage message) {
         if (!RequestTranslator.isRequest(message.getMsgType())) {
-            int length = context.lateResponder.encodeUnsupportedReject(
-                    message.getLong(Tags.MSG_SEQ_NUM), message.getString(Tags.MSG_TYPE), context.getEpochNs());
-            outbound.sendLocalMessage(context.lateResponder.getResponse(), length);
-            onOutputQueued();
-        } else if (flow.addRequest(message, identity.getVersion(), protocol.isResentFromEarlierConnection(message))) {
+            sendBusinessReject(context.lateResponder.encodeUnsupportedReject(
+                    message.getLong(Tags.MSG_SEQ_NUM), message.getString(Tags.MSG_TYPE), context.getEpochNs()));
+            return;
+        }
+        RequestType type = RequestTranslator.getRequestType(message.getMsgType());
+        Reason refusal = flow.findRefusal(message.getMsgType(), protocol.isResentFromEarlierConnection(message));
+        if (refusal == Reason.THROTTLED && (type == RequestType.STATUS || type == RequestType.MASS_STATUS)) {
+            // The cluster could refuse it only with 39=8, which is false for a live order.
+            sendBusinessReject(context.lateResponder.encodeThrottledReject(message, context.getEpochNs()));
+        } else if (flow.addRequest(message, identity.getVersion(), refusal)) {
             scheduler.scheduleTransmit(this);
         } else {
             protocol.rejectMessage(message, context.translator.getRejectReason(), context.translator.getRefTag());
@@ -380,5 +387,10 @@ public final class ActiveSession implements SocketListener, SessionHost {
         state = State.FINISHED;
         entry.setActive(null);
         return false;
+    }
+
+    private void sendBusinessReject(int length) {
+        outbound.sendLocalMessage(context.lateResponder.getResponse(), length);
+        onOutputQueued();
     }
 }

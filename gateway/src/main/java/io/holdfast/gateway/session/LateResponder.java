@@ -2,6 +2,9 @@ package io.holdfast.gateway.session;
 
 import static io.holdfast.protocol.Messages.HEADER_LENGTH;
 
+import io.holdfast.fix.codec.FixMessage;
+import io.holdfast.fix.codec.Tags;
+import io.holdfast.fix.venue.RequestTranslator;
 import io.holdfast.gateway.cluster.ClusterClient;
 import io.holdfast.gateway.journal.RecordStream;
 import io.holdfast.gateway.metrics.GatewayMetrics;
@@ -77,6 +80,16 @@ final class LateResponder {
     int encodeUnsupportedReject(long refSeqNum, String refMsgType, long epochNs) {
         beginReject(refSeqNum, BusinessRejectReason.UNSUPPORTED_MESSAGE_TYPE, refMsgType, epochNs)
                 .refId("");
+        return HEADER_LENGTH + reject.encodedLength();
+    }
+
+    /** Encodes a BusinessReject for a status or mass status request above the rate limit, and returns its length. */
+    int encodeThrottledReject(FixMessage message, long epochNs) {
+        RequestType type = RequestTranslator.getRequestType(message.getMsgType());
+        int idTag = type == RequestType.STATUS ? Tags.CL_ORD_ID : Tags.MASS_STATUS_REQ_ID;
+        int idLength = message.getLength(idTag) > Messages.MAX_CL_ORD_ID_LENGTH ? 0 : message.getLength(idTag);
+        beginReject(message.getLong(Tags.MSG_SEQ_NUM), BusinessRejectReason.THROTTLED, getMsgType(type), epochNs)
+                .putRefId(message.getBuffer(), message.getOffset(idTag), idLength);
         return HEADER_LENGTH + reject.encodedLength();
     }
 

@@ -60,9 +60,8 @@ final class OrderFlow {
     }
 
     /** Queues a request. Returns false if the translator cannot represent it. */
-    boolean addRequest(FixMessage message, FixVersion version, boolean isResentFromEarlierConnection) {
+    boolean addRequest(FixMessage message, FixVersion version, Reason refusal) {
         int offset = queue.reserveRequest();
-        Reason refusal = findRefusal(message.getMsgType(), isResentFromEarlierConnection);
         int length = context.translator.translate(
                 message, version, entry.getSessionId(), grant.sessionEpoch(), refusal, queue.getBuffer(), offset);
         if (length < 0) {
@@ -138,7 +137,8 @@ final class OrderFlow {
         queue.shrink();
     }
 
-    private Reason findRefusal(int msgType, boolean isResentFromEarlierConnection) {
+    /** Charges the request to the rate limit, and returns the gateway's own reason to refuse it, or NONE. */
+    Reason findRefusal(int msgType, boolean isResentFromEarlierConnection) {
         if (isResentFromEarlierConnection) {
             boolean addsRisk = msgType == MsgTypes.NEW_ORDER_SINGLE || msgType == MsgTypes.ORDER_CANCEL_REPLACE_REQUEST;
             return addsRisk ? Reason.RESENT_UNSEEN : Reason.NONE;
