@@ -26,8 +26,25 @@ log's fsync. Reads use the page cache, and records less than 4 KiB apart share o
 
 Copying the undelivered reports forward would free every old segment. But it needs disk reads inside a deterministic
 step, which would make the order path wait for the disk. Instead a pass, driven by `Tick` commands, trims each stream
-and marks the segments that still hold an undelivered report. The cost is that one such report keeps 64 MiB, and that a
-drop copy that never logs on keeps everything. Copying forward with reads issued ahead of the step would remove that.
+and marks the segments that still hold an undelivered report. That alone let one such report keep 64 MiB.
+
+So the snapshot after a pass also compacts the marked segments. Positions stay as they are, and each replica chooses its
+own files, so no deterministic step reads the disk. The snapshot's list of files is the commit point.
+
+| option | verdict |
+| --- | --- |
+| Punching holes | Keeps 4 KiB per report, and a snapshot transfer fills the holes again. Not built. |
+| A replicated bitmap of retained records | 128 KiB of state memory per segment, for as long as a dead session lasts. Not built. |
+| Scan the streams in steps, rewrite on a worker, index on disk | Built. It needs 8 bytes of heap per retained report while it runs. |
+
+A drop copy could have received copies only from its first Logon on. But a firm that connects its drop copy a minute
+after its first order expects that order. It keeps the usual two days instead.
+
+## Corrupt records
+
+A restart does not read the segments: that would add a pass over the whole day, and one bad record on each replica
+would make all of them discard their data at once. A snapshot from a peer is read in full, because its chunk checksums
+are computed from whatever the source's disk returns.
 
 ## Measurements
 

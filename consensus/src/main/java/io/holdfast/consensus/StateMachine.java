@@ -35,4 +35,9 @@ public interface StateMachine {
      * #STATE_DIRECTORY} all that lies outside it. {@code onRestored} receives false if a file is corrupt or missing.
      */
     void restoreSnapshot(List<FileExtent> snapshot, Consumer<Boolean> onRestored);
+
+    /** Like {@link #restoreSnapshot} for the files of a peer. It also checks what a restore leaves to later reads. */
+    default void installSnapshot(List<FileExtent> snapshot, Consumer<Boolean> onRestored) {
+        restoreSnapshot(snapshot, onRestored);
+    }
 }

@@ -63,7 +63,12 @@ public final class Engine implements Agent {
 
     /** Loads {@code snapshot}, or the initial state if it is empty, and removes every other file of the state. */
     public void restoreSnapshot(List<FileExtent> snapshot, Consumer<Boolean> onRestored) {
-        lifecycle.restoreSnapshot(snapshot, onRestored);
+        lifecycle.restoreSnapshot(snapshot, /* verifiesRecords= */ false, onRestored);
+    }
+
+    /** Like {@link #restoreSnapshot}, but also fails for a corrupt record, which a peer may have sent unknowingly. */
+    public void installSnapshot(List<FileExtent> snapshot, Consumer<Boolean> onRestored) {
+        lifecycle.restoreSnapshot(snapshot, /* verifiesRecords= */ true, onRestored);
     }
 
     /** Returns 0 if the client never registered. */

@@ -2,10 +2,13 @@ package io.holdfast.engine;
 
 import io.holdfast.engine.memory.ChunkAllocator;
 import io.holdfast.engine.memory.StateMemory;
+import io.holdfast.engine.session.RetainedReportScan;
 import io.holdfast.engine.snapshot.SnapshotFiles;
 import io.holdfast.engine.snapshot.SnapshotReader;
 import io.holdfast.engine.snapshot.SnapshotWriter;
 import io.holdfast.engine.store.ReportStore;
+import io.holdfast.engine.store.SegmentCompactor;
+import io.holdfast.engine.store.SegmentVerifier;
 import io.holdfast.platform.Agent;
 import io.holdfast.platform.Disk;
 import io.holdfast.platform.Environment;
@@ -15,7 +18,6 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -38,6 +40,7 @@ final class StateLifecycle implements Agent {
     private EngineState state;
     private EntryApplier applier;
     private @Nullable SnapshotWriter snapshotWriter;
+    private @Nullable SegmentCompactor compactor;
     /** The newest durable snapshot of the current state's history, or empty. */
     private List<FileExtent> lastSnapshot = List.of();
 
@@ -70,7 +73,8 @@ final class StateLifecycle implements Agent {
     public int doWork(long nowNs) {
         allocator.doWork();
         state.store.doWork();
-        return snapshotWriter == null ? 0 : snapshotWriter.doWork(nowNs);
+        return (compactor == null ? 0 : compactor.doWork())
+                + (snapshotWriter == null ? 0 : snapshotWriter.doWork(nowNs));
     }
 
     void startSnapshot(long index, Consumer<List<FileExtent>> onDurable) {
@@ -85,14 +89,28 @@ final class StateLifecycle implements Agent {
         }
         ReportStore store = state.store;
         List<FileExtent> extents = new ArrayList<>(store.getExtents());
+        Runnable finishSnapshot = () -> {
+            snapshotWriter = null;
+            compactor = null;
+            lastSnapshot = store.applyCompaction(extents);
+            lastSnapshotIndex = index;
+            onDurable.accept(lastSnapshot);
+        };
+        SegmentCompactor newCompactor = new SegmentCompactor(
+                disk,
+                snapshotWorker,
+                config.store(),
+                store,
+                new RetainedReportScan(state.directory, state.streams, store.getSegments()),
+                index,
+                listener::onStorageCorrupt);
+        compactor = newCompactor;
         snapshotWriter = new SnapshotWriter(
                 environment, snapshotWorker, allocator, config.snapshot(), state.memory, index, image -> {
                     extents.addFirst(image);
                     store.startSync(() -> {
-                        snapshotWriter = null;
-                        lastSnapshot = List.copyOf(extents);
-                        lastSnapshotIndex = index;
-                        onDurable.accept(lastSnapshot);
+                        newCompactor.startCompaction(finishSnapshot);
+                        environment.requestWakeUp(environment.getClock().getNanoTime());
                     });
                 });
     }
@@ -111,6 +129,10 @@ final class StateLifecycle implements Agent {
         if (oldWriter != null) {
             oldWriter.abort();
         }
+        if (compactor != null) {
+            compactor.abort();
+        }
+        compactor = null;
         snapshotWriter = null;
         lastSnapshot = List.of();
         setState(createState(new StateMemory(allocator)));
@@ -127,10 +149,10 @@ final class StateLifecycle implements Agent {
     }
 
     /** The caller starts no other discard or restore before {@code onRestored}. */
-    void restoreSnapshot(List<FileExtent> snapshot, Consumer<Boolean> onRestored) {
+    void restoreSnapshot(List<FileExtent> snapshot, boolean verifiesRecords, Consumer<Boolean> onRestored) {
         List<FileExtent> extents = List.copyOf(snapshot);
         AtomicReference<@Nullable EngineState> result = new AtomicReference<>();
-        discardState(() -> submitTask(snapshotWorker, () -> result.set(loadState(extents)), () -> {
+        discardState(() -> submitTask(snapshotWorker, () -> result.set(loadState(extents, verifiesRecords)), () -> {
             EngineState restored = result.get();
             if (restored != null) {
                 freeState(state);
@@ -150,10 +172,11 @@ final class StateLifecycle implements Agent {
         writer.abort();
         writer.free();
         snapshotWriter = null;
+        compactor = null;
     }
 
     /** Runs on the snapshot worker. Returns null if a file is corrupt or missing. */
-    private @Nullable EngineState loadState(List<FileExtent> snapshot) {
+    private @Nullable EngineState loadState(List<FileExtent> snapshot, boolean verifiesRecords) {
         StateMemory memory = new StateMemory(allocator);
         try {
             if (!snapshot.isEmpty()) {
@@ -161,10 +184,13 @@ final class StateLifecycle implements Agent {
             }
             EngineState loaded = createState(memory);
             List<FileExtent> segments = snapshot.stream().skip(1).toList();
-            if (!Set.copyOf(segments).equals(Set.copyOf(loaded.store.getExtents()))) {
-                throw new IOException("the snapshot's segments are not those that its image names: " + segments);
+            loaded.store.recoverFiles(segments);
+            if (verifiesRecords) {
+                SegmentVerifier verifier = new SegmentVerifier(disk, config.store());
+                for (FileExtent segment : segments) {
+                    verifier.verifySegment(segment);
+                }
             }
-            loaded.store.recoverFiles();
             SnapshotFiles.deleteOtherFiles(disk, snapshot);
             return loaded;
         } catch (IOException e) {

@@ -5,14 +5,22 @@ import static io.holdfast.engine.TestMessages.encodeCloseDay;
 import static io.holdfast.engine.TestMessages.encodeVenue;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.holdfast.platform.DiskFile;
+import io.holdfast.platform.FileExtent;
+import io.holdfast.platform.simulation.SimulatedDisk;
 import io.holdfast.protocol.sbe.Flag;
 import io.holdfast.protocol.sbe.Reason;
 import io.holdfast.protocol.sbe.SessionStateDecoder;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 class EndOfDayTest {
+    private static final long SEGMENT_SIZE =
+            EngineConfig.forSimulation().store().segmentSize();
+
     private final EngineFixture fixture = new EngineFixture(4);
+    private List<FileExtent> uncompactedSnapshot = List.of();
 
     @Test
     void ignoresScheduledCloseBeforeFirstDay() {
@@ -78,6 +86,132 @@ class EndOfDayTest {
         assertThat(absent.resendAll()).isEmpty();
     }
 
+    @Test
+    void compactsSegmentsToUndeliveredReports() {
+        TestSession absent = scatterUndeliveredReports();
+        assertThat(fixture.engine.getCounters().storeBytes()).isGreaterThan(20 * SEGMENT_SIZE);
+        List<FileExtent> snapshot = fixture.takeSnapshot();
+
+        assertThat(countSegmentBytes()).isLessThan(3 * SEGMENT_SIZE);
+        assertThat(absent.readStoredReports()).hasSize(80).isEqualTo(absent.getReports());
+        assertThat(fixture.installSnapshot(snapshot)).isTrue();
+        closeDay();
+        assertThat(fixture.takeSnapshot()).as("unchanged files").containsAll(snapshot.subList(1, snapshot.size()));
+
+        long byteCount = countSegmentBytes();
+        absent.sendWatermark(42, 42);
+        closeDay();
+        assertThat(fixture.installSnapshot(fixture.takeSnapshot())).isTrue();
+        assertThat(countSegmentBytes()).isLessThan(byteCount);
+        assertThat(absent.readStoredReports()).isEqualTo(absent.getReports().subList(42, 80));
+    }
+
+    @Test
+    void survivesPowerLossAtEveryStageOfCompaction() {
+        TestSession absent = scatterUndeliveredReports();
+        for (long delayNs = 0; ; delayNs += 2_000_000) {
+            CompletableFuture<List<FileExtent>> pending = fixture.startSnapshot();
+            fixture.runFor(delayNs);
+            fixture.node.powerOff();
+            fixture.node.start();
+
+            assertThat(fixture.restoreSnapshot(pending.getNow(uncompactedSnapshot)))
+                    .isTrue();
+            fixture.replayLog();
+            assertThat(absent.readStoredReports()).isEqualTo(absent.getReports());
+            if (pending.isDone()) {
+                break;
+            }
+        }
+    }
+
+    @Test
+    void keepsRecordsOfSnapshotThatLaterPassReclaims() {
+        TestSession absent = scatterUndeliveredReports();
+        CompletableFuture<List<FileExtent>> pending = fixture.startSnapshot();
+        absent.sendWatermark(42, 42);
+        closeDay();
+
+        assertThat(fixture.installSnapshot(fixture.waitFor(pending))).isTrue();
+        assertThat(absent.readStoredReports()).isEqualTo(absent.getReports());
+    }
+
+    @Test
+    void reportsCorruptRecordInsteadOfCompactingIt() {
+        scatterUndeliveredReports();
+        fixture.node.getDisk().corruptByte(uncompactedSnapshot.get(1).path(), 100);
+
+        assertThat(fixture.takeSnapshot()).contains(uncompactedSnapshot.get(1));
+        assertThat(fixture.listener.events).containsOnlyOnce("corrupt");
+    }
+
+    @Test
+    void refusesToInstallAnyCorruptByte() {
+        scatterUndeliveredReports();
+        List<FileExtent> snapshot = fixture.takeSnapshot();
+        for (FileExtent extent : List.of(snapshot.get(1), snapshot.getLast())) {
+            for (long position = 0; position < extent.length(); position += 1 + position / 64) {
+                SimulatedDisk.Image intact = fixture.node.getDisk().captureImage();
+                fixture.node.getDisk().corruptByte(extent.path(), position);
+                assertThat(fixture.installSnapshot(snapshot))
+                        .as("%s at %d", extent, position)
+                        .isFalse();
+                fixture.node.powerOff();
+                fixture.node.getDisk().restoreImage(intact);
+                fixture.node.start();
+            }
+        }
+        assertThat(fixture.installSnapshot(snapshot)).isTrue();
+    }
+
+    @Test
+    void keepsOneClosedDayForUnusedDropCopyAndNothingForDisabledOne() {
+        TestSession trader = fixture.addSession("F");
+        TestSession unused = fixture.addSession("F", definition -> definition.dropCopy(Flag.TRUE));
+        TestSession away = fixture.addSession("F", definition -> definition.dropCopy(Flag.TRUE));
+        TestSession disabled = fixture.addSession(
+                "F", definition -> definition.dropCopy(Flag.TRUE).enabled(Flag.FALSE));
+        trader.logOn(PRIMARY);
+        away.logOn(PRIMARY);
+        away.close(0, 0);
+        for (int day = 0; day < 2; day++) {
+            trade(trader, 1);
+            closeDay();
+        }
+        unused.logOn(PRIMARY);
+
+        assertThat(unused.resendAll()).containsExactly("1=5", "2=6", "3=7", "4=8");
+        assertThat(away.readStoredReports()).hasSize(8);
+        assertThat(disabled.getReports()).isEmpty();
+    }
+
+    /** Returns a session with 80 undelivered reports, spread over the segments of a reclaimed day. */
+    private TestSession scatterUndeliveredReports() {
+        TestSession absent = fixture.addSession("F");
+        TestSession busy = fixture.addSession("G");
+        absent.logOn(PRIMARY);
+        busy.logOn(PRIMARY);
+        for (int round = 0; round < 20; round++) {
+            trade(absent, 1);
+            trade(busy, 50);
+        }
+        busy.sendWatermark(4000, 4000);
+        uncompactedSnapshot = fixture.takeSnapshot();
+        closeDay();
+        closeDay();
+        return absent;
+    }
+
+    private long countSegmentBytes() {
+        long byteCount = 0;
+        for (String name : listSegments()) {
+            try (DiskFile file = fixture.node.getDisk().openFile("state/" + name)) {
+                byteCount += file.getSize();
+            }
+        }
+        return byteCount;
+    }
+
     private void closeDay() {
         fixture.applyCommands(encodeCloseDay(0));
         fixture.finishBackgroundWork();
@@ -91,7 +225,7 @@ class EndOfDayTest {
 
     private List<String> listSegments() {
         return fixture.node.getDisk().listFiles("state").stream()
-                .filter(name -> name.startsWith("reports-"))
+                .filter(name -> !name.startsWith("snapshot-"))
                 .toList();
     }
 }

@@ -124,6 +124,12 @@ final class EngineFixture {
         return waitFor(result);
     }
 
+    boolean installSnapshot(List<FileExtent> snapshot) {
+        CompletableFuture<Boolean> result = new CompletableFuture<>();
+        engine.installSnapshot(snapshot, result::complete);
+        return waitFor(result);
+    }
+
     <T> T waitFor(CompletableFuture<T> result) {
         waitUntil(result::isDone);
         return result.join();

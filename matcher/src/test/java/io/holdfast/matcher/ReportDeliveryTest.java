@@ -4,15 +4,18 @@ import static io.holdfast.matcher.TestCluster.SECOND_NS;
 import static io.holdfast.matcher.TestCluster.listRange;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.holdfast.platform.DiskFile;
 import io.holdfast.protocol.sbe.FetchOpenOrdersEncoder;
 import io.holdfast.protocol.sbe.FetchResendEncoder;
 import io.holdfast.protocol.sbe.FetchStatus;
+import io.holdfast.protocol.sbe.NodeState;
 import io.holdfast.protocol.sbe.OpenOrdersDecoder;
 import io.holdfast.protocol.sbe.QuerySessionEncoder;
 import io.holdfast.protocol.sbe.ResendBatchDecoder;
 import io.holdfast.protocol.sbe.ResendItemDecoder;
 import io.holdfast.protocol.sbe.SequenceRecordEncoder;
 import io.holdfast.protocol.sbe.SessionStateDecoder;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -21,6 +24,8 @@ import org.junit.jupiter.api.Test;
 class ReportDeliveryTest {
     /** More reports than the simulated engine keeps in memory. */
     private static final int MANY_ORDERS = 3000;
+
+    private static final String FIRST_SEGMENT = "state/reports-000000000000.dat";
 
     private final TestCluster cluster = new TestCluster();
     private final ScriptedGateway gateway = cluster.addRegisteredGateway(0);
@@ -130,6 +135,32 @@ class ReportDeliveryTest {
     }
 
     @Test
+    void aMatcherWithACorruptRecordRecoversFromItsPeers() {
+        gateway.submitOrders(0, epoch, 2, MANY_ORDERS);
+        gateway.waitForLastRequest(follower);
+        cluster.getNode(follower).getDisk().corruptByte(FIRST_SEGMENT, 100);
+        gateway.subscribe(follower, 0, epoch, 1);
+        gateway.waitForReport(follower, 0, MANY_ORDERS);
+
+        assertThat(gateway.listReportIndexes(follower, 0)).isEqualTo(listRange(1, MANY_ORDERS));
+    }
+
+    @Test
+    void aSnapshotWithACorruptRecordIsFetchedAgainFromAnotherPeer() {
+        gateway.submitOrders(0, epoch, 2, 8 * MANY_ORDERS);
+        int source = (leader + 1) % TestCluster.MATCHER_COUNT;
+        int target = (leader + 2) % TestCluster.MATCHER_COUNT;
+        cluster.simulator.runFor(SECOND_NS);
+        cluster.getNode(source).getDisk().corruptByte(FIRST_SEGMENT, 100);
+        cluster.getNode(target).kill();
+        cluster.getNode(target).getDisk().wipe();
+        cluster.getNode(target).start();
+        cluster.waitUntil(() -> cluster.getMatcher(target).getMetrics().getNodeState() == NodeState.FOLLOWER);
+
+        assertThat(readFirstSegment(target)).isEqualTo(readFirstSegment(leader));
+    }
+
+    @Test
     void aFollowerServesAResend() {
         gateway.submitOrders(0, epoch, 2, MANY_ORDERS);
         gateway.submitRequests(List.of(TestMessages.encodeMessage(
@@ -198,5 +229,13 @@ class ReportDeliveryTest {
 
     private ResendBatchDecoder waitForResend(long fetchId) {
         return gateway.client.waitForMessage(follower, new ResendBatchDecoder(), batch -> batch.fetchId() == fetchId);
+    }
+
+    private ByteBuffer readFirstSegment(int matcherIndex) {
+        try (DiskFile file = cluster.getNode(matcherIndex).getDisk().openFile(FIRST_SEGMENT)) {
+            ByteBuffer content = ByteBuffer.allocate((int) file.getSize());
+            file.read(content, 0);
+            return content.flip();
+        }
     }
 }

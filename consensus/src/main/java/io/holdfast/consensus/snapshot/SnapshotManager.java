@@ -149,9 +149,13 @@ public final class SnapshotManager {
     private void loadState() {
         Snapshot snapshot = log.getSnapshot();
         long transferId = log.getTransferId();
-        worker.submit(new BlockingStep(
-                () -> stagingArea.moveIntoState(transferId, snapshot),
-                () -> stateMachine.restoreSnapshot(snapshot.extents(), isIntact -> onRestored(snapshot, isIntact))));
+        worker.submit(new BlockingStep(() -> stagingArea.moveIntoState(transferId, snapshot), () -> {
+            if (transferId == 0) {
+                stateMachine.restoreSnapshot(snapshot.extents(), isIntact -> onRestored(snapshot, isIntact));
+            } else {
+                stateMachine.installSnapshot(snapshot.extents(), isIntact -> onRestored(snapshot, isIntact));
+            }
+        }));
     }
 
     private void onRestored(Snapshot snapshot, boolean isIntact) {

@@ -72,9 +72,12 @@ public final class DayReclaimer {
 
     /** Returns true if nothing is left to trim. */
     private boolean trimReports(int sessionId) {
-        long firstRetainedIndex = Math.min(
-                table.getDeliveredReportIndex(sessionId) + 1,
-                streams.findReportIndex(sessionId, segments.getReclaimPosition()));
+        long firstRecentIndex = streams.findReportIndex(sessionId, segments.getReclaimPosition());
+        if (directory.isDropCopy(sessionId) && table.getEpoch(sessionId) == 0) {
+            // A drop copy that nobody has ever used would keep every report of its firm.
+            table.waiveReports(sessionId, firstRecentIndex - 1);
+        }
+        long firstRetainedIndex = Math.min(table.getDeliveredReportIndex(sessionId) + 1, firstRecentIndex);
         long sliceEndIndex = streams.getFirstReportIndex(sessionId) + REPORTS_PER_SLICE;
         streams.trimStream(sessionId, Math.min(firstRetainedIndex, sliceEndIndex));
         return firstRetainedIndex <= sliceEndIndex;

@@ -102,7 +102,7 @@ public final class SessionDirectory {
         return rows.getFlag(sessionId, IS_DROP_COPY);
     }
 
-    /** Returns the drop-copy sessions of the firm of {@code sessionId}, in ascending order. */
+    /** Returns the enabled drop-copy sessions of the firm of {@code sessionId}, in ascending order. */
     public IntArrayList getDropCopySessions(int sessionId) {
         return dropCopySessionsByFirm.get(getFirmId(sessionId));
     }
@@ -165,7 +165,7 @@ public final class SessionDirectory {
         while (dropCopySessionsByFirm.size() < firms.getNameCount()) {
             dropCopySessionsByFirm.add(new IntArrayList());
         }
-        if (isDropCopy(sessionId)) {
+        if (isDropCopy(sessionId) && isEnabled(sessionId)) {
             IntArrayList sessions = getDropCopySessions(sessionId);
             sessions.addInt(sessionId);
             // The order must not depend on whether the list was rebuilt from a snapshot.

@@ -112,6 +112,12 @@ public final class SessionTable {
         return rows.getValue(sessionId, DELIVERED_REPORT_INDEX);
     }
 
+    /** Makes a session that has never logged on start after {@code reportIndex}. */
+    void waiveReports(int sessionId, long reportIndex) {
+        rows.raiseValue(sessionId, NUMBERED_REPORT_INDEX, reportIndex);
+        rows.raiseValue(sessionId, DELIVERED_REPORT_INDEX, reportIndex);
+    }
+
     long countUnnumberedReports(int sessionId) {
         return streams.getLastReportIndex(sessionId) - rows.getValue(sessionId, NUMBERED_REPORT_INDEX);
     }

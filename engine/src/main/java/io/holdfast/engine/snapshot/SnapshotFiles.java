@@ -44,7 +44,18 @@ public final class SnapshotFiles {
                 disk,
                 snapshot,
                 path -> hasSuccessor(path, PATH_PREFIX, snapshot)
-                        || hasSuccessor(path, SegmentFormat.PATH_PREFIX, snapshot));
+                        || hasSuccessor(path, SegmentFormat.PATH_PREFIX, snapshot)
+                        || wasCompactedBefore(path, snapshot));
+    }
+
+    /** The next snapshot may already be writing compacted files, which must stay. */
+    private static boolean wasCompactedBefore(String path, List<FileExtent> snapshot) {
+        if (!SegmentFormat.isCompacted(path) || snapshot.isEmpty()) {
+            return false;
+        }
+        Matcher image = PATH_PATTERN.matcher(snapshot.getFirst().path());
+        return image.matches()
+                && path.compareTo(SegmentFormat.getCompactedPathPrefix(Long.parseLong(image.group(1)))) < 0;
     }
 
     private static boolean hasSuccessor(String path, String prefix, List<FileExtent> snapshot) {

@@ -2,6 +2,7 @@ package io.holdfast.engine.store;
 
 import io.holdfast.platform.Disk;
 import io.holdfast.platform.DiskFile;
+import io.holdfast.platform.FileExtent;
 import io.holdfast.protocol.Messages;
 import java.nio.ByteBuffer;
 import org.agrona.DirectBuffer;
@@ -17,6 +18,7 @@ public final class MessageBatch {
     private final int segmentSize;
     private final long[] locators;
     private final boolean[] isOnDisk;
+    private final @Nullable FileExtent[] compactedFiles;
     private final UnsafeBuffer messages;
     private final ByteBuffer windowBytes;
     private final UnsafeBuffer window;
@@ -30,6 +32,7 @@ public final class MessageBatch {
         this.segmentSize = segmentSize;
         this.locators = new long[maxMessageCount];
         this.isOnDisk = new boolean[maxMessageCount];
+        this.compactedFiles = new FileExtent[maxMessageCount];
         this.messages = new UnsafeBuffer(new byte[maxMessageCount * Messages.MAX_REQUEST_LENGTH]);
         this.windowBytes = ByteBuffer.allocate(maxMessageCount * RecordFormat.MAX_SIZE);
         this.window = new UnsafeBuffer(windowBytes);
@@ -42,14 +45,20 @@ public final class MessageBatch {
     }
 
     public void addMessage(ReportStore store, long locator) {
-        locators[messageCount] = locator;
-        isOnDisk[messageCount] = !store.isInMemory(locator);
-        if (isOnDisk[messageCount]) {
-            needsDiskRead = true;
-        } else {
+        if (store.isInMemory(locator)) {
             store.copyMessage(locator, messages, getOffset(messageCount));
+            locators[messageCount] = locator;
+            isOnDisk[messageCount++] = false;
+        } else {
+            addStoredMessage(locator, store.findCompactedFile(Locator.getPosition(locator) / segmentSize));
         }
-        messageCount++;
+    }
+
+    void addStoredMessage(long locator, @Nullable FileExtent compactedFile) {
+        locators[messageCount] = locator;
+        compactedFiles[messageCount] = compactedFile;
+        isOnDisk[messageCount++] = true;
+        needsDiskRead = true;
     }
 
     public boolean needsDiskRead() {
@@ -81,17 +90,30 @@ public final class MessageBatch {
     public void readFromDisk() {
         int index = 0;
         while (index < messageCount && corruption == null) {
-            if (isOnDisk[index]) {
-                long segmentIndex = getSegmentIndex(index);
-                try (DiskFile file = disk.openFile(SegmentFormat.getPath(segmentIndex))) {
-                    while (isOnDiskIn(index, segmentIndex) && corruption == null) {
-                        index = readNeighbours(file, index);
-                    }
-                }
-            } else {
-                index++;
-            }
+            index = isOnDisk[index] ? readSegment(index) : index + 1;
         }
+    }
+
+    /** Reads the record at {@code first} and its successors in the same segment, and returns the index after them. */
+    private int readSegment(int first) {
+        try (DiskFile file = disk.openFile(getPath(first))) {
+            CompactedSegment compacted = compactedFiles[first] == null ? null : new CompactedSegment(file);
+            int index = first;
+            while (isOnDiskIn(index, getSegmentIndex(first)) && corruption == null) {
+                index = compacted == null ? readNeighbours(file, index) : readCompactedRecord(file, compacted, index);
+            }
+            return index;
+        }
+    }
+
+    private int readCompactedRecord(DiskFile file, CompactedSegment segment, int index) {
+        long offset = segment.findOffset(locators[index]);
+        int size = RecordFormat.getSize(locators[index]);
+        boolean isRead = offset != CompactedSegment.NOT_FOUND
+                && offset < file.getSize()
+                && file.read(windowBytes.clear().limit(size), offset) == size;
+        loadMessage(index, 0, isRead);
+        return index + 1;
     }
 
     /** Reads the record at {@code first} and its close successors in one call, and returns the index after them. */
@@ -109,15 +131,23 @@ public final class MessageBatch {
         }
         int readSize = file.read(windowBytes.clear().limit((int) (end - start)), start % segmentSize);
         for (int index = first; index < next && corruption == null; index++) {
-            int offset = (int) (getPosition(index) - start);
-            if (readSize == end - start && format.isIntact(window, offset, locators[index])) {
-                messages.putBytes(getOffset(index), window, offset + RecordFormat.HEADER_SIZE, getLength(index));
-            } else {
-                corruption = "corrupt record in " + SegmentFormat.getPath(getSegmentIndex(index)) + " at offset "
-                        + getPosition(index) % segmentSize;
-            }
+            loadMessage(index, (int) (getPosition(index) - start), readSize == end - start);
         }
         return next;
+    }
+
+    private void loadMessage(int index, int windowOffset, boolean isRead) {
+        if (isRead && format.isIntact(window, windowOffset, locators[index])) {
+            messages.putBytes(getOffset(index), window, windowOffset + RecordFormat.HEADER_SIZE, getLength(index));
+        } else {
+            corruption =
+                    "corrupt record in " + getPath(index) + " at segment offset " + getPosition(index) % segmentSize;
+        }
+    }
+
+    private String getPath(int index) {
+        FileExtent compactedFile = compactedFiles[index];
+        return compactedFile == null ? SegmentFormat.getPath(getSegmentIndex(index)) : compactedFile.path();
     }
 
     private boolean isOnDiskIn(int index, long segmentIndex) {

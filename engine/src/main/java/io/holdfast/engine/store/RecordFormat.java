@@ -18,6 +18,10 @@ final class RecordFormat {
         return HEADER_SIZE + Locator.getMessageLength(locator);
     }
 
+    static int getMessageLength(DirectBuffer source, int offset) {
+        return source.getInt(offset + LENGTH_OFFSET);
+    }
+
     /** Writes a record at the start of {@code target}, which wraps an array, and returns its checksum. */
     int encodeRecord(UnsafeBuffer target, long locator, DirectBuffer message, int messageOffset) {
         int length = Locator.getMessageLength(locator);
@@ -29,7 +33,7 @@ final class RecordFormat {
     }
 
     boolean isIntact(UnsafeBuffer source, int offset, long locator) {
-        return source.getInt(offset + LENGTH_OFFSET) == Locator.getMessageLength(locator)
+        return getMessageLength(source, offset) == Locator.getMessageLength(locator)
                 && source.getInt(offset + CHECKSUM_OFFSET) == computeChecksum(source, offset, locator);
     }
 

@@ -9,10 +9,13 @@ import io.holdfast.platform.Worker;
 import io.holdfast.protocol.Messages;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
 
 /** An append-only sequence of messages. Every replica gives a message the same {@link Locator}. */
 public final class ReportStore {
@@ -27,6 +30,10 @@ public final class ReportStore {
     private final UnsafeBuffer record = new UnsafeBuffer(new byte[RecordFormat.MAX_SIZE]);
     /** The tail's bytes below it come from the disk unverified, so they are read and checked like older ones. */
     private final long restoredPosition;
+
+    // Local to this replica: the files that replace segments, and the last reclaim pass that they reflect.
+    private final Map<Long, FileExtent> compactedFiles = new HashMap<>();
+    private long compactedPass;
 
     private int lastRecordChecksum;
     private int segmentBytesLeft;
@@ -90,7 +97,7 @@ public final class ReportStore {
         writer.doWork();
     }
 
-    /** Returns the extents that a snapshot of the present state needs. */
+    /** Returns the extents that a snapshot of the present state needs, before {@link #applyCompaction}. */
     public List<FileExtent> getExtents() {
         return segments.streamLiveSegments()
                 .mapToObj(index -> new FileExtent(SegmentFormat.getPath(index), segments.getSegmentLength(index)))
@@ -98,7 +105,19 @@ public final class ReportStore {
     }
 
     public long getLiveBytes() {
-        return segments.streamLiveSegments().map(segments::getSegmentLength).sum();
+        return segments.streamLiveSegments()
+                .map(index -> {
+                    FileExtent compacted = findCompactedFile(index);
+                    return compacted == null ? segments.getSegmentLength(index) : compacted.length();
+                })
+                .sum();
+    }
+
+    /** Returns {@code extents} with each segment that is compacted by now in its new file. */
+    public List<FileExtent> applyCompaction(List<FileExtent> extents) {
+        return extents.stream()
+                .map(extent -> compactedFiles.getOrDefault(SegmentFormat.parseSegmentIndex(extent.path()), extent))
+                .toList();
     }
 
     /** Makes the present extents durable in the background. */
@@ -107,14 +126,22 @@ public final class ReportStore {
     }
 
     /** Checks each live segment's size and header, truncates it to the restored state and loads the last block. */
-    public void recoverFiles() throws IOException {
-        for (long index : segments.streamLiveSegments().toArray()) {
-            String path = SegmentFormat.getPath(index);
-            if (!disk.hasFile(path)) {
-                throw new IOException("segment is missing: " + path);
+    public void recoverFiles(List<FileExtent> extents) throws IOException {
+        for (FileExtent extent : extents) {
+            long index = SegmentFormat.parseSegmentIndex(extent.path());
+            if (SegmentFormat.isCompacted(extent.path()) && index >= 0 && index < segments.getSweptSegmentCount()) {
+                setCompactedFile(index, extent);
             }
-            try (DiskFile file = disk.openFile(path)) {
-                recoverSegment(file, index);
+        }
+        if (!extents.equals(applyCompaction(getExtents()))) {
+            throw new IOException("the snapshot's segments are not those that its image names: " + extents);
+        }
+        for (FileExtent extent : extents) {
+            if (!disk.hasFile(extent.path())) {
+                throw new IOException("segment is missing: " + extent.path());
+            }
+            try (DiskFile file = disk.openFile(extent.path())) {
+                recoverSegment(file, extent);
             }
         }
     }
@@ -134,19 +161,37 @@ public final class ReportStore {
         tail.free();
     }
 
-    private void recoverSegment(DiskFile file, long index) throws IOException {
-        long length = segments.getSegmentLength(index);
+    @Nullable
+    FileExtent findCompactedFile(long segmentIndex) {
+        return compactedFiles.get(segmentIndex);
+    }
+
+    void setCompactedFile(long segmentIndex, FileExtent file) {
+        compactedFiles.put(segmentIndex, file);
+    }
+
+    long getCompactedPass() {
+        return compactedPass;
+    }
+
+    void setCompactedPass(long pass) {
+        compactedPass = pass;
+    }
+
+    private void recoverSegment(DiskFile file, FileExtent extent) throws IOException {
+        long index = SegmentFormat.parseSegmentIndex(extent.path());
+        long length = extent.length();
         ByteBuffer header = ByteBuffer.allocate(SegmentFormat.HEADER_SIZE);
         file.read(header, 0);
         if (file.getSize() < length || !header.flip().equals(SegmentFormat.encodeHeader(index, config.segmentSize()))) {
-            throw new IOException("segment is truncated, corrupt or of another format version: "
-                    + SegmentFormat.getPath(index) + ", expected length " + length);
+            throw new IOException("segment is truncated, corrupt or of another format version: " + extent.path()
+                    + ", expected length " + length);
         }
         if (file.getSize() > length) {
             file.truncate(length);
         }
         ByteBuffer lastBlock = ByteBuffer.allocate((int) (length % DiskFile.BLOCK_SIZE));
-        if (lastBlock.hasRemaining()) {
+        if (lastBlock.hasRemaining() && !SegmentFormat.isCompacted(extent.path())) {
             file.read(lastBlock, length - lastBlock.capacity());
             tail.appendBytes(new UnsafeBuffer(lastBlock), 0, lastBlock.capacity());
         }

@@ -58,6 +58,19 @@ public final class SegmentTable {
         header.setValue(0, SWEPT_SEGMENT_COUNT, getReclaimPosition() / segmentSize);
     }
 
+    long getStartedPass() {
+        return header.getValue(0, STARTED_PASS);
+    }
+
+    long getFinishedPass() {
+        return header.getValue(0, FINISHED_PASS);
+    }
+
+    /** Returns the number of leading segments of which only the marked ones are live. */
+    long getSweptSegmentCount() {
+        return header.getValue(0, SWEPT_SEGMENT_COUNT);
+    }
+
     long getEndPosition() {
         return header.getValue(0, END_POSITION);
     }
@@ -71,8 +84,8 @@ public final class SegmentTable {
     }
 
     LongStream streamLiveSegments() {
-        long sweptCount = header.getValue(0, SWEPT_SEGMENT_COUNT);
-        long finishedPass = header.getValue(0, FINISHED_PASS);
+        long sweptCount = getSweptSegmentCount();
+        long finishedPass = getFinishedPass();
         return LongStream.range(0, Math.ceilDiv(getEndPosition(), segmentSize))
                 .filter(index -> index >= sweptCount || markPasses.getValue(index, 0) >= finishedPass);
     }

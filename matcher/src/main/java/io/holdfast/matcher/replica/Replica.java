@@ -96,11 +96,21 @@ public final class Replica implements StateMachine {
 
     @Override
     public void restoreSnapshot(List<FileExtent> snapshot, Consumer<Boolean> onRestored) {
+        engine.restoreSnapshot(snapshot, startRestore(onRestored));
+    }
+
+    @Override
+    public void installSnapshot(List<FileExtent> snapshot, Consumer<Boolean> onRestored) {
+        engine.installSnapshot(snapshot, startRestore(onRestored));
+    }
+
+    /** Stops serving, and returns the callback that resumes it. */
+    private Consumer<Boolean> startRestore(Consumer<Boolean> onRestored) {
         setRestored(false);
-        engine.restoreSnapshot(snapshot, succeeded -> {
+        return succeeded -> {
             setRestored(succeeded);
             onRestored.accept(succeeded);
-        });
+        };
     }
 
     private void setRestored(boolean restored) {

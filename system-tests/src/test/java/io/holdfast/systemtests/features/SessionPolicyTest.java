@@ -101,17 +101,21 @@ class SessionPolicyTest {
     }
 
     @Test
-void rejectsThrottledStatusRequests() {
-try (FixClient broker = cluster.logOnNewSession(0, "max_orders_per_second=5")) {
-List<ReceivedMessage> responses = broker.expectResponses(100, _ -> "35=H|11=A|54=1|55=" + symbol, "49=VENUE");
+    void rejectsThrottledStatusRequests() {
+        try (FixClient broker = cluster.logOnNewSession(0, "max_orders_per_second=5")) {
+            List<ReceivedMessage> responses =
+                    broker.expectResponses(100, _ -> "35=H|11=A|54=1|55=" + symbol, "49=VENUE");
 
-assertThat(responses).anyMatch(response -> response.hasFields("35=8|150=I"));
-assertThat(responses).filteredOn(response -> !response.hasFields("35=8|150=I")).isNotEmpty()
-.allMatch(reject -> reject.hasFields("35=j|372=H|379=A|380=0|58=Session has exceeded its rate limit"));
-}
-}
+            assertThat(responses).anyMatch(response -> response.hasFields("35=8|150=I"));
+            assertThat(responses)
+                    .filteredOn(response -> !response.hasFields("35=8|150=I"))
+                    .isNotEmpty()
+                    .allMatch(reject ->
+                            reject.hasFields("35=j|372=H|379=A|380=0|58=Session has exceeded its rate limit"));
+        }
+    }
 
-@Test
+    @Test
     void limitsQuantityAndNotional() {
         try (FixClient broker = cluster.logOnNewSession(0, "max_order_quantity=100", "max_order_notional=1000")) {
             broker.expectResponse(formatBuy("A", symbol, 101, "1"), "150=8|103=3");
