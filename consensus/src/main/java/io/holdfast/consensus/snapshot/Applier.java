@@ -15,6 +15,11 @@ public final class Applier {
     private static final int MAX_ENTRIES_PER_STEP = 64;
     private static final long MAX_STEP_NS = 200_000;
 
+    /** The rest of a leader's iteration is some 30 system calls, which a backlog must spread over more entries. */
+    private static final long MAX_BACKLOG_STEP_NS = 1_000_000;
+
+    private static final int MIN_BACKLOG_ENTRIES = 4;
+
     private final LogStore log;
     private final LogReader reader;
     private final StateMachine stateMachine;
@@ -43,12 +48,11 @@ public final class Applier {
             return 0;
         }
         long startNs = clock.getNanoTime();
+        long maxStepNs = log.getCommitIndex() - appliedIndex >= MIN_BACKLOG_ENTRIES ? MAX_BACKLOG_STEP_NS : MAX_STEP_NS;
         int stepCount = 0;
         while (appliedIndex < log.getCommitIndex() && reader.read(appliedIndex + 1, 0, range)) {
             applyEntry(range.getBuffer(), range.getOffset());
-            if (++stepCount == MAX_ENTRIES_PER_STEP
-                    || isEntryUnfinished
-                    || clock.getNanoTime() - startNs > MAX_STEP_NS) {
+            if (++stepCount == MAX_ENTRIES_PER_STEP || clock.getNanoTime() - startNs > maxStepNs) {
                 break;
             }
         }
