@@ -3,6 +3,7 @@ package io.holdfast.engine;
 import static io.holdfast.engine.MessageValidator.MALFORMED;
 import static io.holdfast.protocol.Messages.LENGTH_PREFIX_SIZE;
 
+import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.JournalMarkDecoder;
 import io.holdfast.protocol.sbe.LogonDecoder;
 import io.holdfast.protocol.sbe.MessageHeaderDecoder;
@@ -88,7 +89,15 @@ final class BatchApplier {
                 int offset = position + LENGTH_PREFIX_SIZE;
                 int groupIndex = lookahead.findOrder(buffer, position, end);
                 if (groupIndex != OrderLookahead.NOT_FOUND) {
-                    applyOrder(clientId, timestampNs, order.wrapAndApplyHeader(buffer, offset, header), groupIndex);
+                    applyOrder(
+                            clientId,
+                            timestampNs,
+                            order.wrap(
+                                    buffer,
+                                    offset + Messages.HEADER_LENGTH,
+                                    OrderRequestDecoder.BLOCK_LENGTH,
+                                    OrderRequestDecoder.SCHEMA_VERSION),
+                            groupIndex);
                 } else {
                     applyOtherRequest(clientId, buffer, offset, length);
                 }

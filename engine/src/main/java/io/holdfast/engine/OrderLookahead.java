@@ -80,7 +80,7 @@ final class OrderLookahead {
             addOrders(buffer, start, start + batch.requestsLength());
             next += length;
         }
-        state.matching.prefetchGroup(queue);
+        state.matching.finishGroup(queue);
     }
 
     private void addOrders(DirectBuffer buffer, int start, int end) {

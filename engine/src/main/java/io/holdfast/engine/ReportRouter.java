@@ -40,8 +40,10 @@ final class ReportRouter implements ReportSink {
         long locator = store.appendMessage(buffer, offset, length);
         venue.recordReport(sessionId, store.getLastRecordChecksum());
         listener.onReportAppended(sessionId, streams.appendReport(sessionId, locator), buffer, offset, length);
-        IntArrayList copySessions = directory.getDropCopySessions(sessionId);
-        if (!copySessions.isEmpty() && !directory.isDropCopy(sessionId) && !isStatusAnswer(buffer, offset)) {
+        if (directory.mayHaveDropCopy(sessionId)
+                && !directory.isDropCopy(sessionId)
+                && !isStatusAnswer(buffer, offset)) {
+            IntArrayList copySessions = directory.getDropCopySessions(sessionId);
             for (int i = 0; i < copySessions.size(); i++) {
                 int copyId = copySessions.getInt(i);
                 listener.onReportAppended(copyId, streams.appendReport(copyId, locator), buffer, offset, length);

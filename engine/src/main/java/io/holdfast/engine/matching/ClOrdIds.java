@@ -3,8 +3,8 @@ package io.holdfast.engine.matching;
 import io.holdfast.engine.matching.table.HashIndex;
 import io.holdfast.engine.matching.table.Text;
 import io.holdfast.engine.matching.table.TextPool;
-import io.holdfast.engine.memory.PagedRegion;
 import io.holdfast.engine.memory.PrefetchQueue;
+import io.holdfast.engine.memory.RegionView;
 import io.holdfast.engine.memory.StateMemory;
 import java.util.function.IntPredicate;
 
@@ -13,7 +13,7 @@ import java.util.function.IntPredicate;
  * cancel, or a refused cancel or replace) it is the complement of the day.
  */
 final class ClOrdIds {
-    private final PagedRegion seed;
+    private final RegionView seed;
     private final TextPool texts;
     private final HashIndex index;
     private final Orders orders;
@@ -25,7 +25,7 @@ final class ClOrdIds {
     private int lookupSessionId;
 
     ClOrdIds(StateMemory memory, TextPool texts, Orders orders, Counters counters) {
-        this.seed = memory.getRegion("matching.clOrdIds.seed");
+        this.seed = new RegionView(memory, "matching.clOrdIds.seed");
         this.texts = texts;
         this.index = new HashIndex(memory, "matching.clOrdIds");
         this.orders = orders;
@@ -106,6 +106,16 @@ final class ClOrdIds {
             texts.freeText(clOrdId);
         }
         return clOrdId;
+    }
+
+    /** Queues what the next {@code count} new ClOrdIDs write besides their own buckets. */
+    void prefetchGrowth(int count, PrefetchQueue queue) {
+        index.prefetchSplits(count, queue);
+        texts.prefetchNewTexts(count, queue);
+    }
+
+    void prefetchSplitOverflows(int count, PrefetchQueue queue) {
+        index.prefetchSplitOverflows(count, queue);
     }
 
     void prefetchHomeBucket(int hash, PrefetchQueue queue) {

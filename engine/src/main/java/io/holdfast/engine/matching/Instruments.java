@@ -9,11 +9,6 @@ import io.holdfast.protocol.sbe.CommandOutcome;
 import io.holdfast.protocol.sbe.DefineInstrumentDecoder;
 import io.holdfast.protocol.sbe.DefineInstrumentEncoder;
 import io.holdfast.protocol.sbe.Flag;
-import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
-import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
 /** The instrument definitions: replicated records, and a heap copy of them for lookups. */
@@ -33,8 +28,7 @@ final class Instruments {
     private final RecordPool records;
     private final TextPool texts;
     private final PriceLevels levels;
-    private final List<Instrument> instruments = new ArrayList<>();
-    private final Map<Text, Instrument> instrumentsBySymbol = new HashMap<>();
+    private final SymbolTable symbols = new SymbolTable();
 
     Instruments(StateMemory memory, TextPool texts, PriceLevels levels) {
         this.records = new RecordPool(memory, "matching.instruments", RECORD_SIZE);
@@ -46,16 +40,16 @@ final class Instruments {
     }
 
     int getCount() {
-        return instruments.size();
+        return symbols.getCount();
     }
 
     Instrument getInstrument(int index) {
-        return instruments.get(index - 1);
+        return symbols.getInstrument(index);
     }
 
     @Nullable
     Instrument findInstrument(Text symbol) {
-        return instrumentsBySymbol.get(symbol);
+        return symbols.findInstrument(symbol);
     }
 
     CommandOutcome defineInstrument(DefineInstrumentDecoder definition) {
@@ -83,7 +77,7 @@ final class Instruments {
 
     void encodeInstrument(int index, DefineInstrumentEncoder encoder) {
         Instrument instrument = getInstrument(index);
-        UnsafeBuffer symbolField = new UnsafeBuffer(new byte[1 + Text.MAX_LENGTH]);
+        byte[] symbolField = new byte[1 + Text.MAX_LENGTH];
         instrument.symbol().encodeField(symbolField, 0);
         encoder.fileFingerprint(instrument.fileFingerprint())
                 .tickSize(instrument.tickSize())
@@ -142,10 +136,6 @@ final class Instruments {
                 records.getInt(index, HALTED) != 0,
                 records.getInt(index, BID_BOOK),
                 records.getInt(index, ASK_BOOK));
-        if (instrumentsBySymbol.put(instrument.symbol(), instrument) == null) {
-            instruments.add(instrument);
-        } else {
-            instruments.set(index - 1, instrument);
-        }
+        symbols.putInstrument(instrument);
     }
 }

@@ -18,7 +18,7 @@ public final class MatchingEngine {
     /** How many requests are decoded and prefetched together. */
     public static final int MAX_GROUP_SIZE = 64;
 
-    /** The capacity that the queue of {@link #prefetchGroup} needs. */
+    /** The capacity that the queue of {@link #finishGroup} needs. */
     public static final int MAX_PREFETCH_LINE_COUNT = 12 * MAX_GROUP_SIZE;
 
     /** How many orders one step visits. Replicas must agree on it, because it decides the order of reports. */
@@ -92,17 +92,21 @@ public final class MatchingEngine {
     public void addToGroup(OrderRequestDecoder decoder) {
         Request added = group[groupSize++];
         added.decodeRequest(decoder);
-        added.instrument = state.instruments.findInstrument(added.symbol);
+
         state.clOrdIds.hashRequest(added);
     }
 
-    /** Loads what the group will need into the CPU cache, together with the lines in {@code queue}. It is optional. */
-    public void prefetchGroup(PrefetchQueue queue) {
+    /** Ends the group, and loads what it will need into the CPU cache, together with the lines in {@code queue}. */
+    public void finishGroup(PrefetchQueue queue) {
+        // In a loop of their own, the cache misses of the lookups overlap.
+        for (int index = 0; index < groupSize; index++) {
+            group[index].instrument = state.instruments.findInstrument(group[index].symbol);
+        }
         prefetcher.prefetchGroup(group, groupSize, queue);
     }
 
     /**
-     * Applies a request of the group, or ignores it if its session is undefined.
+     * Applies a request of the finished group, or ignores it if its session is undefined.
      *
      * @return false if it is unfinished: the caller must then call {@link #resumeRequest} until that returns true, and
      *     neither change state nor start a snapshot in between

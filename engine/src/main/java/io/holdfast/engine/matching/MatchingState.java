@@ -23,7 +23,7 @@ final class MatchingState {
         TextPool clOrdIdTexts = new TextPool(memory, "matching.clOrdIds.texts");
         RecordTable sessionRecords = new RecordTable(memory, "matching.sessions", SessionRecord.SIZE);
         levels = new PriceLevels(memory);
-        counters = new Counters(memory.getRegion("matching.counters"));
+        counters = new Counters(memory);
         texts = new TextPool(memory, "matching.texts");
         policies = new SessionPolicies(sessionRecords);
         instruments = new Instruments(memory, texts, levels);

@@ -1,6 +1,6 @@
 package io.holdfast.engine.matching;
 
-import io.holdfast.engine.memory.PagedRegion;
+import io.holdfast.engine.memory.RegionView;
 import io.holdfast.engine.memory.StateMemory;
 
 /**
@@ -16,11 +16,11 @@ final class MemoryReclaimer {
     private static final int FREEING_CL_ORD_IDS = 1;
     private static final int FREEING_ORDERS = 2;
 
-    private final PagedRegion region;
+    private final RegionView region;
     private final MatchingState state;
 
     MemoryReclaimer(StateMemory memory, MatchingState state) {
-        this.region = memory.getRegion("matching.reclaimer");
+        this.region = new RegionView(memory, "matching.reclaimer");
         this.state = state;
     }
 

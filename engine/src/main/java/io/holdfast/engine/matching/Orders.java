@@ -10,7 +10,7 @@ import io.holdfast.protocol.sbe.Reason;
 import io.holdfast.protocol.sbe.TimeInForce;
 
 /** Every order of the day, open, closed or rejected, in one cache line each. An order is named by its handle. */
-final class Orders {
+final class Orders extends RecordPool {
     static final int PREVIOUS_IN_LEVEL = 48;
     static final int NEXT_IN_LEVEL = 52;
     static final int PREVIOUS_IN_SESSION = 56;
@@ -40,12 +40,11 @@ final class Orders {
 
     static final int MAX_INSTRUMENT_INDEX = -1 >>> INSTRUMENT_SHIFT;
 
-    private final RecordPool records;
     private final TextPool clOrdIdTexts;
     private final TextPool texts;
 
     Orders(StateMemory memory, TextPool clOrdIdTexts, TextPool texts) {
-        this.records = new RecordPool(memory, "matching.orders", RECORD_SIZE);
+        super(memory, "matching.orders", RECORD_SIZE);
         this.clOrdIdTexts = clOrdIdTexts;
         this.texts = texts;
     }
@@ -57,65 +56,65 @@ final class Orders {
 
     /** Creates an open order. The caller must then give it a ClOrdID. */
     int createOrder(Request request, long orderId, int instrumentIndex) {
-        int order = records.allocateRecord();
+        int order = allocateRecord();
         int attributes = Byte.toUnsignedInt(request.side)
                 | request.orderType.value() << ORDER_TYPE_SHIFT
                 | request.timeInForce.value() << TIME_IN_FORCE_SHIFT
                 | OPEN_FLAG
                 | instrumentIndex << INSTRUMENT_SHIFT;
-        records.putLong(order, ORDER_ID, orderId);
-        records.putInt(order, ATTRIBUTES, attributes);
+        putLong(order, ORDER_ID, orderId);
+        putInt(order, ATTRIBUTES, attributes);
         setTerms(order, request);
         return order;
     }
 
     /** Sets the price and quantity, and the account if the request has one. */
     void setTerms(int order, Request request) {
-        records.putLong(order, PRICE, request.price);
-        records.putInt(order, QUANTITY, request.quantity);
+        putLong(order, PRICE, request.price);
+        putInt(order, QUANTITY, request.quantity);
         if (!request.account.isEmpty()) {
-            texts.freeText(records.getInt(order, ACCOUNT));
-            records.putInt(order, ACCOUNT, texts.addText(request.sessionId, request.account, order));
+            texts.freeText(getInt(order, ACCOUNT));
+            putInt(order, ACCOUNT, texts.addText(request.sessionId, request.account, order));
         }
     }
 
     void setClOrdId(int order, int clOrdId) {
-        records.putInt(order, CL_ORD_ID, clOrdId);
+        putInt(order, CL_ORD_ID, clOrdId);
     }
 
     /** Keeps {@code average * filled + remainder} equal to the executed notional, which itself may need 94 bits. */
     void addFill(int order, int quantity, long price) {
-        int filledQuantity = records.addInt(order, FILLED_QUANTITY, quantity);
+        int filledQuantity = addInt(order, FILLED_QUANTITY, quantity);
         long average = getAveragePrice(order);
         if (filledQuantity == quantity) {
-            records.putLong(order, AVERAGE_PRICE, price);
-        } else if (price != average || records.getInt(order, AVERAGE_PRICE_REMAINDER) != 0) {
+            putLong(order, AVERAGE_PRICE, price);
+        } else if (price != average || getInt(order, AVERAGE_PRICE_REMAINDER) != 0) {
             long quotient = Math.floorDiv(price - average, filledQuantity);
             long remainder = (long) Math.floorMod(price - average, filledQuantity) * quantity
-                    + records.getInt(order, AVERAGE_PRICE_REMAINDER);
-            records.putLong(order, AVERAGE_PRICE, average + quotient * quantity + remainder / filledQuantity);
-            records.putInt(order, AVERAGE_PRICE_REMAINDER, (int) (remainder % filledQuantity));
+                    + getInt(order, AVERAGE_PRICE_REMAINDER);
+            putLong(order, AVERAGE_PRICE, average + quotient * quantity + remainder / filledQuantity);
+            putInt(order, AVERAGE_PRICE_REMAINDER, (int) (remainder % filledQuantity));
         }
     }
 
     /** Closes an order that is in no level. Its ClOrdIDs are released once {@code day} is over. */
     void closeOrder(int order, byte status, Reason reason, int day) {
-        records.putInt(order, ATTRIBUTES, getAttributes(order) & ~OPEN_FLAG);
-        records.putInt(order, CLOSING_DAY, day);
-        records.putInt(order, REASON_AND_STATUS, reason.value() << Byte.SIZE | status);
+        putInt(order, ATTRIBUTES, getAttributes(order) & ~OPEN_FLAG);
+        putInt(order, CLOSING_DAY, day);
+        putInt(order, REASON_AND_STATUS, reason.value() << Byte.SIZE | status);
     }
 
     void freeOrder(int order) {
-        texts.freeText(records.getInt(order, ACCOUNT));
-        records.freeRecord(order);
+        texts.freeText(getInt(order, ACCOUNT));
+        freeRecord(order);
     }
 
     int getHighestOrder() {
-        return records.getHighestRecord();
+        return getHighestRecord();
     }
 
     boolean isAllocated(int order) {
-        return order > 0 && order <= getHighestOrder() && records.getInt(order, CL_ORD_ID) != 0;
+        return order > 0 && order <= getHighestOrder() && getInt(order, CL_ORD_ID) != 0;
     }
 
     boolean isOpen(int order) {
@@ -123,31 +122,29 @@ final class Orders {
     }
 
     boolean wasClosedBefore(int order, int day) {
-        return !isOpen(order) && records.getInt(order, CLOSING_DAY) < day;
+        return !isOpen(order) && getInt(order, CLOSING_DAY) < day;
     }
 
     /** Returns OrdStatus(39). */
     byte getStatus(int order) {
         if (!isOpen(order)) {
-            return (byte) records.getInt(order, REASON_AND_STATUS);
+            return (byte) getInt(order, REASON_AND_STATUS);
         }
         return getFilledQuantity(order) == 0 ? FixCodes.NEW : FixCodes.STATUS_PARTIALLY_FILLED;
     }
 
     /** Returns why the order was rejected, cancelled or expired. */
     Reason getClosingReason(int order) {
-        return isOpen(order)
-                ? Reason.NONE
-                : Reason.get((short) (records.getInt(order, REASON_AND_STATUS) >>> Byte.SIZE));
+        return isOpen(order) ? Reason.NONE : Reason.get((short) (getInt(order, REASON_AND_STATUS) >>> Byte.SIZE));
     }
 
     /** Returns 0 for a rejected order. */
     long getOrderId(int order) {
-        return records.getLong(order, ORDER_ID);
+        return getLong(order, ORDER_ID);
     }
 
     int getSessionId(int order) {
-        return clOrdIdTexts.getSessionId(records.getInt(order, CL_ORD_ID));
+        return clOrdIdTexts.getSessionId(getInt(order, CL_ORD_ID));
     }
 
     /** Returns 0 for an order that was rejected with an unknown symbol. */
@@ -164,28 +161,28 @@ final class Orders {
     }
 
     OrderType getOrderType(int order) {
-        return OrderType.get((short) (getAttributes(order) >>> ORDER_TYPE_SHIFT & ENUM_MASK));
+        return EnumTables.getOrderType(getAttributes(order) >>> ORDER_TYPE_SHIFT & ENUM_MASK);
     }
 
     TimeInForce getTimeInForce(int order) {
-        return TimeInForce.get((short) (getAttributes(order) >>> TIME_IN_FORCE_SHIFT & ENUM_MASK));
+        return EnumTables.getTimeInForce(getAttributes(order) >>> TIME_IN_FORCE_SHIFT & ENUM_MASK);
     }
 
     long getPrice(int order) {
-        return records.getLong(order, PRICE);
+        return getLong(order, PRICE);
     }
 
     /** Returns the average execution price, rounded down. */
     long getAveragePrice(int order) {
-        return records.getLong(order, AVERAGE_PRICE);
+        return getLong(order, AVERAGE_PRICE);
     }
 
     int getQuantity(int order) {
-        return records.getInt(order, QUANTITY);
+        return getInt(order, QUANTITY);
     }
 
     int getFilledQuantity(int order) {
-        return records.getInt(order, FILLED_QUANTITY);
+        return getInt(order, FILLED_QUANTITY);
     }
 
     int getLeavesQuantity(int order) {
@@ -194,39 +191,46 @@ final class Orders {
 
     /** Loads the latest ClOrdID of the order's chain. */
     Text loadClOrdId(int order, Text target) {
-        return clOrdIdTexts.loadText(records.getInt(order, CL_ORD_ID), target);
+        return clOrdIdTexts.loadText(getInt(order, CL_ORD_ID), target);
     }
 
     Text loadAccount(int order, Text target) {
-        return texts.loadText(records.getInt(order, ACCOUNT), target);
+        return texts.loadText(getInt(order, ACCOUNT), target);
     }
 
     /** {@code link} is one of the four PREVIOUS_IN and NEXT_IN constants. */
     int getLink(int order, int link) {
-        return records.getInt(order, link);
+        return getInt(order, link);
     }
 
     void setLink(int order, int link, int target) {
-        records.putInt(order, link, target);
+        putInt(order, link, target);
     }
 
     /** Does nothing unless {@code order} is positive. */
     void prefetchOrder(int order, PrefetchQueue queue) {
         if (order > 0) {
-            records.prefetchRecord(order, queue);
+            prefetchRecord(order, queue);
+        }
+    }
+
+    /** Queues the records of the next {@code count} new orders, unless they come from the free list. */
+    void prefetchNewOrders(int count, PrefetchQueue queue) {
+        for (int index = 1; index <= count; index++) {
+            prefetchRecord(getHighestRecord() + index, queue);
         }
     }
 
     /** Queues what removing and reporting an order reads or writes. */
     void prefetchReferences(int order, PrefetchQueue queue) {
-        clOrdIdTexts.prefetchText(records.getInt(order, CL_ORD_ID), queue);
-        texts.prefetchText(records.getInt(order, ACCOUNT), queue);
+        clOrdIdTexts.prefetchText(getInt(order, CL_ORD_ID), queue);
+        texts.prefetchText(getInt(order, ACCOUNT), queue);
         for (int link = PREVIOUS_IN_LEVEL; link <= NEXT_IN_SESSION; link += Integer.BYTES) {
             prefetchOrder(getLink(order, link), queue);
         }
     }
 
     private int getAttributes(int order) {
-        return records.getInt(order, ATTRIBUTES);
+        return getInt(order, ATTRIBUTES);
     }
 }

@@ -43,25 +43,28 @@ final class Request {
     int clOrdIdHash;
     int origClOrdIdHash;
 
+    /** {@code decoder} must not have read a text field yet. */
     void decodeRequest(OrderRequestDecoder decoder) {
         sessionId = decoder.sessionId();
         inboundSeqNum = decoder.inboundSeqNum();
-        type = decoder.requestType();
+        type = EnumTables.getRequestType(decoder.requestTypeRaw());
         refusal = decoder.refusal();
         if (refusal == Reason.SBE_UNKNOWN || refusal == Reason.NULL_VAL) {
             refusal = Reason.CAPACITY_EXHAUSTED;
         }
         isPossResend = decoder.possResendRaw() == Flag.TRUE.value();
         side = decoder.side();
-        orderType = decoder.orderTypeRaw() <= OrderType.LIMIT.value() ? decoder.orderType() : OrderType.NONE;
-        hasUnknownTimeInForce = decoder.timeInForceRaw() > TimeInForce.FILL_OR_KILL.value();
-        timeInForce = hasUnknownTimeInForce ? TimeInForce.DAY : decoder.timeInForce();
+        orderType = EnumTables.getOrderType(decoder.orderTypeRaw());
+        int timeInForceValue = decoder.timeInForceRaw();
+        hasUnknownTimeInForce = !EnumTables.isKnownTimeInForce(timeInForceValue);
+        timeInForce = EnumTables.getTimeInForce(timeInForceValue);
         price = orderType == OrderType.MARKET ? 0 : Math.max(0, decoder.price());
-        quantity = decoder.quantity() > Integer.MAX_VALUE ? 0 : (int) Math.max(0, decoder.quantity());
+        long requestedQuantity = decoder.quantity();
+        quantity = requestedQuantity > Integer.MAX_VALUE ? 0 : (int) Math.max(0, requestedQuantity);
 
         isTruncated = false;
         DirectBuffer buffer = decoder.buffer();
-        int offset = decoder.sbeRewind().limit();
+        int offset = decoder.limit();
         offset = decodeText(clOrdId, buffer, offset, Messages.MAX_CL_ORD_ID_LENGTH);
         offset = decodeText(origClOrdId, buffer, offset, Messages.MAX_CL_ORD_ID_LENGTH);
         offset = decodeText(symbol, buffer, offset, Messages.MAX_SYMBOL_LENGTH);

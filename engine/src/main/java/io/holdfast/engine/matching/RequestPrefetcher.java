@@ -18,6 +18,7 @@ final class RequestPrefetcher {
     private final ReportSink sink;
 
     // The order that a cancel or a replace removes.
+    private final Chains targetHashes = new Chains();
     private final Chains targetClOrdIds = new Chains();
     private final Chains targetOrders = new Chains();
 
@@ -63,7 +64,10 @@ final class RequestPrefetcher {
         for (int index = 0; index < requestCount; index++) {
             queueFirstRecords(requests[index], queue);
         }
+        state.clOrdIds.prefetchGrowth(requestCount, queue);
+        orders.prefetchNewOrders(requestCount / 2 + 1, queue);
         queue.readLines();
+        state.clOrdIds.prefetchSplitOverflows(requestCount, queue);
         for (int index = 0; index < requestCount; index++) {
             startChains(requests[index], queue);
         }
@@ -100,7 +104,8 @@ final class RequestPrefetcher {
         sink.prefetchStreamEnd(request.sessionId, queue);
         state.clOrdIds.prefetchOverflowBucket(request.clOrdIdHash, queue);
         if (request.isAmendment()) {
-            targetClOrdIds.addChain(state.clOrdIds.prefetchText(request.origClOrdIdHash, queue), 0);
+            state.clOrdIds.prefetchOverflowBucket(request.origClOrdIdHash, queue);
+            targetHashes.addChain(request.origClOrdIdHash, 0);
         }
         Instrument instrument = request.instrument;
         if (instrument != null && (request.type == RequestType.NEW_ORDER || request.type == RequestType.REPLACE)) {
@@ -171,6 +176,9 @@ final class RequestPrefetcher {
                 targetOrders.addChain(order, 0);
             }
         }
+        for (int index = 0, count = targetHashes.takeCount(); index < count; index++) {
+            targetClOrdIds.addChain(state.clOrdIds.prefetchText(targetHashes.handles[index], queue), 0);
+        }
     }
 
     private void prefetchRemoval(int order, PrefetchQueue queue) {
@@ -203,6 +211,7 @@ final class RequestPrefetcher {
 
     /** A handle may be freed before the next group. */
     private void dropChains() {
+        targetHashes.takeCount();
         targetClOrdIds.takeCount();
         targetOrders.takeCount();
         makerLevels.takeCount();

@@ -21,13 +21,13 @@ public final class LongListPool {
     private static final long FREE_COUNT_ADDRESS = 8;
 
     private final LongTable lists;
-    private final PagedRegion nodes;
-    private final PagedRegion freeNodes;
+    private final RegionView nodes;
+    private final RegionView freeNodes;
 
     public LongListPool(StateMemory memory, String name) {
         this.lists = new LongTable(memory, name + ".lists", COLUMN_COUNT);
-        this.nodes = memory.getRegion(name + ".nodes");
-        this.freeNodes = memory.getRegion(name + ".free-nodes");
+        this.nodes = new RegionView(memory, name + ".nodes");
+        this.freeNodes = new RegionView(memory, name + ".free-nodes");
     }
 
     public long getStartIndex(int listId) {
@@ -115,7 +115,7 @@ public final class LongListPool {
     }
 
     private void freeNode(long node) {
-        nodes.clear(node, NODE_SIZE);
+        nodes.clearRange(node, NODE_SIZE);
         freeNodes.putLong((nodes.addLong(FREE_COUNT_ADDRESS, 1) - 1) * Long.BYTES, node);
     }
 

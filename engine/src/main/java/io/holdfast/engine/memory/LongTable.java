@@ -1,21 +1,21 @@
 package io.holdfast.engine.memory;
 
 /** Rows of long columns in one region. Every cell starts as zero. */
-public final class LongTable {
-    private final PagedRegion region;
+public final class LongTable extends RegionView {
+
     private final long columnCount;
 
     public LongTable(StateMemory memory, String name, int columnCount) {
-        this.region = memory.getRegion(name);
+        super(memory, name);
         this.columnCount = columnCount;
     }
 
     public long getValue(long row, int column) {
-        return region.getLong(toAddress(row, column));
+        return getLong(toAddress(row, column));
     }
 
     public void setValue(long row, int column, long value) {
-        region.putLong(toAddress(row, column), value);
+        putLong(toAddress(row, column), value);
     }
 
     public boolean getFlag(long row, int column) {
@@ -28,7 +28,7 @@ public final class LongTable {
 
     /** Returns the sum. */
     public long addValue(long row, int column, long delta) {
-        return region.addLong(toAddress(row, column), delta);
+        return addLong(toAddress(row, column), delta);
     }
 
     /** Sets the cell to the maximum of its value and {@code value}. */
@@ -40,7 +40,7 @@ public final class LongTable {
 
     /** Queues the cache line of the row's first column. */
     public void prefetchRow(long row, PrefetchQueue queue) {
-        region.prefetchLine(toAddress(row, 0), queue);
+        prefetchLine(toAddress(row, 0), queue);
     }
 
     private long toAddress(long row, int column) {

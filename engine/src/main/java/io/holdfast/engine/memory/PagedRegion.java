@@ -1,19 +1,20 @@
 package io.holdfast.engine.memory;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
 import java.util.Objects;
 import org.agrona.BitUtil;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
-import org.agrona.UnsafeApi;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A contiguous byte range with long addresses. It reads as zero until written, so it needs no sizing. It lies in a
  * {@link Reservation} if the allocator has one, and otherwise in a growing array. A primitive must not cross a multiple
- * of {@link #PAGE_SIZE}; a byte range may.
+ * of {@link #PAGE_SIZE}; a byte range may. Hot paths use a {@link RegionView}.
  */
 public final class PagedRegion {
     /** The unit of copy-on-write, and the smallest chunk size. */
@@ -23,16 +24,11 @@ public final class PagedRegion {
     private static final int MAX_ARRAY_SIZE = Integer.MAX_VALUE - MAX_CHUNK_SIZE + 1;
     private static final byte[] EMPTY_ARRAY = {};
 
-    // An access below its limit is one comparison and one instruction. In an array both limits are 0.
-    private long base;
-    private long directReadLimit;
-
-    /** Every page below it is allocated, and no capture still needs it. */
-    private long directWriteLimit;
-
+    private final long base;
+    private final List<RegionView> views = new ArrayList<>();
     private final int chunkShift;
     private final BitSet allocatedChunks = new BitSet();
-    private final UnsafeBuffer view = new UnsafeBuffer(EMPTY_ARRAY);
+    private final UnsafeBuffer range = new UnsafeBuffer(EMPTY_ARRAY);
     private @Nullable Reservation reservation;
     private byte[] array = EMPTY_ARRAY;
     private long allocatedPrefixSize;
@@ -41,10 +37,7 @@ public final class PagedRegion {
     PagedRegion(ChunkAllocator allocator, String name) {
         chunkShift = Integer.numberOfTrailingZeros(Math.min(allocator.getChunkSize(), MAX_CHUNK_SIZE));
         reservation = allocator.reserveAddressRange();
-        if (reservation != null) {
-            base = reservation.getBaseAddress(name.hashCode());
-            directReadLimit = Reservation.CAPACITY;
-        }
+        base = reservation == null ? 0 : reservation.getBaseAddress(name.hashCode());
     }
 
     public byte getByte(long address) {
@@ -56,36 +49,19 @@ public final class PagedRegion {
     }
 
     public int getInt(long address) {
-        return isBelow(address, directReadLimit)
-                ? UnsafeApi.getInt(base + address)
-                : (int) readValue(address, Integer.BYTES);
+        return (int) readValue(address, Integer.BYTES);
     }
 
     public void putInt(long address, int value) {
-        if (isBelow(address, directWriteLimit)) {
-            UnsafeApi.putInt(base + address, value);
-        } else {
-            writeValue(address, Integer.BYTES, value);
-        }
+        writeValue(address, Integer.BYTES, value);
     }
 
     public long getLong(long address) {
-        return isBelow(address, directReadLimit) ? UnsafeApi.getLong(base + address) : readValue(address, Long.BYTES);
+        return readValue(address, Long.BYTES);
     }
 
     public void putLong(long address, long value) {
-        if (isBelow(address, directWriteLimit)) {
-            UnsafeApi.putLong(base + address, value);
-        } else {
-            writeValue(address, Long.BYTES, value);
-        }
-    }
-
-    /** Adds {@code delta} to the long at {@code address} and returns the sum. */
-    public long addLong(long address, long delta) {
-        long sum = getLong(address) + delta;
-        putLong(address, sum);
-        return sum;
+        writeValue(address, Long.BYTES, value);
     }
 
     public void getBytes(long address, MutableDirectBuffer target, int targetOffset, int length) {
@@ -101,13 +77,6 @@ public final class PagedRegion {
         return wrapRange(address, length).equals(new UnsafeBuffer(other, otherOffset, length));
     }
 
-    /** Queues the cache line at {@code address}. Does nothing if that is out of range or in an array. */
-    public void prefetchLine(long address, PrefetchQueue queue) {
-        if (isBelow(address, directReadLimit)) {
-            queue.addNativeAddress(base + address);
-        }
-    }
-
     /** Zeroes the whole region and frees its memory. No capture may be running. */
     public void clear() {
         if (reservation != null) {
@@ -117,8 +86,7 @@ public final class PagedRegion {
         array = EMPTY_ARRAY;
         allocatedChunks.clear();
         allocatedPrefixSize = 0;
-        directReadLimit = 0;
-        directWriteLimit = 0;
+        updateViews();
     }
 
     public void clear(long address, int length) {
@@ -130,6 +98,15 @@ public final class PagedRegion {
         return (long) allocatedChunks.cardinality() << chunkShift;
     }
 
+    long getBaseAddress() {
+        return base;
+    }
+
+    void addView(RegionView view) {
+        views.add(view);
+        updateViews();
+    }
+
     /** Returns the address from which all bytes are zero. */
     long getEndAddress() {
         return (long) allocatedChunks.length() << chunkShift;
@@ -138,27 +115,31 @@ public final class PagedRegion {
     /** Must be called again whenever the scan of {@code capture} advances, and with null when it ends. */
     void setCapture(@Nullable CapturedRegion capture) {
         this.capture = capture;
-        long limit = Math.min(directReadLimit, allocatedPrefixSize);
-        directWriteLimit = capture == null ? limit : Math.min(limit, capture.getScanAddress());
+        updateViews();
     }
 
-    /** Returns a view that is valid until the next call of a method of this region. */
+    /** Returns a buffer that is valid until the next call of a method of this region. */
     UnsafeBuffer wrapRange(long address, int length) {
         ensureCapacity(address, length);
         if (reservation != null) {
-            view.wrap(base + address, length);
+            range.wrap(base + address, length);
         } else {
-            view.wrap(array, (int) address, length);
+            range.wrap(array, (int) address, length);
         }
-        return view;
+        return range;
     }
 
-    private static boolean isBelow(long address, long limit) {
-        return Long.compareUnsigned(address, limit) < 0;
+    /** A view may write directly to the allocated pages that no capture still needs. It cannot address an array. */
+    private void updateViews() {
+        long readLimit = reservation == null ? 0 : Reservation.CAPACITY;
+        long scanAddress = capture == null ? Long.MAX_VALUE : capture.getScanAddress();
+        for (int index = 0; index < views.size(); index++) {
+            views.get(index).setLimits(readLimit, Math.min(readLimit, Math.min(allocatedPrefixSize, scanAddress)));
+        }
     }
 
     private long readValue(long address, int size) {
-        if (address >= Math.max(directReadLimit, array.length)) {
+        if (address >= getEndAddress()) {
             return 0;
         }
         DirectBuffer bytes = wrapRange(address, size);
@@ -188,7 +169,7 @@ public final class PagedRegion {
         ensureCapacity(address, length);
         allocatedChunks.set((int) (address >> chunkShift), (int) ((address + length - 1) >> chunkShift) + 1);
         allocatedPrefixSize = (long) allocatedChunks.nextClearBit(0) << chunkShift;
-        setCapture(capture);
+        updateViews();
         if (reservation != null) {
             reservation.touchAhead(getEndAddress());
         }

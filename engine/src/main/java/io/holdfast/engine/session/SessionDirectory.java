@@ -11,6 +11,7 @@ import io.holdfast.protocol.sbe.MessageHeaderDecoder;
 import io.holdfast.protocol.sbe.MessageHeaderEncoder;
 import io.holdfast.protocol.sbe.SessionDefinitionEncoder;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -40,6 +41,7 @@ public final class SessionDirectory {
     private final NameTable firms;
     private final NavigableMap<Long, Integer> sessionIdsByVersion = new TreeMap<>();
     private final List<IntArrayList> dropCopySessionsByFirm = new ArrayList<>();
+    private final BitSet firmsWithDropCopy = new BitSet();
     private final UnsafeBuffer scratch = new UnsafeBuffer(new byte[MAX_DEFINITION_LENGTH]);
     private final DefineSessionDecoder decoder = new DefineSessionDecoder();
     private final MessageHeaderDecoder headerDecoder = new MessageHeaderDecoder();
@@ -94,8 +96,16 @@ public final class SessionDirectory {
         return (int) rows.getValue(sessionId, FIRM_ID);
     }
 
+    /** Queues what {@link #mayHaveDropCopy} reads. */
     public void prefetchRow(int sessionId, PrefetchQueue queue) {
-        rows.prefetchRow(sessionId, queue);
+        if (!firmsWithDropCopy.isEmpty()) {
+            rows.prefetchRow(sessionId, queue);
+        }
+    }
+
+    /** Returns false only if {@link #getDropCopySessions} is empty, and reads fewer cache lines than that. */
+    public boolean mayHaveDropCopy(int sessionId) {
+        return !firmsWithDropCopy.isEmpty() && firmsWithDropCopy.get(getFirmId(sessionId));
     }
 
     public boolean isDropCopy(int sessionId) {
@@ -168,6 +178,7 @@ public final class SessionDirectory {
         if (isDropCopy(sessionId) && isEnabled(sessionId)) {
             IntArrayList sessions = getDropCopySessions(sessionId);
             sessions.addInt(sessionId);
+            firmsWithDropCopy.set(getFirmId(sessionId));
             // The order must not depend on whether the list was rebuilt from a snapshot.
             sessions.sort(null);
         }

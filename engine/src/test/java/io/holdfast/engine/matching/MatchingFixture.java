@@ -116,7 +116,7 @@ final class MatchingFixture {
                 new OrderRequestDecoder().wrapAndApplyHeader(buffer, 0, new MessageHeaderDecoder());
         engine.clearGroup();
         engine.addToGroup(decoder);
-        engine.prefetchGroup(new PrefetchQueue(MatchingEngine.MAX_PREFETCH_LINE_COUNT));
+        engine.finishGroup(new PrefetchQueue(MatchingEngine.MAX_PREFETCH_LINE_COUNT));
         for (boolean isFinished = engine.applyRequest(0, inboundSeqNum); !isFinished; resumeCount++) {
             isFinished = engine.resumeRequest();
         }

@@ -84,6 +84,28 @@ public final class HashIndex {
         overflowBuckets.prefetchRecord(homeBuckets.getInt(getHomeBucket(hash), OVERFLOW_BUCKET), queue);
     }
 
+    /** Queues both buckets of each split that the next {@code insertionCount} insertions cause. */
+    public void prefetchSplits(int insertionCount, PrefetchQueue queue) {
+        int bucketCount = getBucketCount();
+        for (int index = 0; index <= 2 * insertionCount / ENTRIES_PER_BUCKET; index++) {
+            homeBuckets.prefetchRecord(getSplitBucket(bucketCount + index), queue);
+            homeBuckets.prefetchRecord(1 + bucketCount + index, queue);
+        }
+    }
+
+    /** Queues the overflow buckets of those that {@link #prefetchSplits} has queued. */
+    public void prefetchSplitOverflows(int insertionCount, PrefetchQueue queue) {
+        int bucketCount = getBucketCount();
+        for (int index = 0; index <= 2 * insertionCount / ENTRIES_PER_BUCKET; index++) {
+            overflowBuckets.prefetchRecord(
+                    homeBuckets.getInt(getSplitBucket(bucketCount + index), OVERFLOW_BUCKET), queue);
+        }
+    }
+
+    private static int getSplitBucket(int bucketCount) {
+        return 1 + bucketCount - Integer.highestOneBit(bucketCount);
+    }
+
     private boolean removeFromBucket(RecordTable table, int bucket, long entry) {
         int lastSlot = table.getInt(bucket, BUCKET_ENTRY_COUNT) - 1;
         for (int slot = 0; slot <= lastSlot; slot++) {
@@ -117,7 +139,7 @@ public final class HashIndex {
     private void splitNextBucket() {
         int bucketCount = getBucketCount();
         homeBuckets.addInt(HEADER, SPLIT_COUNT, 1);
-        int overflow = reinsertEntries(homeBuckets, 1 + bucketCount - Integer.highestOneBit(bucketCount));
+        int overflow = reinsertEntries(homeBuckets, getSplitBucket(bucketCount));
         while (overflow != 0) {
             int next = reinsertEntries(overflowBuckets, overflow);
             overflowBuckets.freeRecord(overflow);

@@ -3,7 +3,7 @@ package io.holdfast.engine.matching.table;
 import io.holdfast.engine.memory.StateMemory;
 
 /** Allocates records from a free list. A free record is zero except for its first four bytes. */
-public final class RecordPool extends RecordTable {
+public class RecordPool extends RecordTable {
     private static final int HEADER = 0;
     private static final int FIRST_FREE = 0;
     private static final int HIGHEST_RECORD = 4;
@@ -14,7 +14,7 @@ public final class RecordPool extends RecordTable {
     }
 
     /** Returns the positive handle of a zeroed record. */
-    public int allocateRecord() {
+    public final int allocateRecord() {
         int record = getInt(HEADER, FIRST_FREE);
         if (record == 0) {
             return addInt(HEADER, HIGHEST_RECORD, 1);
@@ -24,14 +24,14 @@ public final class RecordPool extends RecordTable {
         return record;
     }
 
-    public void freeRecord(int record) {
+    public final void freeRecord(int record) {
         clearRecord(record);
         putInt(record, NEXT_FREE, getInt(HEADER, FIRST_FREE));
         putInt(HEADER, FIRST_FREE, record);
     }
 
     /** Returns the highest handle ever allocated. */
-    public int getHighestRecord() {
+    public final int getHighestRecord() {
         return getInt(HEADER, HIGHEST_RECORD);
     }
 }

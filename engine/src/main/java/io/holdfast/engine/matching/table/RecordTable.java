@@ -1,33 +1,31 @@
 package io.holdfast.engine.matching.table;
 
-import io.holdfast.engine.memory.PagedRegion;
 import io.holdfast.engine.memory.PrefetchQueue;
+import io.holdfast.engine.memory.RegionView;
 import io.holdfast.engine.memory.StateMemory;
 import org.agrona.BitUtil;
 
 /** An array of fixed-size records, all zero until written. A field is addressed by its byte offset. */
-public sealed class RecordTable permits RecordPool {
-
-    private final PagedRegion region;
+public class RecordTable extends RegionView {
 
     private final int recordShift;
 
     /** {@code recordSize} is a power of two up to 64, so that no record crosses a cache line. */
     public RecordTable(StateMemory memory, String name, int recordSize) {
+        super(memory, name);
         if (Integer.bitCount(recordSize) != 1 || recordSize > BitUtil.CACHE_LINE_LENGTH) {
             throw new IllegalArgumentException("recordSize must be a power of two up to 64: " + recordSize);
         }
-        this.region = memory.getRegion(name);
 
         this.recordShift = Integer.numberOfTrailingZeros(recordSize);
     }
 
     public final int getInt(int record, int offset) {
-        return region.getInt(toAddress(record, offset));
+        return getInt(toAddress(record, offset));
     }
 
     public final void putInt(int record, int offset, int value) {
-        region.putInt(toAddress(record, offset), value);
+        putInt(toAddress(record, offset), value);
     }
 
     /** Adds {@code delta} to a field and returns the sum. */
@@ -38,16 +36,16 @@ public sealed class RecordTable permits RecordPool {
     }
 
     public final long getLong(int record, int offset) {
-        return region.getLong(toAddress(record, offset));
+        return getLong(toAddress(record, offset));
     }
 
     public final void putLong(int record, int offset, long value) {
-        region.putLong(toAddress(record, offset), value);
+        putLong(toAddress(record, offset), value);
     }
 
     /** Does nothing if {@code record} is negative. */
     public final void prefetchRecord(int record, PrefetchQueue queue) {
-        region.prefetchLine(toAddress(record, 0), queue);
+        prefetchLine(toAddress(record, 0), queue);
     }
 
     final void clearRecord(int record) {

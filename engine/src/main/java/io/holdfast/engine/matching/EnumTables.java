@@ -1,0 +1,42 @@
+package io.holdfast.engine.matching;
+
+import io.holdfast.protocol.sbe.OrderType;
+import io.holdfast.protocol.sbe.RequestType;
+import io.holdfast.protocol.sbe.TimeInForce;
+import java.util.Arrays;
+
+/** Decodes one-byte enums by table. The generated {@code get} methods switch on the value, which mispredicts. */
+final class EnumTables {
+    private static final int VALUE_COUNT = 1 << Byte.SIZE;
+    private static final RequestType[] REQUEST_TYPES = new RequestType[VALUE_COUNT];
+    private static final OrderType[] ORDER_TYPES = new OrderType[VALUE_COUNT];
+    private static final TimeInForce[] TIMES_IN_FORCE = new TimeInForce[VALUE_COUNT];
+
+    static {
+        Arrays.setAll(REQUEST_TYPES, value -> RequestType.get((short) value));
+        Arrays.setAll(
+                ORDER_TYPES, value -> value <= OrderType.LIMIT.value() ? OrderType.get((short) value) : OrderType.NONE);
+        Arrays.setAll(
+                TIMES_IN_FORCE, value -> isKnownTimeInForce(value) ? TimeInForce.get((short) value) : TimeInForce.DAY);
+    }
+
+    private EnumTables() {}
+
+    static RequestType getRequestType(int value) {
+        return REQUEST_TYPES[value];
+    }
+
+    /** Returns NONE for an unknown {@code value}. */
+    static OrderType getOrderType(int value) {
+        return ORDER_TYPES[value];
+    }
+
+    /** Returns DAY for an unknown {@code value}. */
+    static TimeInForce getTimeInForce(int value) {
+        return TIMES_IN_FORCE[value];
+    }
+
+    static boolean isKnownTimeInForce(int value) {
+        return value <= TimeInForce.FILL_OR_KILL.value();
+    }
+}

@@ -1,0 +1,85 @@
+package io.holdfast.engine.matching;
+
+import static io.holdfast.protocol.Messages.HEADER_LENGTH;
+
+import io.holdfast.engine.matching.table.ByteArrays;
+import io.holdfast.engine.matching.table.Text;
+import io.holdfast.protocol.Messages;
+import io.holdfast.protocol.sbe.MessageHeaderEncoder;
+import io.holdfast.protocol.sbe.OrderType;
+import io.holdfast.protocol.sbe.Reason;
+import io.holdfast.protocol.sbe.ReportEncoder;
+import io.holdfast.protocol.sbe.ReportKind;
+import io.holdfast.protocol.sbe.RequestType;
+import io.holdfast.protocol.sbe.TimeInForce;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** One reusable SBE {@code Report}. It stores at the generated encoder's offsets, through {@link ByteArrays}. */
+final class ReportFields {
+    private final byte[] bytes = new byte[Messages.MAX_REQUEST_LENGTH];
+    private final UnsafeBuffer buffer = new UnsafeBuffer(bytes);
+
+    ReportFields() {
+        new ReportEncoder().wrapAndApplyHeader(buffer, 0, new MessageHeaderEncoder());
+    }
+
+    /** Starts an execution report without a trade. */
+    void setEvent(RequestType requestType, long inboundSeqNum, byte execType, Reason reason) {
+        ByteArrays.putLong(bytes, HEADER_LENGTH + ReportEncoder.inboundSeqNumEncodingOffset(), inboundSeqNum);
+        bytes[HEADER_LENGTH + ReportEncoder.requestTypeEncodingOffset()] = (byte) requestType.value();
+        bytes[HEADER_LENGTH + ReportEncoder.reasonEncodingOffset()] = (byte) reason.value();
+        bytes[HEADER_LENGTH + ReportEncoder.execTypeEncodingOffset()] = execType;
+        setKind(ReportKind.EXECUTION);
+        setLastInResponse(false);
+        setTrade(0, 0, 0);
+    }
+
+    void setKind(ReportKind kind) {
+        bytes[HEADER_LENGTH + ReportEncoder.kindEncodingOffset()] = (byte) kind.value();
+    }
+
+    void setLastInResponse(boolean isLast) {
+        bytes[HEADER_LENGTH + ReportEncoder.lastInResponseEncodingOffset()] =
+                (byte) Messages.toFlag(isLast).value();
+    }
+
+    void setTrade(long tradeId, int quantity, long price) {
+        ByteArrays.putLong(bytes, HEADER_LENGTH + ReportEncoder.tradeIdEncodingOffset(), tradeId);
+        ByteArrays.putInt(bytes, HEADER_LENGTH + ReportEncoder.lastQuantityEncodingOffset(), quantity);
+        ByteArrays.putLong(bytes, HEADER_LENGTH + ReportEncoder.lastPriceEncodingOffset(), price);
+    }
+
+    void setOrder(long orderId, byte status) {
+        ByteArrays.putLong(bytes, HEADER_LENGTH + ReportEncoder.orderIdEncodingOffset(), orderId);
+        bytes[HEADER_LENGTH + ReportEncoder.ordStatusEncodingOffset()] = status;
+    }
+
+    void setTerms(byte side, OrderType orderType, TimeInForce timeInForce, long price, int quantity) {
+        bytes[HEADER_LENGTH + ReportEncoder.sideEncodingOffset()] = side;
+        bytes[HEADER_LENGTH + ReportEncoder.orderTypeEncodingOffset()] = (byte) orderType.value();
+        bytes[HEADER_LENGTH + ReportEncoder.timeInForceEncodingOffset()] = (byte) timeInForce.value();
+        ByteArrays.putLong(bytes, HEADER_LENGTH + ReportEncoder.priceEncodingOffset(), price);
+        ByteArrays.putLong(bytes, HEADER_LENGTH + ReportEncoder.orderQuantityEncodingOffset(), quantity);
+    }
+
+    void setFills(int cumulativeQuantity, int leavesQuantity, long averagePrice) {
+        ByteArrays.putInt(bytes, HEADER_LENGTH + ReportEncoder.cumulativeQuantityEncodingOffset(), cumulativeQuantity);
+        ByteArrays.putInt(bytes, HEADER_LENGTH + ReportEncoder.leavesQuantityEncodingOffset(), leavesQuantity);
+        ByteArrays.putLong(bytes, HEADER_LENGTH + ReportEncoder.averagePriceEncodingOffset(), averagePrice);
+    }
+
+    void setExecution(long execId, long transactTimeNs) {
+        ByteArrays.putLong(bytes, HEADER_LENGTH + ReportEncoder.execIdEncodingOffset(), execId);
+        ByteArrays.putLong(bytes, HEADER_LENGTH + ReportEncoder.transactTimeNsEncodingOffset(), transactTimeNs);
+    }
+
+    /** Completes the report and passes it to {@code sink}. */
+    void publishReport(ReportSink sink, int sessionId, Text clOrdId, Text origClOrdId, Text symbol, Text account) {
+        ByteArrays.putInt(bytes, HEADER_LENGTH + ReportEncoder.sessionIdEncodingOffset(), sessionId);
+
+        int offset = clOrdId.encodeField(bytes, HEADER_LENGTH + ReportEncoder.BLOCK_LENGTH);
+        offset = origClOrdId.encodeField(bytes, offset);
+        offset = symbol.encodeField(bytes, offset);
+        sink.onReport(sessionId, buffer, 0, account.encodeField(bytes, offset));
+    }
+}

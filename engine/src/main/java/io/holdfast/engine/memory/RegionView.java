@@ -1,0 +1,72 @@
+package io.holdfast.engine.memory;
+
+import org.agrona.UnsafeApi;
+
+/**
+ * Fast access to a {@link PagedRegion}: below a limit that the region sets, an access is one comparison and one
+ * instruction. The hottest tables extend this class, because each further reference costs a load and a GC barrier.
+ */
+public class RegionView {
+    private final PagedRegion region;
+    private final long base;
+    private long readLimit;
+    private long writeLimit;
+
+    @SuppressWarnings("this-escape") // The region calls only setLimits, which is final.
+    public RegionView(StateMemory memory, String name) {
+        region = memory.getRegion(name);
+        base = region.getBaseAddress();
+        region.addView(this);
+    }
+
+    public final int getInt(long address) {
+        return isBelow(address, readLimit) ? UnsafeApi.getInt(base + address) : region.getInt(address);
+    }
+
+    public final void putInt(long address, int value) {
+        if (isBelow(address, writeLimit)) {
+            UnsafeApi.putInt(base + address, value);
+        } else {
+            region.putInt(address, value);
+        }
+    }
+
+    public final long getLong(long address) {
+        return isBelow(address, readLimit) ? UnsafeApi.getLong(base + address) : region.getLong(address);
+    }
+
+    public final void putLong(long address, long value) {
+        if (isBelow(address, writeLimit)) {
+            UnsafeApi.putLong(base + address, value);
+        } else {
+            region.putLong(address, value);
+        }
+    }
+
+    /** Adds {@code delta} to the long at {@code address} and returns the sum. */
+    public final long addLong(long address, long delta) {
+        long sum = getLong(address) + delta;
+        putLong(address, sum);
+        return sum;
+    }
+
+    /** Queues the cache line at {@code address}. Does nothing if that is out of range or on the heap. */
+    public final void prefetchLine(long address, PrefetchQueue queue) {
+        if (isBelow(address, readLimit)) {
+            queue.addNativeAddress(base + address);
+        }
+    }
+
+    final void clearRange(long address, int length) {
+        region.clear(address, length);
+    }
+
+    final void setLimits(long readLimit, long writeLimit) {
+        this.readLimit = readLimit;
+        this.writeLimit = writeLimit;
+    }
+
+    private static boolean isBelow(long address, long limit) {
+        return Long.compareUnsigned(address, limit) < 0;
+    }
+}
