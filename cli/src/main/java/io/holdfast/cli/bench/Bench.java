@@ -1,24 +1,21 @@
 package io.holdfast.cli.bench;
 
+import io.holdfast.cli.CommandException;
 import io.holdfast.cli.testbed.ActiveLoad;
 import io.holdfast.cli.testbed.TemporaryCluster;
-import io.holdfast.config.file.TextFiles;
 import io.holdfast.loadgen.check.Counter;
 import io.holdfast.loadgen.options.LoadOptions;
 import io.holdfast.loadgen.report.LoadResult;
 import io.holdfast.loadgen.report.ResultFormatter;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
-/** One cluster under measurement, and the steps that all scenarios share. */
-final class Bench {
+/** The cluster under measurement, which starts at its first use, and the load runs that all scenarios are made of. */
+final class Bench implements AutoCloseable {
     /** What must not happen to a broker in a run without a gateway fault or a loss of the majority. */
     private static final List<Counter> DISRUPTIONS = List.of(
             Counter.LOGOUTS,
@@ -27,23 +24,41 @@ final class Bench {
             Counter.PENDING_NOTICES,
             Counter.VENUE_RESEND_REQUESTS);
 
-    final TemporaryCluster cluster;
     final BenchOptions options;
+    private @Nullable TemporaryCluster cluster;
+    private Duration startUpTime = Duration.ZERO;
     private boolean hasRestingOrders;
 
-    Bench(TemporaryCluster cluster, BenchOptions options) {
-        this.cluster = cluster;
+    Bench(BenchOptions options) {
         this.options = options;
     }
 
-    void startCluster() {
-        cluster.startAll();
+    TemporaryCluster getCluster() {
+        if (cluster == null) {
+            cluster = options.testbed.createCluster("");
+            hasRestingOrders = false;
+            long startNs = System.nanoTime();
+            cluster.startAll();
+            startUpTime = Duration.ofNanos(System.nanoTime() - startNs);
+        }
+        return cluster;
+    }
+
+    /** Returns the time from formatting the current cluster until all its nodes served. */
+    Duration getStartUpTime() {
+        return startUpTime;
+    }
+
+    void requireTwoGateways() {
+        if (getCluster().listGateways().size() < 2) {
+            throw new CommandException("--gateways is 1; this scenario needs at least 2");
+        }
     }
 
     /** Plans the standard load. Only the first load on a cluster places the resting orders. */
     LoadOptions.Builder planLoad(Duration duration) {
         return options.testbed
-                .planLoad(cluster)
+                .planLoad(getCluster())
                 .setRestingOrderCount(hasRestingOrders ? 0 : options.testbed.getRestingOrderCount())
                 .setWarmUp(options.warmUp)
                 .setDuration(duration);
@@ -80,37 +95,43 @@ final class Bench {
             load.waitUntilTimed();
             hasRestingOrders |= loadOptions.restingOrderCount() > 0;
             long startTerm = getTerm();
-            Steps recorder = new Steps(cluster, load);
+            Steps recorder = new Steps(getCluster(), load);
             steps.accept(recorder);
             long endTerm = getTerm();
             LoadResult result = load.finish();
-            long violationCount = result.check().violationCounts().values().stream()
-                    .mapToLong(Long::longValue)
-                    .sum();
-            figures.addDiagnostic("violations", (double) violationCount);
+            figures.addVerdict("violations", result.check());
             figures.addDiagnostic("sent_per_s", Math.rint(result.sentRate()));
-            result.check().examples().forEach(violation -> figures.invalidate(violation.toString()));
             saveFile(figures, "timeline.csv", () -> ResultFormatter.formatTimelineCsv(result));
             saveFile(figures, "result.txt", () -> ResultFormatter.formatText(result));
             return new Measurement(
-                    result, recorder.listImpacts(result), FailoverLogs.read(cluster, startTerm, endTerm));
+                    result, recorder.listImpacts(result), FailoverLogs.readLogs(getCluster(), startTerm, endTerm));
         }
     }
 
-    /** Writes {@code content} to the output directory, if there is one, under the prefix of {@code figures}. */
     void saveFile(Figures figures, String name, Supplier<String> content) {
-        options.testbed.findOutputDirectory().ifPresent(directory -> {
-            Path file = directory.resolve(figures.getPrefix() + "." + name);
-            try {
-                Files.createDirectories(directory);
-            } catch (IOException e) {
-                throw new UncheckedIOException("cannot create " + directory + ": " + e, e);
-            }
-            TextFiles.writeText(file, content.get(), TextFiles.Access.EVERYONE);
-        });
+        options.testbed.saveFile(figures.getPrefix() + "." + name, content);
     }
 
-    long getTerm() {
-        return cluster.getNodes().getClient().queryMatchers().getTerm();
+    void saveLogs(Figures figures) {
+        if (cluster != null) {
+            options.testbed.saveLogs(cluster, figures.getPrefix() + "/");
+        }
+    }
+
+    /** Removes the cluster, so that the next use starts a new one. */
+    void removeCluster() {
+        if (cluster != null) {
+            cluster.close();
+            cluster = null;
+        }
+    }
+
+    @Override
+    public void close() {
+        removeCluster();
+    }
+
+    private long getTerm() {
+        return getCluster().getNodes().getClient().queryMatchers().getTerm();
     }
 }

@@ -2,7 +2,6 @@ package io.holdfast.cli.bench;
 
 import io.holdfast.cli.CommandException;
 import io.holdfast.cli.Output;
-import io.holdfast.cli.testbed.TemporaryCluster;
 import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -30,37 +29,29 @@ public final class BenchCommand implements Callable<Integer> {
 
     @Override
     public Integer call() {
-        if (options.faultCount < 1) {
-            throw new IllegalArgumentException("--faults is " + options.faultCount + "; expected at least 1");
-        }
+        options.checkRanges();
         System.err.println("# " + options.testbed.describeSize());
         Report report = new Report(output);
-        if (sharesCluster) {
-            runOnNewCluster(scenarios, report);
-        } else {
-            scenarios.forEach(scenario -> runOnNewCluster(List.of(scenario), report));
+        try (Bench bench = new Bench(options)) {
+            scenarios.forEach(scenario -> runScenario(scenario, bench, new Figures(report, scenario.toString())));
         }
         report.printJson();
         return report.hasProblems() ? CommandException.FAILED : 0;
     }
 
-    private void runOnNewCluster(List<Scenario> clusterScenarios, Report report) {
-        try (TemporaryCluster cluster = options.testbed.createCluster()) {
-            Bench bench = new Bench(cluster, options);
-            for (Scenario scenario : clusterScenarios) {
-                System.err.println("# " + scenario + " in " + cluster.getDirectory());
-                Figures figures = new Figures(report, scenario.toString());
-                try {
-                    bench.startCluster();
-                    scenario.runScenario(bench, figures);
-                } catch (CommandException e) {
-                    figures.invalidate(String.valueOf(e.getMessage()));
-                } finally {
-                    options.testbed
-                            .findOutputDirectory()
-                            .ifPresent(directory -> cluster.saveLogs(directory.resolve(scenario.toString())));
-                }
-            }
+    private void runScenario(Scenario scenario, Bench bench, Figures figures) {
+        boolean keepsCluster = sharesCluster;
+        try {
+            System.err.println("# " + scenario + " in " + bench.getCluster().getDirectory());
+            scenario.runScenario(bench, figures);
+        } catch (CommandException e) {
+            figures.invalidate(String.valueOf(e.getMessage()));
+            keepsCluster = false;
+        } finally {
+            bench.saveLogs(figures);
+        }
+        if (!keepsCluster) {
+            bench.removeCluster();
         }
     }
 }

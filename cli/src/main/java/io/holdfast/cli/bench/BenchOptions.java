@@ -34,4 +34,39 @@ final class BenchOptions {
             converter = SecondsConverter.class,
             description = "Load to reserve for each fault and its recovery. A run ends as soon as its faults are done.")
     Duration faultTime = Duration.ofSeconds(20);
+
+    @Option(
+            names = "--soak-time",
+            paramLabel = "TIME",
+            converter = SecondsConverter.class,
+            description = "Length of the soak, and of the idle time before the quiet failover.")
+    Duration soakTime = Duration.ofMinutes(10);
+
+    @Option(names = "--day-reports", paramLabel = "N", description = "Reports of a full day.")
+    long dayReportCount = 9_000_000;
+
+    @Option(
+            names = "--mass-orders",
+            paramLabel = "N",
+            description = "Orders of a mass operation, deep level or full resend.")
+    int massOrderCount = 1_000_000;
+
+    void checkRanges() {
+        checkPositive("--rate", testbed.getRate());
+        checkPositive("--duration in milliseconds", duration.toMillis());
+        checkPositive("--faults", faultCount);
+        checkPositive("--day-reports", dayReportCount);
+        checkPositive("--mass-orders", massOrderCount);
+    }
+
+    /** Returns how long the load takes to send {@code requestCount} requests, each of which causes a report or more. */
+    Duration getLoadTime(long requestCount) {
+        return Duration.ofMillis(1000 * requestCount / testbed.getRate());
+    }
+
+    private static void checkPositive(String option, long value) {
+        if (value < 1) {
+            throw new IllegalArgumentException(option + " is " + value + "; expected at least 1");
+        }
+    }
 }

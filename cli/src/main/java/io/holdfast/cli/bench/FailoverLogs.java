@@ -2,11 +2,6 @@ package io.holdfast.cli.bench;
 
 import io.holdfast.cli.testbed.TemporaryCluster;
 import io.holdfast.platform.NodeId;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -25,7 +20,7 @@ record FailoverLogs(List<MatchResult> elections, List<MatchResult> settlements) 
             + " resubmitted=(?<resubmitted>\\d+) expired=(?<expired>\\d+)");
 
     /** Reads the lines whose term is above {@code startTerm} and at most {@code endTerm}. */
-    static FailoverLogs read(TemporaryCluster cluster, long startTerm, long endTerm) {
+    static FailoverLogs readLogs(TemporaryCluster cluster, long startTerm, long endTerm) {
         return new FailoverLogs(
                 readLines(cluster, cluster.listMatchers(), ELECTION, startTerm, endTerm),
                 readLines(cluster, cluster.listGateways(), SETTLEMENT, startTerm, endTerm));
@@ -48,18 +43,10 @@ record FailoverLogs(List<MatchResult> elections, List<MatchResult> settlements) 
 
     private static List<MatchResult> readLines(
             TemporaryCluster cluster, List<NodeId> nodes, Pattern pattern, long startTerm, long endTerm) {
-        List<MatchResult> lines = new ArrayList<>();
-        for (NodeId node : nodes) {
-            try {
-                pattern.matcher(Files.readString(cluster.getNodes().getLogFile(node), StandardCharsets.ISO_8859_1))
-                        .results()
-                        .filter(line -> getValue(line, "term") > startTerm && getValue(line, "term") <= endTerm)
-                        .forEach(lines::add);
-            } catch (IOException e) {
-                throw new UncheckedIOException("cannot read the log of " + node + ": " + e, e);
-            }
-        }
-        lines.sort(Comparator.comparingLong(line -> getValue(line, "term")));
-        return lines;
+        return nodes.stream()
+                .flatMap(node -> pattern.matcher(cluster.readLog(node)).results())
+                .filter(line -> getValue(line, "term") > startTerm && getValue(line, "term") <= endTerm)
+                .sorted(Comparator.comparingLong(line -> getValue(line, "term")))
+                .toList();
     }
 }

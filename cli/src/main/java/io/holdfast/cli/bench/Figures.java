@@ -1,5 +1,6 @@
 package io.holdfast.cli.bench;
 
+import io.holdfast.loadgen.check.CheckResult;
 import java.util.Arrays;
 import java.util.stream.DoubleStream;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +42,24 @@ final class Figures {
     /** Adds a count that explains a run, and so holds whether or not the run is valid. */
     void addDiagnostic(String name, double value) {
         report.addFigure(prefix + "." + name, value, null, true);
+    }
+
+    /** Adds a figure of one trial of a search, which may fail without invalidating the search. */
+    void addTrialFigure(String name, double value, boolean isTrialValid) {
+        report.addFigure(prefix + "." + name, value, null, isValid && isTrialValid);
+    }
+
+    /** Adds the number of violations, any of which invalidates the group. */
+    void addVerdict(String name, CheckResult check) {
+        addDiagnostic(name, (double) check.violationCounts().values().stream()
+                .mapToLong(Long::longValue)
+                .sum());
+        check.examples().forEach(violation -> invalidate(violation.toString()));
+    }
+
+    /** Adds the number of leader changes beyond {@code expectedCount}. */
+    void addFalseElections(Measurement measurement, int expectedCount) {
+        addFigure("false_elections", measurement.failovers().elections().size() - expectedCount, Target.atMost(0));
     }
 
     /** Adds nothing if {@code values} is empty. */

@@ -1,16 +1,105 @@
 package io.holdfast.cli.bench;
 
+import io.holdfast.cli.Polling;
+import io.holdfast.loadgen.options.LoadOptions;
 import io.holdfast.loadgen.report.LatencySummary;
+import io.holdfast.loadgen.report.LoadResult;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
 
 /** The scenarios without a fault. */
 final class LoadScenarios {
+    private static final int LARGE_DAY_FACTOR = 10;
+    private static final int CL_ORD_IDS_PER_RESTING_ORDER = 5;
+    private static final long MAX_RATE_P99_US = 10_000;
+    private static final int MAX_DOUBLING_COUNT = 8;
+    private static final int BISECTION_COUNT = 3;
+    private static final Duration MAX_TRIAL_DURATION = Duration.ofSeconds(10);
+
     private LoadScenarios() {}
 
     static void runSteady(Bench bench, Figures figures) {
-        Measurement measurement =
-                bench.measureLoad(figures, bench.planLoad(bench.options.duration), Steps::waitUntilLoadEnds);
-        addLatencyFigures(measurement, figures);
-        ResourceUsage.addMemoryFigures(bench.cluster, figures);
+        measureSteadyLoad(bench, figures, bench.planLoad(bench.options.duration));
+    }
+
+    static void runSoak(Bench bench, Figures figures) {
+        measureSteadyLoad(bench, figures, bench.planLoad(bench.options.soakTime));
+    }
+
+    /** Nearly every request brings a ClOrdID, so the load lasts for those that the resting orders don't bring. */
+    static void runMemory(Bench bench, Figures figures) {
+        long requestCount = (CL_ORD_IDS_PER_RESTING_ORDER - 1L) * bench.options.testbed.getRestingOrderCount();
+        LoadOptions.Builder plan = bench.planLoad(bench.options.getLoadTime(requestCount));
+        bench.measureLoad(figures, plan.setWarmUp(Duration.ZERO), Steps::waitUntilLoadEnds);
+        ResourceUsage usage = new ResourceUsage(bench.getCluster());
+        usage.addStateFigures(figures);
+        usage.addMemoryFigures(figures, 1);
+    }
+
+    /** The warm-up produces the day, so the latency is that of its end. */
+    static void runLargeDay(Bench bench, Figures figures) {
+        BenchOptions options = bench.options;
+        LoadOptions.Builder plan = bench.planLoad(options.duration)
+                .setRestingOrderCount(Math.multiplyExact(LARGE_DAY_FACTOR, options.testbed.getRestingOrderCount()))
+                .setWarmUp(options.getLoadTime(LARGE_DAY_FACTOR * options.dayReportCount));
+        addLatencyFigures(bench.measureLoad(figures, plan, Steps::waitUntilLoadEnds), figures);
+        ResourceUsage usage = new ResourceUsage(bench.getCluster());
+        usage.addStateFigures(figures);
+        usage.addMemoryFigures(figures, LARGE_DAY_FACTOR);
+    }
+
+    /** Every session is logged on, and sends only heartbeats. */
+    static void runIdle(Bench bench, Figures figures) {
+        Duration duration = bench.options.duration;
+        ResourceUsage usage = new ResourceUsage(bench.getCluster());
+        ResourceUsage.Meter cpuNs = usage.createCpuMeter();
+        bench.measureLoad(
+                figures,
+                bench.planLoad(duration.multipliedBy(2)).setRate(0),
+                _ -> cpuNs.measureDuring(() -> Polling.sleepFor(duration)));
+        double onePercentNs = duration.toNanos() / 100.0;
+        figures.addMaximum(
+                "matcher_cpu_percent", cpuNs.getMatcherDeltas().map(ns -> ns / onePercentNs), Target.atMost(10));
+        figures.addMaximum(
+                "gateway_cpu_percent", cpuNs.getGatewayDeltas().map(ns -> ns / onePercentNs), Target.atMost(10));
+    }
+
+    /** Each matcher handles every request, and the gateways share them. One byte is less than any object. */
+    static void runAllocation(Bench bench, Figures figures) {
+        Duration duration = bench.options.duration;
+        ResourceUsage usage = new ResourceUsage(bench.getCluster());
+        ResourceUsage.Meter allocatedBytes = usage.createAllocationMeter();
+        Measurement measurement = bench.measureLoad(
+                figures,
+                bench.planLoad(duration.multipliedBy(2)),
+                _ -> allocatedBytes.measureDuring(() -> Polling.sleepFor(duration)));
+        double requestCount = Math.max(1, measurement.result().sentRate() * duration.toMillis() / 1e3);
+        figures.addMaximum(
+                "matcher_bytes_per_order",
+                allocatedBytes.getMatcherDeltas().map(bytes -> bytes / requestCount),
+                Target.atMost(1));
+        figures.addFigure(
+                "gateway_bytes_per_order", allocatedBytes.getGatewayDeltas().sum() / requestCount, Target.atMost(1));
+    }
+
+    /** Doubles the rate until it fails, then bisects. */
+    static void runMaxRate(Bench bench, Figures figures) {
+        long passedRate = 0;
+        long failedRate = bench.options.testbed.getRate();
+        for (int count = 0; count < MAX_DOUBLING_COUNT && sustainsRate(bench, figures, failedRate); count++) {
+            passedRate = failedRate;
+            failedRate *= 2;
+        }
+        for (int count = 0; count < BISECTION_COUNT; count++) {
+            long rate = (passedRate + failedRate) / 2;
+            if (sustainsRate(bench, figures, rate)) {
+                passedRate = rate;
+            } else {
+                failedRate = rate;
+            }
+        }
+        figures.addFigure("orders_per_s", (double) passedRate, Target.atLeast(1_600_000));
     }
 
     static void addLatencyFigures(Measurement measurement, Figures figures) {
@@ -19,6 +108,24 @@ final class LoadScenarios {
         figures.addFigure("p99_ms", latency.p99Us() / 1e3, Target.atMost(1.8));
         figures.addFigure("p999_ms", latency.p999Us() / 1e3, Target.atMost(5));
         figures.addFigure("max_ms", latency.maxUs() / 1e3);
-        figures.addFigure("false_elections", measurement.failovers().elections().size(), Target.atMost(0));
+        figures.addFalseElections(measurement, 0);
+    }
+
+    private static void measureSteadyLoad(Bench bench, Figures figures, LoadOptions.Builder plan) {
+        addLatencyFigures(bench.measureLoad(figures, plan, Steps::waitUntilLoadEnds), figures);
+        new ResourceUsage(bench.getCluster()).addMemoryFigures(figures, 1);
+    }
+
+    /** Each trial gets a new cluster, so that it inherits neither the data nor the backlog of the one before. */
+    private static boolean sustainsRate(Bench bench, Figures figures, long rate) {
+        bench.removeCluster();
+        Figures trial = figures.createGroup("at_" + rate);
+        Duration duration = Collections.min(List.of(bench.options.duration, MAX_TRIAL_DURATION));
+        LoadResult result = bench.runLoad(
+                        trial, bench.planLoad(duration).setRate((double) rate), Steps::waitUntilLoadEnds)
+                .result();
+        trial.addDiagnostic("generator_lag_p99_ms", result.generator().lagP99Ns() / 1e6);
+        trial.addTrialFigure("p99_ms", result.latency().p99Us() / 1e3, result.isValidMeasurement());
+        return result.isValidMeasurement() && result.latency().p99Us() < MAX_RATE_P99_US;
     }
 }

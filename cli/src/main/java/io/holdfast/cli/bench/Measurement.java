@@ -16,7 +16,7 @@ record Measurement(LoadResult result, List<Steps.Impact> impacts, FailoverLogs f
         return listImpacts(kinds).stream().mapToDouble(Steps.Impact::worstWaitMs);
     }
 
-    DoubleStream getDurationsMs(String kind) {
-        return listImpacts(kind).stream().mapToDouble(Steps.Impact::durationMs);
+    DoubleStream getDurationsS(String kind) {
+        return listImpacts(kind).stream().mapToDouble(Steps.Impact::durationS);
     }
 }

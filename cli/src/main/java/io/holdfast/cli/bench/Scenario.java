@@ -7,7 +7,21 @@ import java.util.function.BiConsumer;
 @SuppressWarnings("ImmutableEnumChecker")
 enum Scenario {
     STEADY(LoadScenarios::runSteady),
-    FAILOVER(MatcherScenarios::runFailover);
+    FAILOVER(MatcherScenarios::runFailover),
+    HANDOVER(MatcherScenarios::runHandover),
+    FOLLOWER(MatcherScenarios::runFollower),
+    QUIET_FAILOVER(MatcherScenarios::runQuietFailover),
+    SOAK(LoadScenarios::runSoak),
+    MAX_RATE(LoadScenarios::runMaxRate),
+    IDLE(LoadScenarios::runIdle),
+    ALLOCATION(LoadScenarios::runAllocation),
+    MEMORY(LoadScenarios::runMemory),
+    LARGE_DAY(LoadScenarios::runLargeDay),
+    GATEWAY_RESTART(GatewayScenarios::runGatewayRestart),
+    GATEWAY_TAKEOVER(GatewayScenarios::runGatewayTakeover),
+    CLUSTER_RESTART(GatewayScenarios::runClusterRestart),
+    MASS_OPERATIONS(PathScenarios::runMassOperations),
+    PATHS(PathScenarios::runPaths);
 
     private final BiConsumer<Bench, Figures> steps;
 

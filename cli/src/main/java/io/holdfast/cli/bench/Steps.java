@@ -23,20 +23,25 @@ final class Steps {
     private final TemporaryCluster cluster;
     private final ActiveLoad load;
     private final List<Step> steps = new ArrayList<>();
+    private long leaderTerm;
 
     private record Step(String kind, long term, long actionNs, long totalNs) {}
 
     /**
      * What one step cost.
      *
-     * @param term the term before the step
+     * @param term the term of the leader that was signalled last
      * @param worstWaitMs over the requests that were in flight at the step's start, or due before it had settled
      */
-    record Impact(String kind, long term, double durationMs, double worstWaitMs, FaultImpact fault) {}
+    record Impact(String kind, long term, double durationS, double worstWaitMs, FaultImpact fault) {}
 
     Steps(TemporaryCluster cluster, ActiveLoad load) {
         this.cluster = cluster;
         this.load = load;
+    }
+
+    ActiveLoad getLoad() {
+        return load;
     }
 
     /** Lets the load run for its whole duration. */
@@ -46,22 +51,27 @@ final class Steps {
 
     /** Times {@code action}, then lets the cluster settle. */
     void runStep(String kind, Runnable action) {
-        long term = steps.isEmpty() ? 0 : steps.getLast().term();
-        runStep(kind, term, action);
+        long startNs = System.nanoTime();
+        load.getRun().markFault(kind);
+        action.run();
+        long actionNs = System.nanoTime() - startNs;
+        Polling.sleepFor(SETTLE_TIME);
+        steps.add(new Step(kind, leaderTerm, actionNs, System.nanoTime() - startNs));
+        if (!load.isTimed()) {
+            throw new CommandException(
+                    "the load ended during step " + steps.size() + ", " + kind + "; raise --fault-time");
+        }
     }
 
     /** Sends {@code signal} to the leader as one step, and returns that matcher. */
     NodeId signalLeader(String kind, Signal signal) {
-        var leader = cluster.getNodes()
-                .getClient()
-                .queryMatchers()
-                .findLeader()
-                .orElseThrow(() -> new CommandException("there is no leader"));
-        ProcessHandle process = cluster.getProcess(leader.node());
+        NodeId leader = cluster.getNodes().getClient().findLeader();
+        leaderTerm = cluster.getNodes().getClient().queryMatchers().getTerm();
+        ProcessHandle process = cluster.getProcess(leader);
         // The first signal links a native call. CONT does that before the mark, and a running process ignores it.
         Signal.CONT.sendTo(process);
-        runStep(kind, leader.term(), () -> signal.sendTo(process));
-        return leader.node();
+        runStep(kind, () -> signal.sendTo(process));
+        return leader;
     }
 
     /** Starts or resumes {@code matcher} as one step, which lasts until it has caught up. */
@@ -73,24 +83,20 @@ final class Steps {
         });
     }
 
+    /** Kills {@code gateway}, and waits until the brokers have noticed. */
+    void killGateway(NodeId gateway) {
+        long lossCount = load.getSessionLossCount();
+        cluster.getNodes().killNode(gateway);
+        if (!Polling.waitUntil(() -> load.getSessionLossCount() > lossCount, SETTLE_TIME)) {
+            throw new CommandException(gateway + " had no session");
+        }
+    }
+
     List<Impact> listImpacts(LoadResult result) {
         return IntStream.range(0, steps.size())
                 .mapToObj(
                         index -> createImpact(steps.get(index), result.faults().get(index), result.timeline()))
                 .toList();
-    }
-
-    private void runStep(String kind, long term, Runnable action) {
-        long startNs = System.nanoTime();
-        load.getRun().markFault(kind);
-        action.run();
-        long actionNs = System.nanoTime() - startNs;
-        Polling.sleepFor(SETTLE_TIME);
-        steps.add(new Step(kind, term, actionNs, System.nanoTime() - startNs));
-        if (!load.isTimed()) {
-            throw new CommandException(
-                    "the load ended during step " + steps.size() + ", " + kind + "; raise --fault-time");
-        }
     }
 
     /** The fault's own window is exact but short, so the timeline's whole buckets cover the rest of a long step. */
@@ -101,6 +107,6 @@ final class Steps {
                         bucket.offsetMs() >= fault.offsetMs() && bucket.offsetMs() + TimelineBucket.WIDTH_MS <= endMs)
                 .mapToLong(TimelineBucket::maxUs)
                 .reduce(fault.worstWaitUs(), Math::max);
-        return new Impact(step.kind(), step.term(), step.actionNs() / 1e6, worstWaitUs / 1e3, fault);
+        return new Impact(step.kind(), step.term(), step.actionNs() / 1e9, worstWaitUs / 1e3, fault);
     }
 }

@@ -3,23 +3,19 @@ package io.holdfast.cli.demo;
 import io.holdfast.cli.CommandException;
 import io.holdfast.cli.local.FreePorts;
 import io.holdfast.cli.local.LocalCluster;
+import io.holdfast.cli.testbed.TemporaryCluster;
+import io.holdfast.config.file.ClusterPlan;
 import io.holdfast.loadgen.LoadRun;
 import io.holdfast.loadgen.broker.Phase;
 import io.holdfast.loadgen.broker.Progress;
 import io.holdfast.loadgen.options.LoadOptions;
-import io.holdfast.loadgen.options.VenueDescription;
 import io.holdfast.loadgen.report.LoadResult;
 import io.holdfast.loadgen.report.ResultFormatter;
 import io.holdfast.platform.NodeId;
-import java.io.IOException;
-import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Locale;
 import java.util.concurrent.Callable;
-import java.util.concurrent.atomic.AtomicBoolean;
-import org.agrona.IoUtil;
 import picocli.CommandLine.Command;
 
 /** {@code holdfast demo}. The cluster's directory is temporary, and stays only if the run fails. */
@@ -27,7 +23,6 @@ import picocli.CommandLine.Command;
         name = "demo",
         description = "Trade on a temporary local cluster, kill its leader, and print what brokers saw.")
 public final class DemoCommand implements Callable<Integer> {
-    private static final Duration START_TIMEOUT = Duration.ofMinutes(2);
     private static final Duration WARM_UP_TIME = Duration.ofSeconds(8);
     private static final Duration TIMED_DURATION = Duration.ofSeconds(8);
     private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(1);
@@ -37,39 +32,31 @@ public final class DemoCommand implements Callable<Integer> {
     private static final String FAILOVER_LOG_TEXT = "in_doubt=";
 
     @Override
-    public Integer call() throws IOException, InterruptedException {
+    public Integer call() throws InterruptedException {
         DemoSize size = DemoSize.selectSize(Runtime.getRuntime().availableProcessors());
-        Path directory = Files.createTempDirectory("holdfast-demo-");
-        AtomicBoolean keepsDirectory = new AtomicBoolean();
-        try (LocalCluster cluster = LocalCluster.createCluster(directory, size.createPlan(FreePorts.findBasePort()))) {
-            // The nodes are detached, so Ctrl-C reaches only this process.
-            Runtime.getRuntime().addShutdownHook(new Thread(() -> {
-                cluster.killAll();
-                if (!keepsDirectory.get()) {
-                    IoUtil.delete(directory.toFile(), true);
-                }
-            }));
+        ClusterPlan plan = size.createPlan(FreePorts.findBasePort());
+        try (TemporaryCluster cluster =
+                new TemporaryCluster(TemporaryCluster.getDefaultParentDirectory(), plan, "", false)) {
             try {
-                runDemo(cluster, directory, size);
+                runDemo(cluster, size);
             } catch (RuntimeException e) {
-                keepsDirectory.set(true);
+                cluster.keepDirectory();
                 throw e;
             }
         }
         return 0;
     }
 
-    private static void runDemo(LocalCluster cluster, Path directory, DemoSize size)
-            throws IOException, InterruptedException {
+    private static void runDemo(TemporaryCluster cluster, DemoSize size) throws InterruptedException {
+        Path directory = cluster.getDirectory();
         System.out.println("Starting a cluster in " + directory + ": matchers " + size.matcherCount() + ", gateways "
                 + size.gatewayCount() + ".");
         cluster.startAll();
-        cluster.waitUntilReady(START_TIMEOUT);
         System.out.println("Trading on " + size.sessionCount() + " FIX sessions at " + size.requestsPerSecond()
                 + " requests/s.\n");
         LoadResult result = runLoad(
-                cluster,
-                LoadOptions.builder(VenueDescription.readDirectory(directory))
+                cluster.getNodes(),
+                LoadOptions.builder(cluster.readVenue())
                         .setRate(size.requestsPerSecond())
                         .setWarmUp(WARM_UP_TIME)
                         .setDuration(TIMED_DURATION)
@@ -79,8 +66,9 @@ public final class DemoCommand implements Callable<Integer> {
         System.out.print(LatencyChart.formatChart(
                 result.timeline(), result.faults().getFirst().offsetMs()));
         System.out.println("\nHow the gateways settled the orders in doubt");
-        for (NodeId gateway : cluster.getConfig().listNodes(NodeId.Kind.GATEWAY)) {
-            Files.readAllLines(cluster.getLogFile(gateway), StandardCharsets.ISO_8859_1).stream()
+        for (NodeId gateway : cluster.listGateways()) {
+            cluster.readLog(gateway)
+                    .lines()
                     .filter(line -> line.contains(FAILOVER_LOG_TEXT))
                     .forEach(line -> System.out.println(gateway + line.substring(line.indexOf(": "))));
         }

@@ -1,13 +1,18 @@
 package io.holdfast.cli.node;
 
+import com.sun.management.ThreadMXBean;
 import com.sun.net.httpserver.HttpExchange;
 import io.holdfast.cli.operator.NodeStatus;
 import io.holdfast.config.Metrics;
 import io.holdfast.platform.Clock;
 import io.holdfast.protocol.sbe.NodeState;
 import io.prometheus.metrics.exporter.httpserver.HTTPServer;
+import io.prometheus.metrics.model.registry.Collector;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.prometheus.metrics.model.snapshots.CounterSnapshot;
+import io.prometheus.metrics.model.snapshots.CounterSnapshot.CounterDataPointSnapshot;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.net.HttpURLConnection;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -50,9 +55,13 @@ final class MonitoringServer implements AutoCloseable {
         }
     }
 
+    /** Call it on the event loop's thread. */
     void publishMetrics(Metrics nodeMetrics) {
         metrics = nodeMetrics;
         registry.register(new MetricsCollector(nodeMetrics));
+        long threadId = Thread.currentThread().threadId();
+        Collector allocation = () -> createAllocationSnapshot(threadId);
+        registry.register(allocation);
     }
 
     void recordIteration(long nowNs) {
@@ -64,6 +73,17 @@ final class MonitoringServer implements AutoCloseable {
         if (server != null) {
             server.close();
         }
+    }
+
+    private static CounterSnapshot createAllocationSnapshot(long threadId) {
+        long byteCount = ((ThreadMXBean) ManagementFactory.getThreadMXBean()).getThreadAllocatedBytes(threadId);
+        return CounterSnapshot.builder()
+                .name("holdfast_event_loop_allocated_bytes")
+                .help("Heap memory that the event loop's thread has allocated")
+                .dataPoint(CounterDataPointSnapshot.builder()
+                        .value((double) Math.max(0, byteCount))
+                        .build())
+                .build();
     }
 
     private void handleProbe(HttpExchange exchange) throws IOException {

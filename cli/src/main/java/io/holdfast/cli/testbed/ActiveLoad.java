@@ -1,8 +1,10 @@
 package io.holdfast.cli.testbed;
 
 import io.holdfast.cli.CommandException;
+import io.holdfast.cli.Polling;
 import io.holdfast.loadgen.LoadRun;
 import io.holdfast.loadgen.broker.Phase;
+import io.holdfast.loadgen.broker.Progress;
 import io.holdfast.loadgen.options.LoadOptions;
 import io.holdfast.loadgen.report.LoadResult;
 import java.time.Duration;
@@ -13,9 +15,11 @@ public final class ActiveLoad implements AutoCloseable {
     private static final Duration NO_TIMEOUT = Duration.ofNanos(Long.MAX_VALUE);
 
     private final LoadRun run;
+    private final int sessionCount;
 
     public ActiveLoad(LoadOptions options) {
         run = LoadRun.start(options);
+        sessionCount = options.venue().brokers().size();
     }
 
     public LoadRun getRun() {
@@ -35,6 +39,23 @@ public final class ActiveLoad implements AutoCloseable {
             run.waitUntilPhase(phase, NO_TIMEOUT);
         } catch (InterruptedException e) {
             throw createInterruptedFailure();
+        }
+    }
+
+    /** Returns how often a session has lost its connection without asking for it. */
+    public long getSessionLossCount() {
+        return run.getProgress().sessionLossCount();
+    }
+
+    /** Waits until every session is logged on and has no gap. */
+    public void waitUntilSynchronized() {
+        Progress progress = Polling.pollUntil(
+                run::getProgress,
+                sample -> sample.synchronizedCount() == sessionCount || sample.phase() == Phase.DONE,
+                TemporaryCluster.RECOVERY_TIMEOUT);
+        if (progress.synchronizedCount() < sessionCount) {
+            throw new CommandException("only %d of %d sessions are logged on without a gap"
+                    .formatted(progress.synchronizedCount(), sessionCount));
         }
     }
 

@@ -5,17 +5,20 @@ import io.holdfast.cli.Polling;
 import io.holdfast.cli.local.LocalCluster;
 import io.holdfast.cli.operator.ClusterStatus;
 import io.holdfast.cli.operator.NodeStatus;
+import io.holdfast.config.file.ClusterGenerator;
 import io.holdfast.config.file.ClusterPlan;
 import io.holdfast.loadgen.options.VenueDescription;
 import io.holdfast.platform.NodeId;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.agrona.IoUtil;
 
 /** A new cluster in a directory of its own. Closing it, or the end of this process, removes its processes and data. */
@@ -34,14 +37,23 @@ public final class TemporaryCluster implements AutoCloseable {
     private volatile boolean keepsDirectory;
     private boolean isRemoved;
 
-    /** Writes the cluster's files into a new directory under {@code parentDirectory}, and starts nothing. */
-    public TemporaryCluster(Path parentDirectory, ClusterPlan plan) {
+    /**
+     * Writes the cluster's files into a new directory under {@code parentDirectory}, and starts nothing.
+     *
+     * @param settings tables to append to cluster.toml
+     */
+    public TemporaryCluster(Path parentDirectory, ClusterPlan plan, String settings, boolean usesTls) {
         try {
             directory = Files.createTempDirectory(Files.createDirectories(parentDirectory), "holdfast-");
+            Path configFile = ClusterGenerator.generateCluster(directory, plan);
+            Files.writeString(configFile, settings + (usesTls ? TlsFiles.SETTINGS : ""), StandardOpenOption.APPEND);
         } catch (IOException e) {
-            throw new UncheckedIOException("cannot create a directory in " + parentDirectory + ": " + e, e);
+            throw new UncheckedIOException("cannot create a cluster in " + parentDirectory + ": " + e, e);
         }
-        nodes = LocalCluster.createCluster(directory, plan);
+        if (usesTls) {
+            TlsFiles.writeKeyStore(directory);
+        }
+        nodes = new LocalCluster(directory);
         Runtime.getRuntime().addShutdownHook(shutdownHook);
     }
 
@@ -108,18 +120,22 @@ public final class TemporaryCluster implements AutoCloseable {
         throw new CommandException(matcher + " has not caught up after " + RECOVERY_TIMEOUT.toSeconds() + " s");
     }
 
-    /** Copies every node's log into {@code outputDirectory}. */
-    public void saveLogs(Path outputDirectory) {
+    /** Returns what {@code node} has logged in all its starts. */
+    public String readLog(NodeId node) {
+        Path log = nodes.getLogFile(node);
         try {
-            Files.createDirectories(outputDirectory);
-            for (NodeId node : nodes.getConfig().listNodes()) {
-                Path log = nodes.getLogFile(node);
-                if (Files.exists(log)) {
-                    Files.copy(log, outputDirectory.resolve(log.getFileName()), StandardCopyOption.REPLACE_EXISTING);
-                }
-            }
+            return Files.exists(log) ? Files.readString(log, StandardCharsets.ISO_8859_1) : "";
         } catch (IOException e) {
-            throw new UncheckedIOException("cannot save the logs in " + outputDirectory + ": " + e, e);
+            throw new UncheckedIOException("cannot read " + log + ": " + e, e);
+        }
+    }
+
+    /** Returns the regular files below the data directory of {@code node}, sorted. */
+    public List<Path> listDataFiles(NodeId node) {
+        try (Stream<Path> paths = Files.walk(nodes.getDataDirectory(node))) {
+            return paths.filter(Files::isRegularFile).sorted().toList();
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot list the files of " + node + ": " + e, e);
         }
     }
 

@@ -1,10 +1,15 @@
 package io.holdfast.cli.testbed;
 
 import io.holdfast.cli.local.FreePorts;
+import io.holdfast.config.TlsSettings;
 import io.holdfast.config.file.ClusterPlan;
 import io.holdfast.loadgen.options.LoadOptions;
+import io.holdfast.platform.NodeId;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Optional;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -49,6 +54,9 @@ public final class TestbedOptions {
     @Option(names = "--keep", description = "Leave the cluster's directory on disk.")
     private boolean keepsDirectory;
 
+    @Option(names = "--tls", description = "Use TLS on the FIX ports and between the nodes.")
+    private boolean usesTls;
+
     public TestbedOptions(
             int gatewayCount, int sessionCount, int firmCount, int symbolCount, int restingOrderCount, int rate) {
         this.gatewayCount = gatewayCount;
@@ -59,8 +67,8 @@ public final class TestbedOptions {
         this.rate = rate;
     }
 
-    /** Creates a cluster with default settings, and starts nothing. */
-    public TemporaryCluster createCluster() {
+    /** Creates a cluster whose cluster.toml ends with {@code settings}, and starts nothing. */
+    public TemporaryCluster createCluster(String settings) {
         TemporaryCluster cluster = new TemporaryCluster(
                 parentDirectory,
                 new ClusterPlan(
@@ -69,7 +77,9 @@ public final class TestbedOptions {
                         sessionCount,
                         Math.min(firmCount, sessionCount),
                         symbolCount,
-                        basePort > 0 ? basePort : FreePorts.findBasePort()));
+                        basePort > 0 ? basePort : FreePorts.findBasePort()),
+                settings,
+                usesTls);
         if (keepsDirectory) {
             cluster.keepDirectory();
         }
@@ -77,7 +87,9 @@ public final class TestbedOptions {
     }
 
     public LoadOptions.Builder planLoad(TemporaryCluster cluster) {
+        TlsSettings tls = cluster.getNodes().getConfig().fixTls();
         return LoadOptions.builder(cluster.readVenue())
+                .setTlsContext(tls == null ? null : tls.createContext())
                 .setRate(rate)
                 .setRestingOrderCount(restingOrderCount)
                 .setSeed(seed)
@@ -96,8 +108,24 @@ public final class TestbedOptions {
         return seed;
     }
 
-    public Optional<Path> findOutputDirectory() {
-        return Optional.ofNullable(outputDirectory);
+    /** Writes {@code content} under the relative path {@code name} in the output directory, if there is one. */
+    public void saveFile(String name, Supplier<String> content) {
+        if (outputDirectory == null) {
+            return;
+        }
+        Path file = outputDirectory.toAbsolutePath().resolve(name);
+        try {
+            Files.createDirectories(file.getParent());
+            Files.writeString(file, content.get());
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot write " + file + ": " + e, e);
+        }
+    }
+
+    public void saveLogs(TemporaryCluster cluster, String namePrefix) {
+        for (NodeId node : cluster.getNodes().getConfig().listNodes()) {
+            saveFile(namePrefix + node + ".log", () -> cluster.readLog(node));
+        }
     }
 
     public String describeSize() {

@@ -85,6 +85,7 @@ public final class BrokerFleet {
         return new Progress(
                 getPhase(),
                 (int) sumMetric(group -> group.publishedLoggedOnCount),
+                (int) sumMetric(group -> group.publishedSynchronizedCount),
                 sentCount,
                 sentCount - settledCount,
                 sumMetric(group -> group.publishedRestingOrderCount),

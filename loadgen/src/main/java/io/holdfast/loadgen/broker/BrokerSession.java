@@ -57,6 +57,7 @@ final class BrokerSession implements SessionSocket.Listener, Trader.RequestQueue
     private boolean resetsAtLogon = true;
     private boolean isStopped;
     private boolean isDirty;
+    private boolean wasSynchronized;
     private boolean awaitsTestResponse;
     private long lastSentNs;
     private long lastReceivedNs;
@@ -155,6 +156,7 @@ final class BrokerSession implements SessionSocket.Listener, Trader.RequestQueue
     }
 
     void checkTimers(long nowNs) {
+        publishSynchronization();
         long elapsedNs = nowNs - stateStartNs;
         switch (state) {
             case DISCONNECTED -> {
@@ -205,6 +207,7 @@ final class BrokerSession implements SessionSocket.Listener, Trader.RequestQueue
             addressIndex = PRIMARY;
         }
         setState(State.DISCONNECTED, nowNs);
+        publishSynchronization();
     }
 
     @Override
@@ -385,6 +388,13 @@ final class BrokerSession implements SessionSocket.Listener, Trader.RequestQueue
             outbound.encodeBatch(context.encoder);
             socket.writeBatch(context.encoder.getBatch(), context.encoder.getBatchLength());
             lastSentNs = nowNs;
+        }
+    }
+
+    private void publishSynchronization() {
+        if (wasSynchronized != isSynchronized()) {
+            wasSynchronized = !wasSynchronized;
+            context.metrics.onSynchronizationChanged(wasSynchronized);
         }
     }
 

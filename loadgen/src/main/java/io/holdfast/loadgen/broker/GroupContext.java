@@ -6,10 +6,13 @@ import io.holdfast.loadgen.options.LoadOptions;
 import io.holdfast.loadgen.workload.OrderGenerator;
 import io.holdfast.platform.Clock;
 import io.holdfast.platform.Environment;
+import io.holdfast.platform.Network;
+import io.holdfast.platform.tls.TlsNetwork;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.random.RandomGenerator;
+import javax.net.ssl.SSLContext;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /** What the sessions of one thread share. */
@@ -21,6 +24,7 @@ final class GroupContext {
     private static final int HEAP_BUFFER_LENGTH = 16 * 1024;
 
     final Environment environment;
+    final Network network;
     final LoadOptions options;
     final RandomGenerator random;
     final OrderGenerator generator;
@@ -45,6 +49,8 @@ final class GroupContext {
         this.environment = environment;
         this.clock = environment.getClock();
         this.options = plan.options();
+        SSLContext tlsContext = options.tlsContext();
+        this.network = tlsContext == null ? environment.getNetwork() : new TlsNetwork(environment, tlsContext, false);
         this.random = plan.createRandom();
         this.generator = new OrderGenerator(options, plan.getTargetOrderCount(), random);
         this.metrics = metrics;

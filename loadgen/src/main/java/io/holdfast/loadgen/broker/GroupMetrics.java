@@ -13,6 +13,7 @@ final class GroupMetrics {
     private long settledCount;
     private long progressCount;
     private int loggedOnCount;
+    private int synchronizedCount;
     private long sessionLossCount;
 
     volatile long publishedSentCount;
@@ -20,6 +21,7 @@ final class GroupMetrics {
     volatile long publishedRestingOrderCount;
     volatile long publishedSessionLossCount;
     volatile int publishedLoggedOnCount;
+    volatile int publishedSynchronizedCount;
 
     static Histogram createLatencyHistogram() {
         return new Histogram(MAX_LATENCY_US, SIGNIFICANT_DIGITS);
@@ -51,6 +53,10 @@ final class GroupMetrics {
         sessionLossCount += isVoluntary ? 0 : 1;
     }
 
+    void onSynchronizationChanged(boolean isSynchronized) {
+        synchronizedCount += isSynchronized ? 1 : -1;
+    }
+
     void recordLatency(long latencyNs) {
         latencyRecorder.recordValue(toMicroseconds(latencyNs));
     }
@@ -67,6 +73,7 @@ final class GroupMetrics {
         publishedSentCount = sentCount;
         publishedSettledCount = settledCount;
         publishedRestingOrderCount = restingOrderCount;
+        publishedSynchronizedCount = synchronizedCount;
         publishedSessionLossCount = sessionLossCount;
         publishedLoggedOnCount = loggedOnCount;
     }

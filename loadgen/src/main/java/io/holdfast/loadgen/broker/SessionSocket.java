@@ -53,7 +53,7 @@ final class SessionSocket implements ConnectionHandler {
         unwrittenOffset = 0;
         unwrittenLimit = 0;
         readBudget = UNLIMITED;
-        connection = context.environment.getNetwork().connect(address, this);
+        connection = context.network.connect(address, this);
     }
 
     void close() {

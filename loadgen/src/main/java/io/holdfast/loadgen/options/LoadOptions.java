@@ -2,6 +2,8 @@ package io.holdfast.loadgen.options;
 
 import io.holdfast.loadgen.check.CheckOptions;
 import java.time.Duration;
+import javax.net.ssl.SSLContext;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The parameters of one load run.
@@ -11,6 +13,7 @@ import java.time.Duration;
  * @param warmUp load before the timed phase, which is checked but not timed
  * @param restingOrderCount how many orders are placed before the load, which then holds the book near that size
  * @param threadCount how many event loops share the sessions; 0 chooses by the rate and the machine
+ * @param tlsContext null for plain TCP
  */
 public record LoadOptions(
         VenueDescription venue,
@@ -24,7 +27,8 @@ public record LoadOptions(
         SessionSettings sessions,
         Misbehavior misbehavior,
         AuditSettings audit,
-        CheckOptions check) {
+        CheckOptions check,
+        @Nullable SSLContext tlsContext) {
     public LoadOptions {
         Ranges.checkRange("rate", rate, 0, 100_000_000);
         Ranges.checkRange("duration in seconds", (double) duration.toSeconds(), 0, 86_400);
@@ -39,7 +43,7 @@ public record LoadOptions(
 
     /** Starts from 10,000 requests/s for 10 s after 5 s of warm-up, with well-behaved brokers and no preload. */
     public static final class Builder {
-        private final VenueDescription venue;
+        private VenueDescription venue;
         private double rate = 10_000;
         private Duration duration = Duration.ofSeconds(10);
         private Duration warmUp = Duration.ofSeconds(5);
@@ -51,9 +55,15 @@ public record LoadOptions(
         private Misbehavior misbehavior = Misbehavior.NONE;
         private AuditSettings audit = AuditSettings.DEFAULT;
         private CheckOptions check = CheckOptions.DEFAULT;
+        private @Nullable SSLContext tlsContext;
 
         private Builder(VenueDescription venue) {
             this.venue = venue;
+        }
+
+        public Builder setVenue(VenueDescription venue) {
+            this.venue = venue;
+            return this;
         }
 
         public Builder setRate(double rate) {
@@ -111,6 +121,11 @@ public record LoadOptions(
             return this;
         }
 
+        public Builder setTlsContext(@Nullable SSLContext tlsContext) {
+            this.tlsContext = tlsContext;
+            return this;
+        }
+
         public LoadOptions build() {
             return new LoadOptions(
                     venue,
@@ -124,7 +139,8 @@ public record LoadOptions(
                     sessions,
                     misbehavior,
                     audit,
-                    check);
+                    check,
+                    tlsContext);
         }
     }
 }

@@ -24,6 +24,10 @@ public record SessionSettings(
         Ranges.checkRange("gapFillRatio", gapFillRatio, 0, 1);
     }
 
+    public SessionSettings withoutBackup() {
+        return new SessionSettings(heartbeatSeconds, false, failBackDelay, nextExpectedRatio, gapFillRatio);
+    }
+
     public SessionSettings withHeartbeatSeconds(int seconds) {
         return new SessionSettings(seconds, useBackup, failBackDelay, nextExpectedRatio, gapFillRatio);
     }
