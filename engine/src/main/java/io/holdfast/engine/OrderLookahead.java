@@ -80,6 +80,7 @@ final class OrderLookahead {
             addOrders(buffer, start, start + batch.requestsLength());
             next += length;
         }
+        state.store.prefetchEnd(orderCount, queue);
         state.matching.finishGroup(queue);
     }
 

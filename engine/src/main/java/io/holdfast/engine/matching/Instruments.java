@@ -52,6 +52,10 @@ final class Instruments {
         return symbols.findInstrument(symbol);
     }
 
+    void resolveSymbols(Request[] requests, int requestCount) {
+        symbols.resolveSymbols(requests, requestCount);
+    }
+
     CommandOutcome defineInstrument(DefineInstrumentDecoder definition) {
         Text symbol = new Text();
         int symbolOffset = definition.sbeRewind().limit();

@@ -19,7 +19,7 @@ public final class MatchingEngine {
     public static final int MAX_GROUP_SIZE = 64;
 
     /** The capacity that the queue of {@link #finishGroup} needs. */
-    public static final int MAX_PREFETCH_LINE_COUNT = 12 * MAX_GROUP_SIZE;
+    public static final int MAX_PREFETCH_LINE_COUNT = 16 * MAX_GROUP_SIZE;
 
     /** How many orders one step visits. Replicas must agree on it, because it decides the order of reports. */
     private static final int QUANTUM = 256;
@@ -98,10 +98,7 @@ public final class MatchingEngine {
 
     /** Ends the group, and loads what it will need into the CPU cache, together with the lines in {@code queue}. */
     public void finishGroup(PrefetchQueue queue) {
-        // In a loop of their own, the cache misses of the lookups overlap.
-        for (int index = 0; index < groupSize; index++) {
-            group[index].instrument = state.instruments.findInstrument(group[index].symbol);
-        }
+        state.instruments.resolveSymbols(group, groupSize);
         prefetcher.prefetchGroup(group, groupSize, queue);
     }
 

@@ -34,6 +34,8 @@ final class Request {
     /** A text exceeded its maximum length, so it must not be used as a key. */
     boolean isTruncated;
 
+    int symbolHash;
+
     /** Null for an unknown or empty symbol. */
     @Nullable
     Instrument instrument;
@@ -69,6 +71,7 @@ final class Request {
         offset = decodeText(origClOrdId, buffer, offset, Messages.MAX_CL_ORD_ID_LENGTH);
         offset = decodeText(symbol, buffer, offset, Messages.MAX_SYMBOL_LENGTH);
         decodeText(account, buffer, offset, Messages.MAX_ACCOUNT_LENGTH);
+        symbolHash = symbol.hashCode();
     }
 
     boolean isAmendment() {

@@ -29,6 +29,7 @@ final class RequestPrefetcher {
     private final Chains makerSessions = new Chains();
 
     // The path to a level that is joined or removed. The value is the level's key.
+    private final Chains books = new Chains();
     private final Chains trieNodes = new Chains();
     private final Chains joinedLevels = new Chains();
 
@@ -91,7 +92,7 @@ final class RequestPrefetcher {
             state.clOrdIds.prefetchHomeBucket(request.origClOrdIdHash, queue);
         }
         Instrument instrument = request.instrument;
-        if (instrument != null) {
+        if (instrument != null && request.type != RequestType.CANCEL) {
             levels.prefetchChild(instrument.bidBook(), queue);
             levels.prefetchChild(instrument.askBook(), queue);
         }
@@ -135,6 +136,9 @@ final class RequestPrefetcher {
         for (int index = 0, count = trieNodes.takeCount(); index < count; index++) {
             long key = trieNodes.values[index];
             addTrieChild(levels.getChild(trieNodes.handles[index], key), key, queue);
+        }
+        for (int index = 0, count = books.takeCount(); index < count; index++) {
+            addTrieChild(levels.getRoot(books.handles[index]), books.values[index], queue);
         }
     }
 
@@ -191,10 +195,8 @@ final class RequestPrefetcher {
         if (previous == next) {
             Instrument instrument = state.instruments.getInstrument(orders.getInstrumentIndex(order));
             boolean isBuy = orders.isBuy(order);
-            addTrieChild(
-                    levels.getRoot(instrument.getBook(isBuy)),
-                    instrument.toLevelKey(isBuy, orders.getPrice(order)),
-                    queue);
+            levels.prefetchChild(instrument.getBook(isBuy), queue);
+            books.addChain(instrument.getBook(isBuy), instrument.toLevelKey(isBuy, orders.getPrice(order)));
         } else {
             levels.prefetchChild(Math.min(0, Math.min(previous, next)), queue);
         }
@@ -218,6 +220,7 @@ final class RequestPrefetcher {
         makers.takeCount();
         makerClOrdIds.takeCount();
         makerSessions.takeCount();
+        books.takeCount();
         trieNodes.takeCount();
         joinedLevels.takeCount();
     }

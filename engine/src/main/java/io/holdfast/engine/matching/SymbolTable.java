@@ -8,45 +8,71 @@ import org.jspecify.annotations.Nullable;
 final class SymbolTable {
     private static final int SLOTS_PER_INSTRUMENT = 4;
 
-    /** Instrument n is at n - 1. The length is a power of two. */
-    private Instrument[] instruments = new Instrument[1];
+    /** The length is a power of two. Index 0 holds a placeholder, so that {@link #resolveSymbols} needs no test. */
+    private Instrument[] instruments = {new Instrument(0, new Text(), 0, 1, 1, 0, 0, 0, true, 0, 0)};
 
     /** Open addressing. A slot holds an instrument's index, or 0. */
     private int[] slots = new int[SLOTS_PER_INSTRUMENT];
 
     private int count;
 
+    /** Keeps the compiler from removing the reads of {@link #resolveSymbols}. */
+    @SuppressWarnings("UnusedVariable")
+    private long checksum;
+
     int getCount() {
         return count;
     }
 
     Instrument getInstrument(int index) {
-        return instruments[index - 1];
+        return instruments[index];
     }
 
     @Nullable
     Instrument findInstrument(Text symbol) {
-        int index = slots[findSlot(symbol)];
-        return index == 0 ? null : getInstrument(index);
+        return findInstrument(symbol, symbol.hashCode());
+    }
+
+    /** Sets each request's instrument. */
+    void resolveSymbols(Request[] requests, int requestCount) {
+        // This loop has no branch on what it reads, so its cache misses overlap.
+        for (int index = 0; index < requestCount; index++) {
+            Instrument candidate = instruments[slots[requests[index].symbolHash & (slots.length - 1)]];
+            checksum += candidate.index()
+                    + candidate.maxPrice()
+                    + candidate.symbol().getLength();
+        }
+        for (int index = 0; index < requestCount; index++) {
+            requests[index].instrument = findInstrument(requests[index].symbol, requests[index].symbolHash);
+        }
     }
 
     /** Replaces the instrument with the same index and symbol, or adds one with the next index. */
     void putInstrument(Instrument instrument) {
-        if (instrument.index() > instruments.length) {
+        if (instrument.index() == instruments.length) {
             instruments = Arrays.copyOf(instruments, 2 * instruments.length);
             slots = new int[SLOTS_PER_INSTRUMENT * instruments.length];
             for (int index = 1; index <= count; index++) {
-                slots[findSlot(getInstrument(index).symbol())] = index;
+                addToSlots(instruments[index]);
             }
         }
-        instruments[instrument.index() - 1] = instrument;
-        slots[findSlot(instrument.symbol())] = instrument.index();
+        instruments[instrument.index()] = instrument;
+        addToSlots(instrument);
         count = Math.max(count, instrument.index());
     }
 
+    private @Nullable Instrument findInstrument(Text symbol, int hash) {
+        int index = slots[findSlot(symbol, hash)];
+        return index == 0 ? null : instruments[index];
+    }
+
+    private void addToSlots(Instrument instrument) {
+        slots[findSlot(instrument.symbol(), instrument.symbol().hashCode())] = instrument.index();
+    }
+
     /** Returns the slot of {@code symbol}, or the empty one at which it belongs. */
-    private int findSlot(Text symbol) {
-        int slot = symbol.hashCode() & (slots.length - 1);
+    private int findSlot(Text symbol, int hash) {
+        int slot = hash & (slots.length - 1);
         while (slots[slot] != 0 && !getInstrument(slots[slot]).symbol().equals(symbol)) {
             slot = (slot + 1) & (slots.length - 1);
         }

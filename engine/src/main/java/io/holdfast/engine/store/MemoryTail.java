@@ -2,6 +2,7 @@ package io.holdfast.engine.store;
 
 import io.holdfast.engine.memory.Chunk;
 import io.holdfast.engine.memory.ChunkAllocator;
+import io.holdfast.engine.memory.PrefetchQueue;
 import java.util.ArrayList;
 import java.util.List;
 import org.agrona.DirectBuffer;
@@ -67,6 +68,12 @@ final class MemoryTail {
             getChunk(endPosition).getBuffer().putBytes(toChunkOffset(endPosition), source, offset + done, count);
             endPosition += count;
             done += count;
+        }
+    }
+
+    void prefetchEnd(int length, PrefetchQueue queue) {
+        if (toChunkIndex(endPosition) < chunks.size()) {
+            getChunk(endPosition).prefetchRange(toChunkOffset(endPosition), length, queue);
         }
     }
 
