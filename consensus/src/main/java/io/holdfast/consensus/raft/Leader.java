@@ -145,7 +145,8 @@ final class Leader {
 
     int doWork(int clientCount, long nowNs) {
         int workCount = replicate(nowNs);
-        if (successor == null && isEstablished()) {
+        // Also before the term's first entry is applied: after a restart, a follower may have less log to replay.
+        if (successor == null) {
             String reason = handoverPolicy.findReason(clientCount, nowNs);
             if (reason != null) {
                 startHandover(ReplicatedLog.NO_NODE, reason, nowNs);

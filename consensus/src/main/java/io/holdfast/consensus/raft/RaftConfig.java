@@ -100,7 +100,7 @@ public record RaftConfig(
      * @param maxEntryLength the longest entry that {@link RaftLog#propose} accepts
      * @param cacheBytes the size of the in-memory ring of recent entries, a power of two
      * @param segmentBytes the size of one log file, a multiple of 16384
-     * @param snapshotThresholdBytes the log growth that starts a snapshot, unless the last snapshot is larger
+     * @param snapshotThresholdBytes the log growth that starts a snapshot, unless the last one's image is larger
      * @param snapshotBytesPerSecond the rate limit of a snapshot install
      */
     public record Sizes(

@@ -32,7 +32,7 @@ final class ReplicationStream {
         this.peer = peer;
         this.maxMessageBytes = maxMessageBytes;
         log = replica.log;
-        reader = log.createReader();
+        reader = log.createReader(1);
     }
 
     long getMatchIndex() {

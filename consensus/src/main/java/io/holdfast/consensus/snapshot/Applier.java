@@ -19,6 +19,8 @@ public final class Applier {
     private static final long MAX_BACKLOG_STEP_NS = 1_000_000;
 
     private static final int MIN_BACKLOG_ENTRIES = 4;
+    /** Applying waits for each load, so a replay needs few and large ones. */
+    private static final int CHUNKS_PER_LOAD = 8;
 
     private final LogStore log;
     private final LogReader reader;
@@ -35,7 +37,7 @@ public final class Applier {
         this.log = log;
         this.stateMachine = stateMachine;
         this.clock = clock;
-        reader = log.createReader();
+        reader = log.createReader(CHUNKS_PER_LOAD);
     }
 
     /** Returns 0 while the state machine holds no usable state. */

@@ -4,6 +4,7 @@ import io.holdfast.consensus.StateMachine;
 import io.holdfast.consensus.storage.LogStore;
 import io.holdfast.consensus.storage.Snapshot;
 import io.holdfast.platform.Disk;
+import io.holdfast.platform.FileExtent;
 import io.holdfast.platform.Worker;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -168,6 +169,9 @@ public final class SnapshotManager {
     }
 
     private void updateThreshold(Snapshot snapshot) {
-        thresholdBytes = (long) (staggerFactor * (double) Math.max(minThresholdBytes, snapshot.getByteCount()));
+        // The largest file stands for the cost of a snapshot, since the others are appended to and not written again.
+        long imageBytes =
+                snapshot.extents().stream().mapToLong(FileExtent::length).max().orElse(0);
+        thresholdBytes = (long) (staggerFactor * (double) Math.max(minThresholdBytes, imageBytes));
     }
 }

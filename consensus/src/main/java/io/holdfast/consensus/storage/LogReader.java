@@ -13,7 +13,7 @@ public final class LogReader {
     private final EntryCache cache;
     private final Worker worker;
     private final BatchScanner scanner;
-    private final int chunkBytes;
+    private final int loadBytes;
     private final UnsafeBuffer entries;
     private final Worker.Task loadTask = new LoadTask();
     private long requestedIndex = Long.MAX_VALUE;
@@ -29,14 +29,15 @@ public final class LogReader {
             EntryCache cache,
             Worker worker,
             BatchScanner scanner,
-            StorageLimits limits) {
+            StorageLimits limits,
+            int loadBytes) {
         this.store = store;
         this.index = index;
         this.cache = cache;
         this.worker = worker;
         this.scanner = scanner;
-        chunkBytes = limits.getChunkBytes();
-        entries = new UnsafeBuffer(limits.allocateBuffer(chunkBytes + limits.getMaxBatchBytes()));
+        this.loadBytes = loadBytes;
+        entries = new UnsafeBuffer(limits.allocateBuffer(loadBytes + limits.getMaxBatchBytes()));
     }
 
     /**
@@ -90,7 +91,7 @@ public final class LogReader {
         public void run() {
             offset = 0;
             length = 0;
-            long endPosition = Math.min(limit, position + chunkBytes);
+            long endPosition = Math.min(limit, position + loadBytes);
             do {
                 hasFailed = !scanner.loadBatch(position, limit);
                 if (!hasFailed) {

@@ -53,10 +53,12 @@ public final class LogStore {
                 new BatchWriter(environment, limits, checkpoint.logId(), recovered.endPosition(), this::onBatchDurable);
     }
 
-    public LogReader createReader() {
+    /** The reader loads {@code chunkCount} chunks from disk at a time. */
+    public LogReader createReader(int chunkCount) {
+        int loadBytes = chunkCount * limits.getChunkBytes();
         SegmentFiles files = new SegmentFiles(environment.getDisk(), limits);
-        BatchScanner scanner = new BatchScanner(files, limits, checkpoint.logId(), limits.getChunkBytes());
-        return new LogReader(this, index, cache, readWorker, scanner, limits);
+        BatchScanner scanner = new BatchScanner(files, limits, checkpoint.logId(), loadBytes);
+        return new LogReader(this, index, cache, readWorker, scanner, limits, loadBytes);
     }
 
     public HardState getHardState() {

@@ -2,6 +2,7 @@ package io.holdfast.consensus.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.holdfast.consensus.ReplicatedLog;
 import io.holdfast.consensus.Role;
 import io.holdfast.platform.simulation.SimulatedNetwork;
 import io.holdfast.platform.simulation.SimulatedNode;
@@ -149,6 +150,20 @@ class ElectionTest {
         cluster.getStateMachine(leader).isStuck = true;
 
         assertThat(cluster.waitForLeaderOtherThan(leader)).isLessThan(250 * MS);
+    }
+
+    @Test
+    void handsOverWhileStillReplayingAfterRestart() {
+        cluster.simulator.getNodes().forEach(SimulatedNode::powerOff);
+        cluster.simulator.getNodes().forEach(SimulatedNode::start);
+        IntStream.range(0, 5).forEach(member -> cluster.getStateMachine(member).isStuck = true);
+        cluster.waitUntil("a member is elected", () -> cluster.getLog(0).getLeaderIndex() != ReplicatedLog.NO_NODE);
+        int firstReplayed = (cluster.getLog(0).getLeaderIndex() + 1) % 5;
+
+        cluster.getStateMachine(firstReplayed).isStuck = false;
+
+        assertThat(cluster.waitForLeaderOtherThan(ReplicatedLog.NO_NODE)).isLessThan(1250 * MS);
+        assertThat(cluster.findLeader()).isEqualTo(firstReplayed);
     }
 
     @Test

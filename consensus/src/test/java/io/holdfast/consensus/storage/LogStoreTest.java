@@ -140,7 +140,7 @@ class LogStoreTest {
         appendDurably(1, 100);
         disk.corruptByte(SegmentFiles.getPath(0), 60);
 
-        assertThat(store.createReader().read(1, 0, new EntryRange())).isFalse();
+        assertThat(store.createReader(1).read(1, 0, new EntryRange())).isFalse();
         simulator.runFor(TIMEOUT_NS / 100);
 
         assertThat(store.pollCorruption()).contains("position 0");
@@ -194,7 +194,7 @@ class LogStoreTest {
     }
 
     private void assertEntriesReadBack() {
-        LogReader reader = store.createReader();
+        LogReader reader = store.createReader(1);
         EntryRange range = new EntryRange();
         for (long index : LongStream.rangeClosed(store.getBaseIndex() + 1, store.getLastIndex())
                 .toArray()) {
