@@ -19,6 +19,8 @@ The alternatives were compared on paper only.
 | Cursors | A removed order keeps its forward link, so sweeps and scans need no repair. | Restarting when the cursor's order closes can livelock on a busy session. |
 | End of day | A day counter releases ClOrdIDs at once; a background pass refills the free lists. | Copying GTC orders to a new arena changes their handles. |
 
+How an incoming order passes the cancelled ones is in cancelled-makers.md.
+
 A barrier overwrites the previous one of its scope. The model test found the consequence: an order under three unswept
 bulk cancels can be reported with the second one's reason. It is cancelled either way, so the constant-time test stays.
 

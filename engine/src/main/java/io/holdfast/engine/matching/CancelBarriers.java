@@ -89,13 +89,27 @@ final class CancelBarriers {
 
     /** Returns the reason of the earliest barrier that covers an open order, or NONE. */
     Reason getCancelReason(int sessionId, int order) {
-        return getUnsweptBarrier(sessionId) == 0 ? Reason.NONE : findEarliestReason(sessionId, order);
+        return getUnsweptBarrier(sessionId) == 0
+                ? Reason.NONE
+                : findEarliestReason(
+                        sessionId,
+                        order,
+                        orders.getOrderId(order),
+                        orders.getTimeInForce(order) == TimeInForce.GOOD_TILL_CANCEL);
     }
 
-    private Reason findEarliestReason(int sessionId, int order) {
+    /** Tells whether a barrier covers every order of a run, given its summary and one {@code order} of it. */
+    boolean coversOrders(int sessionId, int order, long highestOrderId, boolean hasGoodTillCancelOrder) {
+        if (sessionId == LevelRuns.MIXED_SESSIONS) {
+            return !hasGoodTillCancelOrder && highestOrderId < counters.getEndOfDayBarrier();
+        }
+        return findEarliestReason(sessionId, order, highestOrderId, hasGoodTillCancelOrder) != Reason.NONE;
+    }
+
+    /** {@code order} gives the instrument and the side. */
+    private Reason findEarliestReason(int sessionId, int order, long orderId, boolean isGoodTillCancel) {
         earliestBarrier = Long.MAX_VALUE;
         earliestReason = Reason.NONE;
-        long orderId = orders.getOrderId(order);
         int sideBarrier = orders.isBuy(order) ? BUY_BARRIER : SELL_BARRIER;
         testBarrier(orderId, sessionBarriers.getLong(sessionId, sideBarrier), Reason.MASS_CANCEL);
         testBarrier(orderId, sessionBarriers.getLong(sessionId, OPERATOR_BARRIER), Reason.OPERATOR);
@@ -103,7 +117,7 @@ final class CancelBarriers {
         if (instrumentRecord != 0) {
             testBarrier(orderId, instrumentRecords.getLong(instrumentRecord, sideBarrier), Reason.MASS_CANCEL);
         }
-        if (orders.getTimeInForce(order) != TimeInForce.GOOD_TILL_CANCEL) {
+        if (!isGoodTillCancel) {
             testBarrier(orderId, sessionBarriers.getLong(sessionId, DISCONNECT_BARRIER), Reason.DISCONNECT);
             testBarrier(orderId, counters.getEndOfDayBarrier(), Reason.END_OF_DAY);
         }

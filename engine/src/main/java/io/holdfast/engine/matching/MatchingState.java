@@ -29,9 +29,9 @@ final class MatchingState {
         instruments = new Instruments(memory, texts, levels);
         orders = new Orders(memory, clOrdIdTexts, texts);
         clOrdIds = new ClOrdIds(memory, clOrdIdTexts, orders, counters);
-        books = new OrderBooks(orders, levels, instruments);
         sessionOrders = new SessionOrders(sessionRecords, orders, counters);
         barriers = new CancelBarriers(memory, sessionRecords, orders, counters);
+        books = new OrderBooks(orders, levels, instruments, barriers);
     }
 
     boolean isAtOpenOrderLimit(int sessionId) {

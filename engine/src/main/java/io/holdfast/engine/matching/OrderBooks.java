@@ -5,29 +5,63 @@ import static io.holdfast.engine.matching.Orders.PREVIOUS_IN_LEVEL;
 import static io.holdfast.engine.matching.PriceLevels.FIRST_ORDER;
 import static io.holdfast.engine.matching.PriceLevels.LAST_ORDER;
 
+import io.holdfast.protocol.sbe.TimeInForce;
+import org.agrona.collections.Hashing;
+
 /**
- * The time-priority queue of each price level, as a doubly linked list through the orders. The outward link of the
- * first and of the last order is the negated level, so an order needs no field for its level.
+ * The time-priority queue of each price level, as {@link LevelRuns} that are doubly linked lists through the orders. The
+ * outward link of a run's first and last order is the negated run, so an order needs no field for its level.
  */
 final class OrderBooks {
+    /** One OrderID in 256 starts a run. A hash picks them, because a level has no room for a count. */
+    private static final int RUN_START_MASK = 255;
+
     private final Orders orders;
+    private final LevelRuns runs;
+    private final CancelBarriers barriers;
     private final PriceLevels levels;
     private final Instruments instruments;
 
-    OrderBooks(Orders orders, PriceLevels levels, Instruments instruments) {
+    OrderBooks(Orders orders, PriceLevels levels, Instruments instruments, CancelBarriers barriers) {
+        this.runs = new LevelRuns(levels);
+        this.barriers = barriers;
         this.orders = orders;
         this.levels = levels;
         this.instruments = instruments;
     }
 
-    void addOrder(int order) {
+    void addOrder(int sessionId, int order) {
         Instrument instrument = instruments.getInstrument(orders.getInstrumentIndex(order));
         boolean isBuy = orders.isBuy(order);
         long key = instrument.toLevelKey(isBuy, orders.getPrice(order));
         int level = levels.findOrCreateLevel(instrument.getBook(isBuy), key);
-        int last = levels.getOrder(level, LAST_ORDER);
-        linkNeighbors(last == 0 ? -level : last, order);
-        linkNeighbors(order, -level);
+        long orderId = orders.getOrderId(order);
+        int run = runs.getLastRun(level);
+        if ((Hashing.hash(orderId) & RUN_START_MASK) == 0 && levels.getOrder(run, LAST_ORDER) != 0) {
+            run = runs.appendRun(level);
+        }
+        runs.addToSummary(run, sessionId, orderId, orders.getTimeInForce(order) == TimeInForce.GOOD_TILL_CANCEL);
+        int last = levels.getOrder(run, LAST_ORDER);
+        linkNeighbors(last == 0 ? -run : last, order);
+        linkNeighbors(order, -run);
+    }
+
+    /**
+     * Takes a logically cancelled order out of its book, with its whole run if that is cancelled too. Returns the order that
+     * followed them among the levels up to {@code maxKey}, or 0. The orders stay open until their sweep reports them.
+     */
+    int removeCancelledOrders(int book, long maxKey, int order) {
+        int run = -orders.getLink(order, PREVIOUS_IN_LEVEL);
+        boolean isRunCancelled = run > 0
+                && barriers.coversOrders(
+                        runs.getSessionId(run), order, runs.getHighestOrderId(run), runs.hasGoodTillCancelOrder(run));
+        int next = getNextOrder(book, maxKey, isRunCancelled ? levels.getOrder(run, LAST_ORDER) : order);
+        if (isRunCancelled) {
+            runs.detachRun(book, run);
+        } else {
+            removeOrder(order);
+        }
+        return next;
     }
 
     /** Does nothing if the open order is in no book, as while it is being matched. */
@@ -38,7 +72,7 @@ final class OrderBooks {
             linkNeighbors(previous, next);
         } else if (previous != 0) {
             Instrument instrument = instruments.getInstrument(orders.getInstrumentIndex(order));
-            levels.removeLevel(instrument.getBook(orders.isBuy(order)), -previous);
+            runs.freeRun(instrument.getBook(orders.isBuy(order)), -previous);
         }
         orders.setLink(order, PREVIOUS_IN_LEVEL, 0);
         orders.setLink(order, NEXT_IN_LEVEL, 0);
@@ -55,8 +89,8 @@ final class OrderBooks {
         if (next > 0) {
             return next;
         }
-        int level = levels.findNextLevel(book, -next);
-        return level != 0 && levels.getKey(level) <= maxKey ? levels.getOrder(level, FIRST_ORDER) : 0;
+        int run = runs.getNextRun(-next) != 0 ? runs.getNextRun(-next) : levels.findNextLevel(book, -next);
+        return run != 0 && levels.getKey(run) <= maxKey ? levels.getOrder(run, FIRST_ORDER) : 0;
     }
 
     private void linkNeighbors(int previous, int next) {

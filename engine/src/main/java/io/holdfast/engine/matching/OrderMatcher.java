@@ -69,18 +69,19 @@ final class OrderMatcher {
         }
     }
 
-    /** Makes the decisions of {@link #matchNextMaker} without their effects, except for killing the taker. */
+    /** Makes the decisions of {@link #matchNextMaker} without any effect that a broker sees, except killing the taker. */
     private void countNextMaker() {
         int maker = nextMakerToCount;
         if (maker == 0) {
             cancelTaker(Reason.UNFILLED_REMAINDER);
             return;
         }
-        nextMakerToCount = books.getNextOrder(makerBook, maxMakerKey, maker);
         int makerSessionId = orders.getSessionId(maker);
-        if (state.barriers.getCancelReason(makerSessionId, maker) != Reason.NONE) {
+        if (isCancelled(makerSessionId, maker)) {
+            nextMakerToCount = books.removeCancelledOrders(makerBook, maxMakerKey, maker);
             return;
         }
+        nextMakerToCount = books.getNextOrder(makerBook, maxMakerKey, maker);
         if (isSelfTrade(makerSessionId)) {
             if (selfTradePolicy != SelfTradePolicy.CANCEL_RESTING) {
                 cancelTaker(Reason.SELF_TRADE);
@@ -99,7 +100,8 @@ final class OrderMatcher {
             return;
         }
         int makerSessionId = orders.getSessionId(maker);
-        if (!closer.applyBarriers(makerSessionId, maker)) {
+        if (isCancelled(makerSessionId, maker)) {
+            books.removeCancelledOrders(makerBook, maxMakerKey, maker);
             return;
         }
         if (isSelfTrade(makerSessionId)) {
@@ -109,6 +111,10 @@ final class OrderMatcher {
         } else {
             executeTrade(makerSessionId, maker);
         }
+    }
+
+    private boolean isCancelled(int makerSessionId, int maker) {
+        return state.barriers.getCancelReason(makerSessionId, maker) != Reason.NONE;
     }
 
     private void executeTrade(int makerSessionId, int maker) {
@@ -141,7 +147,7 @@ final class OrderMatcher {
 
     private void restOrCancelTaker() {
         if (Orders.canRest(orders.getOrderType(taker), orders.getTimeInForce(taker))) {
-            books.addOrder(taker);
+            books.addOrder(takerSessionId, taker);
             state.sessionOrders.addOrder(takerSessionId, taker);
             taker = 0;
         } else {

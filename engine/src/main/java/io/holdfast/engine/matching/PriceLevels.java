@@ -13,7 +13,9 @@ final class PriceLevels {
     static final int FIRST_ORDER = 8;
     static final int LAST_ORDER = 12;
 
-    private static final int LEVEL_SIZE = 16;
+    /** The second half belongs to {@link LevelRuns}. */
+    private static final int LEVEL_SIZE = 32;
+
     private static final int LEVEL_KEY = 0;
 
     private static final int NODE_SIZE = 64;
@@ -36,6 +38,17 @@ final class PriceLevels {
     PriceLevels(StateMemory memory) {
         levels = new RecordPool(memory, "matching.levels", LEVEL_SIZE);
         nodes = new RecordPool(memory, "matching.levelNodes", NODE_SIZE);
+    }
+
+    RecordPool getLevelRecords() {
+        return levels;
+    }
+
+    /** Returns a level that is in no book. */
+    int allocateLevel(long key) {
+        int level = levels.allocateRecord();
+        levels.putLong(level, LEVEL_KEY, key);
+        return level;
     }
 
     int createBook() {
@@ -81,8 +94,7 @@ final class PriceLevels {
         if (child < 0 && getKey(-child) == key) {
             return -child;
         }
-        int level = levels.allocateRecord();
-        levels.putLong(level, LEVEL_KEY, key);
+        int level = allocateLevel(key);
         if (child != 0) {
             int node = createParentNode(child, key);
             nodes.putInt(parent, slot, node);
@@ -98,6 +110,20 @@ final class PriceLevels {
         return level;
     }
 
+    /** Puts {@code successor}, which has the same key, where {@code level} is. */
+    void replaceLevel(int book, int level, int successor) {
+        int parent = book;
+        int slot = ROOT;
+        for (int child; (child = nodes.getInt(parent, slot)) != -level; parent = child) {
+            slot = getSlot(child, getKey(level));
+        }
+        nodes.putInt(parent, slot, -successor);
+        if (getBestLevel(book) == level) {
+            setBestLevel(book, successor);
+        }
+    }
+
+    /** The caller frees the level's record. */
     void removeLevel(int book, int level) {
         long key = getKey(level);
         int parent = book;
@@ -115,7 +141,6 @@ final class PriceLevels {
         if (getBestLevel(book) == level) {
             setBestLevel(book, findFirstLevel(getRoot(book)));
         }
-        levels.freeRecord(level);
     }
 
     int getRoot(int book) {

@@ -12,9 +12,13 @@ import static io.holdfast.protocol.sbe.TimeInForce.FILL_OR_KILL;
 import static io.holdfast.protocol.sbe.TimeInForce.GOOD_TILL_CANCEL;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.holdfast.protocol.sbe.TimeInForce;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class BulkOperationsTest {
     private static final int QUANTUM = 4;
@@ -49,11 +53,64 @@ class BulkOperationsTest {
                 fixture.submitRequests(createSell(1, "k", 1, 1).withTimeInForce(FILL_OR_KILL)),
                 "k 0/0",
                 "k 4/4 UNFILLED_REMAINDER");
-        assertReports(fixture.submitRequests(createSell(1, "t", 1, 40)), "t 0/0", "40 4/4 MASS_CANCEL");
+        assertReports(fixture.submitRequests(createSell(1, "t", 1, 40)), "t 0/0");
         fixture.submitRequests(createBuy(0, "later", 1, 1));
         assertThat(fixture.runBackgroundStep()).hasSize(QUANTUM);
-        assertThat(fixture.finishBackgroundWork()).hasSize(40 - 2 - 2 * QUANTUM);
+        assertThat(fixture.finishBackgroundWork()).hasSize(40 - 1 - 2 * QUANTUM);
         assertReports(fixture.scanOpenOrders(0), "later I/0");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, DAY", "false, FILL_OR_KILL", "true, DAY"})
+    void takerSkipsCancelledRunsOfDeepLevel(boolean closesDay, TimeInForce timeInForce) {
+        int orderCount = 40_000;
+        for (int index = 0; index < orderCount; index++) {
+            fixture.submitRequests(createBuy(closesDay ? index % 2 : 0, "o" + index, 1, 7));
+            if (index == orderCount / 2) {
+                fixture.submitRequests(createBuy(2, "g", 1, 7).withTimeInForce(GOOD_TILL_CANCEL));
+            }
+        }
+        int reportedCount = 0;
+        if (closesDay) {
+            fixture.engine.closeDay();
+        } else {
+            reportedCount = fixture.submitRequests(createMassCancel(0, "m")).size() - 1;
+        }
+        fixture.submitRequests(createBuy(0, "later", 1, 7));
+
+        assertReports(
+                fixture.submitRequests(createSell(3, "t", 2, 7).withTimeInForce(timeInForce)),
+                "t 0/0",
+                "t F/1 1@7",
+                "g F/2 1@7",
+                "t F/2 1@7",
+                "later F/2 1@7");
+        assertThat(fixture.resumeCount * QUANTUM).as("visited makers").isLessThan(orderCount / 20);
+        assertThat(fixture.finishBackgroundWork()).hasSize(orderCount - reportedCount);
+        assertThat(fixture.engine.getRestingOrderCount()).isZero();
+    }
+
+    @Test
+    void deepLevelKeepsTimePriorityWhileRunsEmpty() {
+        Random random = new Random(1);
+        List<String> expected = new ArrayList<>();
+        for (int round = 0; round < 30; round++) {
+            for (int index = random.nextInt(1500); index >= 0; index--) {
+                expected.add(round + "-" + index);
+                fixture.submitRequests(createBuy(0, expected.getLast(), 1, 7));
+            }
+            int start = random.nextInt(expected.size());
+            int end = Math.min(expected.size(), start + 800);
+            List<String> cancelled = round % 3 == 0 ? expected.subList(0, end - start) : expected.subList(start, end);
+            cancelled.forEach(clOrdId -> fixture.submitRequests(createCancel(0, "c" + clOrdId, clOrdId)));
+            cancelled.clear();
+        }
+
+        assertThat(fixture.submitRequests(createSell(1, "t", expected.size(), 7).withTimeInForce(FILL_OR_KILL)))
+                .filteredOn(report -> report.sessionId() == 0)
+                .map(TestReport::clOrdId)
+                .isNotEmpty()
+                .isEqualTo(expected);
     }
 
     @Test

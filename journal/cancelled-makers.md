@@ -1,0 +1,30 @@
+# Cancelled makers
+
+## Problem
+
+A bulk cancel takes effect at once, but its orders stay in the books until the sweep reaches them. An incoming order
+closed and reported each one that it met, and every other request waited.
+
+## Options
+
+One session with 1 million buy orders, a mass cancel, then one sell per book that crosses all of them. The matching engine
+alone, on heap memory and a busy 32-vCPU machine; two runs each, in ms for the longest sell.
+
+| option | 1 level | 200 levels | 1,000 books of 200 levels (sum over the books) | 1 million levels |
+| --- | --- | --- | --- | --- |
+| Close and report each | 602 to 708 | 982 to 1,144 | 1.7 to 2.1 (1,330) | 1,444 to 1,619 |
+| Unlink each, and let the sweep report it | 193 to 199 | 513 to 617 | 0.8 to 2.2 (650) | 1,153 to 1,531 |
+| Also detach whole runs (built) | 4 to 9 | 6 to 16 | 0.5 to 0.9 (310) | 972 to 1,128 |
+
+Unlinking alone gained little, because walking the list costs a cache miss per order. One summary per level would be
+spoilt by a single foreign or later order. So a level is a chain of runs of about 256 orders, each with a summary: its
+only session, whether it has a GTC order, and its highest OrderID. A level record grew from 16 to 32 bytes.
+
+The sweep itself is 3,906 steps of 0.15 to 0.4 ms. At one Tick per 0.5 ms that is 2 s or more.
+
+## What remains
+
+- The cost is per level, so an order that crosses a million cancelled levels still takes a second.
+- A run that mixes sessions (or, at the end of the day, holds a GTC order) is unlinked order by order.
+- A killed FOK order counts live orders one by one. A quantity per level needs each order to know its level, and the
+  order's cache line is full.
