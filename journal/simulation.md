@@ -28,7 +28,8 @@ The seeds belong to the schedule of that time; a change to the schedule or to an
 | 755 | A status request had no response. | Its expiry marker used up the inbound number without a report, and a takeover lost the record of its BusinessMessageReject. | A transmitted query is never expired. |
 | 5783, 18772 | A fill and a cancel were lost across a reset. | The reports followed the reply to a reset Logon that the broker had given up on. They counted as written, so its second reset waived them. | Reports count as delivered only once the broker has sent a message after its Logon. |
 
-Three failures were the checker's: self-trade prevention spans a firm (seed 9), a rejected status request may still be
+Four failures were the checker's: after a reset, the reject of a status request was linked to the order that once had
+its MsgSeqNum (seed 186), self-trade prevention spans a firm (9), a rejected status request may still be
 answered (86), and a drop copy's ClOrdIDs link to nothing (142). One was the simulator's: it sends no zero-window probes,
 so a broker with a full socket notices a rebooted gateway only by its heartbeat timeout (32, with HeartBtInt=30). The
 seeds now use at most 5 s.

@@ -105,7 +105,7 @@ final class MessageRecorder {
             }
             case CANCEL_REJECT -> event.setCode((byte) message.getLong(Tags.CXL_REJ_REASON));
             case MASS_CANCEL_REPORT -> event.setCode((byte) message.getLong(Tags.MASS_CANCEL_RESPONSE));
-            default -> event.setLink(findRequestBySeqNum(toInt(message.getLong(Tags.REF_SEQ_NUM)), history));
+            default -> event.setLink(findRejectedRequest(message, history));
         }
     }
 
@@ -153,10 +153,16 @@ final class MessageRecorder {
         };
     }
 
-    /** Most requests carry their own ClOrdID, so only a few need the backward search. */
-    private int findRequestBySeqNum(int seqNum, SessionHistory history) {
+    /**
+     * Most requests carry their own ClOrdID, so only a few need the backward search. A status request or a duplicate
+     * carries its order's, and after a reset it may have that order's MsgSeqNum too.
+     */
+    private int findRejectedRequest(FixMessage message, SessionHistory history) {
+        int seqNum = toInt(message.getLong(Tags.REF_SEQ_NUM));
         if (event.getClOrdId() > 0
-                && history.getEvent(event.getClOrdId(), request).getSeqNum() == seqNum) {
+                && message.getChar(Tags.REF_MSG_TYPE) != MsgTypes.ORDER_STATUS_REQUEST
+                && history.getEvent(event.getClOrdId(), request).getSeqNum() == seqNum
+                && request.getLink() == 0) {
             return event.getClOrdId();
         }
         for (int index = event.getIndex(); index > 0; index--) {
