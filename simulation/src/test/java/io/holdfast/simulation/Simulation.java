@@ -94,9 +94,12 @@ final class Simulation {
         fleet.addFault(new Fault(name, getBrokerTimeNs(), outageNs));
     }
 
-    /** Declares a fault that may keep a gateway from every leader, which is a cause for cancel-on-disconnect. */
+    /**
+     * Declares a fault that may keep a gateway from every leader, which is a cause for cancel-on-disconnect. It is
+     * dated before the first request, so that it excuses no late response.
+     */
     void markGatewayLoss(String name) {
-        fleet.addFault(new Fault(name, getBrokerTimeNs(), 1));
+        fleet.addFault(new Fault(name, getBrokerTimeNs() - simulator.getNowNs(), 1));
     }
 
     private void runPhases(Runnable injectFaults) {
