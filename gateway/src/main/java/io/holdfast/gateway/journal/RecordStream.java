@@ -17,6 +17,10 @@ import org.agrona.concurrent.UnsafeBuffer;
  */
 public final class RecordStream {
     private static final long COMMIT_TIMEOUT_NS = 200_000_000L;
+
+    /** Commits may be late because a disk shared with a matcher is busy, and unpaced fsyncs would keep it so. */
+    private static final long GROUP_COMMIT_INTERVAL_NS = 10_000_000L;
+
     private static final long MARK_INTERVAL_NS = 250_000_000L;
     private static final int MAX_UNRELEASED_BYTES = 4 * 1024 * 1024;
     private static final long NEVER = Long.MAX_VALUE;
@@ -29,6 +33,7 @@ public final class RecordStream {
     private long committedPosition;
     private long timedPosition;
     private long timedSinceNs;
+    private long lastJournalWriteNs;
     private long nextMark;
     private long nextMarkNs;
     private long markPosition;
@@ -46,6 +51,7 @@ public final class RecordStream {
         unreleased = new ByteQueue(4096, journal.getRecovered().endPosition());
         transmitPosition = journal.getRecovered().startPosition();
         committedPosition = transmitPosition;
+        lastJournalWriteNs = environment.getClock().getNanoTime();
         markEncoder.wrapAndApplyHeader(markBuffer, 0, new MessageHeaderEncoder());
     }
 
@@ -127,12 +133,20 @@ public final class RecordStream {
         // Clearing comes first, so that the chunks on disk always form one contiguous range of the stream.
         if (journal.hasChunks() && committedPosition >= journal.getDurablePosition()) {
             journal.clear();
-        } else if (!unreleased.isEmpty() && nowNs - timedSinceNs >= COMMIT_TIMEOUT_NS) {
+        } else if (isJournalWriteDue(nowNs)) {
+            lastJournalWriteNs = nowNs;
             journalEntries();
         } else if (isMarkDue(nowNs)) {
             nextMarkNs = nowNs + MARK_INTERVAL_NS;
             journal.writeMark(nextMark);
         }
+    }
+
+    private boolean isJournalWriteDue(long nowNs) {
+        return !unreleased.isEmpty()
+                && nowNs - timedSinceNs >= COMMIT_TIMEOUT_NS
+                && (nowNs - lastJournalWriteNs >= GROUP_COMMIT_INTERVAL_NS
+                        || unreleased.getSize() >= Journal.MAX_APPEND_LENGTH);
     }
 
     private boolean isMarkDue(long nowNs) {
