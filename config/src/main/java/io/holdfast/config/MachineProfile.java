@@ -12,7 +12,7 @@ public record MachineProfile(int coreCount, int nodesPerHost) {
     /** Cores that the workers, the JVM's own threads and the kernel need beside the event loops. */
     private static final int SPARE_CORE_COUNT = 1;
 
-    private static final Duration DEDICATED_SPIN_TIME = Duration.ofNanos(50_000);
+    private static final Duration DEDICATED_SPIN_TIME = Duration.ofMillis(1);
     private static final Duration SHARED_FAILURE_TIMEOUT_PER_NODE = Duration.ofMillis(40);
     private static final Duration MAX_SHARED_FAILURE_TIMEOUT = Duration.ofMillis(250);
 
@@ -30,9 +30,9 @@ public record MachineProfile(int coreCount, int nodesPerHost) {
         return coreCount >= nodesPerHost + SPARE_CORE_COUNT;
     }
 
-    /** A loop that spins on a shared core takes it from the node that it waits for. */
+    /** A loop that spins on a shared core takes it from the node that it waits for, or from a worker. */
     public Duration getSpinTime() {
-        return hasCorePerNode() ? DEDICATED_SPIN_TIME : Duration.ZERO;
+        return 2 * coreCount >= 3 * nodesPerHost + 2 * SPARE_CORE_COUNT ? DEDICATED_SPIN_TIME : Duration.ZERO;
     }
 
     /** On shared cores a healthy leader is silent for as long as the scheduler runs the other nodes. */

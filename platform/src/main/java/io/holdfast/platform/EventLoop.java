@@ -24,9 +24,9 @@ public final class EventLoop implements Environment, Executor, AutoCloseable {
     /**
      * Idle strategy. See journal/event-loop.md.
      *
-     * @param spinNs how long the loop polls without blocking after work and before a requested wake-up. The selector's
+     * @param spinNs how long a busy loop polls without blocking after work and before a requested wake-up. The selector's
      *     timeout counts whole milliseconds, so a wake-up can be late by 1 ms minus this value.
-     * @param workerSpinNs how long an idle worker polls its queue before it parks
+     * @param workerSpinNs how long a busy worker polls its queue before it parks
      */
     public record Options(long spinNs, long workerSpinNs) {
         /** Never spins: for small or oversubscribed machines, and for tools. */
@@ -42,6 +42,7 @@ public final class EventLoop implements Environment, Executor, AutoCloseable {
     }
 
     private final Options options;
+    private final SpinPolicy spinPolicy;
     private final Clock clock = new SystemClock();
     private final RandomGenerator random = new SecureRandom();
     private final @Nullable FileDisk disk;
@@ -61,6 +62,7 @@ public final class EventLoop implements Environment, Executor, AutoCloseable {
     /** Creates {@code dataDirectory} if it is missing, and locks it until {@link #close}. */
     public EventLoop(@Nullable Path dataDirectory, Options options) {
         this.options = options;
+        this.spinPolicy = new SpinPolicy(options.spinNs());
         this.disk = dataDirectory == null ? null : new FileDisk(dataDirectory);
         this.network = new NioNetwork(this, clock);
         // Seeds the generator now, so that no loop iteration pays for it.
@@ -85,8 +87,9 @@ public final class EventLoop implements Environment, Executor, AutoCloseable {
             long nowNs = clock.getNanoTime();
             if (workCount > 0) {
                 lastWorkNs = nowNs;
+                spinPolicy.recordWork(nowNs);
             }
-            timeoutMs = workCount > 0 || nowNs - lastWorkNs < options.spinNs() ? 0 : computeTimeoutMs(nowNs);
+            timeoutMs = workCount > 0 || nowNs - lastWorkNs < spinPolicy.getSpinNs() ? 0 : computeTimeoutMs(nowNs);
         }
         NodeStoppedException exception = failure.get();
         if (exception != null) {
@@ -176,7 +179,7 @@ public final class EventLoop implements Environment, Executor, AutoCloseable {
     }
 
     private long computeTimeoutMs(long nowNs) {
-        long spinEndNs = nowNs + options.spinNs();
+        long spinEndNs = nowNs + spinPolicy.getSpinNs();
         if (wakeUpDeadlineNs <= spinEndNs) {
             return 0;
         }

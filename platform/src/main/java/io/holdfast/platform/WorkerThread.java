@@ -12,7 +12,7 @@ final class WorkerThread implements Worker {
     private final AtomicLong submittedCount = new AtomicLong();
     private final AtomicLong executedCount = new AtomicLong();
     private final EventLoop loop;
-    private final long spinNs;
+    private final SpinPolicy spinPolicy;
     private final Thread thread;
     private long completedCount;
     private volatile boolean isParked;
@@ -20,7 +20,7 @@ final class WorkerThread implements Worker {
 
     WorkerThread(String name, EventLoop loop, long spinNs) {
         this.loop = loop;
-        this.spinNs = spinNs;
+        this.spinPolicy = new SpinPolicy(spinNs);
         this.thread = Thread.ofPlatform()
                 .name(name)
                 .daemon()
@@ -79,8 +79,9 @@ final class WorkerThread implements Worker {
 
     private boolean waitForTask(long sequence) {
         long startNs = System.nanoTime();
+        spinPolicy.recordWork(startNs);
         while (submittedCount.get() == sequence && !isClosed) {
-            if (System.nanoTime() - startNs < spinNs) {
+            if (System.nanoTime() - startNs < spinPolicy.getSpinNs()) {
                 Thread.onSpinWait();
                 continue;
             }
