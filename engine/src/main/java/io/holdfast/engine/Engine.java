@@ -104,6 +104,11 @@ public final class Engine implements Agent {
         return getState().sessions.getEpoch(sessionId);
     }
 
+    /** Returns the gateway at which a defined session is logged on, or -1. */
+    public int findConnectedClientId(int sessionId) {
+        return getState().sessions.findConnectedClientId(sessionId);
+    }
+
     public long getDirectoryVersion() {
         return getState().directory.getDirectoryVersion();
     }

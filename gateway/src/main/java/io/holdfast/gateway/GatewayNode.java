@@ -154,8 +154,11 @@ public final class GatewayNode implements Agent {
 
     private final class Listener implements ClusterListener {
         @Override
-        public void onLeaderChanged() {
-            scheduler.onLeaderChanged();
+        public void onCommittedInDoubt(int sessionId) {
+            ActiveSession session = directory.findActive(sessionId);
+            if (session != null) {
+                session.confirmSubscription();
+            }
         }
 
         @Override

@@ -108,6 +108,19 @@ class ReportDeliveryTest {
     }
 
     @Test
+    void aNewLeaderSendsNewReportsUnaskedAndEarlierOnesOnRequest() {
+        gateway.submitOrders(0, epoch, 2, 2);
+        cluster.getNode(leader).kill();
+        int newLeader = cluster.waitForLeader();
+        gateway.submitOrders(0, epoch, 4, 2);
+        assertThat(gateway.listReportIndexes(newLeader, 0)).containsExactly(3L, 4L);
+
+        gateway.subscribe(newLeader, 0, epoch, 1);
+        gateway.waitForReport(newLeader, 0, 2);
+        assertThat(gateway.listReportIndexes(newLeader, 0)).startsWith(3L, 4L, 1L, 2L);
+    }
+
+    @Test
     void subscribingFromZeroEndsTheStream() {
         gateway.subscribe(leader, 0, epoch, 1);
         gateway.submitOrders(0, epoch, 2, 1);

@@ -65,6 +65,10 @@ public final class SessionTable {
         }
     }
 
+    public int findConnectedClientId(int sessionId) {
+        return isLoggedOn(sessionId) ? getOwnerClientId(sessionId) : SessionListener.NO_CLIENT;
+    }
+
     public SessionSummary getSummary(int sessionId) {
         return new SessionSummary(
                 sessionId,

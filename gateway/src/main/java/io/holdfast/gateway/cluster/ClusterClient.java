@@ -45,6 +45,8 @@ public final class ClusterClient implements LinkHandler, RecordStream.EntryConsu
     private @Nullable MatcherView leader;
     private @Nullable Link followedLink;
     private long followedTerm;
+    private int leaderNumber;
+    private long repointNs;
     private boolean registrationSent;
     private int clientEpoch;
     private int windowBytes;
@@ -91,6 +93,16 @@ public final class ClusterClient implements LinkHandler, RecordStream.EntryConsu
     /** Returns the leader's matcher index, or -1. */
     public int getLeaderIndex() {
         return leader == null ? -1 : leader.index;
+    }
+
+    /** Returns a number that changes whenever the leader or its link does. */
+    public int getLeaderNumber() {
+        return leaderNumber;
+    }
+
+    /** Returns the time since {@link #getLeaderNumber} last changed. */
+    public long getLeaderAgeNs() {
+        return nowNs - repointNs;
     }
 
     public long getTerm() {
@@ -244,7 +256,14 @@ public final class ClusterClient implements LinkHandler, RecordStream.EntryConsu
         followedTerm = newLeader.term;
         registrationSent = false;
         inFlight.rewind();
-        listener.onLeaderChanged();
+        leaderNumber++;
+        repointNs = nowNs;
+        long lastCommitted = Math.min(newLeader.lastRequestNumber, inFlight.getLastNumber());
+        for (long number = inFlight.getCommittedNumber() + 1; number <= lastCommitted; number++) {
+            if (inFlight.isOrderRequest(number)) {
+                listener.onCommittedInDoubt(inFlight.getOrderSessionId(number));
+            }
+        }
     }
 
     private void confirmRegistration(int committedEpoch) {

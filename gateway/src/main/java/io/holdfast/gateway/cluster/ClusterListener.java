@@ -5,8 +5,8 @@ import org.agrona.DirectBuffer;
 
 /** What a {@link ClusterClient} needs from the FIX sessions. */
 public interface ClusterListener {
-    /** The leader or its link has changed, so every subscription must be sent again. */
-    void onLeaderChanged();
+    /** A new leader has already applied an order of this session, whose report may be undelivered. */
+    void onCommittedInDoubt(int sessionId);
 
     /** Handles any matcher message other than a MatcherStatus. */
     void onMatcherMessage(Link link, DirectBuffer buffer, int offset);

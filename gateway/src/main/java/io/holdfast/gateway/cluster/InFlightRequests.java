@@ -87,6 +87,10 @@ final class InFlightRequests {
         return Messages.getTemplateId(getBuffer(), getOffset(number)) == OrderRequestEncoder.TEMPLATE_ID;
     }
 
+    int getOrderSessionId(long number) {
+        return getBuffer().getInt(getOffset(number) + HEADER_LENGTH + OrderRequestEncoder.sessionIdEncodingOffset());
+    }
+
     boolean isExpired(long number) {
         return expired[getIndex(number)];
     }

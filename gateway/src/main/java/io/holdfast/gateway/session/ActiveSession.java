@@ -32,6 +32,9 @@ public final class ActiveSession implements SocketListener, SessionHost {
     private static final int LEASE_RESERVE_DIVISOR = 16;
     private static final long WATERMARK_INTERVAL_NS = 500_000_000L;
 
+    /** Keeps the subscriptions of sessions that wait for nothing out of a new leader's first milliseconds. */
+    private static final long CONFIRMATION_DELAY_NS = 30_000_000L;
+
     /** Membership of the scheduler's queues. */
     boolean queuedForWork;
 
@@ -135,6 +138,7 @@ public final class ActiveSession implements SocketListener, SessionHost {
     /** Numbers and queues a report if it is the next one. Any other is a repeat, or comes again after a pause. */
     public void onReport(long reportIndex, DirectBuffer buffer, int offset) {
         if (reportIndex != outbound.getReportIndex() + 1 || !subscription.isOpen() || !canSendReports()) {
+            confirmSubscription();
             return;
         }
         outbound.sendReport(buffer, offset);
@@ -149,9 +153,9 @@ public final class ActiveSession implements SocketListener, SessionHost {
         }
     }
 
-    void onLeaderChanged() {
-        subscription.close();
-        resumeSubscription();
+    /** Makes sure that the current leader sends the reports that its predecessor did not deliver. */
+    public void confirmSubscription() {
+        subscription.informLeader(outbound.getReportIndex() + 1);
     }
 
     /** Transmits up to {@code maxCount} requests. Returns true if more are queued. */
@@ -200,6 +204,9 @@ public final class ActiveSession implements SocketListener, SessionHost {
             return;
         }
         protocol.onTimer(nowNs, socket.isInputSuspended());
+        if (context.client.getLeaderAgeNs() >= CONFIRMATION_DELAY_NS) {
+            confirmSubscription();
+        }
         if (!protocol.canAcceptMessage() || !subscription.isOpen()) {
             scheduler.scheduleWork(this);
         }

@@ -4,15 +4,20 @@ import io.holdfast.platform.link.Link;
 import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.SubscribeEncoder;
 import org.agrona.concurrent.UnsafeBuffer;
-import org.jspecify.annotations.Nullable;
 
-/** One session's report stream. The matchers store every report, so pausing the stream is all the buffering needed. */
+/**
+ * One session's report stream. The matchers store every report, so pausing the stream is all the buffering needed. A
+ * new leader sends new reports unasked, so a failover waits only for the sessions that have missed one.
+ */
 final class ReportSubscription {
+    private static final int NO_LEADER = -1;
+
     private final UnsafeBuffer buffer =
             new UnsafeBuffer(new byte[Messages.HEADER_LENGTH + SubscribeEncoder.BLOCK_LENGTH]);
     private final SubscribeEncoder encoder = new SubscribeEncoder();
     private final SessionContext context;
-    private @Nullable Link source;
+    private boolean open;
+    private int informedLeaderNumber = NO_LEADER;
 
     ReportSubscription(SessionContext context, int sessionId, int sessionEpoch) {
         this.context = context;
@@ -22,26 +27,29 @@ final class ReportSubscription {
     }
 
     boolean isOpen() {
-        return source != null;
+        return open;
     }
 
-    /** Asks the leader, if there is one, for the reports from {@code nextReportIndex}. */
     void openAt(long nextReportIndex) {
-        Link leaderLink = context.client.getLeaderLink();
-        if (leaderLink != null && send(leaderLink, nextReportIndex)) {
-            source = leaderLink;
-        }
+        open = true;
+        informedLeaderNumber = NO_LEADER;
+        informLeader(nextReportIndex);
     }
 
     void close() {
-        if (source != null) {
-            send(source, 0);
-            source = null;
-        }
+        open = false;
+        informedLeaderNumber = NO_LEADER;
+        informLeader(0);
     }
 
-    private boolean send(Link link, long nextReportIndex) {
-        encoder.nextReportIndex(nextReportIndex);
-        return link.offer(buffer, 0, buffer.capacity());
+    /** Tells the current leader where the stream stands, unless it has been told. */
+    void informLeader(long nextReportIndex) {
+        Link leaderLink = context.client.getLeaderLink();
+        if (leaderLink != null && informedLeaderNumber != context.client.getLeaderNumber()) {
+            encoder.nextReportIndex(open ? nextReportIndex : 0);
+            if (leaderLink.offer(buffer, 0, buffer.capacity())) {
+                informedLeaderNumber = context.client.getLeaderNumber();
+            }
+        }
     }
 }

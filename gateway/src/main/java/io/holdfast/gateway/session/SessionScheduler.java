@@ -51,12 +51,6 @@ public final class SessionScheduler {
         List.copyOf(sessions).forEach(session -> session.logOut(text));
     }
 
-    public void onLeaderChanged() {
-        for (int index = 0; index < sessions.size(); index++) {
-            sessions.get(index).onLeaderChanged();
-        }
-    }
-
     /** Drains the sessions' queues round-robin into the cluster client's window. */
     public void transmitRequests() {
         while (!transmitQueue.isEmpty() && context.client.hasWindow()) {

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 /** Everything that goes to the gateways. Each link gets one write per loop iteration. */
 public final class GatewayOutput implements Agent {
     private final Environment environment;
+    private final Engine engine;
     private final Replica replica;
     private final DeliveryLimits limits;
     private final @Nullable GatewayLink[] gateways;
@@ -24,6 +25,7 @@ public final class GatewayOutput implements Agent {
     public GatewayOutput(
             int gatewayCount, DeliveryLimits limits, Environment environment, Engine engine, Replica replica) {
         this.environment = environment;
+        this.engine = engine;
         this.replica = replica;
         this.limits = limits;
         gateways = new GatewayLink[gatewayCount];
@@ -56,12 +58,22 @@ public final class GatewayOutput implements Agent {
                 gateway.flushLink();
             }
         }
+        if (previousState == NodeState.LEADER) {
+            subscriptions.removeAll();
+        }
         if (replica.isServing() == (previousState == NodeState.RECOVERING)) {
             subscriptions.onServingChanged();
         }
     }
 
     public void onReportAppended(int sessionId, long reportIndex, DirectBuffer buffer, int offset, int length) {
+        if (replica.isLeader() && !subscriptions.hasSubscription(sessionId)) {
+            // A new leader does not wait for thousands of Subscribes. The owner sends one if it has missed a report.
+            GatewayLink owner = findGateway(engine.findConnectedClientId(sessionId));
+            if (owner != null) {
+                subscriptions.subscribeAtHead(owner, sessionId, reportIndex);
+            }
+        }
         subscriptions.onReportAppended(sessionId, reportIndex, buffer, offset, length);
     }
 
@@ -70,6 +82,10 @@ public final class GatewayOutput implements Agent {
         if (replica.isLeader()) {
             requestSessionState(sessionId, clientId);
             requestSessionState(sessionId, previousOwnerClientId);
+            GatewayLink owner = findGateway(engine.findConnectedClientId(sessionId));
+            if (owner != null) {
+                subscriptions.awaitSubscribe(owner, sessionId);
+            }
         }
     }
 

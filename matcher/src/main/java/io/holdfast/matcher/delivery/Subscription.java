@@ -10,6 +10,9 @@ final class Subscription {
     final GatewayLink gateway;
     final int sessionId;
 
+    /** How often all subscriptions had been removed when this one was made. */
+    final int generation;
+
     /** The subscription of the same session on another link. */
     @Nullable
     Subscription next;
@@ -23,7 +26,8 @@ final class Subscription {
     /** It is in the link's lagging queue, or a read from disk will put it there. */
     boolean isScheduled;
 
-    Subscription(GatewayLink gateway, int sessionId) {
+    Subscription(GatewayLink gateway, int sessionId, int generation) {
+        this.generation = generation;
         this.gateway = gateway;
         this.sessionId = sessionId;
     }

@@ -29,6 +29,8 @@ final class Subscriptions {
     private final Replica replica;
     private @Nullable Subscription[] firstBySessionId = new Subscription[0];
 
+    private int generation;
+
     Subscriptions(Engine engine, Replica replica) {
         this.engine = engine;
         this.replica = replica;
@@ -39,6 +41,29 @@ final class Subscriptions {
         subscription.sessionEpoch = sessionEpoch;
         subscription.nextReportIndex = nextReportIndex;
         updateSubscription(subscription);
+    }
+
+    /** Starts a live stream whose first report is the one being appended. */
+    void subscribeAtHead(GatewayLink gateway, int sessionId, long reportIndex) {
+        Subscription subscription = findOrAddSubscription(gateway, sessionId);
+        subscription.sessionEpoch = engine.getSessionEpoch(sessionId);
+        subscription.nextReportIndex = reportIndex;
+        subscription.isLive = true;
+    }
+
+    /** Sends nothing unasked after a Logon, since only the gateway knows the first report that it needs. */
+    void awaitSubscribe(GatewayLink gateway, int sessionId) {
+        findOrAddSubscription(gateway, sessionId);
+    }
+
+    boolean hasSubscription(int sessionId) {
+        return getFirst(sessionId) != null;
+    }
+
+    /** Ends every stream. One that is still queued for catch-up ends when its turn comes. */
+    void removeAll() {
+        Arrays.fill(firstBySessionId, null);
+        generation++;
     }
 
     void onReportAppended(int sessionId, long reportIndex, DirectBuffer buffer, int offset, int length) {
@@ -100,7 +125,9 @@ final class Subscriptions {
     /** Compares the subscription with the engine's state, and returns whether stored reports are due to it. */
     boolean checkLagging(Subscription subscription) {
         subscription.isLive = false;
-        if (subscription.nextReportIndex == Subscription.ENDED || !replica.isServing()) {
+        if (subscription.nextReportIndex == Subscription.ENDED
+                || subscription.generation != generation
+                || !replica.isServing()) {
             return false;
         }
         int sessionId = subscription.sessionId;
@@ -159,7 +186,7 @@ final class Subscriptions {
         if (sessionId >= firstBySessionId.length) {
             firstBySessionId = Arrays.copyOf(firstBySessionId, Math.max(sessionId + 1, 2 * firstBySessionId.length));
         }
-        Subscription subscription = new Subscription(gateway, sessionId);
+        Subscription subscription = new Subscription(gateway, sessionId, generation);
         subscription.next = firstBySessionId[sessionId];
         firstBySessionId[sessionId] = subscription;
         return subscription;
