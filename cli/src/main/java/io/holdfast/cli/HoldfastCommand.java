@@ -8,6 +8,7 @@ import io.holdfast.cli.admin.SessionsCommand;
 import io.holdfast.cli.admin.StatusCommand;
 import io.holdfast.cli.admin.VenueCommands;
 import io.holdfast.cli.bench.BenchCommand;
+import io.holdfast.cli.chaos.ChaosCommand;
 import io.holdfast.cli.demo.DemoCommand;
 import io.holdfast.cli.load.CheckCommand;
 import io.holdfast.cli.load.LoadCommand;
@@ -46,6 +47,7 @@ public final class HoldfastCommand {
             LoadCommand.class,
             CheckCommand.class,
             BenchCommand.class,
+            ChaosCommand.class,
             SessionsCommand.class,
             InstrumentsCommand.class,
             ApplyConfigCommand.class,

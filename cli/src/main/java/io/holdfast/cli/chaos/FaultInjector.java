@@ -1,0 +1,171 @@
+package io.holdfast.cli.chaos;
+
+import io.holdfast.cli.CommandException;
+import io.holdfast.cli.Polling;
+import io.holdfast.cli.local.Signal;
+import io.holdfast.cli.operator.ClusterStatus;
+import io.holdfast.cli.operator.OperatorClient;
+import io.holdfast.cli.operator.Requests;
+import io.holdfast.cli.testbed.ActiveLoad;
+import io.holdfast.cli.testbed.TemporaryCluster;
+import io.holdfast.platform.NodeId;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SplittableRandom;
+
+/**
+ * Injects, prints and marks each fault. After an episode it checks what the brokers' record cannot show: that no node
+ * exited by itself, that all recover unaided, and that no session was lost unless a gateway failed.
+ */
+final class FaultInjector {
+    private static final Duration SETTLE_TIME = Duration.ofMillis(500);
+    private static final Duration RECOVERY_TIMEOUT = Duration.ofMinutes(1);
+
+    /** A paused gateway resumes first, but a busy machine delays that signal. */
+    private static final Duration RESUME_DELAY = Duration.ofMillis(200);
+
+    private final TemporaryCluster cluster;
+    private final OperatorClient client;
+    private final ActiveLoad load;
+    private final RelayNetwork network;
+    private final DiskFaults disks;
+    private final boolean losesGatewayDisks;
+    private final Map<NodeId, Outage> outages = new HashMap<>();
+    private final long startNs = System.nanoTime();
+    private long initialSessionLossCount;
+    private boolean hasGatewayFailed;
+
+    FaultInjector(
+            TemporaryCluster cluster,
+            ActiveLoad load,
+            RelayNetwork network,
+            DiskFaults disks,
+            boolean losesGatewayDisks) {
+        this.cluster = cluster;
+        this.client = cluster.getNodes().getClient();
+        this.load = load;
+        this.network = network;
+        this.disks = disks;
+        this.losesGatewayDisks = losesGatewayDisks;
+    }
+
+    TemporaryCluster getCluster() {
+        return cluster;
+    }
+
+    Duration getElapsedTime() {
+        return Duration.ofNanos(System.nanoTime() - startNs);
+    }
+
+    NodeId findLeader() {
+        return client.findLeader();
+    }
+
+    void beginEpisode(String name) {
+        initialSessionLossCount = load.getSessionLossCount();
+        hasGatewayFailed = false;
+        network.routeLinks();
+        Polling.sleepFor(SETTLE_TIME);
+        printEvent("episode " + name + ", leader " + findLeader());
+    }
+
+    void endEpisode() {
+        ClusterStatus status = Polling.pollUntil(this::getStatus, ClusterStatus::isEveryNodeServing, RECOVERY_TIMEOUT);
+        if (!status.isEveryNodeServing()) {
+            throw new CommandException("no recovery within " + RECOVERY_TIMEOUT.toSeconds() + " s: "
+                    + (status.findLeader().isEmpty() ? "there is no leader, " : "") + status.describeProblems());
+        }
+        cluster.listMatchers().forEach(cluster::waitUntilCaughtUp);
+        load.waitUntilSynchronized();
+        Polling.sleepFor(SETTLE_TIME);
+        long lossCount = load.getSessionLossCount() - initialSessionLossCount;
+        printEvent("  recovered in term " + status.getTerm() + ", " + lossCount + " connections lost");
+        if (lossCount > 0 && !hasGatewayFailed) {
+            throw new CommandException(lossCount + " connections were lost although no gateway failed");
+        }
+    }
+
+    /** Does not wait for an exit, so that the next fault can follow within an election. */
+    void stopNode(NodeId node, Outage outage, Duration duration) {
+        ProcessHandle process = cluster.getProcess(node);
+        boolean isGateway = node.kind() == NodeId.Kind.GATEWAY;
+        hasGatewayFailed |= isGateway && outage != Outage.ISOLATION;
+        outages.put(node, outage);
+        markFault(
+                outage + " " + node,
+                isGateway && outage == Outage.SIGSTOP ? duration.plus(RESUME_DELAY) : Duration.ZERO);
+        switch (outage) {
+            case SIGKILL -> Signal.KILL.sendTo(process);
+            case SIGTERM -> Signal.TERM.sendTo(process);
+            case SIGSTOP -> Signal.STOP.sendTo(process);
+            case ISOLATION -> {
+                List<NodeId> nodes = cluster.getNodes().getConfig().listNodes();
+                network.blockTraffic(List.of(node), nodes);
+                network.blockTraffic(nodes, List.of(node));
+            }
+        }
+    }
+
+    /** Resumes or restarts {@code node}. Only a restart can find another {@code disk}. */
+    void restoreNode(NodeId node, DiskFaults.Kind disk, long seed) {
+        Outage outage = Objects.requireNonNull(outages.remove(node));
+        if (outage == Outage.SIGSTOP) {
+            cluster.getNodes().resumeNode(node);
+            printEvent("  SIGCONT " + node);
+        } else if (outage.endsProcess()) {
+            cluster.getNodes().stopNode(node);
+            boolean mayLoseDisk = node.kind() == NodeId.Kind.MATCHER || losesGatewayDisks;
+            String description =
+                    disks.applyFault(node, mayLoseDisk ? disk : DiskFaults.Kind.CURRENT, new SplittableRandom(seed));
+            printEvent("  start " + node + " on " + description);
+            cluster.startNode(node);
+        }
+    }
+
+    void blockTraffic(List<NodeId> senders, List<NodeId> receivers) {
+        markFault("block " + senders + " to " + receivers, Duration.ZERO);
+        network.blockTraffic(senders, receivers);
+    }
+
+    void healNetwork(boolean resetsConnections) {
+        if (network.hasBlockedTraffic()) {
+            printEvent("  heal the network, " + (resetsConnections ? "dropping" : "delivering") + " the delayed bytes");
+            network.healNetwork(resetsConnections);
+        }
+    }
+
+    /** Another election can defeat the transfer, which costs time but is no error. */
+    void transferLeadership(NodeId target) {
+        markFault("transfer leadership to " + target, Duration.ZERO);
+        try {
+            client.transferLeadership(target);
+        } catch (CommandException e) {
+            printEvent("  " + e.getMessage());
+        }
+    }
+
+    void takeSnapshots() {
+        markFault("snapshot on every matcher", Duration.ZERO);
+        cluster.listMatchers()
+                .forEach(matcher -> client.sendCommand(matcher, Requests.createTakeSnapshot(), "the snapshot"));
+    }
+
+    /** Throws if a node has exited. */
+    private ClusterStatus getStatus() {
+        cluster.getNodes().getConfig().listNodes().forEach(cluster::getProcess);
+        return cluster.getNodes().getStatus();
+    }
+
+    private void markFault(String description, Duration gatewayOutage) {
+        printEvent("  " + description);
+        load.getRun().markFault(description, gatewayOutage);
+    }
+
+    private void printEvent(String text) {
+        System.out.printf(Locale.ROOT, "%8.3f s  %s%n", getElapsedTime().toMillis() / 1e3, text);
+    }
+}
