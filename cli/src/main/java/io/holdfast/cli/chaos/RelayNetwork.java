@@ -24,7 +24,10 @@ final class RelayNetwork implements AutoCloseable {
             for (NodeId matcher : cluster.listMatchers()) {
                 // A gateway dials every matcher, and a matcher those with a lower index.
                 if (dialer.kind() == NodeId.Kind.GATEWAY || dialer.index() > matcher.index()) {
-                    links.add(new RelayedLink(dialer, matcher, new Relay(config.matchers().get(matcher.index()).getAddress())));
+                    links.add(new RelayedLink(
+                            dialer,
+                            matcher,
+                            new Relay(config.matchers().get(matcher.index()).getAddress())));
                 }
             }
         }

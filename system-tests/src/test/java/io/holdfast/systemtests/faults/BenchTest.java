@@ -1,0 +1,36 @@
+package io.holdfast.systemtests.faults;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class BenchTest {
+    /** A busy machine may keep the generator from offering its load, which invalidates a figure but breaks no promise. */
+    @Test
+    void reportsCheckedFiguresAndRemovesItsCluster(@TempDir Path directory, @TempDir Path outputDirectory)
+            throws Exception {
+        CommandRun run = CommandRun.runOnSmallVenue(
+                "bench steady failover mass-operations --share-cluster --duration 1 --warm-up 1 --faults 2 --mass-orders 1000",
+                directory,
+                "--output",
+                outputDirectory.toString());
+
+        assertThat(run.output().lines())
+                .contains("steady.violations 0", "failover.violations 0", "mass-operations.violations 0")
+                .noneMatch(line -> line.contains(".invalid ") && !line.contains("the load was not offered"));
+        assertThat(run.output())
+                .contains(
+                        "steady.p99_ms ",
+                        "failover.fault_1.kill_ms ",
+                        "failover.fault_2.pause_ms ",
+                        "failover.kill.election_detection_ms ",
+                        "failover.kill.gateway_settled_ms ",
+                        "mass-operations.close_day.duration_s ");
+        assertThat(run.exitCode()).isEqualTo(run.output().contains(".invalid ") ? 1 : 0);
+        assertThat(outputDirectory.resolve("failover.svg")).content().contains("<polyline");
+        assertThat(outputDirectory.resolve("failover/matcher-0.log")).isNotEmptyFile();
+        assertThat(directory).isEmptyDirectory();
+    }
+}
