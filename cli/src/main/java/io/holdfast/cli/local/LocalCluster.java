@@ -36,7 +36,8 @@ public final class LocalCluster implements AutoCloseable {
     private static final String FORMAT_MARKER_FILE = "local.formatted";
     private static final String LOCK_FILE = "local.lock";
     private static final Duration STOP_TIMEOUT = Duration.ofSeconds(10);
-    private static final Duration CATCH_UP_TIMEOUT = Duration.ofSeconds(20);
+    /** Counts from the start of the wait, so that a follower's long replay does not hide that the cluster serves. */
+    private static final Duration CATCH_UP_TIMEOUT = Duration.ofSeconds(10);
 
     private final Path directory;
     private final ClusterFile clusterFile;
@@ -112,10 +113,14 @@ public final class LocalCluster implements AutoCloseable {
      * lose its leader right away. Fails early if nodes that it needs have exited.
      */
     public ClusterStatus waitUntilReady(Duration timeout) {
+        long startNs = System.nanoTime();
         Supplier<ClusterStatus> source = () -> checkProcesses(getStatus());
         ClusterStatus status = Polling.pollUntil(source, ClusterStatus::canAcceptOrders, timeout);
         if (status.canAcceptOrders()) {
-            Polling.pollUntil(source, sample -> !hasStartingNode(sample), CATCH_UP_TIMEOUT);
+            Polling.pollUntil(
+                    source,
+                    sample -> !hasStartingNode(sample),
+                    CATCH_UP_TIMEOUT.minusNanos(System.nanoTime() - startNs));
             status = Polling.pollUntil(source, ClusterStatus::canAcceptOrders, timeout);
         }
         if (!status.canAcceptOrders()) {

@@ -101,10 +101,11 @@ public final class SnapshotManager {
 
     private boolean isSnapshotDue() {
         long snapshotIndex = log.getSnapshot().index();
+        // Without any snapshot, every member would replay the whole log after a restart.
+        long dueBytes = snapshotIndex == 0 ? thresholdBytes / 2 : thresholdBytes;
         return applier.isBetweenEntries()
                 && applier.getAppliedIndex() > snapshotIndex
-                && (isSnapshotRequested
-                        || log.getBytesBetween(snapshotIndex, applier.getAppliedIndex()) >= thresholdBytes);
+                && (isSnapshotRequested || log.getBytesBetween(snapshotIndex, applier.getAppliedIndex()) >= dueBytes);
     }
 
     private void startSnapshot() {

@@ -46,6 +46,18 @@ class CatchUpTest {
     }
 
     @Test
+    void takesFirstSnapshotSoonerThanLaterOnes() {
+        SimulatedCluster single = new SimulatedCluster(1, 1);
+        single.getNode(0).start();
+        single.setLoadIntervalNs(MS);
+        single.waitUntil("it has a snapshot", () -> single.getLog(0).getSnapshotIndex() > 0);
+        long firstIndex = single.getLog(0).getSnapshotIndex();
+        single.waitUntil("it has another", () -> single.getLog(0).getSnapshotIndex() > firstIndex);
+
+        assertThat(single.getLog(0).getSnapshotIndex() - firstIndex).isGreaterThan(firstIndex * 3 / 2);
+    }
+
+    @Test
     void boundsDiskUseWhileFollowerIsStuck() {
         node.getDisk().setExtraLatencyNs(60_000 * MS);
         long index = cluster.history.getLastIndex();
