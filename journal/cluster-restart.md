@@ -24,5 +24,7 @@ So reading the log twice is not what matters; the length of the replay is.
 | The replay waited for one 128 KiB read after another. | It reads 1 MiB at a time. | A whole-day replay took 21 s instead of 24 to 26 s, in one run each. |
 | `local up` waited for the slowest follower. | It waits at most 10 s in all once orders can be accepted. | |
 
+With all changes, at a load average of 67 from other work, `local up` returned after 11.6 s, with one handover.
+
 A lower threshold would bound the replay further, but all members may share one disk with the log's fsync. An operator
 who needs a faster restart can lower `snapshot_threshold_mib`.
