@@ -9,12 +9,18 @@ import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.regex.Pattern;
 
 /** The format of instruments.csv. */
 public final class InstrumentsFile {
     private static final BigDecimal PRICE_SCALE = BigDecimal.valueOf(Messages.PRICE_SCALE);
     private static final int MAX_PRICE_TEXT_LENGTH = 40;
     private static final String PRICE_EXPECTATION = "a positive number with a decimal point and at most 8 decimals";
+
+    /** TOTAL can be a real symbol, so a spreadsheet's total row is recognized by its label and its sum together. */
+    private static final Pattern TOTAL_LABEL = Pattern.compile("(?i)(grand |sub)?(totals?|sum):?");
+
     private static final CsvFormat FORMAT = new CsvFormat(
             List.of("symbol", "tick_size", "lot_size"),
             List.of("min_price", "max_price", "max_quantity", "halted"),
@@ -23,7 +29,18 @@ public final class InstrumentsFile {
     private InstrumentsFile() {}
 
     public static List<InstrumentDefinition> readInstruments(Path file) {
-        return FORMAT.readRows(file, InstrumentsFile::parseInstrument);
+        AtomicLong tickSizeSum = new AtomicLong();
+        return FORMAT.readRows(file, row -> {
+            InstrumentDefinition instrument = parseInstrument(row);
+            if (tickSizeSum.getAndAdd(instrument.tickSize()) == instrument.tickSize()
+                    && TOTAL_LABEL.matcher(instrument.symbol()).matches()) {
+                throw row.createError(
+                        "symbol",
+                        "the row " + Fields.quoteText(instrument.symbol()) + " holds the sum of tick_size above it; "
+                                + "delete it, or make it the first row if it is an instrument");
+            }
+            return instrument;
+        });
     }
 
     public static void writeInstruments(Path file, List<InstrumentDefinition> instruments) {

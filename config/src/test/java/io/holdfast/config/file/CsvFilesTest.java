@@ -62,6 +62,7 @@ class CsvFilesTest {
                 Arguments.of(HEADER + "A,1,1\nB,1,1.000", ":3: lot_size is '1.000'"),
                 Arguments.of(HEADER + "A,0.000000001,1\n", ":2: tick_size is '0.000000001'"),
                 Arguments.of(HEADER + "A,1E999999999,1\n", ":2: tick_size is '1E999999999'"),
+                Arguments.of(HEADER + "TOTAL,1,1\nB,2,1\nTotal,3,2\n", ":4: the row 'Total' holds the sum"),
                 Arguments.of(HEADER + "A,-1,1\n", ":2: tick_size is '-1'"),
                 Arguments.of(HEADER + "A\u0001B,1,1\n", ":2: symbol is 'A?B'"),
                 Arguments.of(HEADER + "A,1,1\n\"B,1,1\nC,1,1\n", ":3: invalid CSV"));
