@@ -15,7 +15,6 @@ import io.holdfast.gateway.session.SessionDirectory;
 import io.holdfast.gateway.session.SessionScheduler;
 import io.holdfast.platform.Agent;
 import io.holdfast.platform.DataDirectory;
-import io.holdfast.platform.Disk;
 import io.holdfast.platform.Environment;
 import io.holdfast.platform.Network;
 import io.holdfast.platform.NodeId;
@@ -85,11 +84,6 @@ public final class GatewayNode implements Agent {
                     config.matchers().get(matcherIndex).getAddress(),
                     client);
         }
-    }
-
-    /** Prepares the data directory of a gateway of a brand-new cluster. */
-    public static void formatDisk(ClusterConfig config, int index, Disk disk) {
-        DataDirectory.format(disk, config.clusterId(), NodeId.ofGateway(index));
     }
 
     public Metrics getMetrics() {

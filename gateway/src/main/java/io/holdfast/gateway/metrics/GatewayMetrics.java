@@ -7,6 +7,7 @@ import io.holdfast.protocol.sbe.NodeStatusEncoder;
 import java.util.EnumMap;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import org.HdrHistogram.Histogram;
 
 /** What a gateway exports, and the recent figures that {@code holdfast status} shows. */
@@ -48,6 +49,10 @@ public final class GatewayMetrics {
 
     public GatewayMetrics(Clock clock) {
         this.clock = clock;
+        // A series that appears with its first event would hide that event from rate() and increase().
+        for (DisconnectReason reason : DisconnectReason.values()) {
+            disconnects.put(reason, addDisconnectCounter(reason));
+        }
     }
 
     public void recordResponse(long latencyNs) {
@@ -64,7 +69,7 @@ public final class GatewayMetrics {
     }
 
     public void recordDisconnect(DisconnectReason reason) {
-        disconnects.computeIfAbsent(reason, this::addDisconnectCounter).increment();
+        Objects.requireNonNull(disconnects.get(reason)).increment();
     }
 
     /** Closes the latency window once a second. */
