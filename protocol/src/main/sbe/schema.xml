@@ -270,6 +270,8 @@
   <sbe:message name="DefineVenue" id="26">
     <field name="sequenceLease" id="1" type="int64"
            description="How many local messages an owner may send without a commit"/>
+    <field name="scheduleFingerprint" id="2" type="int64"
+           description="Identifies the daily close, 0 for none. A change voids the scheduled closes before it"/>
   </sbe:message>
 
   <!-- Ends the trading day. A scheduled close at or before the last one changes nothing. -->
@@ -611,6 +613,14 @@
   <sbe:message name="DrainGateway" id="112">
     <field name="commandId" id="1" type="int64"/>
     <field name="draining" id="2" type="Flag"/>
+  </sbe:message>
+
+  <!-- Lists the resendable messages of a session's current numbering, as ResendItems. -->
+  <sbe:message name="ListNumberedMessages" id="113">
+    <field name="commandId" id="1" type="int64"/>
+    <field name="cursor" id="2" type="int64"
+           description="The first MsgSeqNum, or 0 for the oldest stored"/>
+    <field name="sessionId" id="3" type="int32"/>
   </sbe:message>
 
   <!-- ===== Matcher to matcher, beside the messages of the replicated log. ===== -->

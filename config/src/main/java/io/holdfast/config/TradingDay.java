@@ -15,6 +15,11 @@ public record TradingDay(LocalTime closeTime, ZoneId timeZone) {
         return closeNs > epochNs ? closeNs : getCloseNs(date.plusDays(1));
     }
 
+    /** Identifies this schedule in the log. It is never 0, which stands for no schedule. */
+    public long getFingerprint() {
+        return (long) timeZone.getId().hashCode() << Integer.SIZE | (closeTime.toSecondOfDay() + 1);
+    }
+
     private long getCloseNs(LocalDate date) {
         return ChronoUnit.NANOS.between(
                 Instant.EPOCH, date.atTime(closeTime).atZone(timeZone).toInstant());

@@ -149,8 +149,10 @@ final class CommandApplier {
         if (command.sequenceLease() < 1 || command.sequenceLease() > MAX_SEQUENCE_LEASE) {
             return CommandOutcome.INVALID;
         }
-        if (state.venue.getSequenceLease() == 0) {
-            // The first trading day starts now, so no earlier scheduled close is due.
+        if (state.venue.getSequenceLease() == 0
+                || state.venue.getScheduleFingerprint() != command.scheduleFingerprint()) {
+            // The first trading day or a new schedule starts now, so no earlier scheduled close is due.
+            state.venue.setScheduleFingerprint(command.scheduleFingerprint());
             state.venue.recordDayClose(timestampNs);
         }
         state.venue.raiseSequenceLease(command.sequenceLease());

@@ -109,6 +109,10 @@ public final class Engine implements Agent {
         return getState().sessions.findConnectedClientId(sessionId);
     }
 
+    public boolean isLogoutRequired(int sessionId) {
+        return getSessionEpoch(sessionId) > 0 && getState().sessions.isLogoutRequired(sessionId);
+    }
+
     public long getDirectoryVersion() {
         return getState().directory.getDirectoryVersion();
     }
@@ -204,7 +208,11 @@ public final class Engine implements Agent {
         return getState().venue.getSequenceLease();
     }
 
-    /** Returns the start of the trading day: the last close, or else the first DefineVenue. */
+    public long getScheduleFingerprint() {
+        return getState().venue.getScheduleFingerprint();
+    }
+
+    /** Returns the time of the last close, or of the first DefineVenue or a change of schedule if that is later. */
     public long getLastDayCloseTimeNs() {
         return getState().venue.getLastDayCloseTimeNs();
     }

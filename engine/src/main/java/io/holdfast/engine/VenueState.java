@@ -16,7 +16,8 @@ final class VenueState {
     private static final int APPLIED_INDEX = 4;
     private static final int SEQUENCE_LEASE = 5;
     private static final int LAST_DAY_CLOSE_TIME_NS = 6;
-    private static final int COLUMN_COUNT = 7;
+    private static final int SCHEDULE_FINGERPRINT = 7;
+    private static final int COLUMN_COUNT = 8;
 
     private static final int HISTORY_LOG_INDEX = 0;
     private static final int HISTORY_CHECKSUM = 1;
@@ -83,6 +84,14 @@ final class VenueState {
     /** The lease never shrinks, because an owner may still hold the one that it had at its Logon. */
     void raiseSequenceLease(long sequenceLease) {
         values.raiseValue(0, SEQUENCE_LEASE, sequenceLease);
+    }
+
+    long getScheduleFingerprint() {
+        return values.getValue(0, SCHEDULE_FINGERPRINT);
+    }
+
+    void setScheduleFingerprint(long fingerprint) {
+        values.setValue(0, SCHEDULE_FINGERPRINT, fingerprint);
     }
 
     long getLastDayCloseTimeNs() {

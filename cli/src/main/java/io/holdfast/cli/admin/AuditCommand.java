@@ -2,6 +2,7 @@ package io.holdfast.cli.admin;
 
 import io.holdfast.cli.CommandException;
 import io.holdfast.cli.operator.OperatorClient;
+import io.holdfast.cli.operator.SessionHistory;
 import io.holdfast.cli.operator.SessionInfo;
 import io.holdfast.config.file.ClusterFile;
 import java.util.HashSet;
@@ -14,7 +15,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code holdfast audit}. It streams, so a session's whole day takes constant memory. */
-@Command(name = "audit", description = "Print the day's reports of a session or of one order, as FIX or JSON lines.")
+@Command(name = "audit", description = "Print the day's messages of a session or of one order, as FIX or JSON lines.")
 public final class AuditCommand extends AdminCommand {
     @Parameters(paramLabel = "SESSION", description = "The broker's SenderCompID.")
     private String senderCompId = "";
@@ -28,10 +29,11 @@ public final class AuditCommand extends AdminCommand {
     @Override
     void runCommand(ClusterFile file, OperatorClient client) {
         SessionInfo session = client.findSession(senderCompId);
-        Predicate<AuditRecord> filter = createFilter(client, session);
+        SessionHistory history = client.openHistory(session.sessionId());
+        Predicate<AuditRecord> filter = createFilter(history, session);
         AtomicBoolean isFound = new AtomicBoolean();
-        client.readReports(session.sessionId(), (report, reportIndex) -> {
-            AuditRecord record = new AuditRecord(session.definition(), reportIndex, report);
+        history.readMessages(message -> {
+            AuditRecord record = new AuditRecord(session.definition(), message);
             if (filter.test(record)) {
                 isFound.set(true);
                 output.printResult(record.formatFix(), record.toRow());
@@ -43,15 +45,15 @@ public final class AuditCommand extends AdminCommand {
     }
 
     /** A replace changes the ClOrdID, so a first pass finds the OrderID that ties the whole chain together. */
-    private Predicate<AuditRecord> createFilter(OperatorClient client, SessionInfo session) {
+    private Predicate<AuditRecord> createFilter(SessionHistory history, SessionInfo session) {
         Predicate<AuditRecord> hasOrderId = record -> orderId == null || record.getOrderId() == orderId;
         String chainClOrdId = clOrdId;
         if (chainClOrdId == null) {
             return hasOrderId;
         }
         Set<Long> orderIds = new HashSet<>();
-        client.readReports(session.sessionId(), (report, reportIndex) -> {
-            AuditRecord record = new AuditRecord(session.definition(), reportIndex, report);
+        history.readMessages(message -> {
+            AuditRecord record = new AuditRecord(session.definition(), message);
             if (record.hasClOrdId(chainClOrdId) && record.getOrderId() != 0) {
                 orderIds.add(record.getOrderId());
             }

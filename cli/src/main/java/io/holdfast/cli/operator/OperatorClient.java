@@ -12,22 +12,21 @@ import io.holdfast.protocol.sbe.CommandOutcome;
 import io.holdfast.protocol.sbe.CommandResultDecoder;
 import io.holdfast.protocol.sbe.MessageHeaderDecoder;
 import io.holdfast.protocol.sbe.NodeState;
-import io.holdfast.protocol.sbe.ReportDeliveryDecoder;
 import io.holdfast.protocol.sbe.ResultPageDecoder;
 import java.nio.ByteOrder;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import java.util.function.Consumer;
 import java.util.function.LongFunction;
-import java.util.function.ObjLongConsumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
@@ -47,6 +46,8 @@ public final class OperatorClient implements AutoCloseable {
     private final ClusterConfig config;
     private final EventLoop loop = new EventLoop(EventLoop.Options.BLOCKING);
     private final OperatorLinks links;
+
+    private record Page(List<DirectBuffer> items, long nextCursor) {}
 
     public OperatorClient(ClusterConfig config) {
         this.config = config;
@@ -115,9 +116,9 @@ public final class OperatorClient implements AutoCloseable {
     }
 
     public List<SessionInfo> listSessions() {
-        List<SessionInfo> sessions = new ArrayList<>();
-        readItems(findLeader(), Requests::createListSessions, item -> sessions.add(SessionInfo.decodeMessage(item)));
-        return sessions;
+        return streamItems(findLeader(), Requests::createListSessions)
+                .map(SessionInfo::decodeMessage)
+                .toList();
     }
 
     public SessionInfo findSession(String senderCompId) {
@@ -129,27 +130,23 @@ public final class OperatorClient implements AutoCloseable {
     }
 
     public List<InstrumentDefinition> listInstruments() {
-        List<InstrumentDefinition> instruments = new ArrayList<>();
-        readItems(
-                findLeader(),
-                Requests::createListInstruments,
-                item -> instruments.add(InstrumentDefinition.decodeMessage(item, 0)));
-        return instruments;
+        return streamItems(findLeader(), Requests::createListInstruments)
+                .map(item -> InstrumentDefinition.decodeMessage(item, 0))
+                .toList();
     }
 
-    /** Streams the stored Reports of a session, each with its report index, from a follower if there is one. */
-    public void readReports(int sessionId, ObjLongConsumer<DirectBuffer> consumer) {
+    /** Returns the stored messages of a session, which are read from a follower if there is one. */
+    public SessionHistory openHistory(int sessionId) {
         NodeId replica = queryMatchers().nodes().stream()
                 .filter(node -> node.state() == NodeState.FOLLOWER)
                 .max(Comparator.comparingLong(NodeStatus::appliedIndex))
                 .map(NodeStatus::node)
                 .orElseGet(this::findLeader);
-        ReportDeliveryDecoder delivery = new ReportDeliveryDecoder();
-        DirectBuffer report = new UnsafeBuffer();
-        readItems(replica, cursor -> Requests.createListReports(sessionId, cursor), item -> {
-            delivery.wrapAndApplyHeader(item, 0, new MessageHeaderDecoder()).wrapReport(report);
-            consumer.accept(report, delivery.reportIndex());
-        });
+        return new SessionHistory(
+                () -> streamItems(replica, cursor -> Requests.createListReports(sessionId, cursor))
+                        .map(StoredMessage::decodeReportDelivery),
+                () -> streamItems(replica, cursor -> Requests.createListNumberedMessages(sessionId, cursor))
+                        .map(StoredMessage::decodeResendItem));
     }
 
     /** Throws, with the exit code for {@code outcome}, unless it is OK. */
@@ -196,25 +193,32 @@ public final class OperatorClient implements AutoCloseable {
         return new ClusterStatus(replies.stream().map(CompletableFuture::join).toList());
     }
 
-    private void readItems(NodeId node, LongFunction<NodeRequest> pageRequest, Consumer<DirectBuffer> consumer) {
-        ResultPageDecoder page = new ResultPageDecoder();
-        DirectBuffer items = new UnsafeBuffer();
-        long cursor = 0;
-        do {
-            DirectBuffer reply = awaitReply(node, sendRequest(node, pageRequest.apply(cursor)));
-            if (Messages.getTemplateId(reply, 0) != ResultPageDecoder.TEMPLATE_ID) {
-                throw new CommandException(
-                        CommandException.UNAVAILABLE, node + " cannot serve the listing: " + readOutcome(reply));
-            }
-            page.wrapAndApplyHeader(reply, 0, new MessageHeaderDecoder()).wrapItems(items);
-            int offset = 0;
-            while (offset < items.capacity()) {
-                int length = items.getInt(offset, ByteOrder.LITTLE_ENDIAN);
-                consumer.accept(new UnsafeBuffer(items, offset + Messages.LENGTH_PREFIX_SIZE, length));
-                offset += Messages.LENGTH_PREFIX_SIZE + length;
-            }
-            cursor = page.nextCursor();
-        } while (cursor != 0);
+    /** Requests each page when the stream reaches it. */
+    private Stream<DirectBuffer> streamItems(NodeId node, LongFunction<NodeRequest> pageRequest) {
+        return Stream.iterate(
+                        readPage(node, pageRequest.apply(0)),
+                        Objects::nonNull,
+                        page -> page.nextCursor() == 0 ? null : readPage(node, pageRequest.apply(page.nextCursor())))
+                .flatMap(page -> page.items().stream());
+    }
+
+    private Page readPage(NodeId node, NodeRequest request) {
+        DirectBuffer reply = awaitReply(node, sendRequest(node, request));
+        if (Messages.getTemplateId(reply, 0) != ResultPageDecoder.TEMPLATE_ID) {
+            throw new CommandException(
+                    CommandException.UNAVAILABLE, node + " cannot serve the listing: " + readOutcome(reply));
+        }
+        ResultPageDecoder decoder = new ResultPageDecoder().wrapAndApplyHeader(reply, 0, new MessageHeaderDecoder());
+        DirectBuffer payload = new UnsafeBuffer();
+        decoder.wrapItems(payload);
+        List<DirectBuffer> items = new ArrayList<>();
+        int offset = 0;
+        while (offset < payload.capacity()) {
+            int length = payload.getInt(offset, ByteOrder.LITTLE_ENDIAN);
+            items.add(new UnsafeBuffer(payload, offset + Messages.LENGTH_PREFIX_SIZE, length));
+            offset += Messages.LENGTH_PREFIX_SIZE + length;
+        }
+        return new Page(items, decoder.nextCursor());
     }
 
     /** The ID is random, because it passes through the log, where the commands of all operators meet. */

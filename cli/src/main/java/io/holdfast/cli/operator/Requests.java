@@ -6,6 +6,7 @@ import io.holdfast.protocol.sbe.CloseDayEncoder;
 import io.holdfast.protocol.sbe.DrainGatewayEncoder;
 import io.holdfast.protocol.sbe.ForceRecoveryEncoder;
 import io.holdfast.protocol.sbe.ListInstrumentsEncoder;
+import io.holdfast.protocol.sbe.ListNumberedMessagesEncoder;
 import io.holdfast.protocol.sbe.ListReportsEncoder;
 import io.holdfast.protocol.sbe.ListSessionsEncoder;
 import io.holdfast.protocol.sbe.MessageHeaderEncoder;
@@ -126,6 +127,15 @@ public final class Requests {
 
     static NodeRequest createListReports(int sessionId, long cursor) {
         return commandId -> encodeMessage((buffer, header) -> new ListReportsEncoder()
+                .wrapAndApplyHeader(buffer, 0, header)
+                .commandId(commandId)
+                .cursor(cursor)
+                .sessionId(sessionId)
+                .limit());
+    }
+
+    static NodeRequest createListNumberedMessages(int sessionId, long cursor) {
+        return commandId -> encodeMessage((buffer, header) -> new ListNumberedMessagesEncoder()
                 .wrapAndApplyHeader(buffer, 0, header)
                 .commandId(commandId)
                 .cursor(cursor)

@@ -3,6 +3,7 @@ package io.holdfast.cli.admin;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.holdfast.cli.Output;
+import io.holdfast.cli.operator.StoredMessage;
 import io.holdfast.config.PasswordHash;
 import io.holdfast.config.SessionDefinition;
 import io.holdfast.protocol.sbe.MessageHeaderEncoder;
@@ -48,6 +49,6 @@ class AuditRecordTest {
                 .symbol("SYM")
                 .account("account");
         PasswordHash hash = PasswordHash.hashPassword("password", new Random(1));
-        return new AuditRecord(new SessionDefinition("S1", "VENUE", "F", hash), 9, buffer);
+        return new AuditRecord(new SessionDefinition("S1", "VENUE", "F", hash), new StoredMessage(9, 4, false, buffer));
     }
 }

@@ -126,7 +126,7 @@ public final class SessionTable {
         return streams.getLastReportIndex(sessionId) - rows.getValue(sessionId, NUMBERED_REPORT_INDEX);
     }
 
-    boolean isLogoutRequired(int sessionId) {
+    public boolean isLogoutRequired(int sessionId) {
         return isLoggedOn(sessionId) && (rows.getFlag(sessionId, IS_RESET_DUE) || rows.getFlag(sessionId, IS_FROZEN));
     }
 

@@ -41,6 +41,10 @@ final class Subscriptions {
         subscription.sessionEpoch = sessionEpoch;
         subscription.nextReportIndex = nextReportIndex;
         updateSubscription(subscription);
+        // The gateway may have had no link when the logout became due.
+        if (nextReportIndex != Subscription.ENDED && engine.isLogoutRequired(sessionId)) {
+            gateway.requestSessionState(sessionId);
+        }
     }
 
     /** Starts a live stream whose first report is the one being appended. */

@@ -10,7 +10,10 @@ import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Closes the trading day on schedule. Any number of closes that were missed during downtime become one. */
+/**
+ * Closes the trading day on schedule. Any number of closes that were missed during downtime become one. It waits until
+ * the log holds its schedule, so that a new schedule applies only to later closes.
+ */
 final class DayCloseScheduler implements LeaderTask {
     private static final Logger LOG = LoggerFactory.getLogger(DayCloseScheduler.class);
     private static final long CHECK_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(100);
@@ -44,7 +47,9 @@ final class DayCloseScheduler implements LeaderTask {
 
     @Override
     public void pollTask(long nowNs) {
-        if (nowNs < nextCheckNs || !engine.isVenueDefined() || writer.isCommandInFlight()) {
+        if (nowNs < nextCheckNs
+                || engine.getScheduleFingerprint() != tradingDay.getFingerprint()
+                || writer.isCommandInFlight()) {
             return;
         }
         nextCheckNs = nowNs + CHECK_INTERVAL_NS;

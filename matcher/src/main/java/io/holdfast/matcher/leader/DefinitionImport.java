@@ -1,13 +1,15 @@
 package io.holdfast.matcher.leader;
 
 import io.holdfast.config.ClusterConfig;
+import io.holdfast.config.TradingDay;
 import io.holdfast.engine.Engine;
 import io.holdfast.matcher.replica.Proposer;
 import io.holdfast.protocol.sbe.DefineVenueEncoder;
 
 /**
  * Imports the configured instruments and sessions into a new cluster, and then defines the venue. A new leader starts
- * again from the first row, and the engine skips the rows whose fingerprint it holds.
+ * again from the first row, and the engine skips the rows whose fingerprint it holds. A leader with another schedule
+ * or a larger lease defines the venue again.
  */
 final class DefinitionImport implements LeaderTask {
     /** One step runs in cold code on the leader and on every follower, so it is small. */
@@ -17,12 +19,15 @@ final class DefinitionImport implements LeaderTask {
     private final ClusterConfig config;
     private final Engine engine;
     private final CommandWriter writer;
+    private final long scheduleFingerprint;
     private int nextRowIndex;
 
     DefinitionImport(ClusterConfig config, Engine engine, Proposer proposer) {
         this.config = config;
         this.engine = engine;
         writer = new CommandWriter(proposer);
+        TradingDay tradingDay = config.matcherSettings().tradingDay();
+        scheduleFingerprint = tradingDay == null ? 0 : tradingDay.getFingerprint();
     }
 
     @Override
@@ -32,18 +37,24 @@ final class DefinitionImport implements LeaderTask {
 
     @Override
     public void pollTask(long nowNs) {
-        if (engine.isVenueDefined() || writer.isCommandInFlight()) {
+        if (isVenueCurrent() || writer.isCommandInFlight()) {
             return;
         }
         int rowCount = config.instruments().size() + config.sessions().size();
-        if (nextRowIndex < rowCount) {
+        if (!engine.isVenueDefined() && nextRowIndex < rowCount) {
             submitRows(Math.min(nextRowIndex + ROWS_PER_STEP, rowCount));
         } else {
             defineVenue
                     .wrapAndApplyHeader(writer.buffer, 0, writer.header)
-                    .sequenceLease(config.matcherSettings().sequenceLease());
+                    .sequenceLease(config.matcherSettings().sequenceLease())
+                    .scheduleFingerprint(scheduleFingerprint);
             writer.submitFixedCommand(DefineVenueEncoder.BLOCK_LENGTH);
         }
+    }
+
+    private boolean isVenueCurrent() {
+        return engine.getSequenceLease() >= config.matcherSettings().sequenceLease()
+                && engine.getScheduleFingerprint() == scheduleFingerprint;
     }
 
     private void submitRows(int endRowIndex) {

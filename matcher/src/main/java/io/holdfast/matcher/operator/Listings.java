@@ -7,9 +7,13 @@ import io.holdfast.matcher.replica.Replica;
 import io.holdfast.platform.link.Link;
 import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.CommandOutcome;
+import io.holdfast.protocol.sbe.FetchResendDecoder;
+import io.holdfast.protocol.sbe.FetchResendEncoder;
+import io.holdfast.protocol.sbe.FetchStatus;
 import io.holdfast.protocol.sbe.MessageHeaderDecoder;
 import io.holdfast.protocol.sbe.MessageHeaderEncoder;
 import io.holdfast.protocol.sbe.ReportDeliveryEncoder;
+import io.holdfast.protocol.sbe.ResendBatchDecoder;
 import io.holdfast.protocol.sbe.SessionDefinitionDecoder;
 import io.holdfast.protocol.sbe.SessionInfoEncoder;
 import java.util.function.IntUnaryOperator;
@@ -32,6 +36,9 @@ final class Listings {
     private final SessionDefinitionDecoder sessionDefinition = new SessionDefinitionDecoder();
     private final SessionInfoEncoder sessionInfo = new SessionInfoEncoder();
     private final ReportDeliveryEncoder reportDelivery = new ReportDeliveryEncoder();
+    private final FetchResendEncoder fetchEncoder = new FetchResendEncoder();
+    private final FetchResendDecoder fetchDecoder = new FetchResendDecoder();
+    private final ResendBatchDecoder resendBatch = new ResendBatchDecoder();
     private final Engine engine;
     private final Replica replica;
 
@@ -51,11 +58,7 @@ final class Listings {
 
     /** Returns false if the reports are on disk and every reader is busy. */
     boolean listReports(Link link, long commandId, int sessionId, long cursor) {
-        if (refuseRequest(link, commandId, cursor)) {
-            return true;
-        }
-        if (sessionId < 0 || sessionId >= engine.getSessionCount()) {
-            OperatorReplies.sendResult(link, commandId, CommandOutcome.NOT_FOUND);
+        if (refuseSessionRequest(link, commandId, sessionId, cursor)) {
             return true;
         }
         long firstIndex = Math.max(cursor, engine.getFirstReportIndex(sessionId));
@@ -68,6 +71,32 @@ final class Listings {
         }
         page.sendPage();
         return true;
+    }
+
+    /** Lists what a resend of the whole session would hold. Returns false if every reader is busy. */
+    boolean listNumberedMessages(Link link, long commandId, int sessionId, long cursor) {
+        if (refuseSessionRequest(link, commandId, sessionId, cursor)) {
+            return true;
+        }
+        fetchEncoder
+                .wrapAndApplyHeader(item, 0, headerEncoder)
+                .sessionId(sessionId)
+                .sessionEpoch(engine.getSessionEpoch(sessionId))
+                .fromSeqNum(Math.max(1, cursor))
+                .toSeqNum(Long.MAX_VALUE);
+        return engine.fetchResend(
+                fetchDecoder.wrapAndApplyHeader(item, 0, headerDecoder),
+                (buffer, offset, _) -> sendResendBatch(link, commandId, buffer, offset));
+    }
+
+    /** NOT_YET from a serving replica means that the cursor is past the last number. */
+    private void sendResendBatch(Link link, long commandId, DirectBuffer buffer, int offset) {
+        if (!refuseRequest(link, commandId, 0)) {
+            DirectBuffer items = new UnsafeBuffer();
+            resendBatch.wrapAndApplyHeader(buffer, offset, headerDecoder).wrapItems(items);
+            long nextCursor = resendBatch.status() == FetchStatus.OK ? resendBatch.nextSeqNum() : 0;
+            OperatorReplies.sendPage(link, commandId, nextCursor, items, items.capacity());
+        }
     }
 
     private void listDefinitions(Link link, long commandId, long cursor, int itemCount, IntUnaryOperator encodeItem) {
@@ -90,6 +119,17 @@ final class Listings {
         }
         OperatorReplies.sendResult(link, commandId, cursor < 0 ? CommandOutcome.INVALID : CommandOutcome.NOT_LEADER);
         return true;
+    }
+
+    private boolean refuseSessionRequest(Link link, long commandId, int sessionId, long cursor) {
+        if (refuseRequest(link, commandId, cursor)) {
+            return true;
+        }
+        boolean isUnknown = sessionId < 0 || sessionId >= engine.getSessionCount();
+        if (isUnknown) {
+            OperatorReplies.sendResult(link, commandId, CommandOutcome.NOT_FOUND);
+        }
+        return isUnknown;
     }
 
     private int encodeSessionInfo(int sessionId) {

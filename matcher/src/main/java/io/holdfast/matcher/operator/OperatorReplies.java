@@ -5,7 +5,9 @@ import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.CommandOutcome;
 import io.holdfast.protocol.sbe.CommandResultEncoder;
 import io.holdfast.protocol.sbe.MessageHeaderEncoder;
+import io.holdfast.protocol.sbe.ResultPageEncoder;
 import org.agrona.DirectBuffer;
+import org.agrona.ExpandableArrayBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /** Sends replies to operators. A link that cannot take one is closed, so a reply is never lost silently. */
@@ -19,6 +21,17 @@ final class OperatorReplies {
                 .commandId(commandId)
                 .outcome(outcome);
         sendReply(link, buffer, buffer.capacity());
+    }
+
+    static void sendPage(Link link, long commandId, long nextCursor, DirectBuffer items, int itemBytes) {
+        ExpandableArrayBuffer page = new ExpandableArrayBuffer();
+        int bodyLength = new ResultPageEncoder()
+                .wrapAndApplyHeader(page, 0, new MessageHeaderEncoder())
+                .commandId(commandId)
+                .nextCursor(nextCursor)
+                .putItems(items, 0, itemBytes)
+                .encodedLength();
+        sendReply(link, page, Messages.HEADER_LENGTH + bodyLength);
     }
 
     static void sendReply(Link link, DirectBuffer buffer, int length) {

@@ -11,6 +11,7 @@ import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.CommandOutcome;
 import io.holdfast.protocol.sbe.ForceRecoveryDecoder;
 import io.holdfast.protocol.sbe.ListInstrumentsDecoder;
+import io.holdfast.protocol.sbe.ListNumberedMessagesDecoder;
 import io.holdfast.protocol.sbe.ListReportsDecoder;
 import io.holdfast.protocol.sbe.ListSessionsDecoder;
 import io.holdfast.protocol.sbe.MessageHeaderDecoder;
@@ -47,7 +48,8 @@ public final class OperatorService implements LinkHandler {
                     SetMatcherAddressDecoder.ipAddressHeaderLength())
             .allowMessage(ListSessionsDecoder.TEMPLATE_ID, ListSessionsDecoder.BLOCK_LENGTH)
             .allowMessage(ListInstrumentsDecoder.TEMPLATE_ID, ListInstrumentsDecoder.BLOCK_LENGTH)
-            .allowMessage(ListReportsDecoder.TEMPLATE_ID, ListReportsDecoder.BLOCK_LENGTH);
+            .allowMessage(ListReportsDecoder.TEMPLATE_ID, ListReportsDecoder.BLOCK_LENGTH)
+            .allowMessage(ListNumberedMessagesDecoder.TEMPLATE_ID, ListNumberedMessagesDecoder.BLOCK_LENGTH);
     private final MessageHeaderDecoder header = new MessageHeaderDecoder();
     private final UnsafeBuffer statusBuffer =
             new UnsafeBuffer(new byte[Messages.HEADER_LENGTH + NodeStatusEncoder.BLOCK_LENGTH]);
@@ -63,6 +65,7 @@ public final class OperatorService implements LinkHandler {
     private final ListSessionsDecoder listSessions = new ListSessionsDecoder();
     private final ListInstrumentsDecoder listInstruments = new ListInstrumentsDecoder();
     private final ListReportsDecoder listReports = new ListReportsDecoder();
+    private final ListNumberedMessagesDecoder listNumbered = new ListNumberedMessagesDecoder();
 
     private final Engine engine;
     private final Replica replica;
@@ -116,6 +119,11 @@ public final class OperatorService implements LinkHandler {
                 listReports.wrapAndApplyHeader(buffer, offset, header);
                 return listings.listReports(
                         link, listReports.commandId(), listReports.sessionId(), listReports.cursor());
+            }
+            case ListNumberedMessagesDecoder.TEMPLATE_ID -> {
+                listNumbered.wrapAndApplyHeader(buffer, offset, header);
+                return listings.listNumberedMessages(
+                        link, listNumbered.commandId(), listNumbered.sessionId(), listNumbered.cursor());
             }
             default -> controlNode(link, templateId, buffer, offset);
         }

@@ -2,8 +2,6 @@ package io.holdfast.matcher.operator;
 
 import io.holdfast.platform.link.Link;
 import io.holdfast.protocol.Messages;
-import io.holdfast.protocol.sbe.MessageHeaderEncoder;
-import io.holdfast.protocol.sbe.ResultPageEncoder;
 import java.nio.ByteOrder;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
@@ -35,13 +33,6 @@ final class ResultPageBuilder {
 
     /** Sends the page. {@code nextCursor} is the first item not in it, and {@code endCursor} is one past the last item. */
     void sendPage(long nextCursor, long endCursor) {
-        ExpandableArrayBuffer page = new ExpandableArrayBuffer();
-        int bodyLength = new ResultPageEncoder()
-                .wrapAndApplyHeader(page, 0, new MessageHeaderEncoder())
-                .commandId(commandId)
-                .nextCursor(nextCursor < endCursor ? nextCursor : 0)
-                .putItems(items, 0, itemBytes)
-                .encodedLength();
-        OperatorReplies.sendReply(link, page, Messages.HEADER_LENGTH + bodyLength);
+        OperatorReplies.sendPage(link, commandId, nextCursor < endCursor ? nextCursor : 0, items, itemBytes);
     }
 }

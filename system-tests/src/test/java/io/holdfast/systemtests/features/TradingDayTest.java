@@ -104,7 +104,7 @@ class TradingDayTest {
             broker.expectResponse(formatBuy("DAY", "SYM0000", 10, "5"), "150=0");
             scheduled.getNodes().killNode(NodeId.ofMatcher(0));
             LocalTime closeTime =
-                    LocalTime.now(ZoneOffset.ofHours(9)).plusSeconds(4).truncatedTo(ChronoUnit.SECONDS);
+                    LocalTime.now(ZoneOffset.ofHours(9)).plusSeconds(15).truncatedTo(ChronoUnit.SECONDS);
             Path configPath = scheduled.getNodes().getClusterFile().path();
             Files.writeString(configPath, Files.readString(configPath) + """
                     [trading_day]

@@ -1,0 +1,34 @@
+package io.holdfast.cli.operator;
+
+import io.holdfast.protocol.sbe.Flag;
+import io.holdfast.protocol.sbe.MessageHeaderDecoder;
+import io.holdfast.protocol.sbe.ReportDeliveryDecoder;
+import io.holdfast.protocol.sbe.ResendItemDecoder;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/**
+ * A Report, PendingNotice or BusinessReject of one session.
+ *
+ * @param seqNum its MsgSeqNum, or 0 if the session's current numbering does not include it
+ * @param reportIndex 0 for a message that a gateway originated
+ */
+public record StoredMessage(long seqNum, long reportIndex, boolean isPossResend, DirectBuffer body) {
+    public boolean isReport() {
+        return reportIndex != 0;
+    }
+
+    static StoredMessage decodeReportDelivery(DirectBuffer item) {
+        ReportDeliveryDecoder decoder = new ReportDeliveryDecoder();
+        DirectBuffer body = new UnsafeBuffer();
+        decoder.wrapAndApplyHeader(item, 0, new MessageHeaderDecoder()).wrapReport(body);
+        return new StoredMessage(0, decoder.reportIndex(), false, body);
+    }
+
+    static StoredMessage decodeResendItem(DirectBuffer item) {
+        ResendItemDecoder decoder = new ResendItemDecoder();
+        DirectBuffer body = new UnsafeBuffer();
+        decoder.wrapAndApplyHeader(item, 0, new MessageHeaderDecoder()).wrapMessage(body);
+        return new StoredMessage(decoder.seqNum(), decoder.reportIndex(), decoder.possResend() == Flag.TRUE, body);
+    }
+}
