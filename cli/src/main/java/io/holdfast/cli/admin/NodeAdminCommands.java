@@ -3,11 +3,13 @@ package io.holdfast.cli.admin;
 import io.holdfast.cli.CommandException;
 import io.holdfast.cli.NodeNames;
 import io.holdfast.cli.Output.Row;
+import io.holdfast.cli.operator.ClusterStatus;
 import io.holdfast.cli.operator.NodeStatus;
 import io.holdfast.cli.operator.OperatorClient;
 import io.holdfast.cli.operator.Requests;
 import io.holdfast.config.file.ClusterFile;
 import io.holdfast.platform.NodeId;
+import io.holdfast.protocol.sbe.NodeState;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
 import java.util.ArrayList;
@@ -82,21 +84,42 @@ public final class NodeAdminCommands {
             description =
                     "Let a recovering matcher vote although absent disks may hold committed entries that it lacks.")
     public static final class ForceRecovery extends AdminCommand {
-        @Parameters(paramLabel = "MATCHER", description = "For example matcher-2.")
-        private String matcherName = "";
+        @Parameters(arity = "0..1", paramLabel = "MATCHER", description = "By default every recovering matcher.")
+        private @Nullable String matcherName;
 
         @Option(names = "--accept-data-loss", description = "Confirm that acknowledged orders may be lost.")
         private boolean isLossAccepted;
 
         @Override
         void runCommand(ClusterFile file, OperatorClient client) {
-            NodeId matcher = parseMatcher(file, matcherName);
+            NodeId namedMatcher = matcherName == null ? null : parseMatcher(file, matcherName);
             if (!isLossAccepted) {
                 throw new IllegalArgumentException("force-recovery can lose acknowledged orders; start the absent "
                         + "matchers instead, or confirm with --accept-data-loss");
             }
-            client.sendCommand(matcher, Requests.createForceRecovery(), "the forced recovery of " + matcher);
-            output.printResult(matcher + " may now vote.", new Row().addValue("node", matcher.toString()));
+            List<NodeId> matchers = namedMatcher == null ? listRecoveringMatchers(client) : List.of(namedMatcher);
+            Broadcast broadcast = Broadcast.sendToNodes(client, matchers, Requests.createForceRecovery());
+            output.printResult("Opened the recovery gate of " + broadcast.describeNodes() + ".", broadcast.toRow());
+            // The first matchers can elect a leader, after which the last one is no longer recovering.
+            if (broadcast.confirmedNodes().size() <= file.config().matchers().size() / 2) {
+                broadcast.checkFailures();
+            }
+        }
+
+        private static List<NodeId> listRecoveringMatchers(OperatorClient client) {
+            ClusterStatus status = client.queryMatchers();
+            if (status.findLeader().isPresent()) {
+                throw new CommandException(CommandException.REFUSED, "the cluster has a leader; nothing was forced");
+            }
+            List<NodeId> matchers = status.nodes().stream()
+                    .filter(node -> node.state() == NodeState.RECOVERING)
+                    .map(NodeStatus::node)
+                    .toList();
+            if (matchers.isEmpty()) {
+                throw new CommandException(
+                        CommandException.UNAVAILABLE, "no matcher is recovering: " + status.describeProblems());
+            }
+            return matchers;
         }
     }
 
