@@ -219,7 +219,7 @@ public final class LocalCluster implements AutoCloseable {
 
     private boolean hasStartingNode(ClusterStatus status) {
         return status.nodes().stream()
-                .anyMatch(node -> !node.isServing() && findProcess(node.node()).isPresent());
+                .anyMatch(node -> !node.isServing() && getProcess(node.node()).isRunningUnpaused());
     }
 
     /** Keeps two commands from starting the same node twice. Closing the channel releases the lock. */

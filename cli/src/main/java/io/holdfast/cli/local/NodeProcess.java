@@ -58,6 +58,12 @@ record NodeProcess(Path directory, String name) {
         return readPid().flatMap(ProcessHandle::of).filter(this::isNodeProcess);
     }
 
+    boolean isRunningUnpaused() {
+        return findProcess()
+                .filter(process -> !readStatus(process).contains("State:\tT"))
+                .isPresent();
+    }
+
     /** Asks the node to shut down, also if it is paused, and returns its process. */
     Optional<ProcessHandle> requestShutdown() {
         Optional<ProcessHandle> process = findProcess();
@@ -118,12 +124,16 @@ record NodeProcess(Path directory, String name) {
 
     /** A detached process stays a zombie where the container's first process reaps none, and the JDK calls that alive. */
     private static boolean hasExited(ProcessHandle process) {
+        String status = readStatus(process);
+        return !process.isAlive() || (status.contains("State:\tZ") && status.contains("Threads:\t1\n"));
+    }
+
+    /** Returns an empty string if the process is gone or the system has no /proc. */
+    private static String readStatus(ProcessHandle process) {
         try {
-            String status =
-                    Files.readString(Path.of("/proc/" + process.pid() + "/status"), StandardCharsets.ISO_8859_1);
-            return !process.isAlive() || (status.contains("State:\tZ") && status.contains("Threads:\t1\n"));
+            return Files.readString(Path.of("/proc/" + process.pid() + "/status"), StandardCharsets.ISO_8859_1);
         } catch (IOException e) {
-            return !process.isAlive();
+            return "";
         }
     }
 }
