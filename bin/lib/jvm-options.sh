@@ -23,19 +23,7 @@ add_node_options() {
   fi
 }
 
-# A class data archive shortens the start-up. Writing one takes a second, which "status" cannot spare, so it
-# reads the archive of "local", which loads the same classes.
-add_short_command_options() {
-  jvm_options+=(-XX:+UseSerialGC -XX:TieredStopAtLevel=1)
-  [[ -n $archive_directory ]] || return 0
-  if [[ $1 == local ]] && mkdir -p "$archive_directory" 2>/dev/null && [[ -w $archive_directory ]]; then
-    jvm_options+=(-XX:+AutoCreateSharedArchive "-XX:SharedArchiveFile=$archive_directory/commands.jsa")
-  elif [[ -r $archive_directory/commands.jsa ]]; then
-    jvm_options+=("-XX:SharedArchiveFile=$archive_directory/commands.jsa")
-  fi
-}
-
-# Sets jvm_options for the command $1. Needs $archive_directory, which may be empty.
+# Sets jvm_options for the command $1.
 select_jvm_options() {
   # The performance counters live in a mapped file, whose write-back can stall a safepoint.
   jvm_options=(
@@ -54,7 +42,7 @@ select_jvm_options() {
       jvm_options+=(-XX:+UseZGC -XX:MaxRAMPercentage=50 -XX:ErgoHeapSizeLimit=32g -XX:MaxDirectMemorySize=1024g)
       jvm_options+=("${compile_all_branches[@]}")
       ;;
-    *) add_short_command_options "$1" ;;
+    *) jvm_options+=(-XX:+UseSerialGC -XX:TieredStopAtLevel=1) ;;
   esac
   # The last value of an option wins.
   local override_options

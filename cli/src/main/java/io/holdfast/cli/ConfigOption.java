@@ -9,6 +9,10 @@ public final class ConfigOption {
     @Option(names = "--config", required = true, paramLabel = "FILE", description = "The cluster's cluster.toml.")
     private Path path = Path.of(ClusterFile.FILE_NAME);
 
+    public void setPath(Path path) {
+        this.path = path;
+    }
+
     public ClusterFile readFile() {
         return ClusterFile.readFile(path);
     }

@@ -21,6 +21,7 @@ import io.holdfast.platform.logging.Logging;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -70,12 +71,25 @@ public final class HoldfastCommand {
 
     /** Runs one command in this process and returns its exit code. */
     public static int runCommand(String... arguments) {
+        Optional<StatusCommand> status = StatusCommand.parsePlainArguments(List.of(arguments));
+        if (status.isEmpty()) {
+            return parseAndRunCommand(arguments);
+        }
+        try {
+            status.get().run();
+            return 0;
+        } catch (RuntimeException e) {
+            return reportFailure(e);
+        }
+    }
+
+    private static int parseAndRunCommand(String[] arguments) {
         CommandLine root = new CommandLine(new HoldfastCommand());
         selectSubcommands(arguments).forEach(root::addSubcommand);
         return root.setExpandAtFiles(false)
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setParameterExceptionHandler((exception, _) -> reportUsageError(exception))
-                .setExecutionExceptionHandler((exception, commandLine, _) -> reportFailure(exception, commandLine))
+                .setExecutionExceptionHandler((exception, _, _) -> reportFailure(exception))
                 .execute(arguments);
     }
 
@@ -90,14 +104,12 @@ public final class HoldfastCommand {
 
     private static int reportUsageError(ParameterException exception) {
         CommandLine commandLine = exception.getCommandLine();
-        printError(
-                commandLine,
-                exception.getMessage() + "; see '"
-                        + commandLine.getCommandSpec().qualifiedName() + " --help'");
+        printError(exception.getMessage() + "; see '"
+                + commandLine.getCommandSpec().qualifiedName() + " --help'");
         return CommandException.INVALID_INPUT;
     }
 
-    private static int reportFailure(Exception exception, CommandLine commandLine) {
+    private static int reportFailure(Exception exception) {
         LoggerFactory.getLogger(HoldfastCommand.class).debug("the command failed", exception);
         int exitCode = switch (exception) {
             case CommandException failure -> failure.getExitCode();
@@ -108,12 +120,12 @@ public final class HoldfastCommand {
         boolean isSelfExplanatory = exitCode != CommandException.FAILED
                 || exception instanceof CommandException
                 || exception instanceof UncheckedIOException;
-        printError(commandLine, isSelfExplanatory ? String.valueOf(exception.getMessage()) : exception.toString());
+        printError(isSelfExplanatory ? String.valueOf(exception.getMessage()) : exception.toString());
         return exitCode;
     }
 
-    private static void printError(CommandLine commandLine, String message) {
-        commandLine.getErr().println("holdfast: " + Output.escapeControls(message));
+    private static void printError(String message) {
+        System.err.println("holdfast: " + Output.escapeControls(message));
     }
 
     static final class VersionProvider implements CommandLine.IVersionProvider {

@@ -32,6 +32,10 @@ public final class Output {
         }
     }
 
+    public void setJson(boolean isJson) {
+        this.isJson = isJson;
+    }
+
     public boolean isJson() {
         return isJson;
     }

@@ -13,7 +13,7 @@ abstract class AdminCommand implements Runnable {
     final Output output = new Output();
 
     @Mixin
-    private final ConfigOption configOption = new ConfigOption();
+    final ConfigOption configOption = new ConfigOption();
 
     @Override
     public final void run() {

@@ -6,7 +6,10 @@ import io.holdfast.cli.operator.OperatorClient;
 import io.holdfast.config.file.ClusterFile;
 import java.io.Console;
 import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -25,6 +28,24 @@ public final class StatusCommand extends AdminCommand {
 
     @Option(names = "--watch", description = "Repeat every second, with the order rate and recent failovers.")
     private boolean isWatching;
+
+    /**
+     * Recognizes {@code status --config FILE [--json]} without picocli, whose old class files cannot enter the
+     * ahead-of-time cache and would take almost half of this command's CPU time. Any other form is left to picocli.
+     */
+    public static Optional<StatusCommand> parsePlainArguments(List<String> arguments) {
+        List<String> words = new ArrayList<>(arguments);
+        boolean isJson = words.remove("--json");
+        if (words.size() != 3
+                || !words.subList(0, 2).equals(List.of("status", "--config"))
+                || words.getLast().startsWith("-")) {
+            return Optional.empty();
+        }
+        StatusCommand command = new StatusCommand();
+        command.configOption.setPath(Path.of(words.getLast()));
+        command.output.setJson(isJson);
+        return Optional.of(command);
+    }
 
     @Override
     void runCommand(ClusterFile file, OperatorClient client) {

@@ -1,0 +1,37 @@
+package io.holdfast.cli;
+
+import io.holdfast.cli.local.FreePorts;
+import io.holdfast.cli.local.LocalCluster;
+import io.holdfast.config.file.ClusterFile;
+import java.nio.file.Path;
+import java.time.Duration;
+
+/**
+ * Runs the commands whose start-up time matters against a throwaway gateway, so that the JVM can record their classes
+ * in an ahead-of-time cache. See bin/lib/aot-cache.sh.
+ */
+public final class TrainingRun {
+    private static final Duration START_TIMEOUT = Duration.ofSeconds(30);
+
+    private TrainingRun() {}
+
+    /** Takes an empty directory, which the caller deletes. */
+    public static void main(String[] arguments) {
+        Path directory = Path.of(arguments[0]);
+        String directoryOption = "--dir=" + directory;
+        String configPath = directory.resolve(ClusterFile.FILE_NAME).toString();
+        HoldfastCommand.runCommand("init", directoryOption, "--gateways=1", "--base-port=" + FreePorts.findBasePort());
+        Thread.ofPlatform()
+                .daemon()
+                .start(() -> HoldfastCommand.runCommand(
+                        "gateway", "--config", configPath, "--id=0", "--data-dir=" + directory.resolve("data")));
+        try (LocalCluster cluster = new LocalCluster(directory)) {
+            cluster.getClusterFile().readDefinitions();
+            Polling.waitUntil(
+                    () -> cluster.getStatus().listGateways().getFirst().state() != null, START_TIMEOUT);
+        }
+        HoldfastCommand.runCommand("status", "--config", configPath);
+        HoldfastCommand.runCommand("status", "--config", configPath, "--json");
+        HoldfastCommand.main(new String[] {"local", "down", directoryOption});
+    }
+}
