@@ -3,7 +3,7 @@ groups:
   - name: holdfast
     rules:
       - alert: HoldfastNoLeader
-        expr: sum(holdfast_node_state{state="leader"}) == 0
+        expr: absent(holdfast_node_state{state="leader"} == 1)
         for: 5s
         labels: {severity: critical}
         annotations: {summary: "No matcher leads, so no order is accepted."}
@@ -22,7 +22,7 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} has been {{ $labels.state }} for two minutes."}
       - alert: HoldfastFrequentElections
-        expr: max(delta(holdfast_term[10m])) > 3
+        expr: max(increase(holdfast_elections_total[10m])) > 3
         labels: {severity: warning}
         annotations: {summary: "More than three elections in ten minutes. Check for CPU or disk stalls, or raise min_failure_timeout_ms."}
       - alert: HoldfastReplicaLags
