@@ -1,0 +1,2 @@
+/** Rules on the dependencies of the product's classes. */
+package io.holdfast.systemtests.architecture;

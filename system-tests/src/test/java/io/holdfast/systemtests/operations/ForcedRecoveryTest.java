@@ -1,0 +1,51 @@
+package io.holdfast.systemtests.operations;
+
+import static io.holdfast.systemtests.fixture.Orders.formatBuy;
+import static io.holdfast.systemtests.fixture.Orders.formatStatus;
+import static io.holdfast.systemtests.operations.CommandRun.runCommand;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.holdfast.cli.CommandException;
+import io.holdfast.cli.Polling;
+import io.holdfast.cli.local.LocalCluster;
+import io.holdfast.platform.NodeId;
+import io.holdfast.protocol.sbe.NodeState;
+import io.holdfast.systemtests.fixture.FixClient;
+import io.holdfast.systemtests.fixture.TestCluster;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A cluster that has lost the disks of a majority. */
+class ForcedRecoveryTest {
+    @Test
+    void servesTheSurvivingDiskOnlyAfterConfirmation() {
+        try (TestCluster cluster = TestCluster.startCluster(3, 1, "");
+                FixClient broker = cluster.logOnNewSession(0)) {
+            LocalCluster nodes = cluster.getNodes();
+            List<NodeId> matchers = nodes.getConfig().listNodes(NodeId.Kind.MATCHER);
+            broker.expectResponse(formatBuy("A", "SYM0000", 10, "5"), "150=0");
+            broker.logOut();
+            cluster.waitUntilLoggedOut(broker.getSession());
+            NodeId survivor = cluster.findLeader();
+            nodes.killAll();
+            matchers.stream().filter(node -> !node.equals(survivor)).forEach(nodes::wipeNode);
+            nodes.startAll();
+            TestCluster.waitUntil(
+                    "every matcher is recovering",
+                    () -> nodes.getClient().queryMatchers().nodes().stream()
+                            .allMatch(node -> node.state() == NodeState.RECOVERING));
+
+            runCommand(cluster, "force-recovery").assertExitCode(CommandException.INVALID_INPUT);
+            assertThat(Polling.waitUntil(() -> nodes.getStatus().findLeader().isPresent(), Duration.ofSeconds(2)))
+                    .as("a leader without confirmation")
+                    .isFalse();
+            runCommand(cluster, "force-recovery", "--accept-data-loss").assertExitCode(0);
+
+            cluster.startAllNodes();
+            broker.logOn(cluster.getFixAddress(0));
+            broker.expectResponse(formatStatus("A", "SYM0000"), "150=I|39=0|151=10");
+            runCommand(cluster, "force-recovery", "--accept-data-loss").assertExitCode(CommandException.REFUSED);
+        }
+    }
+}
