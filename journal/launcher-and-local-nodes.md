@@ -33,9 +33,19 @@ edited back to an earlier text would have looked unchanged.
 
 ## The 2 s of `status`
 
-The command costs about 0.65 s of CPU with a class data archive, and then waits for silent nodes until 1.4 s after the
-JVM's start. With 17 nodes pinned to 2 cores it took 0.9 s, and 1.6 s with a paused matcher. Two runs while other
-processes saturated those cores (load average 40 on 32 cores) took 3.2 and 5.2 s. An ahead-of-time cache is untried.
+The command waits for silent nodes until 1.4 s after the JVM's start, so on saturated cores its own start-up decides.
+With a dynamic class data archive, which only `local` wrote, two runs on saturated cores took 3.2 and 5.2 s. CPU time
+(user and system) from the archive, at a load average of about 40 on 32 cores:
+
+| variant | CPU |
+| --- | --- |
+| No cache | 1.5-1.6 s |
+| Ahead-of-time cache from `TrainingRun` | 0.72-0.79 s |
+| The same, and the plain form parsed without picocli | 0.40-0.65 s |
+
+Picocli ships Java 5 class files, which the cache leaves out: 171 of the 232 classes still loaded from jars were its.
+A cache fits one collector, so gateways (ZGC) have their own. It cut the time from launch to `ready` from 1,080-1,240 ms
+to 770 ms with 21 sessions. A cache for matchers is untried.
 
 ## What failed
 
