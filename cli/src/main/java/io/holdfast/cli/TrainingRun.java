@@ -2,8 +2,12 @@ package io.holdfast.cli;
 
 import io.holdfast.cli.local.FreePorts;
 import io.holdfast.cli.local.LocalCluster;
+import io.holdfast.cli.testbed.TlsFiles;
 import io.holdfast.config.file.ClusterFile;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 
 /**
@@ -16,11 +20,14 @@ public final class TrainingRun {
     private TrainingRun() {}
 
     /** Takes an empty directory, which the caller deletes. */
-    public static void main(String[] arguments) {
+    public static void main(String[] arguments) throws IOException {
         Path directory = Path.of(arguments[0]);
         String directoryOption = "--dir=" + directory;
         String configPath = directory.resolve(ClusterFile.FILE_NAME).toString();
         HoldfastCommand.runCommand("init", directoryOption, "--gateways=1", "--base-port=" + FreePorts.findBasePort());
+        // A TLS link loads the classes of a plain one too.
+        TlsFiles.writeKeyStore(directory);
+        Files.writeString(Path.of(configPath), TlsFiles.SETTINGS, StandardOpenOption.APPEND);
         Thread.ofPlatform()
                 .daemon()
                 .start(() -> HoldfastCommand.runCommand(

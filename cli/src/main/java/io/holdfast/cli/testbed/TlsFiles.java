@@ -8,9 +8,9 @@ import java.nio.file.Path;
 import java.util.List;
 
 /** Gives a temporary cluster one self-signed certificate, which its nodes and brokers all trust. */
-final class TlsFiles {
+public final class TlsFiles {
     /** The tables of cluster.toml that turn TLS on. */
-    static final String SETTINGS = """
+    public static final String SETTINGS = """
 
             [fix_tls]
             key_store = "tls.p12"
@@ -22,11 +22,11 @@ final class TlsFiles {
             """;
 
     private static final String KEYTOOL_ARGUMENTS = "-genkeypair -keyalg EC -dname CN=localhost -ext san=ip:127.0.0.1"
-            + " -keystore tls.p12 -storepass:file tls.password";
+            + " -groupname secp256r1 -keystore tls.p12 -storepass:file tls.password";
 
     private TlsFiles() {}
 
-    static void writeKeyStore(Path directory) {
+    public static void writeKeyStore(Path directory) {
         TextFiles.writeText(
                 directory.resolve("tls.password"),
                 PasswordHash.generatePassword().text(),
