@@ -1,11 +1,11 @@
 package io.holdfast.engine;
 
+import io.holdfast.engine.memory.ChunkAllocator;
 import io.holdfast.engine.session.SessionSummary;
 import io.holdfast.platform.Agent;
 import io.holdfast.platform.Clock;
 import io.holdfast.platform.Environment;
 import io.holdfast.platform.FileExtent;
-import io.holdfast.platform.Worker;
 import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.DefineInstrumentEncoder;
 import io.holdfast.protocol.sbe.FetchOpenOrdersDecoder;
@@ -27,10 +27,14 @@ public final class Engine implements Agent {
     private final ReportReader reader;
 
     public Engine(Environment environment, EngineConfig config, EngineListener listener) {
-        Worker readWorker = environment.createWorker("report-reader");
+        ChunkAllocator allocator = config.allocatorFactory().apply(environment);
+        // Heap memory is for simulation, where the duration of a step does not matter.
+        if (allocator.isOffHeap()) {
+            new EngineWarmUp(environment, config, allocator).run();
+        }
         this.clock = environment.getClock();
-        this.lifecycle = new StateLifecycle(environment, config, listener, readWorker);
-        this.reader = new ReportReader(environment.getDisk(), readWorker, config, listener);
+        this.lifecycle = new StateLifecycle(environment, config, listener, allocator, environment::createWorker);
+        this.reader = new ReportReader(environment.getDisk(), lifecycle.getReadWorker(), config, listener);
     }
 
     @Override
@@ -219,7 +223,7 @@ public final class Engine implements Agent {
 
     /** While this holds, the leader proposes Ticks, each of which does one bounded step. */
     public boolean hasBackgroundWork() {
-        return getState().matching.hasBackgroundWork() || getState().reclaimer.isRunning();
+        return getState().hasBackgroundWork();
     }
 
     /** Returns the index of the last finished entry. */

@@ -38,4 +38,8 @@ final class EngineState {
                 new SessionNumbering(directory, sessions, streams, runs, store, matching::cancelOnDisconnect, listener);
         this.reclaimer = new DayReclaimer(memory, directory, sessions, streams, runs, store.getSegments());
     }
+
+    boolean hasBackgroundWork() {
+        return matching.hasBackgroundWork() || reclaimer.isRunning();
+    }
 }

@@ -17,10 +17,9 @@ import io.holdfast.platform.Worker;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
-import org.agrona.concurrent.UnsafeBuffer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -46,23 +45,29 @@ final class StateLifecycle implements Agent {
 
     private long lastSnapshotIndex;
 
-    StateLifecycle(Environment environment, EngineConfig config, EngineListener listener, Worker readWorker) {
+    StateLifecycle(
+            Environment environment,
+            EngineConfig config,
+            EngineListener listener,
+            ChunkAllocator allocator,
+            Function<String, Worker> workerFactory) {
         this.environment = environment;
         this.disk = environment.getDisk();
         this.config = config;
         this.listener = listener;
-        this.allocator = config.allocatorFactory().apply(environment);
-        this.writeWorker = environment.createWorker("report-writer");
-        this.readWorker = readWorker;
-        this.snapshotWorker = environment.createWorker("snapshot");
-        setState(createState(new StateMemory(allocator)));
-        warmUpSnapshot();
-        freeState(state);
+        this.allocator = allocator;
+        this.writeWorker = workerFactory.apply("report-writer");
+        this.readWorker = workerFactory.apply("report-reader");
+        this.snapshotWorker = workerFactory.apply("snapshot");
         setState(createState(new StateMemory(allocator)));
     }
 
     EngineState getState() {
         return state;
+    }
+
+    Worker getReadWorker() {
+        return readWorker;
     }
 
     EntryApplier getApplier() {
@@ -164,15 +169,9 @@ final class StateLifecycle implements Agent {
         }));
     }
 
-    /** Starts and aborts a snapshot of throwaway state, because the first start spends over 10 ms loading classes. */
-    private void warmUpSnapshot() {
-        state.store.appendMessage(new UnsafeBuffer(new byte[0]), 0, 0);
-        startSnapshot(0, _ -> {});
-        SnapshotWriter writer = Objects.requireNonNull(snapshotWriter);
-        writer.abort();
-        writer.free();
-        snapshotWriter = null;
-        compactor = null;
+    /** Frees the state. No task may be running, and nothing may be called afterwards. */
+    void free() {
+        freeState(state);
     }
 
     /** Runs on the snapshot worker. Returns null if a file is corrupt or missing. */

@@ -2,22 +2,28 @@ package io.holdfast.engine.memory;
 
 import static io.holdfast.engine.memory.PagedRegion.PAGE_SIZE;
 
+import java.util.Arrays;
 import java.util.BitSet;
-import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
 
 /** A region that a running capture has not finished: which of its pages the sink already has. */
 final class CapturedRegion implements Comparable<CapturedRegion> {
+    private static final byte[] ZERO_PAGE = new byte[PAGE_SIZE];
+
     private final PagedRegion region;
     private final int regionIndex;
     private final PageSink sink;
     private final long endAddress;
     private final BitSet copiedPages;
+    private final UnsafeBuffer page;
     private long scanAddress;
 
-    CapturedRegion(PagedRegion region, int regionIndex, PageSink sink) {
+    /** {@code page} wraps a scratch array of one page. */
+    CapturedRegion(PagedRegion region, int regionIndex, PageSink sink, UnsafeBuffer page) {
         this.region = region;
         this.regionIndex = regionIndex;
         this.sink = sink;
+        this.page = page;
         this.endAddress = region.getEndAddress();
         this.copiedPages = new BitSet((int) (endAddress / PAGE_SIZE));
     }
@@ -42,10 +48,10 @@ final class CapturedRegion implements Comparable<CapturedRegion> {
     /** Passes to the sink each page of the range that it does not have yet. */
     void copyPages(long address, int length) {
         long end = Math.min(address + length, endAddress);
-        for (int page = (int) (address / PAGE_SIZE); (long) page * PAGE_SIZE < end; page++) {
-            if (!copiedPages.get(page)) {
-                copiedPages.set(page);
-                copyPage((long) page * PAGE_SIZE);
+        for (int pageIndex = (int) (address / PAGE_SIZE); (long) pageIndex * PAGE_SIZE < end; pageIndex++) {
+            if (!copiedPages.get(pageIndex)) {
+                copiedPages.set(pageIndex);
+                copyPage((long) pageIndex * PAGE_SIZE);
             }
         }
     }
@@ -56,13 +62,11 @@ final class CapturedRegion implements Comparable<CapturedRegion> {
         return Long.compare(endAddress, other.endAddress);
     }
 
+    /** Comparing arrays is vectorized even before this method is compiled. */
     private void copyPage(long address) {
-        DirectBuffer page = region.wrapRange(address, PAGE_SIZE);
-        for (int offset = 0; offset < PAGE_SIZE; offset += Long.BYTES) {
-            if (page.getLong(offset) != 0) {
-                sink.onPage(regionIndex, address, page, 0);
-                return;
-            }
+        region.getBytes(address, page, 0, PAGE_SIZE);
+        if (!Arrays.equals(page.byteArray(), ZERO_PAGE)) {
+            sink.onPage(regionIndex, address, page, 0);
         }
     }
 }

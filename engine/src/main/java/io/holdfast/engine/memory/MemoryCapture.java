@@ -2,6 +2,7 @@ package io.holdfast.engine.memory;
 
 import java.util.PriorityQueue;
 import java.util.Queue;
+import org.agrona.concurrent.UnsafeBuffer;
 
 /**
  * The image of a {@link StateMemory} at one instant. A page reaches the sink when the scan passes it or just before
@@ -12,10 +13,11 @@ public final class MemoryCapture {
     private final Queue<CapturedRegion> pendingRegions = new PriorityQueue<>();
 
     MemoryCapture(Iterable<PagedRegion> regions, PageSink sink) {
+        UnsafeBuffer page = new UnsafeBuffer(new byte[PagedRegion.PAGE_SIZE]);
         int regionIndex = 0;
         for (PagedRegion region : regions) {
             if (region.getEndAddress() > 0) {
-                CapturedRegion captured = new CapturedRegion(region, regionIndex, sink);
+                CapturedRegion captured = new CapturedRegion(region, regionIndex, sink, page);
                 region.setCapture(captured);
                 pendingRegions.add(captured);
             }

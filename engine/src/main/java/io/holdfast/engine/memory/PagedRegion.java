@@ -6,8 +6,10 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import org.agrona.BitUtil;
+import org.agrona.BufferUtil;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
+import org.agrona.UnsafeApi;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -24,7 +26,9 @@ public final class PagedRegion {
     private static final int MAX_ARRAY_SIZE = Integer.MAX_VALUE - MAX_CHUNK_SIZE + 1;
     private static final byte[] EMPTY_ARRAY = {};
 
-    private final long base;
+    /** Where address 0 is: a native address, or an offset from the start of {@link #array}. */
+    private long base = BufferUtil.ARRAY_BASE_OFFSET;
+
     private final List<RegionView> views = new ArrayList<>();
     private final int chunkShift;
     private final BitSet allocatedChunks = new BitSet();
@@ -32,12 +36,15 @@ public final class PagedRegion {
     private @Nullable Reservation reservation;
     private byte[] array = EMPTY_ARRAY;
     private long allocatedPrefixSize;
+    private long endAddress;
     private @Nullable CapturedRegion capture;
 
     PagedRegion(ChunkAllocator allocator, String name) {
         chunkShift = Integer.numberOfTrailingZeros(Math.min(allocator.getChunkSize(), MAX_CHUNK_SIZE));
         reservation = allocator.reserveAddressRange();
-        base = reservation == null ? 0 : reservation.getBaseAddress(name.hashCode());
+        if (reservation != null) {
+            base = reservation.getBaseAddress(name.hashCode());
+        }
     }
 
     public byte getByte(long address) {
@@ -83,6 +90,8 @@ public final class PagedRegion {
             reservation.release();
         }
         reservation = null;
+        base = BufferUtil.ARRAY_BASE_OFFSET;
+        endAddress = 0;
         array = EMPTY_ARRAY;
         allocatedChunks.clear();
         allocatedPrefixSize = 0;
@@ -109,7 +118,7 @@ public final class PagedRegion {
 
     /** Returns the address from which all bytes are zero. */
     long getEndAddress() {
-        return (long) allocatedChunks.length() << chunkShift;
+        return endAddress;
     }
 
     /** Must be called again whenever the scan of {@code capture} advances, and with null when it ends. */
@@ -119,7 +128,7 @@ public final class PagedRegion {
     }
 
     /** Returns a buffer that is valid until the next call of a method of this region. */
-    UnsafeBuffer wrapRange(long address, int length) {
+    private UnsafeBuffer wrapRange(long address, int length) {
         ensureCapacity(address, length);
         if (reservation != null) {
             range.wrap(base + address, length);
@@ -139,29 +148,35 @@ public final class PagedRegion {
     }
 
     private long readValue(long address, int size) {
-        if (address >= getEndAddress()) {
+        if (address >= endAddress) {
             return 0;
         }
-        DirectBuffer bytes = wrapRange(address, size);
-        return size == Long.BYTES ? bytes.getLong(0) : size == Integer.BYTES ? bytes.getInt(0) : bytes.getByte(0);
+        long offset = base + Objects.checkFromIndexSize(address, size, endAddress);
+        byte[] object = reservation == null ? array : null;
+        return switch (size) {
+            case Long.BYTES -> UnsafeApi.getLong(object, offset);
+            case Integer.BYTES -> UnsafeApi.getInt(object, offset);
+            default -> UnsafeApi.getByte(object, offset);
+        };
     }
 
     private void writeValue(long address, int size, long value) {
         prepareWrite(address, size);
-        UnsafeBuffer bytes = wrapRange(address, size);
+        byte[] object = reservation == null ? array : null;
         switch (size) {
-            case Long.BYTES -> bytes.putLong(0, value);
-            case Integer.BYTES -> bytes.putInt(0, (int) value);
-            default -> bytes.putByte(0, (byte) value);
+            case Long.BYTES -> UnsafeApi.putLong(object, base + address, value);
+            case Integer.BYTES -> UnsafeApi.putInt(object, base + address, (int) value);
+            default -> UnsafeApi.putByte(object, base + address, (byte) value);
         }
     }
 
+    /** Throws if the range is out of bounds. */
     private void prepareWrite(long address, int length) {
+        if (address < 0 || address > allocatedPrefixSize - length) {
+            allocateChunks(address, length);
+        }
         if (capture != null) {
             capture.copyPages(address, length);
-        }
-        if (address + length > allocatedPrefixSize) {
-            allocateChunks(address, length);
         }
     }
 
@@ -169,9 +184,10 @@ public final class PagedRegion {
         ensureCapacity(address, length);
         allocatedChunks.set((int) (address >> chunkShift), (int) ((address + length - 1) >> chunkShift) + 1);
         allocatedPrefixSize = (long) allocatedChunks.nextClearBit(0) << chunkShift;
+        endAddress = (long) allocatedChunks.length() << chunkShift;
         updateViews();
         if (reservation != null) {
-            reservation.touchAhead(getEndAddress());
+            reservation.touchAhead(endAddress);
         }
     }
 

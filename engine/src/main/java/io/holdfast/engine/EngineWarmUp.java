@@ -1,0 +1,181 @@
+package io.holdfast.engine;
+
+import static io.holdfast.protocol.Messages.LENGTH_PREFIX_SIZE;
+
+import io.holdfast.engine.memory.ChunkAllocator;
+import io.holdfast.platform.Environment;
+import io.holdfast.platform.FileExtent;
+import io.holdfast.platform.Worker;
+import io.holdfast.protocol.Messages;
+import io.holdfast.protocol.sbe.ClientLostEncoder;
+import io.holdfast.protocol.sbe.CloseDayEncoder;
+import io.holdfast.protocol.sbe.DefineInstrumentEncoder;
+import io.holdfast.protocol.sbe.DefineSessionEncoder;
+import io.holdfast.protocol.sbe.DefineVenueEncoder;
+import io.holdfast.protocol.sbe.Flag;
+import io.holdfast.protocol.sbe.LogonEncoder;
+import io.holdfast.protocol.sbe.MessageHeaderEncoder;
+import io.holdfast.protocol.sbe.OrderRequestEncoder;
+import io.holdfast.protocol.sbe.OrderType;
+import io.holdfast.protocol.sbe.RegisterClientEncoder;
+import io.holdfast.protocol.sbe.RequestBatchEncoder;
+import io.holdfast.protocol.sbe.RequestType;
+import io.holdfast.protocol.sbe.TickEncoder;
+import io.holdfast.protocol.sbe.VerifyChecksumEncoder;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/**
+ * Closes some days and takes a snapshot on throwaway state, without I/O. Both are rare, so their first run would spend
+ * milliseconds of one event-loop step on loading classes, linking lambdas and interpreting.
+ */
+final class EngineWarmUp {
+    private static final int SESSION_COUNT = 8;
+
+    /** Above the invocation count at which the JVM compiles a method. */
+    private static final int DAY_COUNT = 288;
+
+    private static final int MAX_STEP_COUNT = 10_000;
+    private static final int CLIENT_ID = 0;
+    private static final int EPOCH = 1;
+    private static final String NAME = "WARM-UP";
+
+    private final Queue<Worker.Task> skippedTasks = new ArrayDeque<>();
+    private final UnsafeBuffer entry = new UnsafeBuffer(new byte[2 * Messages.MAX_REQUEST_LENGTH]);
+    private final UnsafeBuffer request = new UnsafeBuffer(new byte[Messages.MAX_REQUEST_LENGTH]);
+    private final MessageHeaderEncoder header = new MessageHeaderEncoder();
+    private final StateLifecycle lifecycle;
+    private long nowNs;
+    private long logIndex;
+    private long requestNumber;
+
+    EngineWarmUp(Environment environment, EngineConfig config, ChunkAllocator allocator) {
+        lifecycle = new StateLifecycle(environment, config, new EngineListener() {}, allocator, _ -> skippedTasks::add);
+        nowNs = environment.getClock().getNanoTime();
+    }
+
+    void run() {
+        defineVenue();
+
+        CompletableFuture<List<FileExtent>> snapshot = new CompletableFuture<>();
+        lifecycle.startSnapshot(logIndex, snapshot::complete);
+        for (int day = 0; day < DAY_COUNT; day++) {
+            runDay();
+        }
+        runUntil(snapshot::isDone);
+        lifecycle.retainSnapshot(snapshot.join());
+        lifecycle.free();
+    }
+
+    private void defineVenue() {
+        applyCommand(new DefineVenueEncoder()
+                .wrapAndApplyHeader(entry, LENGTH_PREFIX_SIZE, header)
+                .sequenceLease(1)
+                .limit());
+        applyCommand(new DefineInstrumentEncoder()
+                .wrapAndApplyHeader(entry, LENGTH_PREFIX_SIZE, header)
+                .tickSize(1)
+                .lotSize(1)
+                .minPrice(1)
+                .maxPrice(SESSION_COUNT)
+                .maxQuantity(1)
+                .symbol(NAME)
+                .limit());
+        applyCommand(new RegisterClientEncoder()
+                .wrapAndApplyHeader(entry, LENGTH_PREFIX_SIZE, header)
+                .clientId(CLIENT_ID)
+                .limit());
+        for (int sessionId = 0; sessionId < SESSION_COUNT; sessionId++) {
+            applyCommand(new DefineSessionEncoder()
+                    .wrapAndApplyHeader(entry, LENGTH_PREFIX_SIZE, header)
+                    .enabled(Flag.TRUE)
+                    .senderCompId(NAME + sessionId)
+                    .targetCompId(NAME)
+                    .firm(NAME)
+                    .username("")
+                    .passwordHash("")
+                    .limit());
+            applyRequest(new LogonEncoder()
+                    .wrapAndApplyHeader(request, LENGTH_PREFIX_SIZE, header)
+                    .sessionId(sessionId)
+                    .limit());
+        }
+    }
+
+    private void runDay() {
+        for (int sessionId = 0; sessionId < SESSION_COUNT; sessionId++) {
+            applyRequest(new OrderRequestEncoder()
+                    .wrapAndApplyHeader(request, LENGTH_PREFIX_SIZE, header)
+                    .sessionId(sessionId)
+                    .sessionEpoch(EPOCH)
+                    .inboundSeqNum(requestNumber)
+                    .requestType(RequestType.NEW_ORDER)
+                    .side((byte) '1')
+                    .orderType(OrderType.LIMIT)
+                    .price(1L + sessionId)
+                    .quantity(1)
+                    .clOrdId(NAME)
+                    .origClOrdId("")
+                    .symbol(NAME)
+                    .account("")
+                    .limit());
+        }
+        if (lifecycle.getState().matching.getRestingOrderCount() != SESSION_COUNT) {
+            throw new IllegalStateException("a warm-up order was refused before logIndex=" + logIndex);
+        }
+        applyCommand(new ClientLostEncoder()
+                .wrapAndApplyHeader(entry, LENGTH_PREFIX_SIZE, header)
+                .clientId(CLIENT_ID)
+                .clientEpoch(EPOCH)
+                .limit());
+        applyCommand(new VerifyChecksumEncoder()
+                .wrapAndApplyHeader(entry, LENGTH_PREFIX_SIZE, header)
+                .limit());
+        applyCommand(new CloseDayEncoder()
+                .wrapAndApplyHeader(entry, LENGTH_PREFIX_SIZE, header)
+                .limit());
+        for (int count = 0; count < MAX_STEP_COUNT && lifecycle.getState().hasBackgroundWork(); count++) {
+            applyCommand(new TickEncoder()
+                    .wrapAndApplyHeader(entry, LENGTH_PREFIX_SIZE, header)
+                    .limit());
+        }
+    }
+
+    private void applyRequest(int endOffset) {
+        request.putInt(0, endOffset - LENGTH_PREFIX_SIZE);
+        applyCommand(new RequestBatchEncoder()
+                .wrapAndApplyHeader(entry, LENGTH_PREFIX_SIZE, header)
+                .clientId(CLIENT_ID)
+                .clientEpoch(EPOCH)
+                .firstRequestNumber(++requestNumber)
+                .putRequests(request, 0, endOffset)
+                .limit());
+        request.setMemory(0, endOffset, (byte) 0);
+    }
+
+    /** Zeroes the buffer afterwards, which is the value of every field that the next command does not set. */
+    private void applyCommand(int endOffset) {
+        entry.putInt(0, endOffset - LENGTH_PREFIX_SIZE);
+        logIndex++;
+        runUntil(() -> lifecycle.getApplier().applyEntry(logIndex, logIndex, entry, 0, endOffset));
+        entry.setMemory(0, endOffset, (byte) 0);
+    }
+
+    private void runUntil(BooleanSupplier condition) {
+        for (int count = 0; !condition.getAsBoolean(); count++) {
+            if (count == MAX_STEP_COUNT) {
+                throw new IllegalStateException("the warm-up makes no progress at logIndex=" + logIndex);
+            }
+            nowNs += TimeUnit.SECONDS.toNanos(1);
+            lifecycle.doWork(nowNs);
+            while (!skippedTasks.isEmpty()) {
+                skippedTasks.remove().onComplete();
+            }
+        }
+    }
+}
