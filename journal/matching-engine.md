@@ -3,7 +3,8 @@
 ## Problem
 
 Hold 2 million resting orders and 10 million ClOrdIDs (and ten times that) in paged state memory, with no allocation, no
-step much above 1 ms, and bulk cancels that take effect at once. The goal was 300 ns per request. It is missed: see below.
+step much above 1 ms, and bulk cancels that take effect at once. The goal was 300 ns per request for matching alone, and later 500 ns
+for all of `Engine.applyEntry`. Both are missed: see below.
 
 ## Choices
 
@@ -24,7 +25,7 @@ How an incoming order passes the cancelled ones is in cancelled-makers.md.
 A barrier overwrites the previous one of its scope. The model test found the consequence: an order under three unswept
 bulk cancels can be reported with the second one's reason. It is cancelled either way, so the constant-time test stays.
 
-## Measurements
+## First measurements
 
 A single-threaded throwaway driver: 4,000 sessions and 1,000 symbols with cubic skew, 200 ticks per side, 16-byte
 ClOrdIDs, 44% passive orders, 8% IOC, 33% cancels and 15% replaces of uniformly random resting orders, 1.3 reports per
@@ -44,7 +45,7 @@ request, copied by the sink. A 32-vCPU AMD EPYC VM with a load average of 7 to 2
 | `closeDay` with 4,000 sessions, first call in the JVM | 2 ms in four runs, 4 and 9 ms in two |
 | End of day, 2.5 million orders and 10 million ClOrdIDs | 25,478 steps: p50 0.2 to 0.3 ms, p99 0.7 to 0.9 ms (4.8 ms in one run) |
 
-## What limits it
+## The first prefetcher
 
 A request reads about 12 cold cache lines: one or two buckets, the ClOrdID, the order, up to four list neighbours, the
 book, three trie nodes, the level and the instrument. At 27 ns each when overlapped, memory alone costs over 300 ns here.
@@ -56,9 +57,67 @@ book, three trie nodes, the level and the instrument. At 27 ns each when overlap
 | Prefetch, after that | About 20%. It adds 270 ns when all state is in cache, so it is for large batches only. |
 | `-XX:-ClipInlining`, no Agrona bounds checks, ZGC | None above the noise. |
 
-Not tried, in order of expected gain:
+## The whole of `applyEntry`
 
-1. One contiguous reservation per region. Each field access now goes through a chunk table, which is the likely bulk of the in-cache time.
-2. Reusing the prefetcher's decoded request, hashes and instrument, which are computed twice.
-3. A flat symbol table. The `HashMap` lookup is about 8% of the profile.
+`EngineBenchmark` applies the load generator's mix to 2 million resting orders, with 20-byte ClOrdIDs and 1.13 reports per
+request. Other work held the load average at 30 to 57, and separate runs of one build differed by up to 2x. So all builds
+were loaded into one JVM and took turns of 8,192 requests on one thread. Each cell is the 10th percentile and the median of
+200 turns, in ns per request. Every build ended with the same report checksum.
+
+| change, each on top of the previous | entries of 32 | entries of 512 |
+| --- | --- | --- |
+| Start: chunk tables, prefetch within a batch of 8 or more | 2,322 / 2,849 | 2,151 / 2,878 |
+| One 64 GiB reservation per region | 2,034 / 2,524 | 1,476 / 1,992 |
+| Groups of 64 across batches, decoded and hashed once; prefetch of session rows, stream leaves and makers; one cache line for policy, order list and barrier | 1,115 / 1,523 | 1,123 / 1,589 |
+| Fewer instructions (below); prefetch of bucket splits, new orders and new texts; a flat symbol table; a bit set of firms with drop copies | 911 / 1,279 | 927 / 1,314 |
+| A branch-free pass over the group's instruments; no book prefetch for cancels | 893 / 1,268 | 866 / 1,262 |
+| Prefetch of the store's tail (within the noise; kept because the real event loop runs with colder caches) | 883 / 1,217 | 895 / 1,286 |
+
+The parts of one row were not timed apart. A later pairing of the first and the last build:
+
+| entry size, resting orders | before | after |
+| --- | --- | --- |
+| 4, 2 million | 2,573 / 3,181 | 1,358 / 1,600 |
+| 32, 2 million | 2,577 / 3,535 | 956 / 1,461 |
+| 512, 2 million | 2,150 / 2,439 | 883 / 988 |
+| 512, 20,000 (most requests create or remove a level) | 2,548 / 3,073 | 1,171 / 1,421 |
+| 32, 0.5 million, while a snapshot runs (unpaired CPU time) | 2,900 to 8,100 | 1,500 to 3,700 |
+
+The disassembly showed why a field cost about 14 instructions even without the chunk table. It went through two
+references, each with a GC barrier, and every access to an Agrona buffer or write to a region made the compiler load them
+again. Now the hottest tables extend `RegionView`, a `Text` is five fields with no loop, and a report is stored through
+byte array views.
+
+| tried without gain | result |
+| --- | --- |
+| Serial or G1 instead of ZGC | 10th percentiles of 790 and 1,051 (Serial), 791 and 1,132 (G1), 813 and 1,142 (ZGC), in two simultaneous runs. |
+| No Agrona bounds checks | 797 and 868 in the same runs. |
+| Groups of 32 or 128 | Within 3% of 64. |
+| 2.3 entries per bucket instead of 3.5 | Within 2%, for half as much index memory again. |
+| A branch-free scan of a bucket | 0 to 5%. |
+| No record checksum at all, as a bound on a checksum per batch | 0 to 4%, so each record keeps its own. |
+
+## What limits it
+
+In the last profile, the prefetch reads were 23% of `applyEntry`, stalls at other loads about 16%, and the rest was spread
+over the code with no hot instruction. Memory alone would allow about 300 ns. Not tried:
+
+1. A hash index from book and price to level, which would replace three trie nodes and their branches.
+2. Validating and decoding a request in one pass, and encoding a report in the store's tail: about 5% each in the profile.
+3. Prefetching an entry while it waits for its fsync. It could hide about 10 µs of a 700 µs round trip, but decodes each
+   request twice on the thread that limits the rate.
 4. A quantity per level, so that a FOK order is killed without visiting each resting order.
+
+## First use
+
+`EngineWarmUp` closes 288 days and takes a snapshot on throwaway state. It added 0.4 to 0.7 s to the start on the loaded
+machine. Afterwards neither loads a class on the event loop. CPU time with 4,000 sessions:
+
+| step | without | with |
+| --- | --- | --- |
+| First `closeDay` | 2.5 ms | 1.3 to 1.6 ms; later ones take 0.2 to 0.7 ms |
+| First Tick after it | 1.6 to 1.8 ms | 0.4 to 0.5 ms |
+| First `startSnapshot` | 0.9 ms | 0.8 to 1.0 ms |
+| First scan step | 1.4 to 1.6 ms | 0.6 ms |
+
+The first `closeDay` stays above 1 ms. The likely cause, not confirmed, is deoptimization of the compiled order path.

@@ -63,4 +63,4 @@ the samples, and the matching tables over half. 90 million reports were not run.
 Calling the matching engine's prefetch for groups of 32 requests gave no gain on this workload, which has one symbol
 and no cancels. Alternating runs, in ns per order: 1,688, 2,002 and 1,528 without it; 1,971, 1,978 and 1,649 with it.
 The machine was busy, and the spread is larger than the difference. It stays because it saves about a quarter in the
-matching engine's own benchmark; it should be timed again end to end, with cancels and many symbols.
+matching engine's own benchmark; [matching-engine.md](matching-engine.md) has its later timing with cancels and many symbols.

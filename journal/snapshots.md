@@ -20,8 +20,10 @@ Only the last was built; the others were rejected on paper.
 ## Design
 
 - All replicated state lives in named, sparse `PagedRegion`s. Heap objects hold only indexes that a constructor rebuilds.
-- A region has a read table and a write table of chunk addresses. Starting a snapshot zeroes the write table, so the
-  usual write has one check, which it needs anyway for unallocated chunks.
+- A region is one contiguous address range with a write limit. Starting a snapshot zeroes the limit and the scan raises it
+  again, so the usual write has one check, which it needs anyway for untouched memory. Small regions are scanned first.
+- Where `mmap` cannot reserve 64 GiB per region (not Linux, or strict overcommit), a region is a growing heap array, as in
+  the simulator. That is slower, copies when it grows, and is limited by the heap and to 2 GiB.
 - The unit of copying is 1 KiB. An order writes to several random pages; with 2 MiB units the first few hundred orders
   would copy the whole state.
 - The event loop copies pages into blocks, both for the scan and before a first write. The worker sees only finished
