@@ -23,9 +23,9 @@ import io.holdfast.protocol.sbe.RequestType;
 import io.holdfast.protocol.sbe.TickEncoder;
 import io.holdfast.protocol.sbe.VerifyChecksumEncoder;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -62,13 +62,13 @@ final class EngineWarmUp {
     void run() {
         defineVenue();
 
-        CompletableFuture<List<FileExtent>> snapshot = new CompletableFuture<>();
-        lifecycle.startSnapshot(logIndex, snapshot::complete);
+        List<FileExtent> snapshot = new ArrayList<>();
+        lifecycle.startSnapshot(logIndex, snapshot::addAll);
         for (int day = 0; day < DAY_COUNT; day++) {
             runDay();
         }
-        runUntil(snapshot::isDone);
-        lifecycle.retainSnapshot(snapshot.join());
+        runUntil(() -> !snapshot.isEmpty());
+        lifecycle.retainSnapshot(snapshot);
         lifecycle.free();
     }
 
