@@ -17,6 +17,7 @@ final class HandoverPolicy {
     private final ReplicationStream[] streams;
     private final LagTimer diskLag = new LagTimer();
     private final LagTimer applyLag = new LagTimer();
+    private final LagTimer applyStall = new LagTimer();
     private long reachedMostClientsNs;
 
     HandoverPolicy(Replica replica, Applier applier, ReplicationStream[] streams) {
@@ -28,6 +29,7 @@ final class HandoverPolicy {
     void reset(long nowNs) {
         diskLag.restart(0, nowNs);
         applyLag.restart(0, nowNs);
+        applyStall.restart(0, nowNs);
         reachedMostClientsNs = nowNs;
     }
 
@@ -47,7 +49,10 @@ final class HandoverPolicy {
         }
         long limitNs = replica.config.timing().getYieldTimeoutNs();
         long diskLagNs = diskLag.measureLagNs(replica.log.getDurableIndex(), replica.log.getCommitIndex(), nowNs);
-        long applyLagNs = applyLag.measureLagNs(applier.getAppliedIndex(), followerAppliedIndex, nowNs);
+        long appliedIndex = applier.getAppliedIndex();
+        long applyLagNs = applyLag.measureLagNs(appliedIndex, followerAppliedIndex, nowNs);
+        long applyStallNs =
+                applyStall.measureLagNs(appliedIndex, Math.min(appliedIndex + 1, followerAppliedIndex), nowNs);
         if (nowNs - reachedMostClientsNs > limitNs) {
             return "a follower reaches more gateways";
         }
@@ -57,6 +62,9 @@ final class HandoverPolicy {
         }
         if (diskLagNs > limitNs) {
             return "its disk lags behind the followers'";
+        }
+        if (applyStallNs > limitNs) {
+            return "its state machine has stalled while a follower's is ahead";
         }
         return applyLagNs > APPLY_LAG_FACTOR * limitNs ? "its state machine lags behind a follower's" : null;
     }

@@ -153,6 +153,19 @@ class ElectionTest {
     }
 
     @Test
+    void keepsLaggingLeaderLongerWhileItAdvances() {
+        HashStateMachine stateMachine = cluster.getStateMachine(leader);
+        stateMachine.maxAppliedIndex = cluster.getLog(leader).getAppliedIndex();
+        cluster.runFor(100 * MS);
+
+        applySlowly(stateMachine, 8);
+        assertLeader(leader, term);
+
+        applySlowly(stateMachine, 4);
+        assertThat(cluster.findLeader()).isNotIn(leader, ReplicatedLog.NO_NODE);
+    }
+
+    @Test
     void handsOverWhileStillReplayingAfterRestart() {
         cluster.simulator.getNodes().forEach(SimulatedNode::powerOff);
         cluster.simulator.getNodes().forEach(SimulatedNode::start);
@@ -190,6 +203,14 @@ class ElectionTest {
 
         assertThat(cluster.waitUntil("an entry commits", () -> cluster.history.getLastIndex() > index))
                 .isGreaterThan(50 * MS);
+    }
+
+    /** Applies one entry every 100 ms, a hundredth of the load. */
+    private void applySlowly(HashStateMachine stateMachine, int entryCount) {
+        for (int i = 0; i < entryCount; i++) {
+            stateMachine.maxAppliedIndex++;
+            cluster.runFor(100 * MS);
+        }
     }
 
     private void stallLeader(long durationNs) {

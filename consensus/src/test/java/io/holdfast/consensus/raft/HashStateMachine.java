@@ -31,6 +31,9 @@ final class HashStateMachine implements StateMachine {
     private long hash;
     boolean isStuck;
 
+    /** The highest index that may be applied; a test raises it slowly to imitate a saturated member. */
+    long maxAppliedIndex = Long.MAX_VALUE;
+
     HashStateMachine(int member, CommitHistory history, Environment environment) {
         this.member = member;
         this.history = history;
@@ -44,7 +47,7 @@ final class HashStateMachine implements StateMachine {
         if (!isLoaded || index != appliedIndex + 1) {
             throw new AssertionError("entry " + index + " after " + appliedIndex + ", isLoaded=" + isLoaded);
         }
-        if (isStuck || random.nextInt(20) == 0) {
+        if (isStuck || index > maxAppliedIndex || random.nextInt(20) == 0) {
             return false;
         }
         hash = (hash * 31 + term) * 31 + timestampNs;
