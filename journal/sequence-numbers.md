@@ -37,6 +37,9 @@ message since the copy was made, as is normal for a busy session.
   and the delivery, the broker still gets a response in time.
 - **A stale Logon cannot take a session back.** A paused gateway that wakes up finds Logons in its accept backlog that
   their brokers gave up long ago. The state machine refuses a Logon that is older than the open connection.
+  That first rule let a stale Logon with 141=Y reset a session that had logged on elsewhere and closed again. An older
+  reset is now refused in every state. The cost: a broker whose clock steps back cannot reset until the clock has passed
+  its newest Logon's SendingTime, which is at most twice the SendingTime tolerance.
 
 ## What no mark can detect
 

@@ -145,6 +145,27 @@ class SequenceNumberingTest {
         assertThat(session.logOn(BACKUP).logonOutcome()).isEqualTo(LogonOutcome.ACCEPTED);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {PRIMARY, BACKUP})
+    void refusesStaleResetAfterClose(int clientId) {
+        session.close(3, 3);
+        fixture.applyRequests(clientId, encodeLogon(session.sessionId, 70, 1, 1, true));
+
+        assertThat(session.getState(clientId).logonOutcome()).isEqualTo(LogonOutcome.REFUSED_STALE);
+        assertThat(session.logOn(clientId).replySeqNum()).isEqualTo(5);
+        assertThat(session.resendAll()).containsExactly("2=1", "3=2", "4=3");
+    }
+
+    @Test
+    void refusesStaleResetAfterStaleLogonWithoutReset() {
+        session.close(3, 3);
+        fixture.applyRequests(BACKUP, encodeLogon(session.sessionId, 70, 1, 0, false));
+        fixture.applyRequests(BACKUP, encodeLogon(session.sessionId, 71, 1, 1, true));
+
+        assertThat(session.getState(BACKUP).logonOutcome()).isEqualTo(LogonOutcome.REFUSED_STALE);
+        assertThat(session.resendAll()).containsExactly("2=1", "3=2", "4=3");
+    }
+
     @Test
     void refusesLogonOfDisabledSession() {
         fixture.applyCommands(encodeSession("S0", "F", definition -> definition.enabled(Flag.FALSE)));

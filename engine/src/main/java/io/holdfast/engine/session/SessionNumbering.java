@@ -196,10 +196,14 @@ public final class SessionNumbering {
 
     private boolean isStale(int clientId, LogonDecoder logon, boolean isReset) {
         int sessionId = logon.sessionId();
+        boolean isOlder = logon.sendingTimeNs() < rows.getValue(sessionId, LOGON_SENDING_TIME_NS);
+        // A reset drops the numbering of the later connection, whether or not that is still open.
+        if (isOlder && logon.reset() == Flag.TRUE) {
+            return true;
+        }
         return table.isLoggedOn(sessionId)
                 && table.getOwnerClientId(sessionId) != clientId
-                && (logon.sendingTimeNs() < rows.getValue(sessionId, LOGON_SENDING_TIME_NS)
-                        || (!isReset && logon.inboundSeqNum() < rows.getValue(sessionId, NEXT_INBOUND_SEQ_NUM)));
+                && (isOlder || (!isReset && logon.inboundSeqNum() < rows.getValue(sessionId, NEXT_INBOUND_SEQ_NUM)));
     }
 
     private void refuseLogon(int clientId, LogonDecoder logon, LogonOutcome outcome) {
@@ -257,7 +261,7 @@ public final class SessionNumbering {
         rows.addValue(sessionId, EPOCH, 1);
         rows.setValue(sessionId, OWNER_CLIENT_ID, clientId);
         rows.setValue(sessionId, LOGON_ID, logon.logonId());
-        rows.setValue(sessionId, LOGON_SENDING_TIME_NS, logon.sendingTimeNs());
+        rows.raiseValue(sessionId, LOGON_SENDING_TIME_NS, logon.sendingTimeNs());
         rows.setFlag(sessionId, IS_UNTRUSTED, false);
         rows.setFlag(sessionId, IS_FROZEN, false);
         rows.setFlag(sessionId, IS_RESET_DUE, false);
