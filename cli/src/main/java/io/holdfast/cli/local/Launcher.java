@@ -1,7 +1,7 @@
 package io.holdfast.cli.local;
 
+import io.holdfast.cli.ClassLocator;
 import io.holdfast.cli.CommandException;
-import java.net.URISyntaxException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -37,16 +37,7 @@ public final class Launcher {
 
     /** The classes lie below the directory that holds bin/, both in a checkout and in the release archive. */
     private static Path findScript() {
-        Path classesPath;
-        try {
-            classesPath = Path.of(Launcher.class
-                    .getProtectionDomain()
-                    .getCodeSource()
-                    .getLocation()
-                    .toURI());
-        } catch (URISyntaxException e) {
-            throw new CommandException("cannot locate the program's classes: " + e.getMessage());
-        }
+        Path classesPath = ClassLocator.findFile(Launcher.class);
         for (Path directory = classesPath; directory != null; directory = directory.getParent()) {
             if (Files.isRegularFile(directory.resolve(SCRIPT_PATH))) {
                 return directory.resolve(SCRIPT_PATH);

@@ -1,9 +1,8 @@
 package io.holdfast.cli.node;
 
+import io.holdfast.cli.ClassLocator;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.net.URISyntaxException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.jar.JarEntry;
@@ -18,18 +17,9 @@ final class ClassPreloader {
     /** Initializes every class in the jars that hold {@code members}. */
     static void loadModules(List<Class<?>> members) {
         members.parallelStream()
-                .map(ClassPreloader::findJar)
-                .filter(Files::isRegularFile)
+                .map(ClassLocator::findFile)
+                .filter(path -> !path.toString().endsWith(CLASS_SUFFIX))
                 .forEach(ClassPreloader::loadJar);
-    }
-
-    private static Path findJar(Class<?> member) {
-        try {
-            return Path.of(
-                    member.getProtectionDomain().getCodeSource().getLocation().toURI());
-        } catch (URISyntaxException e) {
-            throw new IllegalStateException("cannot locate the jar of " + member.getName(), e);
-        }
     }
 
     private static void loadJar(Path path) {
