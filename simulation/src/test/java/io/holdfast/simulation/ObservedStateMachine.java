@@ -74,6 +74,11 @@ final class ObservedStateMachine implements StateMachine {
         target.restoreSnapshot(snapshot, onRestored);
     }
 
+    @Override
+    public void installSnapshot(List<FileExtent> snapshot, Consumer<Boolean> onRestored) {
+        target.installSnapshot(snapshot, onRestored);
+    }
+
     private static long computeHash(long seed, DirectBuffer buffer, int offset, int length) {
         long hash = seed;
         int position = 0;
