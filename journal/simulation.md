@@ -30,9 +30,10 @@ The seeds belong to the schedule of that time; a change to the schedule or to an
 
 Four failures were the checker's: after a reset, the reject of a status request was linked to the order that once had
 its MsgSeqNum (seed 186), self-trade prevention spans a firm (9), a rejected status request may still be
-answered (86), and a drop copy's ClOrdIDs link to nothing (142). One was the simulator's: it sends no zero-window probes,
-so a broker with a full socket notices a rebooted gateway only by its heartbeat timeout (32, with HeartBtInt=30). The
-seeds now use at most 5 s.
+answered (86), and a drop copy's ClOrdIDs link to nothing (142). One was the simulator's: it sent no zero-window probes,
+so a broker with a full socket noticed a rebooted gateway only by its heartbeat timeout (32, with HeartBtInt=30).
+Limiting the seeds to 5 s only hid that. With probes alone and 30 s restored, 3 of 1,200 seeds failed, because data sent
+to a powered-off host was never retransmitted either. The simulator now does both.
 
 ## What the planted bugs showed
 

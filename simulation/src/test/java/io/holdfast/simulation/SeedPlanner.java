@@ -66,7 +66,7 @@ final class SeedPlanner {
 
     LoadOptions createLoad(ClusterPlan plan) {
         SessionSettings sessions = new SessionSettings(
-                drawValue(List.of(1, 1, 2, 5)),
+                drawValue(List.of(1, 1, 2, 5, 30)),
                 /* useBackup= */ random.nextInt(3) > 0,
                 Duration.ofMillis(drawValue(List.of(0, 300, 1500))),
                 /* nextExpectedRatio= */ 0.4,

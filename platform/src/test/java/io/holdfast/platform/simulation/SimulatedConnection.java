@@ -12,6 +12,7 @@ import org.agrona.MutableDirectBuffer;
  */
 final class SimulatedConnection implements Connection {
     private static final int INITIAL_BUFFER_BYTES = 256;
+    private static final long PROBE_INTERVAL_NS = 500_000_000;
 
     private final Simulator simulator;
     private final SimulatedProcess process;
@@ -32,6 +33,7 @@ final class SimulatedConnection implements Connection {
     private boolean isConnectEventDue;
     private boolean isReadEnabled = true;
     private boolean isWriteBlocked;
+    private boolean isProbeScheduled;
     private boolean isDispatchQueued;
     private boolean hasEndOfStream;
     private boolean isReset;
@@ -72,6 +74,7 @@ final class SimulatedConnection implements Connection {
         }
         if (byteCount < length) {
             isWriteBlocked = true;
+            scheduleProbe();
             queueDispatch();
         }
         return byteCount;
@@ -167,6 +170,26 @@ final class SimulatedConnection implements Connection {
         return writePosition;
     }
 
+    private void scheduleProbe() {
+        if (!isProbeScheduled) {
+            isProbeScheduled = true;
+            simulator.schedule(PROBE_INTERVAL_NS, this::sendProbe);
+        }
+    }
+
+    /** TCP's retransmission or zero-window probe, from which a writer learns that its peer has rebooted. */
+    private void sendProbe() {
+        isProbeScheduled = false;
+        if (isClosed || isReset || !isConnected) {
+            return;
+        }
+        if (peer.isClosed) {
+            sendPacket(() -> peer.receiveData(0, false));
+        } else if (getWritableBytes() == 0) {
+            scheduleProbe();
+        }
+    }
+
     private void sendPacket(Runnable delivery) {
         if (!isSilenced) {
             simulator.getNetwork().sendPacket(getNode(), peer.getNode(), delivery);
@@ -180,6 +203,8 @@ final class SimulatedConnection implements Connection {
         if (isClosed) {
             if (!isEndOfStream && getNode().isPoweredOn()) {
                 sendPacket(peer::receiveReset);
+            } else if (!isEndOfStream) {
+                peer.scheduleProbe();
             }
             return;
         }

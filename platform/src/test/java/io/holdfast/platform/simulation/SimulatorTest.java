@@ -121,6 +121,17 @@ final class SimulatorTest {
         assertThat(simulator.runUntil(client::hasReachedEnd, SECOND_NS)).isTrue();
     }
 
+    @Test
+    void retransmitsToARestartedHost() {
+        ScriptedPeer client = connectPeers();
+        SimulatedNode node = simulator.getNodes().getFirst();
+        node.powerOff();
+        client.sendBytes(new byte[] {1});
+        simulator.runFor(3 * SECOND_NS);
+        node.start();
+        assertThat(simulator.runUntil(client::hasReachedEnd, SECOND_NS)).isTrue();
+    }
+
     private ScriptedPeer connectPeers() {
         startNode(simulator);
         environment.getNetwork().listen(ADDRESS, server::attachConnection);
