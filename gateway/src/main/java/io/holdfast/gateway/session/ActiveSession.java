@@ -25,11 +25,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class ActiveSession implements SocketListener, SessionHost {
     private static final Logger LOG = LoggerFactory.getLogger(ActiveSession.class);
-    private static final int PAUSE_BACKLOG_BYTES = 128 * 1024;
-    private static final int RESUME_BACKLOG_BYTES = 32 * 1024;
-    private static final int MAX_INPUT_BACKLOG_BYTES = 1024 * 1024;
-    private static final int MAX_HELD_MESSAGES = 1024;
-    private static final int LEASE_RESERVE_DIVISOR = 16;
     private static final long WATERMARK_INTERVAL_NS = 500_000_000L;
 
     /** Keeps the subscriptions of sessions that wait for nothing out of a new leader's first milliseconds. */
@@ -46,12 +41,11 @@ public final class ActiveSession implements SocketListener, SessionHost {
     private final LogonGrant grant;
     private final SessionIdentity identity;
     private final BrokerSocket socket;
-    private final OutputQueue output;
+    private final SessionOutput output;
     private final DeliveryTracker delivery;
     private final OutboundSequence outbound;
     private final OrderFlow flow;
     private final Resender resender;
-    private final ReportSubscription subscription;
     private final FixSession protocol;
     private State state = State.CONNECTED;
     private @Nullable DisconnectReason closeReason;
@@ -79,15 +73,16 @@ public final class ActiveSession implements SocketListener, SessionHost {
         this.grant = grant;
         long nowNs = context.getNowNs();
         identity = entry.createIdentity();
-        output = new OutputQueue(socket);
+        OutputQueue queue = new OutputQueue(socket);
         delivery = new DeliveryTracker(grant, nowNs);
         flow = new OrderFlow(context, entry, grant);
         protocol = new FixSession(this, identity, context.rules, logon, grant.nextInboundSeqNum(), nowNs);
         MessageEncoder encoder = new MessageEncoder(context, entry.getSessionId(), identity);
         outbound = new OutboundSequence(
-                context, entry.getSessionId(), grant, encoder, output, delivery, this::getDurableInboundSeqNum);
-        resender = new Resender(context, this, encoder, output, delivery);
-        subscription = new ReportSubscription(context, entry.getSessionId(), grant.sessionEpoch());
+                context, entry.getSessionId(), grant, encoder, queue, delivery, this::getDurableInboundSeqNum);
+        resender = new Resender(context, this, encoder, queue, delivery);
+        ReportSubscription subscription = new ReportSubscription(context, entry.getSessionId(), grant.sessionEpoch());
+        output = new SessionOutput(context, queue, outbound, delivery, resender, subscription);
         nextWatermarkNs = nowNs + WATERMARK_INTERVAL_NS;
         if (logon.nextExpectedSeqNum() == grant.replySeqNum()) {
             delivery.onRecovered(grant.replyReportIndex());
@@ -137,7 +132,7 @@ public final class ActiveSession implements SocketListener, SessionHost {
 
     /** Numbers and queues a report if it is the next one. Any other is a repeat, or comes again after a pause. */
     public void onReport(long reportIndex, DirectBuffer buffer, int offset) {
-        if (reportIndex != outbound.getReportIndex() + 1 || !subscription.isOpen() || !canSendReports()) {
+        if (!output.isNextReport(reportIndex) || !canSendReports()) {
             confirmSubscription();
             return;
         }
@@ -145,17 +140,17 @@ public final class ActiveSession implements SocketListener, SessionHost {
         flow.onReport(reportIndex, buffer, offset);
         context.metrics.reports.increment();
         onOutputQueued();
-        if (output.getBacklogBytes() >= PAUSE_BACKLOG_BYTES) {
+        if (output.isBacklogged()) {
             flushOutput();
-            if (output.getBacklogBytes() >= PAUSE_BACKLOG_BYTES) {
-                subscription.close();
+            if (output.isBacklogged()) {
+                output.pauseReports();
             }
         }
     }
 
     /** Makes sure that the current leader sends the reports that its predecessor did not deliver. */
     public void confirmSubscription() {
-        subscription.informLeader(outbound.getReportIndex() + 1);
+        output.confirmSubscription();
     }
 
     /** Transmits up to {@code maxCount} requests. Returns true if more are queued. */
@@ -181,15 +176,13 @@ public final class ActiveSession implements SocketListener, SessionHost {
         while (resender.continueResend()) {
             flushOutput();
         }
-        resumeSubscription();
-        if (state == State.CONNECTED && output.isEmpty() && resender.isIdle()) {
+        if (canSendReports()) {
+            output.resumeReportsIfCaughtUp();
+        }
+        if (state == State.CONNECTED && output.isDrained()) {
             closeIfRequested();
         }
-        return isEnding
-                || state == State.SETTLING
-                || output.getHoldCount() > 0
-                || !resender.isIdle()
-                || flow.isResponseDue();
+        return isEnding || state == State.SETTLING || output.isWaiting() || flow.isResponseDue();
     }
 
     void onTimer(long nowNs) {
@@ -199,7 +192,7 @@ public final class ActiveSession implements SocketListener, SessionHost {
         if (state != State.CONNECTED) {
             return;
         }
-        if (output.getStalledNs(nowNs) >= context.slowReaderTimeoutNs) {
+        if (output.hasSlowReader(nowNs)) {
             disconnect(DisconnectReason.SLOW_READER, false);
             return;
         }
@@ -207,24 +200,19 @@ public final class ActiveSession implements SocketListener, SessionHost {
         if (context.client.getLeaderAgeNs() >= CONFIRMATION_DELAY_NS) {
             confirmSubscription();
         }
-        if (!protocol.canAcceptMessage() || !subscription.isOpen()) {
+        if (!protocol.canAcceptMessage() || output.isPaused()) {
             scheduler.scheduleWork(this);
         }
         if (nowNs - nextWatermarkNs >= 0) {
             nextWatermarkNs = nowNs + WATERMARK_INTERVAL_NS;
-            runHousekeeping(nowNs);
+            output.recordProgress(nowNs);
+            flow.shrink();
         }
     }
 
     @Override
     public boolean canAcceptMessage() {
-        return protocol.canAcceptMessage()
-                && !flow.isFull()
-                && !resender.isFull()
-                && !context.records.isFull()
-                && output.getHoldCount() < MAX_HELD_MESSAGES
-                && output.getBacklogBytes() < MAX_INPUT_BACKLOG_BYTES
-                && outbound.getRemainingLease() > context.client.getSequenceLease() / LEASE_RESERVE_DIVISOR;
+        return protocol.canAcceptMessage() && !flow.isFull() && output.canAcceptResponse();
     }
 
     @Override
@@ -337,24 +325,12 @@ public final class ActiveSession implements SocketListener, SessionHost {
         scheduler.scheduleWork(this);
     }
 
-    private void resumeSubscription() {
-        if (!subscription.isOpen() && canSendReports() && output.getBacklogBytes() < RESUME_BACKLOG_BYTES) {
-            subscription.openAt(outbound.getReportIndex() + 1);
-        }
-    }
-
     private void flushOutput() {
         if (outbound.getRemainingLease() <= 0) {
             disconnect(DisconnectReason.LEASE_EXHAUSTED, false);
         }
-        if (state != State.CONNECTED) {
-            return;
-        }
-        output.flush(context.records.getReleasedPosition(), resender.getBarrierPosition(), context.getNowNs());
-        if (output.hasFailed()) {
+        if (state == State.CONNECTED && !output.flushQueue()) {
             onClosedByBroker();
-        } else if (output.getBacklogBytes() == 0) {
-            delivery.onWritten(outbound.getReportIndex());
         }
     }
 
@@ -367,20 +343,9 @@ public final class ActiveSession implements SocketListener, SessionHost {
         }
     }
 
-    private void runHousekeeping(long nowNs) {
-        if (resender.isIdle()) {
-            delivery.onIdle(nowNs);
-        }
-        if (context.client.getLeaderLink() != null) {
-            outbound.appendWatermarkIfChanged();
-        }
-        output.shrink();
-        flow.shrink();
-    }
-
     private void startSettling() {
         state = State.SETTLING;
-        subscription.close();
+        output.pauseReports();
         context.metrics.loggedOnSessions.setValue(context.metrics.loggedOnSessions.getValue() - 1);
     }
 
