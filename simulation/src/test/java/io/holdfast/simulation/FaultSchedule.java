@@ -95,6 +95,11 @@ final class FaultSchedule {
         simulation.report.addCount(type.getCountName(), 1);
         simulation.report.printTrace(() -> "FAULT %s for %d ms: %s, %s, leader %s"
                 .formatted(type, durationNs / MILLISECOND_NS, matcher.id, gateway.id, leader.id));
+        applyFault(type, leader, matcher, gateway, durationNs);
+    }
+
+    private void applyFault(
+            FaultType type, MatcherMember leader, MatcherMember matcher, GatewayMember gateway, long durationNs) {
         switch (type) {
             case MATCHER_KILL -> stopMember(matcher, SimulatedNode::kill, durationNs);
             case MATCHER_POWER_LOSS -> stopMember(matcher, SimulatedNode::powerOff, durationNs);
@@ -139,13 +144,7 @@ final class FaultSchedule {
                 forceTakeover(gateway, random.nextLong(3 * SECOND_NS, 7 * SECOND_NS));
             case GATEWAY_FAULT_IN_ELECTION -> {
                 stopMember(leader, SimulatedNode::powerOff, durationNs);
-                scheduleGatewayFault(random.nextLong(3
-                        * simulation
-                                .plan
-                                .config()
-                                .matcherSettings()
-                                .minFailureTimeout()
-                                .toNanos()));
+                scheduleGatewayFault(random.nextLong(3 * getFailureTimeoutNs()));
             }
             case GATEWAY_FAULT_IN_OUTAGE -> {
                 stopMajority(3 * SECOND_NS);
@@ -166,6 +165,10 @@ final class FaultSchedule {
             case GATEWAY_OLD_DISK -> diskDamage.canRestoreGateway(gateway);
             default -> true;
         };
+    }
+
+    private long getFailureTimeoutNs() {
+        return simulation.plan.config().matcherSettings().minFailureTimeout().toNanos();
     }
 
     private void scheduleGatewayFault(long delayNs) {

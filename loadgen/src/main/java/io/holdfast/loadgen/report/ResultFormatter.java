@@ -23,57 +23,8 @@ public final class ResultFormatter {
                 .forEach((kind, count) -> addLine(lines, "violation", "%s (%s): %,d", kind, kind.getPromise(), count));
         check.examples().forEach(violation -> addLine(lines, "example", "%s", violation));
         addMeasurements(lines, result);
-        addLine(
-                lines,
-                "orders",
-                "lost %,d, duplicated %,d, %s",
-                check.getLostCount(),
-                check.getDuplicatedCount(),
-                formatCounts(
-                        check,
-                        Counter.ACCEPTED_ORDERS,
-                        Counter.FILLS,
-                        Counter.OPEN_ORDERS,
-                        Counter.UNSOLICITED_CANCELS));
-        addLine(
-                lines,
-                "messages",
-                "%s",
-                formatCounts(
-                        check,
-                        Counter.REQUESTS,
-                        Counter.REPORTS,
-                        Counter.STATUS_ANSWERS,
-                        Counter.PENDING_NOTICES,
-                        Counter.FOREIGN_REPORTS));
-        addLine(
-                lines,
-                "rejects",
-                "%s",
-                formatCounts(
-                        check,
-                        Counter.ORDER_REJECTS,
-                        Counter.BUSINESS_REJECTS,
-                        Counter.DUPLICATE_REJECTS,
-                        Counter.SESSION_REJECTS,
-                        Counter.TOO_LATE_CANCEL_REJECTS,
-                        Counter.OTHER_CANCEL_REJECTS));
-        addLine(
-                lines,
-                "sessions",
-                "%s",
-                formatCounts(check, Counter.LOGONS, Counter.FAILED_LOGONS, Counter.LOGOUTS, Counter.DISCONNECTS));
-        addLine(
-                lines,
-                "recovery",
-                "%s",
-                formatCounts(
-                        check,
-                        Counter.BROKER_RESEND_REQUESTS,
-                        Counter.VENUE_RESEND_REQUESTS,
-                        Counter.RESENT_MESSAGES_COMPARED,
-                        Counter.REPEATED_REPORTS,
-                        Counter.ABANDONED_REQUESTS));
+        addOrderCounts(lines, check);
+        addSessionCounts(lines, check);
         result.faults().forEach(fault -> addFault(lines, fault));
         return String.join("\n", lines) + "\n";
     }
@@ -144,6 +95,58 @@ public final class ResultFormatter {
                 latency.p999Us() / 1e3,
                 latency.maxUs() / 1e3,
                 latency.count());
+    }
+
+    private static void addOrderCounts(List<String> lines, CheckResult check) {
+        addLine(
+                lines,
+                "orders",
+                "lost %,d, duplicated %,d, %s",
+                check.getLostCount(),
+                check.getDuplicatedCount(),
+                formatCounts(
+                        check,
+                        Counter.ACCEPTED_ORDERS,
+                        Counter.FILLS,
+                        Counter.OPEN_ORDERS,
+                        Counter.UNSOLICITED_CANCELS));
+        addCounts(
+                lines,
+                "messages",
+                check,
+                Counter.REQUESTS,
+                Counter.REPORTS,
+                Counter.STATUS_ANSWERS,
+                Counter.PENDING_NOTICES,
+                Counter.FOREIGN_REPORTS);
+        addCounts(
+                lines,
+                "rejects",
+                check,
+                Counter.ORDER_REJECTS,
+                Counter.BUSINESS_REJECTS,
+                Counter.DUPLICATE_REJECTS,
+                Counter.SESSION_REJECTS,
+                Counter.TOO_LATE_CANCEL_REJECTS,
+                Counter.OTHER_CANCEL_REJECTS);
+    }
+
+    private static void addSessionCounts(List<String> lines, CheckResult check) {
+        addCounts(
+                lines, "sessions", check, Counter.LOGONS, Counter.FAILED_LOGONS, Counter.LOGOUTS, Counter.DISCONNECTS);
+        addCounts(
+                lines,
+                "recovery",
+                check,
+                Counter.BROKER_RESEND_REQUESTS,
+                Counter.VENUE_RESEND_REQUESTS,
+                Counter.RESENT_MESSAGES_COMPARED,
+                Counter.REPEATED_REPORTS,
+                Counter.ABANDONED_REQUESTS);
+    }
+
+    private static void addCounts(List<String> lines, String label, CheckResult check, Counter... counters) {
+        addLine(lines, label, "%s", formatCounts(check, counters));
     }
 
     private static void addFault(List<String> lines, FaultImpact fault) {
