@@ -1,10 +1,10 @@
 package io.holdfast.matcher;
 
 import io.holdfast.config.ClusterConfig;
-import io.holdfast.matcher.replica.MalformedMessageException;
 import io.holdfast.platform.NodeId;
 import io.holdfast.platform.link.Link;
 import io.holdfast.platform.link.LinkHandler;
+import io.holdfast.platform.link.MalformedMessageException;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.Objects;

@@ -1,11 +1,11 @@
 package io.holdfast.consensus.raft;
 
+import io.holdfast.platform.link.MalformedMessageException;
 import io.holdfast.consensus.ReplicatedLog;
 import io.holdfast.consensus.sbe.AppendDecoder;
 import io.holdfast.consensus.snapshot.SnapshotInstaller;
 import io.holdfast.consensus.storage.Entries;
 import io.holdfast.consensus.storage.LogStore;
-import io.holdfast.consensus.wire.MalformedMessageException;
 import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
 

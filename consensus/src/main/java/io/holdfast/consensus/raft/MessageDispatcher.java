@@ -1,5 +1,6 @@
 package io.holdfast.consensus.raft;
 
+import io.holdfast.platform.link.MalformedMessageException;
 import io.holdfast.consensus.sbe.AppendAcceptedDecoder;
 import io.holdfast.consensus.sbe.AppendDecoder;
 import io.holdfast.consensus.sbe.AppendRejectedDecoder;
@@ -15,7 +16,6 @@ import io.holdfast.consensus.sbe.VoteGrantedDecoder;
 import io.holdfast.consensus.sbe.VoteRequestDecoder;
 import io.holdfast.consensus.snapshot.SnapshotInstaller;
 import io.holdfast.consensus.snapshot.SnapshotServer;
-import io.holdfast.consensus.wire.MalformedMessageException;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 

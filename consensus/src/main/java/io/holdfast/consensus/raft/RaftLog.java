@@ -1,5 +1,6 @@
 package io.holdfast.consensus.raft;
 
+import io.holdfast.platform.link.MalformedMessageException;
 import io.holdfast.consensus.ReplicatedLog;
 import io.holdfast.consensus.Role;
 import io.holdfast.consensus.StateMachine;
@@ -10,7 +11,6 @@ import io.holdfast.consensus.snapshot.SnapshotServer;
 import io.holdfast.consensus.storage.LogStore;
 import io.holdfast.consensus.storage.Snapshot;
 import io.holdfast.consensus.storage.StorageLimits;
-import io.holdfast.consensus.wire.MalformedMessageException;
 import io.holdfast.consensus.wire.Outbox;
 import io.holdfast.platform.Clock;
 import io.holdfast.platform.Environment;

@@ -1,9 +1,9 @@
 package io.holdfast.consensus.raft;
 
+import io.holdfast.platform.link.MalformedMessageException;
 import io.holdfast.consensus.storage.EntryRange;
 import io.holdfast.consensus.storage.LogReader;
 import io.holdfast.consensus.storage.LogStore;
-import io.holdfast.consensus.wire.MalformedMessageException;
 
 /**
  * The leader's stream of entries to one follower. It sends ahead of the acknowledgements for as long as the link

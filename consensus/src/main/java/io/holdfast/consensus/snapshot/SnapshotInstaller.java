@@ -1,11 +1,11 @@
 package io.holdfast.consensus.snapshot;
 
+import io.holdfast.platform.link.MalformedMessageException;
 import io.holdfast.consensus.StateMachine;
 import io.holdfast.consensus.sbe.ChunkDecoder;
 import io.holdfast.consensus.storage.LogStore;
 import io.holdfast.consensus.storage.Snapshot;
 import io.holdfast.consensus.storage.StorageLimits;
-import io.holdfast.consensus.wire.MalformedMessageException;
 import io.holdfast.consensus.wire.Outbox;
 import io.holdfast.platform.Environment;
 import io.holdfast.platform.FileExtent;

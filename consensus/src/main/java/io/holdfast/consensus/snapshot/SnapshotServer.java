@@ -1,12 +1,12 @@
 package io.holdfast.consensus.snapshot;
 
+import io.holdfast.platform.link.MalformedMessageException;
 import io.holdfast.consensus.sbe.ChunkRequestDecoder;
 import io.holdfast.consensus.sbe.SnapshotRequestDecoder;
 import io.holdfast.consensus.storage.Checksum;
 import io.holdfast.consensus.storage.LogStore;
 import io.holdfast.consensus.storage.Snapshot;
 import io.holdfast.consensus.storage.StorageLimits;
-import io.holdfast.consensus.wire.MalformedMessageException;
 import io.holdfast.consensus.wire.Outbox;
 import io.holdfast.platform.Disk;
 import io.holdfast.platform.DiskFile;

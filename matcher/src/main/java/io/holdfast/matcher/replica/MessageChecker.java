@@ -1,6 +1,7 @@
 package io.holdfast.matcher.replica;
 
 import io.holdfast.platform.link.Link;
+import io.holdfast.platform.link.MalformedMessageException;
 import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.MessageHeaderDecoder;
 import java.nio.ByteOrder;

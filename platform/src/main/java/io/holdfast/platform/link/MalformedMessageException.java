@@ -1,6 +1,6 @@
-package io.holdfast.consensus.wire;
+package io.holdfast.platform.link;
 
-/** A member sent bytes that no correct member sends. The receiver closes the link. */
+/** A peer sent bytes that no correct peer sends. The receiver closes the link. */
 public final class MalformedMessageException extends RuntimeException {
     private static final long serialVersionUID = 1;
 
