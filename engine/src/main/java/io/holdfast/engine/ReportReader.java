@@ -1,7 +1,6 @@
 package io.holdfast.engine;
 
 import static io.holdfast.protocol.Messages.HEADER_LENGTH;
-import static io.holdfast.protocol.Messages.LENGTH_PREFIX_SIZE;
 
 import io.holdfast.engine.store.Locator;
 import io.holdfast.engine.store.MessageBatch;
@@ -100,8 +99,6 @@ final class ReportReader {
     }
 
     private void addOpenOrder(DirectBuffer buffer, int offset, int length) {
-        openOrders.putInt(openOrdersLength, length);
-        openOrders.putBytes(openOrdersLength + LENGTH_PREFIX_SIZE, buffer, offset, length);
-        openOrdersLength += LENGTH_PREFIX_SIZE + length;
+        openOrdersLength = Messages.putItem(openOrders, openOrdersLength, buffer, offset, length);
     }
 }

@@ -6,6 +6,7 @@ import static io.holdfast.engine.TestMessages.encodeOrder;
 import static io.holdfast.engine.TestMessages.encodeRecord;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.FetchStatus;
 import io.holdfast.protocol.sbe.Flag;
 import io.holdfast.protocol.sbe.MessageHeaderDecoder;
@@ -125,9 +126,8 @@ final class TestSession {
         for (; batch.status() == FetchStatus.OK; batch = fetchResend(getEpoch(), batch.nextSeqNum(), Long.MAX_VALUE)) {
             DirectBuffer bytes = new UnsafeBuffer(new byte[0]);
             batch.wrapItems(bytes);
-            for (int offset = 0; offset < bytes.capacity(); offset += Integer.BYTES + bytes.getInt(offset)) {
-                items.add(checkItem(new ResendItemDecoder()
-                        .wrapAndApplyHeader(bytes, offset + Integer.BYTES, new MessageHeaderDecoder())));
+            for (DirectBuffer item : Messages.splitItems(bytes)) {
+                items.add(checkItem(new ResendItemDecoder().wrapAndApplyHeader(item, 0, new MessageHeaderDecoder())));
             }
         }
         return items;

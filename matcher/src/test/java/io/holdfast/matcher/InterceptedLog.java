@@ -35,8 +35,7 @@ final class InterceptedLog implements LogFactory {
     /** Applies {@code command} on one replica alone, under the index of its last entry, so that it diverges. */
     void applyLocally(int matcherIndex, DirectBuffer command) {
         UnsafeBuffer entry = new UnsafeBuffer(new byte[Messages.LENGTH_PREFIX_SIZE + command.capacity()]);
-        entry.putInt(0, command.capacity());
-        entry.putBytes(Messages.LENGTH_PREFIX_SIZE, command, 0, command.capacity());
+        Messages.putItem(entry, 0, command, 0, command.capacity());
         ReplicatedLog log = logs[matcherIndex];
         assertThat(stateMachines[matcherIndex].applyEntry(
                         log.getAppliedIndex(), log.getTerm(), SimulatedNode.START_EPOCH_NS, entry, 0, entry.capacity()))

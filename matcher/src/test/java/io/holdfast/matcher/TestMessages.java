@@ -10,7 +10,6 @@ import io.holdfast.protocol.sbe.RequestBatchEncoder;
 import io.holdfast.protocol.sbe.RequestType;
 import io.holdfast.protocol.sbe.SubscribeEncoder;
 import io.holdfast.protocol.sbe.TimeInForce;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
@@ -36,9 +35,7 @@ final class TestMessages {
         ExpandableArrayBuffer items = new ExpandableArrayBuffer();
         int offset = 0;
         for (UnsafeBuffer request : requests) {
-            items.putInt(offset, request.capacity());
-            items.putBytes(offset + Messages.LENGTH_PREFIX_SIZE, request, 0, request.capacity());
-            offset += Messages.LENGTH_PREFIX_SIZE + request.capacity();
+            offset = Messages.putItem(items, offset, request, 0, request.capacity());
         }
         int length = offset;
         return encodeMessage(
@@ -87,13 +84,7 @@ final class TestMessages {
     static List<UnsafeBuffer> splitItems(Consumer<DirectBuffer> wrapPayload) {
         UnsafeBuffer payload = new UnsafeBuffer();
         wrapPayload.accept(payload);
-        List<UnsafeBuffer> items = new ArrayList<>();
-        for (int offset = 0; offset < payload.capacity(); ) {
-            int length = payload.getInt(offset);
-            items.add(new UnsafeBuffer(payload, offset + Messages.LENGTH_PREFIX_SIZE, length));
-            offset += Messages.LENGTH_PREFIX_SIZE + length;
-        }
-        return items;
+        return Messages.splitItems(payload);
     }
 
     static <D> D decodeMessage(D decoder, DirectBuffer message) {

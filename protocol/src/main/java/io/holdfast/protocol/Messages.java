@@ -3,9 +3,13 @@ package io.holdfast.protocol;
 import io.holdfast.protocol.sbe.Flag;
 import io.holdfast.protocol.sbe.MessageHeaderDecoder;
 import java.nio.ByteOrder;
+import java.util.ArrayList;
+import java.util.List;
 import org.agrona.DirectBuffer;
+import org.agrona.MutableDirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
 
-/** Helpers and limits that apply to every message of the schema. */
+/** Operations and limits that apply to every message of the schema. */
 public final class Messages {
     public static final int HEADER_LENGTH = MessageHeaderDecoder.ENCODED_LENGTH;
 
@@ -30,6 +34,24 @@ public final class Messages {
     public static int getTemplateId(DirectBuffer buffer, int offset) {
         return buffer.getShort(offset + MessageHeaderDecoder.templateIdEncodingOffset(), ByteOrder.LITTLE_ENDIAN)
                 & 0xFFFF;
+    }
+
+    /** Writes one item of a log entry or batch behind its length, and returns the offset after it. */
+    public static int putItem(MutableDirectBuffer target, int targetOffset, DirectBuffer item, int offset, int length) {
+        target.putInt(targetOffset, length, ByteOrder.LITTLE_ENDIAN);
+        target.putBytes(targetOffset + LENGTH_PREFIX_SIZE, item, offset, length);
+        return targetOffset + LENGTH_PREFIX_SIZE + length;
+    }
+
+    /** Returns a view of each item in {@code items}. It allocates, so hot paths step through the items themselves. */
+    public static List<UnsafeBuffer> splitItems(DirectBuffer items) {
+        List<UnsafeBuffer> views = new ArrayList<>();
+        for (int offset = 0; offset < items.capacity(); ) {
+            int length = items.getInt(offset, ByteOrder.LITTLE_ENDIAN);
+            views.add(new UnsafeBuffer(items, offset + LENGTH_PREFIX_SIZE, length));
+            offset += LENGTH_PREFIX_SIZE + length;
+        }
+        return views;
     }
 
     public static Flag toFlag(boolean value) {

@@ -13,7 +13,6 @@ import io.holdfast.protocol.sbe.CommandResultDecoder;
 import io.holdfast.protocol.sbe.MessageHeaderDecoder;
 import io.holdfast.protocol.sbe.NodeState;
 import io.holdfast.protocol.sbe.ResultPageDecoder;
-import java.nio.ByteOrder;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -211,14 +210,7 @@ public final class OperatorClient implements AutoCloseable {
         ResultPageDecoder decoder = new ResultPageDecoder().wrapAndApplyHeader(reply, 0, new MessageHeaderDecoder());
         DirectBuffer payload = new UnsafeBuffer();
         decoder.wrapItems(payload);
-        List<DirectBuffer> items = new ArrayList<>();
-        int offset = 0;
-        while (offset < payload.capacity()) {
-            int length = payload.getInt(offset, ByteOrder.LITTLE_ENDIAN);
-            items.add(new UnsafeBuffer(payload, offset + Messages.LENGTH_PREFIX_SIZE, length));
-            offset += Messages.LENGTH_PREFIX_SIZE + length;
-        }
-        return new Page(items, decoder.nextCursor());
+        return new Page(List.copyOf(Messages.splitItems(payload)), decoder.nextCursor());
     }
 
     /** The ID is random, because it passes through the log, where the commands of all operators meet. */

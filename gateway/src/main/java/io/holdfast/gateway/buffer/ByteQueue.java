@@ -1,5 +1,6 @@
 package io.holdfast.gateway.buffer;
 
+import io.holdfast.protocol.Messages;
 import org.agrona.BitUtil;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -74,10 +75,8 @@ public final class ByteQueue {
 
     /** Appends an int32 {@code length} and then that many bytes. */
     public void appendFrame(DirectBuffer source, int offset, int length) {
-        int target = reserve(Integer.BYTES + length);
-        buffer.putInt(target, length);
-        buffer.putBytes(target + Integer.BYTES, source, offset, length);
-        tail += Integer.BYTES + length;
+        int target = reserve(Messages.LENGTH_PREFIX_SIZE + length);
+        tail += Messages.putItem(buffer, target, source, offset, length) - target;
     }
 
     /** Removes every byte before {@code position}. */

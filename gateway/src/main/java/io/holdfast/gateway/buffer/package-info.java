@@ -1,2 +1,2 @@
-/** Allocation-free queues that the rest of the gateway builds on. Depends on no other Holdfast package. */
+/** Allocation-free queues that the rest of the gateway builds on. Depends only on the protocol. */
 package io.holdfast.gateway.buffer;

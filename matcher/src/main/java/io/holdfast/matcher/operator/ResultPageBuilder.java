@@ -2,7 +2,6 @@ package io.holdfast.matcher.operator;
 
 import io.holdfast.platform.link.Link;
 import io.holdfast.protocol.Messages;
-import java.nio.ByteOrder;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
 
@@ -25,9 +24,7 @@ final class ResultPageBuilder {
         if (itemBytes + Messages.LENGTH_PREFIX_SIZE + length > MAX_ITEM_BYTES) {
             return false;
         }
-        items.putInt(itemBytes, length, ByteOrder.LITTLE_ENDIAN);
-        items.putBytes(itemBytes + Messages.LENGTH_PREFIX_SIZE, item, 0, length);
-        itemBytes += Messages.LENGTH_PREFIX_SIZE + length;
+        itemBytes = Messages.putItem(items, itemBytes, item, 0, length);
         return true;
     }
 

@@ -4,7 +4,6 @@ import io.holdfast.config.Metrics;
 import io.holdfast.consensus.ReplicatedLog;
 import io.holdfast.platform.Clock;
 import io.holdfast.protocol.Messages;
-import java.nio.ByteOrder;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -39,9 +38,7 @@ public final class Proposer {
         if (length > getMaxCommandLength() - entryLength) {
             return false;
         }
-        entry.putInt(entryLength, length, ByteOrder.LITTLE_ENDIAN);
-        entry.putBytes(entryLength + Messages.LENGTH_PREFIX_SIZE, buffer, offset, length);
-        entryLength += Messages.LENGTH_PREFIX_SIZE + length;
+        entryLength = Messages.putItem(entry, entryLength, buffer, offset, length);
         return true;
     }
 
