@@ -451,7 +451,6 @@
     <field name="logonOutcome" id="5" type="LogonOutcome"/>
     <field name="logoutRequired" id="6" type="Flag"
            description="A scheduled sequence reset is due"/>
-    <field name="wasReset" id="7" type="Flag"/>
     <field name="replySeqNum" id="8" type="int64"/>
     <field name="replyReportIndex" id="9" type="int64"
            description="The last report numbered before the reply"/>

@@ -19,10 +19,6 @@ public record GatewayConfig(String host, String bindHost, int fixPort, int admin
         return new InetSocketAddress(bindHost, fixPort);
     }
 
-    public InetSocketAddress getAdminAddress() {
-        return new InetSocketAddress(host, adminPort);
-    }
-
     public InetSocketAddress getAdminBindAddress() {
         return new InetSocketAddress(bindHost, adminPort);
     }

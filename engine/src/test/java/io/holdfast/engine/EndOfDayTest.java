@@ -45,7 +45,7 @@ class EndOfDayTest {
         session.sendWatermark(2, 2);
         fixture.applyCommands(encodeCloseDay(EngineFixture.getTimestampNs(100)));
 
-        assertThat(state.wasReset()).isEqualTo(Flag.TRUE);
+        assertThat(state.replySeqNum()).isEqualTo(1);
         assertThat(state.logoutRequired()).isEqualTo(Flag.FALSE);
         assertThat(session.resendAll()).containsExactly("2=2");
         assertThat(fixture.listener.getReasons(0)).containsExactly(Reason.NONE, Reason.END_OF_DAY);

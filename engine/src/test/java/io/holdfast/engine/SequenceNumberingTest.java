@@ -180,7 +180,6 @@ class SequenceNumberingTest {
         SessionStateDecoder state = session.logOn(PRIMARY, true);
         session.sendWatermark(3, 3);
 
-        assertThat(state.wasReset()).isEqualTo(Flag.TRUE);
         assertThat(state.replySeqNum()).isEqualTo(1);
         assertThat(state.nextInboundSeqNum()).isEqualTo(1);
         assertThat(session.resendAll()).containsExactly("2=2*", "3=3");

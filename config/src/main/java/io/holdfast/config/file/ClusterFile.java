@@ -40,11 +40,6 @@ public record ClusterFile(Path path, ClusterConfig config, Path sessionsPath, Pa
     private static final List<String> TABLE_NAMES =
             List.of("matcher", "gateway", "replication", "fix", "trading_day", "fix_tls", "link_tls");
 
-    /** Reads cluster.toml with its secret, sessions and instruments. */
-    public static ClusterConfig readConfig(Path path) {
-        return readFile(path).readDefinitions();
-    }
-
     /** Reads cluster.toml and its secret. */
     public static ClusterFile readFile(Path path) {
         TomlDocument document = new TomlDocument(path);

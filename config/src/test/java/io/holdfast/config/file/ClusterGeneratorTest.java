@@ -23,8 +23,9 @@ class ClusterGeneratorTest {
 
     @Test
     void writesMatchingSessionsAndBrokers() throws IOException {
-        ClusterConfig config = ClusterFile.readConfig(
-                ClusterGenerator.generateCluster(directory, new ClusterPlan(3, 2, 5, 2, 2, 9000)));
+        ClusterConfig config = ClusterFile.readFile(
+                        ClusterGenerator.generateCluster(directory, new ClusterPlan(3, 2, 5, 2, 2, 9000)))
+                .readDefinitions();
         List<BrokerEntry> brokers = BrokersFile.readBrokers(directory.resolve("brokers.csv"));
 
         assertThat(config.sessions())
@@ -52,7 +53,8 @@ class ClusterGeneratorTest {
     void keepsEveryPortInRange(int gatewayCount, int hostCount) {
         List<String> hosts = List.of("127.0.0.1", "127.0.0.2").subList(0, hostCount);
         ClusterPlan plan = new ClusterPlan(7, gatewayCount, 1, 1, 1, 9000, hosts, hosts);
-        ClusterConfig config = ClusterFile.readConfig(ClusterGenerator.generateCluster(directory, plan));
+        ClusterConfig config = ClusterFile.readFile(ClusterGenerator.generateCluster(directory, plan))
+                .readDefinitions();
 
         assertThat(config.gateways()).hasSize(gatewayCount);
         assertThat(config.gateways().stream()

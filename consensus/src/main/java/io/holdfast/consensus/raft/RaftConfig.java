@@ -36,10 +36,6 @@ public record RaftConfig(
         this(selfIndex, matcherAddresses, gatewayCount, isNewCluster, Timing.DEFAULT, Sizes.DEFAULT);
     }
 
-    public RaftConfig withTiming(Timing newTiming) {
-        return new RaftConfig(selfIndex, matcherAddresses, gatewayCount, isNewCluster, newTiming, sizes);
-    }
-
     public RaftConfig withSizes(Sizes newSizes) {
         return new RaftConfig(selfIndex, matcherAddresses, gatewayCount, isNewCluster, timing, newSizes);
     }

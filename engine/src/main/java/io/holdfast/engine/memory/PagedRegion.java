@@ -80,10 +80,6 @@ public final class PagedRegion {
         wrapRange(address, length).putBytes(0, source, sourceOffset, length);
     }
 
-    public boolean equalsBytes(long address, DirectBuffer other, int otherOffset, int length) {
-        return wrapRange(address, length).equals(new UnsafeBuffer(other, otherOffset, length));
-    }
-
     /** Zeroes the whole region and frees its memory. No capture may be running. */
     public void clear() {
         if (reservation != null) {

@@ -27,13 +27,12 @@ final class SessionColumns {
     static final int LOGON_SENDING_TIME_NS = 13;
     static final int REPLY_SEQ_NUM = 14;
     static final int REPLY_REPORT_INDEX = 15;
-    static final int WAS_RESET = 16;
-    static final int WAS_DELIVERY_UNCERTAIN = 17;
+    static final int WAS_DELIVERY_UNCERTAIN = 16;
 
     // The latest refused Logon, until the same client's next accepted one.
-    static final int REFUSED_OUTCOME = 18;
-    static final int REFUSED_CLIENT_ID = 19;
-    static final int REFUSED_LOGON_ID = 20;
+    static final int REFUSED_OUTCOME = 17;
+    static final int REFUSED_CLIENT_ID = 18;
+    static final int REFUSED_LOGON_ID = 19;
 
     static final int COLUMN_COUNT = 24;
 

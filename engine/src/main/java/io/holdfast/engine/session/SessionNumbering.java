@@ -23,7 +23,6 @@ import static io.holdfast.engine.session.SessionColumns.REFUSED_OUTCOME;
 import static io.holdfast.engine.session.SessionColumns.REPLY_REPORT_INDEX;
 import static io.holdfast.engine.session.SessionColumns.REPLY_SEQ_NUM;
 import static io.holdfast.engine.session.SessionColumns.WAS_DELIVERY_UNCERTAIN;
-import static io.holdfast.engine.session.SessionColumns.WAS_RESET;
 
 import io.holdfast.engine.memory.LongTable;
 import io.holdfast.engine.store.ReportStore;
@@ -226,7 +225,6 @@ public final class SessionNumbering {
                 rows.setValue(sessionId, POSS_RESEND_REPORT_INDEX, streams.getLastReportIndex(sessionId));
             }
         }
-        rows.setFlag(sessionId, WAS_RESET, isReset);
         rows.setFlag(sessionId, WAS_DELIVERY_UNCERTAIN, isDeliveryUncertain(sessionId));
         rows.setValue(sessionId, REPLY_REPORT_INDEX, rows.getValue(sessionId, NUMBERED_REPORT_INDEX));
         rows.setValue(sessionId, REPLY_SEQ_NUM, table.getNextSeqNum(sessionId));

@@ -20,7 +20,6 @@ import static io.holdfast.engine.session.SessionColumns.REFUSED_OUTCOME;
 import static io.holdfast.engine.session.SessionColumns.REPLY_REPORT_INDEX;
 import static io.holdfast.engine.session.SessionColumns.REPLY_SEQ_NUM;
 import static io.holdfast.engine.session.SessionColumns.WAS_DELIVERY_UNCERTAIN;
-import static io.holdfast.engine.session.SessionColumns.WAS_RESET;
 
 import io.holdfast.engine.memory.LongTable;
 import io.holdfast.engine.memory.PrefetchQueue;
@@ -96,7 +95,6 @@ public final class SessionTable {
             encoder.sessionEpoch(getEpoch(sessionId))
                     .ownerClientId(getOwnerClientId(sessionId))
                     .logoutRequired(Messages.toFlag(isLogoutRequired(sessionId)))
-                    .wasReset(Messages.toFlag(rows.getFlag(sessionId, WAS_RESET)))
                     .replySeqNum(rows.getValue(sessionId, REPLY_SEQ_NUM))
                     .replyReportIndex(rows.getValue(sessionId, REPLY_REPORT_INDEX))
                     .lastReportIndex(streams.getLastReportIndex(sessionId))

@@ -46,7 +46,7 @@ class PagedRegionTest {
                 capture.scanPage();
             }
             assertThat(image.byteArray()).isEqualTo(expected);
-            assertThat(region.equalsBytes(0, model, 0, SIZE)).isTrue();
+            assertThat(readBytes(region, SIZE)).isEqualTo(model.byteArray());
         }
     }
 
@@ -68,5 +68,11 @@ class PagedRegionTest {
                 model.putLong(address & -Long.BYTES, address);
             }
         }
+    }
+
+    static byte[] readBytes(PagedRegion region, int length) {
+        UnsafeBuffer copy = new UnsafeBuffer(new byte[length]);
+        region.getBytes(0, copy, 0, length);
+        return copy.byteArray();
     }
 }

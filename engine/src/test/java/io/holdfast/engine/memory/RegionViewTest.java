@@ -38,7 +38,8 @@ class RegionViewTest {
             }
 
             assertThat(Arrays.mismatch(image.byteArray(), expected)).isEqualTo(-1);
-            assertThat(memory.getRegion("test").equalsBytes(0, model, 0, SIZE)).isTrue();
+            assertThat(Arrays.mismatch(PagedRegionTest.readBytes(memory.getRegion("test"), SIZE), model.byteArray()))
+                    .isEqualTo(-1);
         }
     }
 
@@ -50,8 +51,8 @@ class RegionViewTest {
 
         PagedRegion reused = new StateMemory(allocator).getRegion("other");
 
-        assertThat(reused.equalsBytes(0, new UnsafeBuffer(new byte[SIZE]), 0, SIZE))
-                .isTrue();
+        assertThat(Arrays.mismatch(PagedRegionTest.readBytes(reused, SIZE), new byte[SIZE]))
+                .isEqualTo(-1);
     }
 
     @Test

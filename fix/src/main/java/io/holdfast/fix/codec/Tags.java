@@ -14,7 +14,6 @@ public final class Tags {
     public static final int EXEC_ID = 17;
     public static final int EXEC_INST = 18;
     public static final int EXEC_TRANS_TYPE = 20;
-    public static final int HANDL_INST = 21;
     public static final int LAST_PX = 31;
     public static final int LAST_QTY = 32;
     public static final int MSG_SEQ_NUM = 34;
@@ -29,12 +28,10 @@ public final class Tags {
     public static final int PRICE = 44;
     public static final int REF_SEQ_NUM = 45;
     public static final int SENDER_COMP_ID = 49;
-    public static final int SENDER_SUB_ID = 50;
     public static final int SENDING_TIME = 52;
     public static final int SIDE = 54;
     public static final int SYMBOL = 55;
     public static final int TARGET_COMP_ID = 56;
-    public static final int TARGET_SUB_ID = 57;
     public static final int TEXT = 58;
     public static final int TIME_IN_FORCE = 59;
     public static final int TRANSACT_TIME = 60;
@@ -59,8 +56,6 @@ public final class Tags {
     public static final int DELIVER_TO_COMP_ID = 128;
     public static final int DELIVER_TO_SUB_ID = 129;
     public static final int RESET_SEQ_NUM_FLAG = 141;
-    public static final int SENDER_LOCATION_ID = 142;
-    public static final int TARGET_LOCATION_ID = 143;
     public static final int ON_BEHALF_OF_LOCATION_ID = 144;
     public static final int DELIVER_TO_LOCATION_ID = 145;
     public static final int EXEC_TYPE = 150;
@@ -76,16 +71,13 @@ public final class Tags {
     public static final int MASS_CANCEL_REQUEST_TYPE = 530;
     public static final int MASS_CANCEL_RESPONSE = 531;
     public static final int MASS_CANCEL_REJECT_REASON = 532;
-    public static final int TOTAL_AFFECTED_ORDERS = 533;
     public static final int USERNAME = 553;
     public static final int PASSWORD = 554;
     public static final int MASS_STATUS_REQ_ID = 584;
     public static final int MASS_STATUS_REQ_TYPE = 585;
     public static final int NEXT_EXPECTED_MSG_SEQ_NUM = 789;
     public static final int ORD_STATUS_REQ_ID = 790;
-    public static final int COPY_MSG_INDICATOR = 797;
     public static final int LAST_RPT_REQUESTED = 912;
-    public static final int APPL_VER_ID = 1128;
     public static final int DEFAULT_APPL_VER_ID = 1137;
     public static final int MASS_ACTION_REPORT_ID = 1369;
 

@@ -28,8 +28,6 @@ public final class Codes {
     public static final byte ORDER_STATUS = 'I';
 
     /** CxlRejReason(102). */
-    public static final int CANCEL_TOO_LATE = 0;
-
     public static final int CANCEL_UNKNOWN_ORDER = 1;
 
     /** OrdRejReason(103) and CxlRejReason(102). */
