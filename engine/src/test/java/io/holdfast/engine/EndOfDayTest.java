@@ -59,9 +59,9 @@ class EndOfDayTest {
         absent.logOn(PRIMARY);
         busy.logOn(PRIMARY);
         absent.sendBusinessReject(2, 0);
-        trade(absent, 2);
+        executeTrades(absent, 2);
         absent.close(8, 6);
-        trade(busy, 1000);
+        executeTrades(busy, 1000);
         busy.sendWatermark(4000, 4000);
         fixture.takeSnapshot();
         assertThat(listSegments()).hasSizeGreaterThan(30);
@@ -69,7 +69,7 @@ class EndOfDayTest {
         closeDay();
         assertThat(absent.resendAll()).as("the day that has just closed").hasSize(9);
         closeDay();
-        trade(busy, 1);
+        executeTrades(busy, 1);
         busy.sendWatermark(4004, 4004);
         assertThat(fixture.restoreSnapshot(fixture.takeSnapshot())).isTrue();
 
@@ -175,7 +175,7 @@ class EndOfDayTest {
         away.logOn(PRIMARY);
         away.close(0, 0);
         for (int day = 0; day < 2; day++) {
-            trade(trader, 1);
+            executeTrades(trader, 1);
             closeDay();
         }
         unused.logOn(PRIMARY);
@@ -192,8 +192,8 @@ class EndOfDayTest {
         absent.logOn(PRIMARY);
         busy.logOn(PRIMARY);
         for (int round = 0; round < 20; round++) {
-            trade(absent, 1);
-            trade(busy, 50);
+            executeTrades(absent, 1);
+            executeTrades(busy, 50);
         }
         busy.sendWatermark(4000, 4000);
         uncompactedSnapshot = fixture.takeSnapshot();
@@ -218,7 +218,7 @@ class EndOfDayTest {
     }
 
     /** Each trade gives four reports. */
-    private static void trade(TestSession session, int tradeCount) {
+    private static void executeTrades(TestSession session, int tradeCount) {
         session.sendOrders(tradeCount, TestSession.BUY, 1);
         session.sendOrders(tradeCount, TestSession.SELL, 1);
     }

@@ -18,7 +18,7 @@ class PlantedBugTest {
 
     private static final MutatingClassLoader.Mutation BLIND_RESUBMISSION = new MutatingClassLoader.Mutation(
             "io.holdfast.gateway.cluster.ClusterClient",
-            "InFlightRequests.rewind",
+            "InFlightRequests.rewindTransmission",
             code -> code.invokestatic(
                     ClassDesc.of("io.holdfast.gateway.cluster.BlindResubmission"),
                     "resubmitUnderNewNumbers",

@@ -75,11 +75,11 @@ final class Bench implements AutoCloseable {
         for (Counter counter : DISRUPTIONS) {
             long count = result.check().getCount(counter);
             if (count > 0) {
-                figures.invalidate(count + " " + counter.name().toLowerCase(Locale.ROOT));
+                figures.markInvalid(count + " " + counter.name().toLowerCase(Locale.ROOT));
             }
         }
         if (!result.isLoadOffered()) {
-            figures.invalidate(String.format(
+            figures.markInvalid(String.format(
                     Locale.ROOT,
                     "the load was not offered: %.0f requests/s, generator lag p99 %.1f ms",
                     result.sentRate(),

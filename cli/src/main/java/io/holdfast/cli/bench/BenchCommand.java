@@ -45,7 +45,7 @@ public final class BenchCommand implements Callable<Integer> {
             System.err.println("# " + scenario + " in " + bench.getCluster().getDirectory());
             scenario.runScenario(bench, figures);
         } catch (CommandException e) {
-            figures.invalidate(String.valueOf(e.getMessage()));
+            figures.markInvalid(String.valueOf(e.getMessage()));
             keepsCluster = false;
         } finally {
             bench.saveLogs(figures);

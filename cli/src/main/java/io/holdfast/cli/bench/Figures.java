@@ -26,7 +26,7 @@ final class Figures {
         return group;
     }
 
-    void invalidate(String reason) {
+    void markInvalid(String reason) {
         isValid = false;
         report.addProblem(prefix, reason);
     }
@@ -54,7 +54,7 @@ final class Figures {
         addDiagnostic(name, (double) check.violationCounts().values().stream()
                 .mapToLong(Long::longValue)
                 .sum());
-        check.examples().forEach(violation -> invalidate(violation.toString()));
+        check.examples().forEach(violation -> markInvalid(violation.toString()));
     }
 
     /** Adds the number of leader changes beyond {@code expectedCount}. */

@@ -112,7 +112,7 @@ final class Election {
     }
 
     /** Ends the candidacy and withdraws a vote that is not yet sent. */
-    void abandon() {
+    void abandonCampaign() {
         campaignTerm = 0;
         pendingVoteTerm = 0;
     }
@@ -186,7 +186,7 @@ final class Election {
         long silenceNs = detector.getSilenceNs(nowNs);
         long timeoutNs = detector.getTimeoutNs();
         if (silenceNs >= timeoutNs || (silenceNs >= timeoutNs * 3 / 4 && hasSuspectingPeer(nowNs))) {
-            detector.accuse(replica.getLeaderIndex(), replica.getTerm());
+            detector.suspectLeader(replica.getLeaderIndex(), replica.getTerm());
             startSuspicion("the leader is silent", nowNs);
         }
     }

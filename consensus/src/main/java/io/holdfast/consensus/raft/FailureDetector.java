@@ -25,10 +25,10 @@ final class FailureDetector {
     private long expectedTickNs;
     private long silenceStartNs;
     private int electionCount;
-    private int accusedIndex = ReplicatedLog.NO_NODE;
-    private long accusedTerm;
-    private long accusedSilenceStartNs;
-    private long accusedTimeoutNs;
+    private int suspectedIndex = ReplicatedLog.NO_NODE;
+    private long suspectedTerm;
+    private long suspectedSilenceStartNs;
+    private long suspectedTimeoutNs;
     private long stalledNs;
 
     FailureDetector(RaftConfig.Timing timing, long nowNs) {
@@ -56,17 +56,17 @@ final class FailureDetector {
         return silenceStartNs + (getTimeoutNs() << electionCount);
     }
 
-    /** Returns the time by which {@link #tick} must run again, for a stall to be told from sleep. */
+    /** Returns the time by which {@link #advanceTime} must run again, for a stall to be told from sleep. */
     long getNextTickNs() {
         return expectedTickNs;
     }
 
     /** Accounts for the time since the last call. It precedes every other call that takes {@code nowNs}. */
-    void tick(long nowNs) {
+    void advanceTime(long nowNs) {
         long latenessNs = nowNs - expectedTickNs;
         if (latenessNs > timing.heartbeatIntervalNs()) {
             silenceStartNs += latenessNs;
-            accusedSilenceStartNs += latenessNs;
+            suspectedSilenceStartNs += latenessNs;
             stalledNs += latenessNs;
         }
         expectedTickNs = nowNs + timing.heartbeatIntervalNs() * 3 / 2;
@@ -99,21 +99,21 @@ final class FailureDetector {
         silenceStartNs = nowNs;
     }
 
-    void accuse(int leaderIndex, long term) {
-        accusedIndex = leaderIndex;
-        accusedTerm = term;
-        accusedSilenceStartNs = silenceStartNs;
-        accusedTimeoutNs = getTimeoutNs();
+    void suspectLeader(int leaderIndex, long term) {
+        suspectedIndex = leaderIndex;
+        suspectedTerm = term;
+        suspectedSilenceStartNs = silenceStartNs;
+        suspectedTimeoutNs = getTimeoutNs();
     }
 
-    /** A prompt message from the accused leader shows a false alarm, which cost an election if the term has moved. */
+    /** A prompt message from the suspected leader shows a false alarm, which cost an election if the term has moved. */
     void onMessage(int member, long currentTerm, long nowNs) {
-        if (member != accusedIndex) {
+        if (member != suspectedIndex) {
             return;
         }
-        accusedIndex = ReplicatedLog.NO_NODE;
-        if (recordGap(nowNs - accusedSilenceStartNs) && currentTerm > accusedTerm) {
-            backoffTimeoutNs = BACKOFF_FACTOR * (double) accusedTimeoutNs;
+        suspectedIndex = ReplicatedLog.NO_NODE;
+        if (recordGap(nowNs - suspectedSilenceStartNs) && currentTerm > suspectedTerm) {
+            backoffTimeoutNs = BACKOFF_FACTOR * (double) suspectedTimeoutNs;
         }
     }
 

@@ -1,11 +1,11 @@
 package io.holdfast.consensus.raft;
 
-import io.holdfast.platform.link.MalformedMessageException;
 import io.holdfast.consensus.ReplicatedLog;
 import io.holdfast.consensus.sbe.AppendDecoder;
 import io.holdfast.consensus.snapshot.SnapshotInstaller;
 import io.holdfast.consensus.storage.Entries;
 import io.holdfast.consensus.storage.LogStore;
+import io.holdfast.platform.link.MalformedMessageException;
 import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
 
@@ -62,7 +62,7 @@ final class Follower {
             rejectAppend(append, nowNs);
             return true;
         }
-        installer.cancel("the leader's log reaches back far enough");
+        installer.cancelDownload("the leader's log reaches back far enough");
         streamId = append.streamId();
         matchIndex = Math.max(matchIndex, append.previousIndex());
         boolean isStored = storeEntries(buffer, offset, end);

@@ -69,7 +69,7 @@ final class Leader {
             boolean isRecentPrefix = log.hasEntry(last.getIndex(), last.getTerm()) && log.isNearEnd(last.getIndex());
             stream.restart(isRecentPrefix ? last.getIndex() : termStartIndex - 1, nowNs);
         }
-        replicate(nowNs);
+        replicateEntries(nowNs);
         return true;
     }
 
@@ -77,7 +77,7 @@ final class Leader {
         if (successor != null || !log.isNearEnd(applier.getAppliedIndex()) || !appendEntry(buffer, offset, length)) {
             return false;
         }
-        replicate(clock.getNanoTime());
+        replicateEntries(clock.getNanoTime());
         return true;
     }
 
@@ -144,7 +144,7 @@ final class Leader {
     }
 
     int doWork(int clientCount, long nowNs) {
-        int workCount = replicate(nowNs);
+        int workCount = replicateEntries(nowNs);
         // Also before the term's first entry is applied: after a restart, a follower may have less log to replay.
         if (successor == null) {
             String reason = handoverPolicy.findReason(clientCount, nowNs);
@@ -188,7 +188,7 @@ final class Leader {
     }
 
     /** Sends before it writes, because a follower's copy has the longer way. */
-    private int replicate(long nowNs) {
+    private int replicateEntries(long nowNs) {
         int workCount = 0;
         for (ReplicationStream stream : streams) {
             workCount += stream.sendNext(nowNs);

@@ -1,6 +1,5 @@
 package io.holdfast.consensus.raft;
 
-import io.holdfast.platform.link.MalformedMessageException;
 import io.holdfast.consensus.sbe.AppendAcceptedDecoder;
 import io.holdfast.consensus.sbe.AppendDecoder;
 import io.holdfast.consensus.sbe.AppendRejectedDecoder;
@@ -16,6 +15,7 @@ import io.holdfast.consensus.sbe.VoteGrantedDecoder;
 import io.holdfast.consensus.sbe.VoteRequestDecoder;
 import io.holdfast.consensus.snapshot.SnapshotInstaller;
 import io.holdfast.consensus.snapshot.SnapshotServer;
+import io.holdfast.platform.link.MalformedMessageException;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -60,7 +60,7 @@ final class MessageDispatcher {
     }
 
     /** Returns false to leave the message unconsumed. Throws {@link MalformedMessageException}. */
-    boolean dispatch(int member, DirectBuffer buffer, int offset, int length, long nowNs) {
+    boolean dispatchMessage(int member, DirectBuffer buffer, int offset, int length, long nowNs) {
         if (length < BODY_OFFSET) {
             throw new MalformedMessageException("a message of " + length + " bytes has no header");
         }

@@ -1,6 +1,5 @@
 package io.holdfast.consensus.raft;
 
-import io.holdfast.platform.link.MalformedMessageException;
 import io.holdfast.consensus.ReplicatedLog;
 import io.holdfast.consensus.Role;
 import io.holdfast.consensus.StateMachine;
@@ -17,6 +16,7 @@ import io.holdfast.platform.Environment;
 import io.holdfast.platform.NodeId;
 import io.holdfast.platform.Worker;
 import io.holdfast.platform.link.Link;
+import io.holdfast.platform.link.MalformedMessageException;
 import io.holdfast.platform.link.Transport;
 import org.agrona.DirectBuffer;
 import org.slf4j.Logger;
@@ -167,7 +167,7 @@ public final class RaftLog implements ReplicatedLog {
 
     @Override
     public void forceRecovery() {
-        gate.force();
+        gate.forceRecovery();
     }
 
     @Override
@@ -179,7 +179,7 @@ public final class RaftLog implements ReplicatedLog {
     public int doWork(long loopTimeNs) {
         // Messages are stamped with the clock, which has moved since the loop read it.
         long nowNs = clock.getNanoTime();
-        detector.tick(nowNs);
+        detector.advanceTime(nowNs);
         String corruption = log.pollCorruption();
         if (corruption != null) {
             discardData(corruption);
@@ -228,11 +228,11 @@ public final class RaftLog implements ReplicatedLog {
         }
         int member = link.getPeer().index();
         long nowNs = clock.getNanoTime();
-        detector.tick(nowNs);
+        detector.advanceTime(nowNs);
         detector.onMessage(member, replica.getTerm(), nowNs);
         boolean isConsumed = true;
         try {
-            isConsumed = dispatcher.dispatch(member, buffer, offset, length, nowNs);
+            isConsumed = dispatcher.dispatchMessage(member, buffer, offset, length, nowNs);
         } catch (MalformedMessageException e) {
             LOG.warn("Closing the link to {}: {}", link.getPeer(), e.getMessage());
             link.close("malformed message");
@@ -271,7 +271,7 @@ public final class RaftLog implements ReplicatedLog {
             resetMember(peer.index);
         }
         replica.suspectLeader(corruption);
-        election.abandon();
+        election.abandonCampaign();
         gate.close();
         snapshots.replaceState(Snapshot.EMPTY, 0);
     }

@@ -65,7 +65,7 @@ final class RecoveryGate {
         return required;
     }
 
-    void force() {
+    void forceRecovery() {
         if (isClosed) {
             LOG.warn("Recovery is forced: entries that only absent or replaced disks hold are lost");
             isForced = true;

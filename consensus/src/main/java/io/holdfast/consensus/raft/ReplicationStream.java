@@ -1,9 +1,9 @@
 package io.holdfast.consensus.raft;
 
-import io.holdfast.platform.link.MalformedMessageException;
 import io.holdfast.consensus.storage.EntryRange;
 import io.holdfast.consensus.storage.LogReader;
 import io.holdfast.consensus.storage.LogStore;
+import io.holdfast.platform.link.MalformedMessageException;
 
 /**
  * The leader's stream of entries to one follower. It sends ahead of the acknowledgements for as long as the link
@@ -56,7 +56,7 @@ final class ReplicationStream {
         matchIndex = 0;
         linkEpoch = peer.linkEpoch;
         isProbing = false;
-        reposition(previousIndex, nowNs);
+        moveCursor(previousIndex, nowNs);
     }
 
     /** Returns whether the follower has opened a link since its previous acknowledgement. */
@@ -69,7 +69,7 @@ final class ReplicationStream {
     /** Counts only the acknowledgements that the follower sends from now on. */
     void requestAcknowledgement(long nowNs) {
         matchIndex = 0;
-        reposition(nextIndex - 1, nowNs);
+        moveCursor(nextIndex - 1, nowNs);
     }
 
     void onAccepted(int acceptedStreamId, long durableIndex) {
@@ -90,7 +90,7 @@ final class ReplicationStream {
         matchIndex = 0;
         if (!isProbing || previousIndex != nextIndex - 1) {
             isProbing = true;
-            reposition(previousIndex, nowNs);
+            moveCursor(previousIndex, nowNs);
         }
     }
 
@@ -98,17 +98,17 @@ final class ReplicationStream {
     int sendNext(long nowNs) {
         if (nextIndex <= log.getBaseIndex()) {
             isProbing = true;
-            reposition(log.getBaseIndex(), nowNs);
+            moveCursor(log.getBaseIndex(), nowNs);
         }
         boolean isHeartbeatDue = nowNs - heartbeatDueNs >= 0;
-        boolean hasRoom = replica.outbox.getQueuedBytes(peer.index) < MAX_QUEUED_BYTES;
-        boolean hasEntries = hasRoom
+        boolean hasCapacity = replica.outbox.getQueuedBytes(peer.index) < MAX_QUEUED_BYTES;
+        boolean hasEntries = hasCapacity
                 && !isProbing
                 && nextIndex <= log.getLastIndex()
                 && reader.read(nextIndex, maxMessageBytes, range);
         if (hasEntries || isHeartbeatDue) {
             heartbeatDueNs = nowNs + replica.config.timing().heartbeatIntervalNs();
-            if (hasRoom && sendAppend(hasEntries ? range.getLength() : 0) && hasEntries) {
+            if (hasCapacity && sendAppend(hasEntries ? range.getLength() : 0) && hasEntries) {
                 nextIndex = range.getLastIndex() + 1;
                 return 1;
             }
@@ -129,7 +129,7 @@ final class ReplicationStream {
         return replica.outbox.sendAppend(peer.index, range.getBuffer(), range.getOffset(), entriesLength);
     }
 
-    private void reposition(long previousIndex, long nowNs) {
+    private void moveCursor(long previousIndex, long nowNs) {
         nextIndex = previousIndex + 1;
         streamId = (streamId + 1) & Integer.MAX_VALUE;
         heartbeatDueNs = nowNs;

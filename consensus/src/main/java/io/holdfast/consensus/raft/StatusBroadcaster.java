@@ -38,7 +38,7 @@ final class StatusBroadcaster {
                 || summary != sentSummary
                 || replica.getTerm() != sentTerm
                 || nowNs - sentNs >= replica.config.timing().getStatusIntervalNs()) {
-            broadcast(heardMembers, clientCount, nowNs);
+            broadcastStatus(heardMembers, clientCount, nowNs);
             isDue = false;
             sentNs = nowNs;
             sentTerm = replica.getTerm();
@@ -51,7 +51,7 @@ final class StatusBroadcaster {
         return gate.canAcknowledge() ? replica.getLeaderIndex() : ReplicatedLog.NO_NODE;
     }
 
-    private void broadcast(int heardMembers, int clientCount, long nowNs) {
+    private void broadcastStatus(int heardMembers, int clientCount, long nowNs) {
         LogPosition required = gate.getRequiredPosition();
         replica.outbox
                 .startStatus()

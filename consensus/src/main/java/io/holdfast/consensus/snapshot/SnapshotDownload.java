@@ -119,7 +119,7 @@ final class SnapshotDownload {
         /** Direct writes reach the disk one by one, where buffered ones would reach it in a burst at the sync. */
         @Override
         public void run() {
-            isIntact = checksum.compute(bytes, 0, length) == expectedChecksum;
+            isIntact = checksum.computeChecksum(bytes, 0, length) == expectedChecksum;
             if (openFile == null) {
                 openFile = stagingArea.openFile(transferId, extentIndex);
             }

@@ -1,6 +1,5 @@
 package io.holdfast.consensus.snapshot;
 
-import io.holdfast.platform.link.MalformedMessageException;
 import io.holdfast.consensus.StateMachine;
 import io.holdfast.consensus.sbe.ChunkDecoder;
 import io.holdfast.consensus.storage.LogStore;
@@ -10,6 +9,7 @@ import io.holdfast.consensus.wire.Outbox;
 import io.holdfast.platform.Environment;
 import io.holdfast.platform.FileExtent;
 import io.holdfast.platform.Worker;
+import io.holdfast.platform.link.MalformedMessageException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -93,7 +93,7 @@ public final class SnapshotInstaller {
     }
 
     /** Abandons the transfer, if there is one. */
-    public void cancel(String reason) {
+    public void cancelDownload(String reason) {
         SnapshotDownload cancelled = download;
         download = null;
         if (cancelled != null) {
@@ -112,13 +112,13 @@ public final class SnapshotInstaller {
 
     public void onLinkClosed(int member) {
         if (member == source) {
-            cancel("the link closed");
+            cancelDownload("the link closed");
         }
     }
 
     public void onRefusal(int member, long refusedTransferId) {
         if (isCurrent(member, refusedTransferId)) {
-            cancel("the source no longer has the snapshot");
+            cancelDownload("the source no longer has the snapshot");
         }
     }
 
@@ -151,7 +151,7 @@ public final class SnapshotInstaller {
             lastProgressNs = nowNs;
         }
         if (phase != Phase.IDLE && nowNs - lastProgressNs > SnapshotServer.IDLE_TIMEOUT_NS) {
-            cancel("the source does not answer");
+            cancelDownload("the source does not answer");
         } else if (current != null && phase == Phase.DOWNLOADING) {
             continueDownload(current, nowNs);
         }
@@ -159,7 +159,7 @@ public final class SnapshotInstaller {
 
     private void continueDownload(SnapshotDownload current, long nowNs) {
         if (current.hasFailed()) {
-            cancel("a chunk is damaged or out of order");
+            cancelDownload("a chunk is damaged or out of order");
         } else if (current.isComplete()) {
             phase = Phase.SYNCING;
             worker.submit(new BlockingStep(stagingArea::sync, () -> onStaged(current.getSnapshot())));
@@ -180,7 +180,7 @@ public final class SnapshotInstaller {
         }
         // A log that holds the snapshot's last entry may hold acknowledged entries after it.
         if (snapshot.index() <= log.getCommitIndex() || log.hasEntry(snapshot.index(), snapshot.term())) {
-            cancel("the log has caught up");
+            cancelDownload("the log has caught up");
             return;
         }
         download = null;

@@ -67,7 +67,7 @@ public final class SnapshotManager {
     public void replaceState(Snapshot snapshot, long transferId) {
         replacement = snapshot;
         replacementTransferId = transferId;
-        log.suspend();
+        log.suspendWrites();
         applier.stop();
     }
 
@@ -133,16 +133,16 @@ public final class SnapshotManager {
     }
 
     private void startReplacement(Snapshot snapshot) {
-        log.suspend();
+        log.suspendWrites();
         if (log.isWriting() || (phase != Phase.IDLE && phase != Phase.SNAPSHOT_WRITTEN)) {
             return;
         }
         phase = Phase.REPLACING;
         replacement = null;
         updateThreshold(snapshot);
-        log.replace(snapshot, replacementTransferId, thresholdBytes, () -> {
+        log.replaceLog(snapshot, replacementTransferId, thresholdBytes, () -> {
             if (replacement != null) {
-                log.suspend();
+                log.suspendWrites();
             }
             stateMachine.discardState(this::loadState);
         });

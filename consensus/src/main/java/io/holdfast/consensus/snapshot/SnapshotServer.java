@@ -1,6 +1,5 @@
 package io.holdfast.consensus.snapshot;
 
-import io.holdfast.platform.link.MalformedMessageException;
 import io.holdfast.consensus.sbe.ChunkRequestDecoder;
 import io.holdfast.consensus.sbe.SnapshotRequestDecoder;
 import io.holdfast.consensus.storage.Checksum;
@@ -12,6 +11,7 @@ import io.holdfast.platform.Disk;
 import io.holdfast.platform.DiskFile;
 import io.holdfast.platform.FileExtent;
 import io.holdfast.platform.Worker;
+import io.holdfast.platform.link.MalformedMessageException;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -138,7 +138,7 @@ public final class SnapshotServer {
                 try (DiskFile file = disk.openFile(path)) {
                     isComplete = length == 0 || file.read(bytes.clear().limit(length), position) == length;
                 }
-                chunkChecksum = checksum.compute(bytes, 0, length);
+                chunkChecksum = checksum.computeChecksum(bytes, 0, length);
             }
         }
 

@@ -37,7 +37,7 @@ final class BatchScanner {
             return false;
         }
         int start = header.offset() + BatchWriter.CHECKSUM_LENGTH;
-        return header.checksum() == checksum.compute(bytes, start, getEntriesOffset() + header.entriesLength());
+        return header.checksum() == checksum.computeChecksum(bytes, start, getEntriesOffset() + header.entriesLength());
     }
 
     BatchHeaderDecoder getHeader() {

@@ -65,7 +65,7 @@ final class BatchWriter implements Worker.Task {
     public void run() {
         int paddedLength = StorageLimits.alignToBlock(length);
         buffer.setMemory(length, paddedLength - length, (byte) 0);
-        header.checksum(checksum.compute(bytes, CHECKSUM_LENGTH, length));
+        header.checksum(checksum.computeChecksum(bytes, CHECKSUM_LENGTH, length));
         files.writeAndSync(bytes, paddedLength, position);
     }
 

@@ -46,7 +46,7 @@ final class CheckpointFile {
                 .isReplacement((byte) (checkpoint.hardState().isReplacement() ? 1 : 0));
         int length = MANIFEST_OFFSET + checkpoint.snapshot().encode(buffer, MANIFEST_OFFSET);
         ByteBuffer bytes = ByteBuffer.wrap(buffer.byteArray());
-        buffer.putInt(0, new Checksum().compute(bytes, MESSAGE_OFFSET, length), ByteOrder.LITTLE_ENDIAN);
+        buffer.putInt(0, new Checksum().computeChecksum(bytes, MESSAGE_OFFSET, length), ByteOrder.LITTLE_ENDIAN);
         try (DiskFile file = disk.openFile(TEMPORARY_PATH)) {
             file.truncate(0);
             file.write(bytes.position(0), 0);
@@ -83,7 +83,7 @@ final class CheckpointFile {
             DirectBuffer buffer = new UnsafeBuffer(bytes);
             if (length < MANIFEST_OFFSET
                     || buffer.getInt(0, ByteOrder.LITTLE_ENDIAN)
-                            != new Checksum().compute(bytes, MESSAGE_OFFSET, length)) {
+                            != new Checksum().computeChecksum(bytes, MESSAGE_OFFSET, length)) {
                 throw new CorruptLogException(PATH + " has a wrong checksum");
             }
             return buffer;

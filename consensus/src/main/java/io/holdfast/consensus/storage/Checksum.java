@@ -8,7 +8,7 @@ public final class Checksum {
     private final CRC32C crc = new CRC32C();
 
     /** Returns the checksum of {@code buffer} from {@code start} to {@code end}. Changes its position and limit. */
-    public int compute(ByteBuffer buffer, int start, int end) {
+    public int computeChecksum(ByteBuffer buffer, int start, int end) {
         crc.reset();
         crc.update(buffer.limit(end).position(start));
         return (int) crc.getValue();

@@ -52,7 +52,7 @@ public final class LogReader {
         if (isLoading) {
             return false;
         }
-        seek(entryIndex);
+        seekEntry(entryIndex);
         if (offset == length) {
             limit = store.getEndPosition();
             isLoading = true;
@@ -67,7 +67,7 @@ public final class LogReader {
         return true;
     }
 
-    private void seek(long entryIndex) {
+    private void seekEntry(long entryIndex) {
         long indexedPosition = index.getPosition(entryIndex);
         if (entryIndex < requestedIndex || indexedPosition > position) {
             position = indexedPosition;

@@ -35,7 +35,7 @@ final class LogRecovery {
     }
 
     /** Starts an empty log in place of a corrupt one only if {@code hasPeers}, since otherwise it is the only copy. */
-    Result recover(boolean isNewCluster, boolean hasPeers) {
+    Result recoverLog(boolean isNewCluster, boolean hasPeers) {
         if (allocatedPosition == 0 && !disk.hasFile(CheckpointFile.PATH)) {
             return createLog(!isNewCluster);
         }

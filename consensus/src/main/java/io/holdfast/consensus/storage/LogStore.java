@@ -37,7 +37,7 @@ public final class LogStore {
         this.environment = environment;
         this.limits = limits;
         index = new LogIndex(limits);
-        LogRecovery.Result recovered = new LogRecovery(environment, limits, index).recover(isNewCluster, hasPeers);
+        LogRecovery.Result recovered = new LogRecovery(environment, limits, index).recoverLog(isNewCluster, hasPeers);
         checkpoint = recovered.checkpoint();
         hardState = recovered.hardState();
         commitIndex = recovered.commitIndex();
@@ -223,8 +223,8 @@ public final class LogStore {
         checkpointWorker.submit(new CheckpointTask(checkpoint, cycleBytes, onDurable));
     }
 
-    /** Starts no more writes until a {@link #replace} is durable. Meanwhile the caller must not append, vote or acknowledge. */
-    public void suspend() {
+    /** Starts no more writes until a {@link #replaceLog} is durable. Meanwhile the caller must not append, vote or acknowledge. */
+    public void suspendWrites() {
         isSuspended = true;
     }
 
@@ -237,7 +237,7 @@ public final class LogStore {
     }
 
     /** Replaces the whole log with {@code snapshot}. The log must be suspended and not writing. */
-    public void replace(Snapshot snapshot, long transferId, long cycleBytes, Runnable onDurable) {
+    public void replaceLog(Snapshot snapshot, long transferId, long cycleBytes, Runnable onDurable) {
         checkpoint = new Checkpoint(
                 checkpoint.logId(),
                 writer.getPosition(),

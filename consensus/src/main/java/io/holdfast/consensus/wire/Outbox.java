@@ -83,7 +83,7 @@ public final class Outbox {
     }
 
     public void broadcastStatus() {
-        broadcast(StatusEncoder.BLOCK_LENGTH);
+        broadcastMessage(StatusEncoder.BLOCK_LENGTH);
     }
 
     /** Returns the encoder to fill before {@link #sendAppend}. */
@@ -171,7 +171,7 @@ public final class Outbox {
         send(member, ChunkEncoder.BLOCK_LENGTH, bytes, 0, length);
     }
 
-    private void broadcast(int blockLength) {
+    private void broadcastMessage(int blockLength) {
         for (int member = 0; member < links.length; member++) {
             send(member, blockLength);
         }

@@ -50,7 +50,7 @@ public final class HugePageAllocator implements ChunkAllocator, Worker.Task {
     @Override
     public void freeChunk(Chunk chunk) {
         jobs.add(() -> {
-            VirtualMemory.discard(toSegment(chunk));
+            VirtualMemory.discardPages(toSegment(chunk));
             untouchedChunks.add(chunk);
         });
     }

@@ -60,7 +60,7 @@ public final class Reservation {
         background.execute(() -> {
             // One call for the whole range would hold the process's mapping lock for too long.
             for (long offset = 0; offset < touchedSize; offset += CHUNK_SIZE) {
-                VirtualMemory.discard(segment.asSlice(offset, CHUNK_SIZE));
+                VirtualMemory.discardPages(segment.asSlice(offset, CHUNK_SIZE));
             }
             freeSegments.add(segment);
         });

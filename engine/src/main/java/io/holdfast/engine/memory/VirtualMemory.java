@@ -43,7 +43,7 @@ final class VirtualMemory {
     }
 
     /** Zero-fills {@code segment}, and returns its physical memory to the operating system where possible. */
-    static void discard(MemorySegment segment) {
+    static void discardPages(MemorySegment segment) {
         if (!SystemUtil.isLinux() || !Linux.advise(segment, Linux.MADV_DONTNEED)) {
             segment.fill((byte) 0);
         }

@@ -58,7 +58,7 @@ final class SnapshotBlock {
     }
 
     /** Writes the header and returns the whole block. */
-    ByteBuffer seal(long logIndex, int blockNumber, boolean isLast) {
+    ByteBuffer sealBlock(long logIndex, int blockNumber, boolean isLast) {
         buffer.putInt(MAGIC_OFFSET, MAGIC);
         buffer.putInt(VERSION_OFFSET, VERSION);
         buffer.putInt(USED_SIZE_OFFSET, usedSize);

@@ -102,7 +102,7 @@ public final class SnapshotWriter implements Agent, Worker.Task {
         }
         for (int i = 0; i < taskBlocks.size(); i++) {
             boolean isLast = isLastTask && i == taskBlocks.size() - 1;
-            file.write(taskBlocks.get(i).seal(logIndex, writtenBlockCount, isLast), getWrittenSize());
+            file.write(taskBlocks.get(i).sealBlock(logIndex, writtenBlockCount, isLast), getWrittenSize());
             writtenBlockCount++;
         }
         if (isLastTask) {

@@ -6,7 +6,7 @@ public final class Locator {
 
     private Locator() {}
 
-    public static long pack(long position, int messageLength) {
+    public static long packLocator(long position, int messageLength) {
         return position << LENGTH_BITS | messageLength;
     }
 

@@ -65,7 +65,7 @@ public final class ReportStore {
         if (recordSize > segmentBytesLeft) {
             startSegment();
         }
-        long locator = Locator.pack(tail.getEndPosition(), length);
+        long locator = Locator.packLocator(tail.getEndPosition(), length);
         lastRecordChecksum = format.encodeRecord(record, locator, buffer, offset);
         tail.appendBytes(record, 0, recordSize);
         segmentBytesLeft -= recordSize;

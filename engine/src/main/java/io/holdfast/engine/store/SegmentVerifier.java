@@ -43,7 +43,8 @@ public final class SegmentVerifier {
         long offset = SegmentFormat.HEADER_SIZE;
         while (offset + RecordFormat.HEADER_SIZE <= extent.length()) {
             int length = RecordFormat.getMessageLength(window, loadWindow(file, offset));
-            long locator = Locator.pack(startPosition + offset, Math.clamp(length, 0, Messages.MAX_REQUEST_LENGTH));
+            long locator =
+                    Locator.packLocator(startPosition + offset, Math.clamp(length, 0, Messages.MAX_REQUEST_LENGTH));
             if (!isIntact(file, offset, locator)) {
                 break;
             }

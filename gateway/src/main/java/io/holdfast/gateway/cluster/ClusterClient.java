@@ -134,7 +134,7 @@ public final class ClusterClient implements LinkHandler, RecordStream.EntryConsu
     }
 
     public boolean hasWindow() {
-        return inFlight.hasRoom(windowBytes, recordSlotCount);
+        return inFlight.hasCapacity(windowBytes, recordSlotCount);
     }
 
     /** Numbers a request, which from now on a matcher may have seen. Only valid inside {@code transmitRequests}. */
@@ -148,20 +148,20 @@ public final class ClusterClient implements LinkHandler, RecordStream.EntryConsu
     }
 
     /** Resubmits an uncommitted order request as an expiry marker. Whichever version commits first decides. */
-    public void expire(long requestNumber) {
-        inFlight.expire(requestNumber);
+    public void expireRequest(long requestNumber) {
+        inFlight.expireRequest(requestNumber);
     }
 
     /** Resubmits a request as a NoOperation, unless it is already committed. */
-    public void abandon(long requestNumber) {
+    public void abandonRequest(long requestNumber) {
         if (!isCommitted(requestNumber)) {
-            inFlight.abandon(requestNumber);
+            inFlight.abandonRequest(requestNumber);
         }
     }
 
     @Override
     public boolean offerRecord(DirectBuffer buffer, int offset, int length, long endPosition) {
-        if (!inFlight.hasRoom(windowBytes + RECORD_WINDOW_BYTES, 0)) {
+        if (!inFlight.hasCapacity(windowBytes + RECORD_WINDOW_BYTES, 0)) {
             return false;
         }
         noteFirstInFlight();
@@ -233,7 +233,7 @@ public final class ClusterClient implements LinkHandler, RecordStream.EntryConsu
             return;
         }
         if (!Objects.equals(current.link, followedLink) || current.term != followedTerm) {
-            repoint(current);
+            switchLeader(current);
         }
         leaderHeardNs = current.heardNs;
         windowBytes = current.windowBytes;
@@ -247,7 +247,7 @@ public final class ClusterClient implements LinkHandler, RecordStream.EntryConsu
         }
     }
 
-    private void repoint(MatcherView newLeader) {
+    private void switchLeader(MatcherView newLeader) {
         if (clientEpoch != 0 && newLeader.term != followedTerm) {
             boolean wasIdle = inFlight.getLastNumber() == inFlight.getCommittedNumber();
             failoverLog.onRepoint(newLeader, inFlight, wasIdle ? leaderHeardNs : lastProgressNs, nowNs);
@@ -255,7 +255,7 @@ public final class ClusterClient implements LinkHandler, RecordStream.EntryConsu
         followedLink = newLeader.link;
         followedTerm = newLeader.term;
         registrationSent = false;
-        inFlight.rewind();
+        inFlight.rewindTransmission();
         leaderNumber++;
         repointNs = nowNs;
         long lastCommitted = Math.min(newLeader.lastRequestNumber, inFlight.getLastNumber());

@@ -57,7 +57,7 @@ final class InFlightRequests {
     }
 
     /** Tells whether less than {@code windowBytes} is in flight and more than {@code reservedCount} slots are free. */
-    boolean hasRoom(int windowBytes, int reservedCount) {
+    boolean hasCapacity(int windowBytes, int reservedCount) {
         return bytes.getSize() < windowBytes && lastNumber - committedNumber + reservedCount < positions.length;
     }
 
@@ -96,13 +96,13 @@ final class InFlightRequests {
     }
 
     /** Turns an uncommitted order request into an expiry marker for its next transmission. */
-    void expire(long number) {
+    void expireRequest(long number) {
         orderEncoder.wrap(bytes.getBuffer(), getOffset(number) + HEADER_LENGTH).refusal(Reason.EXPIRED);
         expired[getIndex(number)] = true;
     }
 
     /** Turns an uncommitted request into a NoOperation for its next transmission. */
-    void abandon(long number) {
+    void abandonRequest(long number) {
         noOperationEncoder.wrapAndApplyHeader(bytes.getBuffer(), getOffset(number), headerEncoder);
     }
 
@@ -113,7 +113,7 @@ final class InFlightRequests {
     }
 
     /** Makes every uncommitted request due for transmission again, in order and under the same number. */
-    void rewind() {
+    void rewindTransmission() {
         sentNumber = committedNumber;
     }
 

@@ -43,7 +43,7 @@ final class MatcherLinks {
     }
 
     void onStatus(MatcherView matcher, MatcherStatusDecoder status) {
-        matcher.update(status);
+        matcher.applyStatus(status);
         if (status.appliedIndex() > witnessedIndex) {
             witnessedIndex = status.appliedIndex();
             witnessedTerm = status.appliedTerm();

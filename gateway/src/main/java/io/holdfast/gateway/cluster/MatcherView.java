@@ -36,7 +36,7 @@ final class MatcherView {
         heardNs = nowNs;
     }
 
-    void update(MatcherStatusDecoder status) {
+    void applyStatus(MatcherStatusDecoder status) {
         state = status.state();
         term = status.term();
         appliedIndex = status.appliedIndex();

@@ -25,7 +25,7 @@ final class Journal {
     Journal(Environment environment) {
         worker = environment.createWorker("journal");
         file = new JournalFile(environment.getDisk());
-        recovered = file.recover(JournalFile.allocateChunk());
+        recovered = file.recoverContent(JournalFile.allocateChunk());
         durableMark = recovered.mark();
         durablePosition = recovered.endPosition();
         endOffset = recovered.endOffset();

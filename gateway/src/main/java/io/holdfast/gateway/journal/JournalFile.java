@@ -46,7 +46,7 @@ final class JournalFile {
     }
 
     /** Reads the header and verifies every chunk. After corruption the valid prefix is kept. */
-    Content recover(ByteBuffer chunk) {
+    Content recoverContent(ByteBuffer chunk) {
         int headerLength = file.read(header.clear(), 0);
         if (headerLength < HEADER_LENGTH || header.getInt(4) != MAGIC || !hasValidChecksum(header.flip())) {
             return new Content(0, FIRST_CHUNK_OFFSET, 0, 0);

@@ -159,7 +159,7 @@ public final class LogonService {
         }
         removePending(pending);
         if (pending.requestNumber != 0) {
-            context.client.abandon(pending.requestNumber);
+            context.client.abandonRequest(pending.requestNumber);
         }
         context.metrics.recordDisconnect(reason);
         if (pending.received && loggedRefusalCount++ < MAX_LOGGED_REFUSALS_PER_SCAN) {

@@ -62,7 +62,7 @@ final class LateResponder {
         // A transmitted query is still answered: it uses up its inbound number, and a takeover may lose the reject.
         boolean isQuery = type == RequestType.STATUS || type == RequestType.MASS_STATUS;
         if (!isCancel && !isQuery && requestNumber != 0 && !isCommitted) {
-            client.expire(requestNumber);
+            client.expireRequest(requestNumber);
         }
         boolean mayHaveBeenSeen =
                 requestNumber != 0 || request.possDup() == Flag.TRUE || request.possResend() == Flag.TRUE;

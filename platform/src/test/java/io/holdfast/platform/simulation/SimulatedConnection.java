@@ -102,11 +102,11 @@ final class SimulatedConnection implements Connection {
             long endPosition = peer.writePosition;
             sendPacket(() -> peer.receiveData(endPosition, true));
         }
-        abandon();
+        closeSilently();
     }
 
     /** Closes this end without telling the peer. */
-    void abandon() {
+    void closeSilently() {
         isClosed = true;
         process.removeConnection(this);
         simulator.getNetwork().removeConnection(this);
@@ -142,7 +142,7 @@ final class SimulatedConnection implements Connection {
         queueDispatch();
     }
 
-    void silence() {
+    void dropPackets() {
         isSilenced = true;
     }
 

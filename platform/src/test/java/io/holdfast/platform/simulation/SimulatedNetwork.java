@@ -71,7 +71,7 @@ public final class SimulatedNetwork {
 
     /** Makes the connections between the two nodes drop every packet from now on. New connections work. */
     public void silenceConnections(SimulatedNode first, SimulatedNode second) {
-        findConnections(first, second).forEach(SimulatedConnection::silence);
+        findConnections(first, second).forEach(SimulatedConnection::dropPackets);
     }
 
     void addListener(

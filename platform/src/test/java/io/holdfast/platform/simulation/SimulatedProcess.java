@@ -167,11 +167,11 @@ final class SimulatedProcess implements Environment, Clock, Network {
 
     void closeConnections() {
         List.copyOf(connections)
-                .forEach(node.isPoweredOn() ? SimulatedConnection::close : SimulatedConnection::abandon);
+                .forEach(node.isPoweredOn() ? SimulatedConnection::close : SimulatedConnection::closeSilently);
     }
 
     void abandonConnections() {
-        List.copyOf(connections).forEach(SimulatedConnection::abandon);
+        List.copyOf(connections).forEach(SimulatedConnection::closeSilently);
     }
 
     private void wakeUp() {

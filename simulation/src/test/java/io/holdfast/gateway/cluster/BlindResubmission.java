@@ -3,13 +3,13 @@ package io.holdfast.gateway.cluster;
 import io.holdfast.protocol.Messages;
 import org.agrona.concurrent.UnsafeBuffer;
 
-/** A planted bug, which PlantedBugTest calls in place of {@link InFlightRequests#rewind}. */
+/** A planted bug, which PlantedBugTest calls in place of {@link InFlightRequests#rewindTransmission}. */
 final class BlindResubmission {
     private BlindResubmission() {}
 
     /** Sends each order in doubt once more under a new number, as if it could not have been committed. */
     static void resubmitUnderNewNumbers(InFlightRequests requests) {
-        requests.rewind();
+        requests.rewindTransmission();
         long lastNumber = requests.getLastNumber();
         for (long number = requests.getCommittedNumber() + 1; number <= lastNumber; number++) {
             if (requests.isOrderRequest(number)) {
