@@ -13,17 +13,14 @@
     <dependency>
       <groupId>io.holdfast</groupId>
       <artifactId>holdfast-matcher</artifactId>
-      <version>${project.version}</version>
     </dependency>
     <dependency>
       <groupId>io.holdfast</groupId>
       <artifactId>holdfast-gateway</artifactId>
-      <version>${project.version}</version>
     </dependency>
     <dependency>
       <groupId>io.holdfast</groupId>
       <artifactId>holdfast-loadgen</artifactId>
-      <version>${project.version}</version>
     </dependency>
     <dependency>
       <groupId>info.picocli</groupId>
@@ -32,7 +29,6 @@
     <dependency>
       <groupId>io.holdfast</groupId>
       <artifactId>holdfast-config</artifactId>
-      <version>${project.version}</version>
     </dependency>
     <dependency>
       <groupId>io.prometheus</groupId>

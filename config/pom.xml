@@ -13,12 +13,10 @@
     <dependency>
       <groupId>io.holdfast</groupId>
       <artifactId>holdfast-platform</artifactId>
-      <version>${project.version}</version>
     </dependency>
     <dependency>
       <groupId>io.holdfast</groupId>
       <artifactId>holdfast-protocol</artifactId>
-      <version>${project.version}</version>
     </dependency>
     <dependency>
       <groupId>com.fasterxml.jackson.dataformat</groupId>

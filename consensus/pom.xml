@@ -13,14 +13,11 @@
     <dependency>
       <groupId>io.holdfast</groupId>
       <artifactId>holdfast-platform</artifactId>
-      <version>${project.version}</version>
     </dependency>
     <dependency>
       <groupId>io.holdfast</groupId>
       <artifactId>holdfast-platform</artifactId>
-      <version>${project.version}</version>
       <type>test-jar</type>
-      <scope>test</scope>
     </dependency>
   </dependencies>
 

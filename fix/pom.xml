@@ -13,7 +13,6 @@
     <dependency>
       <groupId>io.holdfast</groupId>
       <artifactId>holdfast-protocol</artifactId>
-      <version>${project.version}</version>
     </dependency>
     <dependency>
       <groupId>org.quickfixj</groupId>

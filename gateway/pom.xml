@@ -13,12 +13,10 @@
     <dependency>
       <groupId>io.holdfast</groupId>
       <artifactId>holdfast-config</artifactId>
-      <version>${project.version}</version>
     </dependency>
     <dependency>
       <groupId>io.holdfast</groupId>
       <artifactId>holdfast-fix</artifactId>
-      <version>${project.version}</version>
     </dependency>
     <dependency>
       <groupId>org.hdrhistogram</groupId>
@@ -27,9 +25,7 @@
     <dependency>
       <groupId>io.holdfast</groupId>
       <artifactId>holdfast-platform</artifactId>
-      <version>${project.version}</version>
       <type>test-jar</type>
-      <scope>test</scope>
     </dependency>
   </dependencies>
 </project>

@@ -13,24 +13,19 @@
     <dependency>
       <groupId>io.holdfast</groupId>
       <artifactId>holdfast-config</artifactId>
-      <version>${project.version}</version>
     </dependency>
     <dependency>
       <groupId>io.holdfast</groupId>
       <artifactId>holdfast-consensus</artifactId>
-      <version>${project.version}</version>
     </dependency>
     <dependency>
       <groupId>io.holdfast</groupId>
       <artifactId>holdfast-engine</artifactId>
-      <version>${project.version}</version>
     </dependency>
     <dependency>
       <groupId>io.holdfast</groupId>
       <artifactId>holdfast-platform</artifactId>
-      <version>${project.version}</version>
       <type>test-jar</type>
-      <scope>test</scope>
     </dependency>
   </dependencies>
 </project>

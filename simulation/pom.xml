@@ -13,24 +13,19 @@
     <dependency>
       <groupId>io.holdfast</groupId>
       <artifactId>holdfast-matcher</artifactId>
-      <version>${project.version}</version>
     </dependency>
     <dependency>
       <groupId>io.holdfast</groupId>
       <artifactId>holdfast-gateway</artifactId>
-      <version>${project.version}</version>
     </dependency>
     <dependency>
       <groupId>io.holdfast</groupId>
       <artifactId>holdfast-loadgen</artifactId>
-      <version>${project.version}</version>
     </dependency>
     <dependency>
       <groupId>io.holdfast</groupId>
       <artifactId>holdfast-platform</artifactId>
-      <version>${project.version}</version>
       <type>test-jar</type>
-      <scope>test</scope>
     </dependency>
     <dependency>
       <groupId>ch.qos.logback</groupId>

@@ -13,7 +13,6 @@
     <dependency>
       <groupId>io.holdfast</groupId>
       <artifactId>holdfast-cli</artifactId>
-      <version>${project.version}</version>
       <scope>test</scope>
     </dependency>
     <dependency>

@@ -18,7 +18,6 @@
     <dependency>
       <groupId>io.holdfast</groupId>
       <artifactId>holdfast-benchmarks-harness</artifactId>
-      <version>${project.version}</version>
     </dependency>
     <dependency>
       <groupId>io.aeron</groupId>

@@ -13,12 +13,10 @@
     <dependency>
       <groupId>io.holdfast</groupId>
       <artifactId>holdfast-benchmarks-harness</artifactId>
-      <version>${project.version}</version>
     </dependency>
     <dependency>
       <groupId>io.holdfast</groupId>
       <artifactId>holdfast-consensus</artifactId>
-      <version>${project.version}</version>
     </dependency>
     <dependency>
       <groupId>com.alipay.sofa</groupId>

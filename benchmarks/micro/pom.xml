@@ -17,12 +17,10 @@
     <dependency>
       <groupId>io.holdfast</groupId>
       <artifactId>holdfast-engine</artifactId>
-      <version>${project.version}</version>
     </dependency>
     <dependency>
       <groupId>io.holdfast</groupId>
       <artifactId>holdfast-loadgen</artifactId>
-      <version>${project.version}</version>
     </dependency>
     <dependency>
       <groupId>org.openjdk.jmh</groupId>
