@@ -12,6 +12,8 @@ add_node_options() {
   jvm_options+=(
     -XX:+UseZGC "-Xms$heap_size" -XX:SoftMaxHeapSize=384m "-Xmx$max_heap_size" -XX:+AlwaysPreTouch
     -XX:MaxDirectMemorySize=1024g -XX:+UseTransparentHugePages -XX:+ExitOnOutOfMemoryError
+    # Only allocation may start a collection. By default compiling does too, and a new leader compiles much.
+    -XX:-ZProactive -XX:-UseCodeCacheFlushing -XX:MetaspaceSize=256m
     # The selector boxes each ready file descriptor.
     -XX:AutoBoxCacheMax=65536
     "${compile_all_branches[@]}"
