@@ -12,6 +12,9 @@ public record MachineProfile(int coreCount, int nodesPerHost) {
     /** Cores that the workers, the JVM's own threads and the kernel need beside the event loops. */
     private static final int SPARE_CORE_COUNT = 1;
 
+    /** The event loop and the log writer spin, and the other threads and the kernel need cores too. */
+    private static final int SPINNING_CORES_PER_NODE = 4;
+
     private static final Duration DEDICATED_SPIN_TIME = Duration.ofMillis(1);
     private static final Duration SHARED_FAILURE_TIMEOUT_PER_NODE = Duration.ofMillis(40);
     private static final Duration MAX_SHARED_FAILURE_TIMEOUT = Duration.ofMillis(250);
@@ -32,7 +35,7 @@ public record MachineProfile(int coreCount, int nodesPerHost) {
 
     /** A loop that spins on a shared core takes it from the node that it waits for, or from a worker. */
     public Duration getSpinTime() {
-        return 2 * coreCount >= 3 * nodesPerHost + 2 * SPARE_CORE_COUNT ? DEDICATED_SPIN_TIME : Duration.ZERO;
+        return coreCount >= SPINNING_CORES_PER_NODE * nodesPerHost ? DEDICATED_SPIN_TIME : Duration.ZERO;
     }
 
     /** On shared cores a healthy leader is silent for as long as the scheduler runs the other nodes. */

@@ -76,9 +76,10 @@ class DefinitionsTest {
     }
 
     @Test
-    void spinsAndUsesShortestTimeoutOnlyWithCorePerNode() {
+    void spinsAndUsesShortestTimeoutOnlyWithCoresToSpare() {
         assertThat(new MachineProfile(32, 17).getMinFailureTimeout()).hasMillis(10);
-        assertThat(new MachineProfile(32, 17).getSpinTime()).isPositive();
+        assertThat(new MachineProfile(4, 1).getSpinTime()).isPositive();
+        assertThat(new MachineProfile(32, 17).getSpinTime()).isZero();
         assertThat(new MachineProfile(2, 5).getMinFailureTimeout()).hasMillis(100);
         assertThat(new MachineProfile(2, 17).getMinFailureTimeout()).hasMillis(250);
         assertThat(new MachineProfile(2, 5).getSpinTime()).isZero();
