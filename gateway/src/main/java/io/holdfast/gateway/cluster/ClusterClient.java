@@ -27,6 +27,9 @@ public final class ClusterClient implements LinkHandler, RecordStream.EntryConsu
     /** The record stream's own window, on top of the leader's grant, so that orders cannot starve it. */
     private static final int RECORD_WINDOW_BYTES = 64 * 1024;
 
+    /** Each TCP segment costs the leader about as much as an order does, so a busy gateway gathers its requests. */
+    private static final long MIN_BATCH_INTERVAL_NS = 300_000L;
+
     private final int clientId;
     private final long incarnation;
     private final Environment environment;
@@ -47,6 +50,7 @@ public final class ClusterClient implements LinkHandler, RecordStream.EntryConsu
     private long followedTerm;
     private int leaderNumber;
     private long repointNs;
+    private long lastBatchNs;
     private boolean registrationSent;
     private int clientEpoch;
     private int windowBytes;
@@ -187,12 +191,17 @@ public final class ClusterClient implements LinkHandler, RecordStream.EntryConsu
             registrationSent = registrationSent || link.offer(registration, 0, registration.capacity());
             return 0;
         }
+        if (inFlight.hasUnansweredBatch() && nowNs - lastBatchNs < MIN_BATCH_INTERVAL_NS) {
+            environment.requestWakeUp(lastBatchNs + MIN_BATCH_INTERVAL_NS);
+            return 0;
+        }
         if (records.transmitEntries(this)) {
             listener.transmitRequests();
         }
         int sentCount = inFlight.sendBatches(link);
         if (sentCount > 0) {
             link.flush();
+            lastBatchNs = nowNs;
         }
         failoverLog.logIfSettled(inFlight.getCommittedNumber(), nowNs);
         return sentCount;

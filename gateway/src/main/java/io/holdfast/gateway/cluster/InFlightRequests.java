@@ -19,6 +19,9 @@ final class InFlightRequests {
     private static final int BATCH_HEADER_LENGTH =
             HEADER_LENGTH + RequestBatchEncoder.BLOCK_LENGTH + RequestBatchEncoder.requestsHeaderLength();
 
+    private static final int SLICES_PER_REWIND = 10;
+    private static final int MIN_SLICE_COUNT = 16;
+
     private final ByteQueue bytes = new ByteQueue(16 * 1024);
     private final long[] positions;
     private final long[] recordPositions;
@@ -33,6 +36,8 @@ final class InFlightRequests {
     private long committedNumber;
     private long sentNumber;
     private long lastNumber;
+    private long lastRewoundNumber;
+    private long sliceCount;
 
     /** Creates the queue for at most {@code maxCount} requests, a power of two. */
     InFlightRequests(int maxCount, int maxBatchLength) {
@@ -54,6 +59,10 @@ final class InFlightRequests {
 
     long getLastNumber() {
         return lastNumber;
+    }
+
+    boolean hasUnansweredBatch() {
+        return sentNumber > committedNumber;
     }
 
     /** Tells whether less than {@code windowBytes} is in flight and more than {@code reservedCount} slots are free. */
@@ -115,14 +124,20 @@ final class InFlightRequests {
     /** Makes every uncommitted request due for transmission again, in order and under the same number. */
     void rewindTransmission() {
         sentNumber = committedNumber;
+        lastRewoundNumber = lastNumber;
+        sliceCount = Math.max(MIN_SLICE_COUNT, (lastNumber - committedNumber) / SLICES_PER_REWIND);
     }
 
-    /** Sends the requests that are due, in as few batches as fit, and returns their count. */
+    /**
+     * Sends the requests that are due, in as few batches as fit, and returns their count. After a rewind each call sends
+     * one slice, so that the leader applies the oldest requests of all gateways before the newest of any.
+     */
     int sendBatches(Link link) {
         long firstSentNumber = sentNumber;
-        while (sentNumber < lastNumber) {
+        long endNumber = sentNumber < lastRewoundNumber ? Math.min(lastNumber, sentNumber + sliceCount) : lastNumber;
+        while (sentNumber < endNumber) {
             long start = getEndPosition(sentNumber);
-            long through = findBatchEnd(start);
+            long through = Math.min(findBatchEnd(start), endNumber);
             int length = (int) (getEndPosition(through) - start);
             batchEncoder.firstRequestNumber(sentNumber + 1);
             batchHeader.putInt(BATCH_HEADER_LENGTH - RequestBatchEncoder.requestsHeaderLength(), length);
