@@ -1,0 +1,44 @@
+# Design review
+
+The code was checked for size, repetition, dead code and names, the docs against the code, and each changed test against
+its earlier form. Searches covered the whole tree; only the largest classes and the Logon path were read line by line.
+
+## Bugs
+
+| finding | fix |
+| --- | --- |
+| A leader whose state machine applied nothing kept leading for 1 s instead of 200 ms, because the limit had been raised for saturated leaders. | `HandoverPolicy` times a stall and a lag apart. Only a leader that advances gets 1 s. |
+| A stale Logon with 141=Y reset a session that had since logged on elsewhere and closed. | It is refused in every state, by the highest accepted SendingTime; see [sequence-numbers.md](sequence-numbers.md). Its three test cases fail without the rule. |
+
+## Changed tests
+
+| test | as strict as before? |
+| --- | --- |
+| `ElectionTest.yieldsWhenStateMachineIsStuck` | Yes. It is unchanged and passes again. A new test holds the longer limit. |
+| `TradingDayTest.closesDayOnSchedule`, with the close 15 s after the restart instead of 4 s | Yes. The margin is set-up: the schedule must be committed before its close. The assertion and its 60 s timeout are the same. `LeaderTasksTest` holds the exact time of the close. |
+| The simulation's HeartBtInt, at most 5 s instead of 30 s | No. A short heartbeat could hide a session that hangs until a timeout. The simulator now retransmits, one seed in five uses 30 s, and 1,200 seeds pass; see [simulation.md](simulation.md). |
+
+## Fixed
+
+| area | change |
+| --- | --- |
+| Size | Output pacing moved from `ActiveSession` to `SessionOutput`. `ResultFormatter.formatText` and `FaultSchedule.injectFault` are split. |
+| Repetition | One `FreePorts` and one `MalformedMessageException`. `Messages.putItem` and `splitItems` replace nine copies of the item framing. The root pom manages the modules' versions. |
+| Dead code | Four methods, unused FIX constants, `SessionState.wasReset` with its state column, and three pom entries. |
+| Names | About 30 methods named by one verb or a metaphor, such as `tick`, `seal`, `accuse` and `hasRoom`. |
+| Docs | One table of all format versions, in `docs/architecture.md`. |
+
+Every source package has a `package-info.java`, and no test without an assertion was found.
+
+## Left
+
+| finding | why |
+| --- | --- |
+| Two `DisconnectReason`, `InboundSequence` and `OrderState` classes | One is the venue's view and one the broker's. The checker must not share logic with what it checks. |
+| `ByteQueue` and the link's `SendQueue` | One is addressed by position and unbounded, the other has a limit. Both are on the order path. |
+| Item loops in the engine and the gateway | They are resumable or validate as they go, and must not allocate. |
+| `TestMessages` in `engine` and `matcher`; two `CommandRun` records in `system-tests` | Sharing the first needs another test jar. The second differ in their timeouts, and could still be merged. |
+| `BrokerSession` (405 lines) and `ReferenceModel` (430) | Each is one state machine. The model is meant to be read from top to bottom. |
+| Single-verb methods such as `close`, `read`, `flush` and `submit` | They follow the JDK and Agrona, and the receiver is the noun. |
+| No node checks the version of the protocol schema | An incompatible change must raise the link's and the data directory's versions by hand. |
+| A stale reset with the same SendingTime as the later Logon is accepted | A broker with timestamps in whole seconds may reset twice within one. |
