@@ -35,7 +35,7 @@ Every source package has a `package-info.java`, and no test without an assertion
 | finding | why |
 | --- | --- |
 | Two `DisconnectReason`, `InboundSequence` and `OrderState` classes | One is the venue's view and one the broker's. The checker must not share logic with what it checks. |
-| `ByteQueue` and the link's `SendQueue` | One is addressed by position and unbounded, the other has a limit. Both are on the order path. |
+| `ByteQueue` and the link's `SendQueue` | One keeps its bytes contiguous for decoding, the other is a ring. Both are on the order path. |
 | Item loops in the engine and the gateway | They are resumable or validate as they go, and must not allocate. |
 | `TestMessages` in `engine` and `matcher`; two `CommandRun` records in `system-tests` | Sharing the first needs another test jar. The second differ in their timeouts, and could still be merged. |
 | `BrokerSession` (405 lines) and `ReferenceModel` (430) | Each is one state machine. The model is meant to be read from top to bottom. |
