@@ -1,0 +1,51 @@
+# Shortening a failover
+
+## Problem
+
+The first end-to-end failovers took 100 to 280 ms at the broker's socket, although the new leader had committed its
+first entry 20 to 30 ms after the fault. The matchers' election lines and the gateways' failover lines showed that the
+rest went between the re-point and the last in-doubt order's commit: a follower has never run a leader's code.
+
+All runs were on shared virtual machines, where the host's other tenants change a result by a factor of two. Most steps
+below have one run of four to six faults a side, so read the gains as indications.
+
+## What each change gained
+
+| change | setting | before | after |
+| --- | --- | --- | --- |
+| Compile branches not yet taken (`-XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0`) | 8 cores, 3 matchers, 2 gateways, 50,000/s, a saturated generator; six faults | median 147 ms, max 280 | median 51 ms, max 79 |
+| Load every class at start-up | the same, without those options | median 111 ms | median 147 ms, on another machine. No gain by itself. It stays because C2 traps at a class that is not loaded, whatever the options; with both, the JVM's log showed one deoptimization and no class load in a new leader. |
+| A new leader sends reports unasked, instead of first handling 4,000 Subscribes | the venue's size with 1 million resting orders; three alternating runs, together with a faster engine and spinning | pause 44, 57, 60 ms; kill 61, 64, 131 ms | pause 37, 39, 53 ms; kill 83, 103, 148 ms |
+| No collection triggered by compiled code, paced batches (order-path.md) and no spinning, together | 300,000 resting orders, four pauses | one kill: 70 ms until settled | 28, 34, 34, 37 ms |
+| Resubmit in ten slices | the same | 28, 34, 34, 37 ms | 21, 25, 27, 27 ms |
+
+**Deoptimization.** On a follower the branch that delivers a report is never taken, so C2 replaces it with a trap, inside
+the method into which the engine is inlined. The first report as leader threw that code away. Compiling all branches cost
+nothing measurable in the steady state.
+
+**The collector.** A profile of the first 50 ms of a term showed a ZGC cycle, started by the new compilations, with 8% of
+the leader's samples in method entry barriers. Only allocation starts a cycle now.
+
+**Slices.** Each gateway used to resubmit its backlog in one batch, so the oldest order of the last gateway waited for
+the whole backlog of the others. The work is the same in slices, but the orders that have waited longest go first.
+
+**Overload.** The rule "hand over when the state machine lags a follower's" made a saturated cluster elect twice a
+second, since any leader lags its followers. It now tells a stuck leader from a busy one. The gateways' windows share one
+bound of 2 MiB, because a new leader must apply all of it before it serves; with 512 KiB each, first commits took up to
+188 ms.
+
+## What failed
+
+- **An ahead-of-time cache with a leader's profiles** (`-XX:+AOTCompileEagerly`, trained by an in-process cluster with
+  many handovers): 25, 26, 37 and 61 ms against 28, 34, 34 and 37 ms without, more elections during start-up, and a longer
+  first build. Removed.
+- **Lower thresholds for the first compilation:** median 52 ms against 51.
+- **Serial or G1 instead of ZGC:** 130 ms and 203 ms, though the generator's own pauses are in both figures.
+- **Subscribing at every matcher in advance** was only thought through. A follower cannot know which reports the old
+  leader delivered, so the gateway would still have had to tell it, per session.
+
+## What is left
+
+Of a typical 30 ms, detection is 10 to 11, the election and first commit 3 to 4, and the rest is the drain: 2,000 queued
+orders at about 4 µs each on a leader whose per-batch code is still interpreted, while new orders keep arriving. The
+starting design's warm-up on throwaway state exists only for the engine, not for the log and the links.
