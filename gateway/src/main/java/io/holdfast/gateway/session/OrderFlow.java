@@ -12,8 +12,8 @@ import org.agrona.DirectBuffer;
 
 /** One session's requests from arrival to first response: queued, transmitted, then answered by a report or late. */
 final class OrderFlow {
-    /** Leaves 500 ms of the promised 2 s for the timer scan, the commit timeout and the journal's fsync. */
-    private static final long RESPONSE_DEADLINE_NS = 1_500_000_000L;
+    /** Leaves 700 ms of the promised 2 s for the timer scan, the commit timeout and the journal's fsync. */
+    private static final long RESPONSE_DEADLINE_NS = 1_300_000_000L;
 
     private static final int MAX_QUEUED_BYTES = 2 * 1024 * 1024;
 
@@ -95,11 +95,18 @@ final class OrderFlow {
         context.orderTracker.trackReport(orders, buffer, offset, context.getNowNs());
     }
 
-    /** Tells whether the oldest request is past its deadline. After that long without a leader, none waits at all. */
+    /** Tells whether the oldest request is past its deadline. */
     boolean isResponseDue() {
         return !queue.isEmpty()
-                && (context.getNowNs() - queue.getHeadArrivalNs() >= RESPONSE_DEADLINE_NS
-                        || context.client.getLeaderlessNs() >= RESPONSE_DEADLINE_NS);
+                && context.getNowNs() - queue.getHeadArrivalNs() >= computeMaxWaitNs(context.client.getLeaderlessNs());
+    }
+
+    /**
+     * In a long outage no request waits. The limit falls gradually, so that the backlog is answered oldest first: all
+     * of it at once would put the oldest requests behind other sessions' newer ones in the journal.
+     */
+    static long computeMaxWaitNs(long leaderlessNs) {
+        return Math.clamp(2 * RESPONSE_DEADLINE_NS - leaderlessNs, 0, RESPONSE_DEADLINE_NS);
     }
 
     /** Responds to a bounded number of requests that are due. */
