@@ -167,6 +167,15 @@ class SequenceNumberingTest {
     }
 
     @Test
+    void acceptsResetWhoseSendingTimeIsTheSameSecondWithoutFraction() {
+        fixture.applyRequests(PRIMARY, encodeLogon(session.sessionId, 70, 1, 5_500_000_000L, true));
+        fixture.applyRequests(PRIMARY, encodeLogon(session.sessionId, 71, 1, 5_000_000_000L, true));
+
+        assertThat(session.getState(PRIMARY).logonId()).isEqualTo(71);
+        assertThat(session.getState(PRIMARY).logonOutcome()).isEqualTo(LogonOutcome.ACCEPTED);
+    }
+
+    @Test
     void refusesLogonOfDisabledSession() {
         fixture.applyCommands(encodeSession("S0", "F", definition -> definition.enabled(Flag.FALSE)));
 

@@ -40,6 +40,8 @@ public final class SessionNumbering {
     /** Far above any real number, and low enough that no sum of numbers overflows. */
     public static final long MAX_SEQ_NUM = 1L << 48;
 
+    private static final long SECOND_NS = 1_000_000_000L;
+
     private final SessionDirectory directory;
     private final SessionTable table;
     private final LongTable rows;
@@ -195,7 +197,7 @@ public final class SessionNumbering {
 
     private boolean isStale(int clientId, LogonDecoder logon, boolean isReset) {
         int sessionId = logon.sessionId();
-        boolean isOlder = logon.sendingTimeNs() < rows.getValue(sessionId, LOGON_SENDING_TIME_NS);
+        boolean isOlder = getLatestSendingTimeNs(logon) < rows.getValue(sessionId, LOGON_SENDING_TIME_NS);
         // A reset drops the numbering of the later connection, whether or not that is still open.
         if (isOlder && logon.reset() == Flag.TRUE) {
             return true;
@@ -203,6 +205,12 @@ public final class SessionNumbering {
         return table.isLoggedOn(sessionId)
                 && table.getOwnerClientId(sessionId) != clientId
                 && (isOlder || (!isReset && logon.inboundSeqNum() < rows.getValue(sessionId, NEXT_INBOUND_SEQ_NUM)));
+    }
+
+    /** A SendingTime in whole seconds stands for any instant of that second. */
+    private static long getLatestSendingTimeNs(LogonDecoder logon) {
+        long timeNs = logon.sendingTimeNs();
+        return timeNs > 0 && timeNs % SECOND_NS == 0 ? timeNs + SECOND_NS - 1 : timeNs;
     }
 
     private void refuseLogon(int clientId, LogonDecoder logon, LogonOutcome outcome) {
