@@ -164,7 +164,7 @@ public final class ActiveSession implements SocketListener, SessionHost {
         if (state == State.FINISHED) {
             return false;
         }
-        flow.respondToLateRequests(outbound);
+        flow.respondToLateRequests(outbound, output);
         if (state == State.SETTLING) {
             return continueSettling();
         }

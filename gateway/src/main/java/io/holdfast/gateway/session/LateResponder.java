@@ -52,6 +52,14 @@ final class LateResponder {
         return response;
     }
 
+    /** Returns false if the oldest request of {@code queue} may be a repeat, which has no report, or runs in steps. */
+    boolean expectsImmediateReport(RequestQueue queue) {
+        request.wrapAndApplyHeader(queue.getBuffer(), queue.getHeadOffset(), headerDecoder);
+        return request.possDup() != Flag.TRUE
+                && request.requestType() != RequestType.MASS_STATUS
+                && request.requestType() != RequestType.MASS_CANCEL;
+    }
+
     /** Encodes the response to the oldest request of {@code queue}, to be sent as {@code seqNum}; returns its length. */
     int encodeResponse(RequestQueue queue, OrderCache orders, long seqNum, long nowNs, long epochNs) {
         request.wrapAndApplyHeader(queue.getBuffer(), queue.getHeadOffset(), headerDecoder);

@@ -110,12 +110,11 @@ final class OrderFlow {
     }
 
     /** Responds to a bounded number of requests that are due. */
-    void respondToLateRequests(OutboundSequence outbound) {
+    void respondToLateRequests(OutboundSequence outbound, SessionOutput output) {
         for (int count = 0;
                 count < MAX_LATE_RESPONSES_PER_STEP && isResponseDue() && !context.records.isFull();
                 count++) {
-            if (isHeadCommitted() && context.client.getLeaderLink() != null) {
-                // Its report is stored and waits for this broker to read, or it was a repeat and has none.
+            if (isHeadCommitted() && context.client.getLeaderLink() != null && !isHeadReportOverdue(output)) {
                 removeHead();
                 continue;
             }
@@ -156,6 +155,11 @@ final class OrderFlow {
         }
         context.metrics.throttledRequests.increment();
         return Reason.THROTTLED;
+    }
+
+    /** Tells whether a committed request lacks a report that it must get, and that the broker's backlog did not delay. */
+    private boolean isHeadReportOverdue(SessionOutput output) {
+        return context.lateResponder.expectsImmediateReport(queue) && !output.wasPausedSince(queue.getHeadArrivalNs());
     }
 
     private boolean isHeadCommitted() {

@@ -16,6 +16,7 @@ final class SessionOutput {
     private final DeliveryTracker delivery;
     private final Resender resender;
     private final ReportSubscription subscription;
+    private long lastResumeNs;
 
     SessionOutput(
             SessionContext context,
@@ -30,6 +31,7 @@ final class SessionOutput {
         this.delivery = delivery;
         this.resender = resender;
         this.subscription = subscription;
+        lastResumeNs = context.getNowNs();
     }
 
     /** Tells whether the response to one more inbound message fits every bound. */
@@ -66,6 +68,10 @@ final class SessionOutput {
         return !subscription.isOpen();
     }
 
+    boolean wasPausedSince(long timeNs) {
+        return isPaused() || lastResumeNs - timeNs > 0;
+    }
+
     void pauseReports() {
         subscription.close();
     }
@@ -73,6 +79,7 @@ final class SessionOutput {
     void resumeReportsIfCaughtUp() {
         if (isPaused() && queue.getBacklogBytes() < RESUME_BACKLOG_BYTES) {
             subscription.openAt(getNextReportIndex());
+            lastResumeNs = context.getNowNs();
         }
     }
 
