@@ -33,6 +33,8 @@ final class JournalFile {
 
     JournalFile(Disk disk) {
         file = disk.openFile(PATH);
+        // A killed process may have left an unsynced mark, which the registration must not report as durable.
+        file.sync();
         disk.syncDirectory("");
     }
 
