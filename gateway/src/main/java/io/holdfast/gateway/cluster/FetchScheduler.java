@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 public final class FetchScheduler {
     private static final long REPLY_TIMEOUT_NS = 300_000_000L;
     private static final long RETRY_DELAY_NS = 1_000_000L;
+    private static final long LINK_AVOIDANCE_NS = 2_000_000_000L;
 
     private final ClusterClient client;
     private final long pauseNs;
@@ -17,9 +18,12 @@ public final class FetchScheduler {
     private final ArrayDeque<Fetch> waiting = new ArrayDeque<>();
     private final UnsafeBuffer request = new UnsafeBuffer(new byte[64]);
     private long lastFetchId;
+    private @Nullable Link timedOutLink;
+    private long timedOutNs;
 
     private static final class Slot {
         private @Nullable Fetch fetch;
+        private @Nullable Link link;
         private long fetchId;
 
         /** When the reply times out, or, without a fetch, when the slot may be used again. */
@@ -64,6 +68,8 @@ public final class FetchScheduler {
         for (Slot slot : slots) {
             if (nowNs - slot.deadlineNs >= 0) {
                 if (slot.fetch != null) {
+                    timedOutLink = slot.link;
+                    timedOutNs = nowNs;
                     waiting.add(slot.fetch);
                     slot.fetch = null;
                 }
@@ -81,8 +87,13 @@ public final class FetchScheduler {
             return;
         }
         Link link = client.selectReplica(fetch.getMinAppliedIndex());
+        if (link != null && link.equals(timedOutLink) && nowNs - timedOutNs < LINK_AVOIDANCE_NS) {
+            // Behind a one-way partition a replica looks alive, and would cost a timeout in every rotation.
+            link = client.selectReplica(fetch.getMinAppliedIndex());
+        }
         if (link != null && link.offer(request, 0, fetch.encodeRequest(request, ++lastFetchId))) {
             slot.fetch = fetch;
+            slot.link = link;
             slot.fetchId = lastFetchId;
             slot.deadlineNs = nowNs + REPLY_TIMEOUT_NS;
         } else {
