@@ -34,12 +34,14 @@ No run on real processes lost, duplicated or reordered an order or a report.
 | The first start | No gateway started from an unpacked release archive. | A class from a moved ahead-of-time cache has no code source location. | `ClassLocator`. No automatic test unpacks the archive. |
 | Both checkers, in a lost majority | 808 of 19 million first responses were late; the worst that was examined took 2.07 s. | After 1.5 s without a leader the whole backlog became due at once, so the oldest requests waited behind newer ones for the journal. | The limit falls gradually, from 1.3 s. The worst in later outages was 1.60 s. |
 | Reading, after the next two rows | A committed request whose report was late got no response. | The gateway assumed that the report waits for its broker to read. | It sends the pending notice unless that session's output was paused. |
-| `chaos`, seed 5 | Responses after 2.02 to 2.06 s, during the preload. It recurred once in three runs on an otherwise idle 8-core machine, so other load was not the only cause. | 8,192 orders in flight against nine cold JVMs. The row above is the likely gap; that is not proven. | See the results below. |
+| `chaos`, seed 5 | Responses after 2.02 to 2.35 s, in the preload, before any fault. It recurred in 2 of 17 runs on an otherwise idle 8-core machine, once after the fix above. | 8,192 orders in flight against nine cold JVMs that accept about 5,000 a second. So unrelated load was not the only cause. Where the 2 s go is not proven. | Open. |
 | `holdfast check` | 107,026 responses took up to 6 s, after one gateway machine's sessions had moved to the next. | Not proven. In a repeat, that machine's gateways had short queues while its sockets to the brokers retransmitted, which points at the network. | None. It is the limit on sustained overload. |
 | Simulation, seed 25369 | A corrupt report spread to all three matchers, which all discarded their data. | The simulation's observer did not forward `installSnapshot`, so it skipped the check that production does. | It forwards it. |
 | Simulation, seed 9563 | A takeover on an intact disk. | After a kill, the gateway registered a journal mark that was only in the page cache. A power loss then undid it. | It fsyncs the journal when it opens it. |
 | Simulation, seed 26783 | A pending notice without quantities, for an outage 1 s after the Logon. | Every other fetch of open orders went to a follower that heard nothing, and timed out. | A replica that timed out is skipped for 2 s. |
 | Simulation, seed 21297 | The same notice, for an outage 0.36 s after the Logon, which is within the stated limit. | The checker dates the outage by the last report's arrival, and a resend had held that report for 1 s. | Open. The checker needs the report's SendingTime. |
+| Simulation, seed 42563 | A pending notice had 14=0, though a fill of 8 had been resent after the last Logon. | Probably the open orders came from a replica that had not applied that fill. | Open. The order's reports were right. |
+| Simulation, seed 71810 | A session timed out after its gateway's machine had failed. | Probably the simulator: the seed has HeartBtInt=30, longer than its 20 s timeout, as in seed 32 of [the simulation](simulation.md). | Open. |
 
 Two limits were not written down. Killing the leader every 5 s at peak flow loses the majority, because a restarted
 matcher needs 6 to 40 s to catch up. And when 4,000 sessions ask for a resend together, the last waits up to 8 s; with
@@ -48,6 +50,19 @@ matcher needs 6 to 40 s to catch up. And when 4,000 sessions ask for a resend to
 The second checker was corrected three times, each in its final audit: it ended before its resend did, it did not allow
 the documented 1 s that a heartbeat waits behind a resend, and it sent 34,000 status requests at once and timed its own
 backlog.
+
+## Results on the last commit, 6b4b91b
+
+| run | result |
+| --- | --- |
+| Every fault, 24 million requests | `holdfast check` passed. The replacement delayed the schedule, so the last power losses fell into the audit and the full disk had no effect. The second checker missed part of the final resend on exactly the eight sessions that were disconnected during it, because it does not ask again. |
+| The full disk, the lost majority and all power losses again, under load; 16 million requests | Both checkers passed. The second one compared 9,300 trades, and its slowest first response took 1.54 s. |
+| Simulation, seeds 1 to 100,000 | Three fail: 21297, 42563 and 71810. |
+| `chaos`, five matchers, 5,000 requests/s, 80 s | Seeds 11 to 14 passed. Seed 5 passed once and failed once. |
+
+The worst wait at 150,000 requests/s, one sample each: 89 ms for an isolated leader, 82 ms for one that cannot send,
+404 ms for one that cannot receive, 616 ms for one cut off from the gateways, and 48 ms for its slow disk. After a
+forward jump of the leader's clock is undone, TransactTime stays ahead until real time catches up.
 
 ## The product's checker
 
