@@ -40,7 +40,7 @@ No run on real processes lost, duplicated or reordered an order or a report.
 | Simulation, seed 9563 | A takeover on an intact disk. | After a kill, the gateway registered a journal mark that was only in the page cache. A power loss then undid it. | It fsyncs the journal when it opens it. |
 | Simulation, seed 26783 | A pending notice without quantities, for an outage 1 s after the Logon. | Every other fetch of open orders went to a follower that heard nothing, and timed out. | A replica that timed out is skipped for 2 s. |
 | Simulation, seed 21297 | The same notice, for an outage 0.36 s after the Logon, which is within the stated limit. | The checker dates the outage by the last report's arrival, and a resend had held that report for 1 s. | Open. The checker needs the report's SendingTime. |
-| Simulation, seed 42563 | A pending notice had 14=0, though a fill of 8 had been resent after the last Logon. | Probably the open orders came from a replica that had not applied that fill. | Open. The order's reports were right. |
+| Simulation, seed 42563 | A pending notice had 14=0, though a fill of 8 had been resent after the last Logon. | The fill came just before the Logon, and the open orders from a replica that had applied neither. | A replica serves open orders only once it has applied that Logon. The check on separate machines was not repeated after this fix. |
 | Simulation, seed 71810 | A session timed out after its gateway's machine had failed. | Probably the simulator: the seed has HeartBtInt=30, longer than its 20 s timeout, as in seed 32 of [the simulation](simulation.md). | Open. |
 
 Two limits were not written down. Killing the leader every 5 s at peak flow loses the majority, because a restarted

@@ -412,6 +412,8 @@
     <field name="sessionId" id="2" type="int32"/>
     <field name="cursor" id="3" type="int64"
            description="0 to start"/>
+    <field name="sessionEpoch" id="4" type="int32"
+           description="A replica that has not applied this epoch's Logon answers NOT_YET"/>
   </sbe:message>
 
   <!-- ===== Matcher to gateway. ===== -->

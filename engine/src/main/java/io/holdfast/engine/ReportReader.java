@@ -78,7 +78,8 @@ final class ReportReader {
             MutableDirectBuffer buffer,
             int offset) {
         int sessionId = request.sessionId();
-        boolean isKnown = state.directory.hasSession(sessionId);
+        boolean isKnown =
+                state.directory.hasSession(sessionId) && state.sessions.getEpoch(sessionId) >= request.sessionEpoch();
         openOrdersLength = 0;
         long cursor = isKnown
                 ? state.matching.scanOpenOrders(

@@ -219,6 +219,20 @@ class ReportDeliveryTest {
     }
 
     @Test
+    void aReplicaWithholdsOpenOrdersUntilItHasAppliedTheLogon() {
+        gateway.submitOrders(0, epoch, 2, 1);
+        gateway.client.sendMessage(
+                follower,
+                TestMessages.encodeMessage(
+                        new FetchOpenOrdersEncoder(),
+                        fetch -> fetch.fetchId(7).sessionId(0).sessionEpoch(epoch + 1)));
+
+        OpenOrdersDecoder reply =
+                gateway.client.waitForMessage(follower, new OpenOrdersDecoder(), orders -> orders.fetchId() == 7);
+        assertThat(reply.status()).isEqualTo(FetchStatus.NOT_YET);
+    }
+
+    @Test
     void aFollowerAnswersQuerySession() {
         gateway.waitForLastRequest(follower);
         gateway.client.sendMessage(

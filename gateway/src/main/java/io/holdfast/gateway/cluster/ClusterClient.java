@@ -132,9 +132,9 @@ public final class ClusterClient implements LinkHandler, RecordStream.EntryConsu
         return clientEpoch != 0 && listener.getDirectoryVersion() >= leaderDirectoryVersion;
     }
 
-    /** Returns a link to a replica for reads, a follower if possible, or null if none has that index applied. */
-    public @Nullable Link selectReplica(long minAppliedIndex) {
-        return matchers.selectReplica(minAppliedIndex, nowNs);
+    /** Returns a link to a replica for reads, a follower if possible, or null if none is reachable. */
+    public @Nullable Link selectReplica() {
+        return matchers.selectReplica(nowNs);
     }
 
     public boolean hasWindow() {

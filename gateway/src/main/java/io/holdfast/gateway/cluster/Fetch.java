@@ -8,9 +8,6 @@ public interface Fetch {
     /** Returns false once the batch is no longer needed. */
     boolean isNeeded();
 
-    /** Returns the log index that a replica must have applied to serve the batch. */
-    long getMinAppliedIndex();
-
     /** Encodes the request for the next batch at offset 0 and returns its length. */
     int encodeRequest(MutableDirectBuffer buffer, long fetchId);
 

@@ -86,10 +86,10 @@ public final class FetchScheduler {
         if (fetch == null) {
             return;
         }
-        Link link = client.selectReplica(fetch.getMinAppliedIndex());
+        Link link = client.selectReplica();
         if (link != null && link.equals(timedOutLink) && nowNs - timedOutNs < LINK_AVOIDANCE_NS) {
             // Behind a one-way partition a replica looks alive, and would cost a timeout in every rotation.
-            link = client.selectReplica(fetch.getMinAppliedIndex());
+            link = client.selectReplica();
         }
         if (link != null && link.offer(request, 0, fetch.encodeRequest(request, ++lastFetchId))) {
             slot.fetch = fetch;

@@ -63,14 +63,14 @@ final class MatcherLinks {
         return leader;
     }
 
-    /** Returns the link of the next follower that has applied {@code minAppliedIndex}, or else the leader's. */
+    /** Returns the link of the next follower, or else the leader's. */
     @Nullable
-    Link selectReplica(long minAppliedIndex, long nowNs) {
+    Link selectReplica(long nowNs) {
         Link leaderLink = null;
         for (int attempt = 0; attempt < matchers.length; attempt++) {
             readCursor = (readCursor + 1) % matchers.length;
             MatcherView matcher = matchers[readCursor];
-            if (matcher.canServeReads(minAppliedIndex, nowNs)) {
+            if (matcher.canServeReads(nowNs)) {
                 if (!matcher.isLeader(nowNs)) {
                     return matcher.link;
                 }

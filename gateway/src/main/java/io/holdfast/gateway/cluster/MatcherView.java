@@ -18,7 +18,6 @@ final class MatcherView {
     NodeState state = NodeState.RECOVERING;
     long heardNs;
     long term;
-    long appliedIndex;
     int clientEpoch;
     long incarnation;
     long lastRequestNumber;
@@ -39,7 +38,6 @@ final class MatcherView {
     void applyStatus(MatcherStatusDecoder status) {
         state = status.state();
         term = status.term();
-        appliedIndex = status.appliedIndex();
         clientEpoch = status.clientEpoch();
         incarnation = status.incarnation();
         lastRequestNumber = status.lastRequestNumber();
@@ -56,7 +54,7 @@ final class MatcherView {
         return state == NodeState.LEADER && windowBytes > 0 && isHeard(nowNs);
     }
 
-    boolean canServeReads(long minAppliedIndex, long nowNs) {
-        return state != NodeState.RECOVERING && appliedIndex >= minAppliedIndex && isHeard(nowNs);
+    boolean canServeReads(long nowNs) {
+        return state != NodeState.RECOVERING && isHeard(nowNs);
     }
 }

@@ -16,24 +16,17 @@ final class OpenOrderLoader implements Fetch {
     private final SessionContext context;
     private final ActiveSession session;
     private final OrderCache cache;
-    private final long minAppliedIndex;
     private long cursor;
 
     OpenOrderLoader(SessionContext context, ActiveSession session, OrderCache cache) {
         this.context = context;
         this.session = session;
         this.cache = cache;
-        minAppliedIndex = context.client.getWitnessedIndex();
     }
 
     @Override
     public boolean isNeeded() {
         return session.isConnected();
-    }
-
-    @Override
-    public long getMinAppliedIndex() {
-        return minAppliedIndex;
     }
 
     @Override
@@ -44,6 +37,7 @@ final class OpenOrderLoader implements Fetch {
                         .fetchId(fetchId)
                         .sessionId(session.getSessionId())
                         .cursor(cursor)
+                        .sessionEpoch(session.getEpoch())
                         .encodedLength();
     }
 

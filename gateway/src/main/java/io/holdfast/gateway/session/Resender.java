@@ -115,11 +115,6 @@ final class Resender implements Fetch {
     }
 
     @Override
-    public long getMinAppliedIndex() {
-        return 0;
-    }
-
-    @Override
     public int encodeRequest(MutableDirectBuffer buffer, long fetchId) {
         Range range = ranges.element();
         request.wrapAndApplyHeader(buffer, 0, context.headerEncoder)
