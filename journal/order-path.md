@@ -35,7 +35,9 @@ when it read and freed it.
 
 **Spinning** is a real trade-off. With 17 nodes and the generator it keeps 28 vCPUs busy, which helps a little on a quiet
 host and starves the hypervisor's disk thread on a busy one (a flush took 170 µs instead of 95). So it is on only with
-four cores per node, and only under load; `spin_time_us` overrides that.
+four cores per node, and only under load; `spin_time_us` overrides that. The price showed in the final comparison on a
+quiet machine: the baseline, which spins, had a p50 of 2.0 ms against 2.5 and failovers of 29 ms against 40, for 30% more
+CPU. That run changed batch pacing and slices too, and we did not separate the three.
 
 **Overload fed itself.** Once commits took 200 ms, every gateway journaled without pause, 3,800 fsyncs/s each, on the
 matchers' disk. The journal now syncs at most every 10 ms.
