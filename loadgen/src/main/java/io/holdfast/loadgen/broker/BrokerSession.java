@@ -49,6 +49,9 @@ final class BrokerSession implements SessionSocket.Listener, Trader.RequestQueue
     private final InboundSequence inbound = new InboundSequence();
     private final InetSocketAddress[] addresses;
 
+    /** Only a write reveals that the gateway's host has rebooted, so one must precede the phase's progress timeout. */
+    private final long maxIdleNs;
+
     private State state = State.DISCONNECTED;
     private long stateStartNs = Long.MIN_VALUE / 2;
     private LogoutPurpose logoutPurpose = LogoutPurpose.FAIL_BACK;
@@ -67,6 +70,7 @@ final class BrokerSession implements SessionSocket.Listener, Trader.RequestQueue
         this.history = history;
         this.context = context;
         this.settings = context.options.sessions();
+        this.maxIdleNs = context.options.audit().progressTimeout().toNanos() / 2;
         int expectedOrderCount = (int) (plan.flowShare() * context.options.restingOrderCount() * 2) + 64;
         this.trader = new Trader(history, new IntArrayList(expectedOrderCount, -1), this);
         this.socket = new SessionSocket(context, this);
@@ -284,7 +288,7 @@ final class BrokerSession implements SessionSocket.Listener, Trader.RequestQueue
             sendMessage(EventType.SENT_TEST_REQUEST, nowNs);
         } else if (addressIndex == BACKUP && failBackDelayNs > 0 && activeNs >= failBackDelayNs) {
             startLogout(LogoutPurpose.FAIL_BACK, nowNs);
-        } else if (nowNs - lastSentNs >= intervalNs && !outbound.hasOutput()) {
+        } else if (nowNs - lastSentNs >= Math.min(intervalNs, maxIdleNs) && !outbound.hasOutput()) {
             sendMessage(EventType.SENT_HEARTBEAT, nowNs);
         }
     }
