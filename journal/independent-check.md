@@ -39,9 +39,9 @@ No run on real processes lost, duplicated or reordered an order or a report.
 | Simulation, seed 25369 | A corrupt report spread to all three matchers, which all discarded their data. | The simulation's observer did not forward `installSnapshot`, so it skipped the check that production does. | It forwards it. |
 | Simulation, seed 9563 | A takeover on an intact disk. | After a kill, the gateway registered a journal mark that was only in the page cache. A power loss then undid it. | It fsyncs the journal when it opens it. |
 | Simulation, seed 26783 | A pending notice without quantities, for an outage 1 s after the Logon. | Every other fetch of open orders went to a follower that heard nothing, and timed out. | A replica that timed out is skipped for 2 s. |
-| Simulation, seed 21297 | The same notice, for an outage 0.36 s after the Logon, which is within the stated limit. | The checker dates the outage by the last report's arrival, and a resend had held that report for 1 s. | Open. The checker needs the report's SendingTime. |
+| Simulation, seed 21297 | The same notice, for an outage 0.36 s after the Logon, which is within the stated limit. | The checker dates the outage by the last report's arrival, and a resend had held that report for 1 s. | The limit and the checker's allowance are gone: [pending notices](pending-notices.md). |
 | Simulation, seed 42563 | A pending notice had 14=0, though a fill of 8 had been resent after the last Logon. | The fill came just before the Logon, and the open orders from a replica that had applied neither. | A replica serves open orders only once it has applied that Logon. The check on separate machines was not repeated after this fix. |
-| Simulation, seed 71810 | A session timed out after its gateway's machine had failed. | Probably the simulator: the seed has HeartBtInt=30, longer than its 20 s timeout, as in seed 32 of [the simulation](simulation.md). | Open. |
+| Simulation, seed 71810 | A session timed out after its gateway's machine had failed. | The load generator. The machine lost power 1.3 ms after it had received the broker's last request, so TCP had nothing to retransmit. The next write, a heartbeat, was due after 30 s, and the broker gave up after 20 s. | A broker also sends a heartbeat after half of its progress timeout. With that change alone, the seed reconnects and passes. |
 
 Two limits were not written down. Killing the leader every 5 s at peak flow loses the majority, because a restarted
 matcher needs 6 to 40 s to catch up. And when 4,000 sessions ask for a resend together, the last waits up to 8 s; with
@@ -72,7 +72,7 @@ forward jump of the leader's clock is undone, TransactTime stays ahead until rea
 | A drop copy's links are ignored | Sound. The body still identifies a repeat. |
 | Self-trade prevention spans a firm | Correct, but coarse: it excuses every unsolicited cancel in that firm. `MatchingPropertiesTest` covers the rule. |
 | A rejected status request may still be answered | Sound: a query changes nothing, and its answer is still compared with the model. |
-| A pending notice may lack quantities right after a Logon | Narrow, but it lowers the promise to match the product. It is a stated limit. |
+| A pending notice may lack quantities right after a Logon | Narrow, but it lowers the promise to match the product. Since [removed](pending-notices.md). |
 
 It has three older blind spots: it does not time a request whose connection closes before the response, it allows 97=Y
 and any pending quantities for the rest of a session's run after one move, and it accepts any business reject of a valid

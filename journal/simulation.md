@@ -23,7 +23,7 @@ The seeds belong to the schedule of that time; a change to the schedule or to an
 | --- | --- | --- | --- |
 | 1 | An order expired that was never acknowledged; 56 numbers were gap-filled. | The close of the day reclaimed every report that had been written to a socket, but this broker had not read them. | A closed day stays until the next close. The store holds two days instead of one. An acknowledged frontier would need a TestRequest per session. |
 | 5 | A request had no response. | A 43=Y request with a known ClOrdID was ignored as a repeat, though its MsgSeqNum had never been applied. | It is refused as a duplicate. |
-| 8, 2754 | A pending notice had 151=0 for an open order. | The gateway loaded a session's older orders 500 ms after the Logon. | It loads them at once. Seed 2754 hit the remaining window, 7 ms after the Logon. Closing it would delay each Logon reply by the load, an estimated 2 s at the venue's size, so it is a stated limit, and the checker allows exactly that notice. |
+| 8, 2754 | A pending notice had 151=0 for an open order. | The gateway loaded a session's older orders 500 ms after the Logon. | It loads them at once. Seed 2754 hit the remaining window, 7 ms after the Logon. Closing it would delay each Logon reply by the load, an estimated 2 s at the venue's size, so it was a stated limit until [the load became faster](pending-notices.md). |
 | 55 | The leader closed a gateway's link for ever. | A batch of 18 KB did not fit in the simulated log's 8 KiB entries. Production sizes were not affected. | The batch length is a parameter. |
 | 755 | A status request had no response. | Its expiry marker used up the inbound number without a report, and a takeover lost the record of its BusinessMessageReject. | A transmitted query is never expired. |
 | 5783, 18772 | A fill and a cancel were lost across a reset. | The reports followed the reply to a reset Logon that the broker had given up on. They counted as written, so its second reset waived them. | Reports count as delivered only once the broker has sent a message after its Logon. |

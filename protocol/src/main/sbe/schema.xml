@@ -499,6 +499,8 @@
     <field name="status" id="3" type="FetchStatus"/>
     <field name="cursor" id="4" type="int64"
            description="0 at the end"/>
+    <field name="lastReportIndex" id="6" type="int64"
+           description="The orders are as the session's reports through this index left them. Absent in release 0.1.0"/>
     <data name="orders" id="5" type="Payload"
            description="Reports, each behind an int32 length"/>
   </sbe:message>

@@ -95,6 +95,7 @@ final class ReportReader {
                 .sessionId(sessionId)
                 .status(isKnown ? FetchStatus.OK : FetchStatus.NOT_YET)
                 .cursor(cursor)
+                .lastReportIndex(isKnown ? state.streams.getLastReportIndex(sessionId) : 0)
                 .putOrders(openOrders, 0, openOrdersLength);
         return HEADER_LENGTH + encoder.encodedLength();
     }

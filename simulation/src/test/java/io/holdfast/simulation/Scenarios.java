@@ -17,6 +17,7 @@ import io.holdfast.matcher.delivery.DeliveryLimits;
 import io.holdfast.platform.link.LinkTransport;
 import io.holdfast.platform.simulation.Simulator;
 import java.time.Duration;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
 /** Scripted runs with production timeouts, windows and buffer sizes, and brokers with HeartBtInt=1. */
@@ -34,6 +35,10 @@ final class Scenarios {
     record Scale(int matcherCount, int gatewayCount, int sessionCount, int rate, Duration duration) {}
 
     static Simulation createSimulation(long seed, Scale scale) {
+        return createSimulation(seed, scale, UnaryOperator.identity());
+    }
+
+    static Simulation createSimulation(long seed, Scale scale, UnaryOperator<LoadOptions.Builder> loadCustomizer) {
         ClusterConfig config = ClusterPlan.createConfig(
                         scale.matcherCount(), scale.gatewayCount(), MatcherSettings.DEFAULT, GatewaySettings.DEFAULT)
                 .withDefinitions(
@@ -45,15 +50,14 @@ final class Scenarios {
         Simulator.Options machines =
                 new Simulator.Options(defaults.networkDelay(), defaults.taskDelay(), defaults.iterationDelay(), MIB, 0);
         ClusterPlan plan = new ClusterPlan(config, machines, createMatcherOptions(), MAX_IN_FLIGHT_COUNT);
-        LoadOptions load = LoadOptions.builder(plan.createVenue())
+        LoadOptions.Builder load = LoadOptions.builder(plan.createVenue())
                 .setSeed(seed)
                 .setRate(scale.rate())
                 .setWarmUp(Duration.ZERO)
                 .setDuration(scale.duration())
                 .setTraffic(new TrafficShape(1, 0, 0))
-                .setSessions(SessionSettings.DEFAULT.withHeartbeatSeconds(1))
-                .build();
-        return new Simulation(seed, plan, load, false);
+                .setSessions(SessionSettings.DEFAULT.withHeartbeatSeconds(1));
+        return new Simulation(seed, plan, loadCustomizer.apply(load).build(), false);
     }
 
     /**

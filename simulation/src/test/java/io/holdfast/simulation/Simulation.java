@@ -84,6 +84,10 @@ final class Simulation {
         return fleet.getProgress().unsettledCount();
     }
 
+    int getLoggedOnCount() {
+        return fleet.getProgress().loggedOnCount();
+    }
+
     long getBrokerTimeNs() {
         return brokerClock.getNanoTime();
     }

@@ -1,10 +1,9 @@
 package io.holdfast.engine.matching;
 
-import io.holdfast.protocol.sbe.Reason;
-
 /**
  * Lists a session's open orders page by page without changing state. A cursor is an order's handle and the reclaimer's
- * generation. One that this replica cannot trust restarts the scan, which repeats orders but misses none.
+ * generation. One that this replica cannot trust restarts the scan, which repeats orders but misses none. An order
+ * behind a cancel barrier is listed, because it is open to its broker until its cancel is reported.
  */
 final class OpenOrderScanner {
     private final MatchingState state;
@@ -33,7 +32,7 @@ final class OpenOrderScanner {
                 order = firstOrder;
                 continue;
             }
-            if (orders.isOpen(order) && state.barriers.getCancelReason(sessionId, order) == Reason.NONE) {
+            if (orders.isOpen(order)) {
                 reports.describeOrder(order, timestampNs, target);
             }
             order = state.sessionOrders.getNextOrder(order);

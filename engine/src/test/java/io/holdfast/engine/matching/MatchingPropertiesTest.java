@@ -181,9 +181,20 @@ class MatchingPropertiesTest {
             compareReports();
         }
 
+        /** The scan also lists the orders whose bulk cancel is not reported yet. */
         void compareOpenOrders(int sessionId) {
-            assertThat(fixture.scanOpenOrders(sessionId))
+            addActualReports(fixture.submitRequests());
+            compareReports();
+            List<Long> unreportedOrderIds = expectedBulkCancels.stream()
+                    .filter(cancel -> cancel.sessionId() == sessionId && !actualBulkCancels.contains(cancel))
+                    .map(cancel -> cancel.order().orderId())
+                    .toList();
+            List<TestReport.OrderState> scannedOrders = fixture.scanOpenOrders(sessionId).stream()
                     .map(TestReport::order)
+                    .toList();
+            assertThat(scannedOrders).map(TestReport.OrderState::orderId).containsAll(unreportedOrderIds);
+            assertThat(scannedOrders)
+                    .filteredOn(order -> !unreportedOrderIds.contains(order.orderId()))
                     .isEqualTo(model.getOpenOrders(sessionId));
         }
 

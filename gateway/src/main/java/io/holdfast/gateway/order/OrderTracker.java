@@ -60,6 +60,16 @@ public final class OrderTracker {
         }
     }
 
+    /** Tells whether {@code request} is a cancel or replace of an order that {@code cache} lacks. */
+    public boolean namesUnknownOrder(OrderCache cache, OrderRequestDecoder request) {
+        request.skipClOrdId();
+        request.wrapOrigClOrdId(origClOrdId);
+        request.sbeRewind();
+        RequestType type = request.requestType();
+        return (type == RequestType.CANCEL || type == RequestType.REPLACE)
+                && !cache.containsOrder(cache.computeKey(origClOrdId, 0, origClOrdId.capacity()));
+    }
+
     /** Encodes the PendingNotice that answers {@code request} under {@code seqNum}, and returns its length. */
     public int encodeNotice(
             OrderCache cache,

@@ -30,6 +30,9 @@ public final class ActiveSession implements SocketListener, SessionHost {
     /** Keeps the subscriptions of sessions that wait for nothing out of a new leader's first milliseconds. */
     private static final long CONFIRMATION_DELAY_NS = 30_000_000L;
 
+    /** A held Logon reply is given up once the cluster has had no leader for this long. */
+    private static final long LOGON_REPLY_TIMEOUT_NS = 2_000_000_000L;
+
     /** Membership of the scheduler's queues. */
     boolean queuedForWork;
 
@@ -45,6 +48,7 @@ public final class ActiveSession implements SocketListener, SessionHost {
     private final DeliveryTracker delivery;
     private final OutboundSequence outbound;
     private final OrderFlow flow;
+    private final OpenOrderLoader orderLoader;
     private final Resender resender;
     private final FixSession protocol;
     private State state = State.CONNECTED;
@@ -76,6 +80,7 @@ public final class ActiveSession implements SocketListener, SessionHost {
         OutputQueue queue = new OutputQueue(socket);
         delivery = new DeliveryTracker(grant, nowNs);
         flow = new OrderFlow(context, entry, grant);
+        orderLoader = new OpenOrderLoader(context, this, flow.getOrders());
         protocol = new FixSession(this, identity, context.rules, logon, grant.nextInboundSeqNum(), nowNs);
         MessageEncoder encoder = new MessageEncoder(context, entry.getSessionId(), identity);
         outbound = new OutboundSequence(
@@ -92,9 +97,7 @@ public final class ActiveSession implements SocketListener, SessionHost {
     void start() {
         socket.setListener(this);
         protocol.answerLogon();
-        if (grant.lastReportIndex() > 0) {
-            context.openOrderFetches.schedule(new OpenOrderLoader(context, this, flow.getOrders()));
-        }
+        orderLoader.startLoading(grant);
         socket.processInput();
     }
 
@@ -128,6 +131,10 @@ public final class ActiveSession implements SocketListener, SessionHost {
 
     public void onLocalMessageCommitted() {
         outbound.onLocalMessageCommitted();
+    }
+
+    void onOpenOrdersLoaded() {
+        scheduler.scheduleWork(this);
     }
 
     /** Numbers and queues a report if it is the next one. Any other is a repeat, or comes again after a pause. */
@@ -164,9 +171,13 @@ public final class ActiveSession implements SocketListener, SessionHost {
         if (state == State.FINISHED) {
             return false;
         }
-        flow.respondToLateRequests(outbound, output);
+        flow.respondToLateRequests(outbound, output, orderLoader.hasAllOrders(outbound.getReportIndex()));
         if (state == State.SETTLING) {
             return continueSettling();
+        }
+        if (!protocol.canSendMessage()
+                || orderLoader.allowsLogonReply(outbound.getReportIndex(), output.isBacklogged())) {
+            output.releaseLogonReply();
         }
         if (socket.isInputSuspended()) {
             socket.processInput();
@@ -196,7 +207,11 @@ public final class ActiveSession implements SocketListener, SessionHost {
             disconnect(DisconnectReason.SLOW_READER, false);
             return;
         }
-        protocol.onTimer(nowNs, socket.isInputSuspended());
+        if (output.isLogonReplyHeld() && context.client.getLeaderlessNs() >= LOGON_REPLY_TIMEOUT_NS) {
+            disconnect(DisconnectReason.NO_MAJORITY, false);
+            return;
+        }
+        protocol.onTimer(nowNs, socket.isInputSuspended() || output.isLogonReplyHeld());
         if (context.client.getLeaderAgeNs() >= CONFIRMATION_DELAY_NS) {
             confirmSubscription();
         }

@@ -60,8 +60,13 @@ final class LateResponder {
                 && request.requestType() != RequestType.MASS_CANCEL;
     }
 
-    /** Encodes the response to the oldest request of {@code queue}, to be sent as {@code seqNum}; returns its length. */
-    int encodeResponse(RequestQueue queue, OrderCache orders, long seqNum, long nowNs, long epochNs) {
+    /**
+     * Encodes the response to the oldest request of {@code queue}, to be sent as {@code seqNum}, and returns its length.
+     * Returns 0 if a notice would have to describe an order that is not loaded yet: the request is held all the same,
+     * and its outcome is its first response.
+     */
+    int encodeResponse(
+            RequestQueue queue, OrderCache orders, boolean hasAllOrders, long seqNum, long nowNs, long epochNs) {
         request.wrapAndApplyHeader(queue.getBuffer(), queue.getHeadOffset(), headerDecoder);
         RequestType type = request.requestType();
         long requestNumber = queue.getHeadRequestNumber();
@@ -79,6 +84,9 @@ final class LateResponder {
         }
         if (!isCommitted) {
             holdRequest(queue, isCancel);
+        }
+        if (!hasAllOrders && orderTracker.namesUnknownOrder(orders, request)) {
+            return 0;
         }
         metrics.pendingNotices.increment();
         return orderTracker.encodeNotice(orders, request, seqNum, nowNs, epochNs, response);

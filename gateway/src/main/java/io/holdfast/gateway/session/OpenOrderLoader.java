@@ -11,17 +11,48 @@ import io.holdfast.protocol.sbe.OpenOrdersDecoder;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
 
-/** Fills a session's {@link OrderCache}, in the background, with the orders left open by its earlier connections. */
+/**
+ * Fills a session's {@link OrderCache} with the orders left open by its earlier connections. The Logon reply waits for
+ * it, because a gateway that is cut off from the matchers afterwards has no other source for a pending notice.
+ */
 final class OpenOrderLoader implements Fetch {
+    /** Bounds the delay of a Logon reply. Any further orders are loaded after it. */
+    private static final int MAX_ORDERS_BEFORE_LOGON_REPLY = 16_384;
+
     private final SessionContext context;
     private final ActiveSession session;
     private final OrderCache cache;
     private long cursor;
+    private long orderCount;
+    private boolean complete;
+
+    /** The newest report whose effect the loaded orders may show. */
+    private long lastReportIndex;
 
     OpenOrderLoader(SessionContext context, ActiveSession session, OrderCache cache) {
         this.context = context;
         this.session = session;
         this.cache = cache;
+    }
+
+    /** Starts loading, unless the session has never had a report. */
+    void startLoading(LogonGrant grant) {
+        complete = grant.lastReportIndex() == 0;
+        if (!complete) {
+            context.openOrderFetches.schedule(this);
+        }
+    }
+
+    /** Tells whether the cache holds every order that is open after the report {@code sentReportIndex}. */
+    boolean hasAllOrders(long sentReportIndex) {
+        return complete && sentReportIndex >= lastReportIndex;
+    }
+
+    /** Tells whether the Logon may be answered. With {@code isOutputFull}, no more reports can be queued behind it. */
+    boolean allowsLogonReply(long sentReportIndex, boolean isOutputFull) {
+        return hasAllOrders(sentReportIndex)
+                || (complete && isOutputFull)
+                || orderCount > MAX_ORDERS_BEFORE_LOGON_REPLY;
     }
 
     @Override
@@ -47,15 +78,22 @@ final class OpenOrderLoader implements Fetch {
         if (reply.status() != FetchStatus.OK) {
             return false;
         }
+        // A matcher of release 0.1.0 sends a shorter block, without lastReportIndex.
+        if (context.headerDecoder.blockLength() >= OpenOrdersDecoder.BLOCK_LENGTH) {
+            lastReportIndex = Math.max(lastReportIndex, reply.lastReportIndex());
+        }
         int position = reply.limit() + OpenOrdersDecoder.ordersHeaderLength();
         int limit = position + reply.ordersLength();
         for (; position < limit; position += LENGTH_PREFIX_SIZE + buffer.getInt(position)) {
             context.orderTracker.loadOpenOrder(cache, buffer, position + LENGTH_PREFIX_SIZE, context.getNowNs());
+            orderCount++;
         }
         cursor = reply.cursor();
-        if (cursor != 0) {
+        complete = cursor == 0;
+        if (!complete) {
             context.openOrderFetches.schedule(this);
         }
+        session.onOpenOrdersLoaded();
         return true;
     }
 }

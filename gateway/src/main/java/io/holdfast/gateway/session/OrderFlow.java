@@ -109,8 +109,8 @@ final class OrderFlow {
         return Math.clamp(2 * RESPONSE_DEADLINE_NS - leaderlessNs, 0, RESPONSE_DEADLINE_NS);
     }
 
-    /** Responds to a bounded number of requests that are due. */
-    void respondToLateRequests(OutboundSequence outbound, SessionOutput output) {
+    /** Responds to a bounded number of requests that are due. With {@code hasAllOrders}, no open order is unknown. */
+    void respondToLateRequests(OutboundSequence outbound, SessionOutput output, boolean hasAllOrders) {
         for (int count = 0;
                 count < MAX_LATE_RESPONSES_PER_STEP && isResponseDue() && !context.records.isFull();
                 count++) {
@@ -119,9 +119,11 @@ final class OrderFlow {
                 continue;
             }
             int length = context.lateResponder.encodeResponse(
-                    queue, orders, outbound.getNextSeqNum(), context.getNowNs(), context.getEpochNs());
+                    queue, orders, hasAllOrders, outbound.getNextSeqNum(), context.getNowNs(), context.getEpochNs());
             removeHead();
-            outbound.sendLocalMessage(context.lateResponder.getResponse(), length);
+            if (length > 0) {
+                outbound.sendLocalMessage(context.lateResponder.getResponse(), length);
+            }
         }
     }
 

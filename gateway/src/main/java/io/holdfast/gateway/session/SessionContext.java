@@ -19,7 +19,7 @@ import io.holdfast.protocol.sbe.MessageHeaderEncoder;
 /** The services and codecs that all sessions of one event loop share. */
 public final class SessionContext {
     private static final int RESEND_FETCH_COUNT = 2;
-    private static final long OPEN_ORDER_FETCH_PAUSE_NS = 2_000_000L;
+    private static final int OPEN_ORDER_FETCH_COUNT = 4;
 
     public final ClusterClient client;
     public final GatewayMetrics metrics;
@@ -61,7 +61,7 @@ public final class SessionContext {
         slowReaderTimeoutNs = settings.slowReaderTimeout().toNanos();
         orderCacheShared = new OrderCache.Shared(environment.getRandom().nextLong());
         resendFetches = new FetchScheduler(client, RESEND_FETCH_COUNT, 0, clock.getNanoTime());
-        openOrderFetches = new FetchScheduler(client, 1, OPEN_ORDER_FETCH_PAUSE_NS, clock.getNanoTime());
+        openOrderFetches = new FetchScheduler(client, OPEN_ORDER_FETCH_COUNT, 0, clock.getNanoTime());
         recordWriter = new RecordWriter(records);
         lateResponder = new LateResponder(client, records, orderTracker, metrics);
     }

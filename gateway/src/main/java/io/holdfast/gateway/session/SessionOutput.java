@@ -17,6 +17,7 @@ final class SessionOutput {
     private final Resender resender;
     private final ReportSubscription subscription;
     private long lastResumeNs;
+    private boolean logonReplyHeld = true;
 
     SessionOutput(
             SessionContext context,
@@ -36,11 +37,21 @@ final class SessionOutput {
 
     /** Tells whether the response to one more inbound message fits every bound. */
     boolean canAcceptResponse() {
-        return !resender.isFull()
+        return !logonReplyHeld
+                && !resender.isFull()
                 && !context.records.isFull()
                 && queue.getHoldCount() < MAX_HELD_MESSAGES
                 && queue.getBacklogBytes() < MAX_INPUT_BACKLOG_BYTES
                 && outbound.getRemainingLease() > context.client.getSequenceLease() / LEASE_RESERVE_DIVISOR;
+    }
+
+    /** Tells whether nothing may be written yet. Reports are still numbered and queued behind the reply. */
+    boolean isLogonReplyHeld() {
+        return logonReplyHeld;
+    }
+
+    void releaseLogonReply() {
+        logonReplyHeld = false;
     }
 
     boolean isNextReport(long reportIndex) {
@@ -93,7 +104,8 @@ final class SessionOutput {
 
     /** Writes what is released. Returns false if the socket has failed. */
     boolean flushQueue() {
-        queue.flush(context.records.getReleasedPosition(), resender.getBarrierPosition(), context.getNowNs());
+        long barrierPosition = logonReplyHeld ? 0 : resender.getBarrierPosition();
+        queue.flush(context.records.getReleasedPosition(), barrierPosition, context.getNowNs());
         if (queue.hasFailed()) {
             return false;
         }

@@ -55,8 +55,7 @@ final class CheckedSession {
     private void checkOrders(Recording recording, CheckOptions options, SequenceChecker sequenceChecker) {
         RequestChecker requestChecker = new RequestChecker(history, recording.faults(), options, findings);
         CancelChecker cancelChecker = new CancelChecker(history, recording.faults(), options, findings);
-        OrderChecker orderChecker =
-                new OrderChecker(history, options, recording.venueSessionCount(), cancelChecker, findings);
+        OrderChecker orderChecker = new OrderChecker(history, options, cancelChecker, findings);
         Event report = new Event();
         for (int index : messages) {
             history.getEvent(index, report);

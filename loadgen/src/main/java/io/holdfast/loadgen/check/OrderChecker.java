@@ -11,11 +11,6 @@ import org.jspecify.annotations.Nullable;
  * must equal the model at its position: that exposes lost orders, lost reports and executions without a report.
  */
 final class OrderChecker {
-    /** How long a gateway may take after a Logon to load the session's open orders, and how much each session adds. */
-    private static final long ORDER_LOAD_NS = 400_000_000;
-
-    private static final long ORDER_LOAD_NS_PER_SESSION = 1_000_000;
-
     private final SessionHistory history;
     private final CheckOptions options;
     private final CancelChecker cancelChecker;
@@ -26,16 +21,7 @@ final class OrderChecker {
     /** By each accepted ClOrdID of the order's chain. */
     private final @Nullable OrderState[] orders;
 
-    private final long maxOrderLoadNs;
-    private long lastExecutionNs;
-
-    OrderChecker(
-            SessionHistory history,
-            CheckOptions options,
-            int venueSessionCount,
-            CancelChecker cancelChecker,
-            Findings findings) {
-        this.maxOrderLoadNs = ORDER_LOAD_NS + venueSessionCount * ORDER_LOAD_NS_PER_SESSION;
+    OrderChecker(SessionHistory history, CheckOptions options, CancelChecker cancelChecker, Findings findings) {
         this.history = history;
         this.options = options;
         this.cancelChecker = cancelChecker;
@@ -77,7 +63,6 @@ final class OrderChecker {
     }
 
     private void checkExecutionReport(Event report, boolean isAfterTakeover) {
-        lastExecutionNs = report.isPendingNotice() ? lastExecutionNs : report.getTimeNs();
         if (report.isPendingNotice()) {
             checkPendingNotice(report, isAfterTakeover);
         } else if (request.getType() == EventType.DUPLICATE_ORDER) {
@@ -239,26 +224,10 @@ final class OrderChecker {
         OrderState order = orders[request.getOrigClOrdId()];
         if (!hasExpectedType) {
             findings.addViolation(ViolationKind.WRONG_PENDING_NOTICE, notice, "does not fit " + request);
-        } else if (order != null
-                && order.isOpen()
-                && !isAfterTakeover
-                && !hasQuantitiesOf(notice, order)
-                && !precedesOrderLoad(notice, order)) {
+        } else if (order != null && order.isOpen() && !isAfterTakeover && !hasQuantitiesOf(notice, order)) {
             // A gateway that took over cannot know which reports the broker already has.
             findings.addViolation(ViolationKind.WRONG_PENDING_NOTICE, notice, order);
         }
-    }
-
-    /** Returns true if the outage began before the gateway could load an order of an earlier connection. */
-    private boolean precedesOrderLoad(Event notice, OrderState order) {
-        int logonIndex = notice.getIndex();
-        while (logonIndex > 0 && history.getEvent(logonIndex, target).getType() != EventType.LOGON) {
-            logonIndex--;
-        }
-        return notice.getCumulativeQuantity() == 0
-                && notice.getLeavesQuantity() == 0
-                && order.requestIndex < logonIndex
-                && lastExecutionNs - target.getTimeNs() < maxOrderLoadNs;
     }
 
     private static boolean hasQuantitiesOf(Event notice, OrderState order) {

@@ -121,6 +121,7 @@ final class FetchServer {
                     .sessionId(fetchOpenOrders.sessionId())
                     .status(FetchStatus.NOT_YET)
                     .cursor(fetchOpenOrders.cursor())
+                    .lastReportIndex(0)
                     .putOrders(NO_ITEMS, 0, 0)
                     .encodedLength();
         }

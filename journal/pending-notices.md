@@ -1,0 +1,34 @@
+# Pending notices after a Logon
+
+## Problem
+
+A pending notice repeats the quantities of the order's last report. A gateway learns them from the reports that it
+sends, and loaded the orders of earlier connections in the background after the Logon reply: one page of 180 every 2 ms,
+so about 3 s for the 170,000 orders of a gateway. A notice in that window had 14=0 and 151=0 for an open order, which is
+a wrong answer. The checker excused it if the outage began within 0.4 s of the Logon, but had to guess that time from
+the arrival of the last report. In seed 21297 a resend delayed that report, and the guess was wrong.
+
+## Options
+
+A gateway that is cut off from every matcher knows only what it loaded before. So one of three things must give: the
+time of the Logon reply, the 2 s limit, or the truth of the notice.
+
+| option | verdict |
+| --- | --- |
+| Fetch the one order when its notice is due | Works without a majority, but not for a gateway that is cut off. |
+| Keep the cache across connections | Does not help after a restart or a move. |
+| Mirror the sessions for which a gateway is the backup | Doubles the report traffic and the cache, and does not help after a restart. |
+| Disconnect instead of sending the notice | Truthful, but sessions must stay logged on through an outage. |
+| Hold the Logon reply until the orders are loaded | Keeps every promise: a Logon may already wait, and is closed without a majority. Unbounded for a huge session. |
+
+## Choice
+
+The reply is held, and the load has four pages in flight without a pause. The wait is bounded at 16,384 orders, or 92
+round trips. Beyond it, a request on an order that is not loaded yet is held without a notice: late, but never wrong.
+The checker has no allowance any more.
+
+Two more ways to a wrong notice were found by reading:
+
+- A replica may be ahead of the reports sent, so its list lacks an order that the broker still sees as open. Each page
+  now names the replica's last report, and the reply also waits until that report is queued behind it.
+- The list left out orders behind a cancel barrier, whose cancels were not reported yet. It now includes them.

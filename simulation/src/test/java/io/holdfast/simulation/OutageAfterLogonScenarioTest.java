@@ -1,0 +1,50 @@
+package io.holdfast.simulation;
+
+import static io.holdfast.simulation.Durations.SECOND_NS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.holdfast.loadgen.check.ViolationKind;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+/** A gateway loses every matcher right after it has answered the Logon of a session with open orders. */
+class OutageAfterLogonScenarioTest {
+    @Test
+    void repeatsQuantitiesOfOrdersFromEarlierConnection() {
+        RunReport report = runOutageAfterLogon(15_000);
+
+        assertThat(report.getFailures()).isEmpty();
+        assertThat(report.getCount("brokers PENDING_NOTICES")).isGreaterThan(100);
+    }
+
+    /** The reply waits for 16,384 orders only. A request on any other is answered late, never wrongly. */
+    @Test
+    void sendsNoNoticeOnOrderThatIsNotLoaded() {
+        RunReport report = runOutageAfterLogon(60_000);
+
+        assertThat(report.getFailures())
+                .isNotEmpty()
+                .allSatisfy(failure -> assertThat(failure).startsWith(ViolationKind.RESPONSE_TIMEOUT.name()));
+        assertThat(report.getCount("brokers PENDING_NOTICES")).isPositive();
+    }
+
+    private static RunReport runOutageAfterLogon(int restingOrderCount) {
+        Simulation simulation = Scenarios.createSimulation(
+                5,
+                new Scenarios.Scale(3, 1, 1, 500, Duration.ofSeconds(5)),
+                load -> load.setRestingOrderCount(restingOrderCount));
+        SimulatedCluster cluster = simulation.cluster;
+        GatewayMember gateway = cluster.gateways.getFirst();
+
+        simulation.runWithFaults(() -> {
+            simulation.markGatewayFault("connection reset", 0);
+            simulation.simulator.getNetwork().resetConnections(gateway.node, simulation.brokerNode);
+            cluster.waitUntil("the broker is disconnected", () -> simulation.getLoggedOnCount() == 0);
+            cluster.waitUntil("the broker is logged on", () -> simulation.getLoggedOnCount() == 1);
+            cluster.matchers.forEach(
+                    matcher -> simulation.simulator.getNetwork().partition(gateway.node, matcher.node));
+            simulation.simulator.runFor(4 * SECOND_NS);
+        });
+        return simulation.report;
+    }
+}
