@@ -2,6 +2,7 @@ package io.holdfast.config;
 
 import io.holdfast.platform.NodeId;
 import io.holdfast.platform.link.ClusterCredentials;
+import io.holdfast.protocol.sbe.MessageHeaderEncoder;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
@@ -99,15 +100,18 @@ public record ClusterConfig(
     public InetSocketAddress getOperatorAddress(NodeId node) {
         int index = node.index();
         return node.kind() == NodeId.Kind.MATCHER
-                ? InetSocketAddress.createUnresolved(
-                        matchers.get(index).host(), matchers.get(index).port())
+                ? matchers.get(index).getAddress()
                 : InetSocketAddress.createUnresolved(
                         gateways.get(index).host(), gateways.get(index).adminPort());
     }
 
     /** Reads the key stores if links use TLS. */
     public ClusterCredentials createCredentials() {
-        return new ClusterCredentials(clusterId, secret.toBytes(), linkTls == null ? null : linkTls.createContext());
+        return new ClusterCredentials(
+                clusterId,
+                secret.toBytes(),
+                MessageHeaderEncoder.SCHEMA_VERSION,
+                linkTls == null ? null : linkTls.createContext());
     }
 
     public int getMetricsPort(NodeId node) {

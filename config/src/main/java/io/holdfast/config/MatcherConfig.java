@@ -8,9 +8,9 @@ public record MatcherConfig(String host, String bindHost, int port, int metricsP
         this(host, host, port, metricsPort);
     }
 
-    /** Resolves the host name, which may block. */
+    /** Returns an unresolved address, so that each connection attempt looks the host name up again, off the event loop. */
     public InetSocketAddress getAddress() {
-        return new InetSocketAddress(host, port);
+        return InetSocketAddress.createUnresolved(host, port);
     }
 
     public InetSocketAddress getBindAddress() {

@@ -1,6 +1,7 @@
 package io.holdfast.matcher;
 
 import io.holdfast.config.ClusterConfig;
+import io.holdfast.config.MatcherConfig;
 import io.holdfast.config.Metrics;
 import io.holdfast.consensus.ReplicatedLog;
 import io.holdfast.consensus.raft.RaftConfig;
@@ -25,7 +26,6 @@ import io.holdfast.platform.link.LinkTransport;
 import io.holdfast.platform.link.Transport;
 import io.holdfast.protocol.sbe.CommandOutcome;
 import io.holdfast.protocol.sbe.NodeState;
-import java.net.InetSocketAddress;
 import org.agrona.DirectBuffer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -121,9 +121,7 @@ public final class MatcherNode implements Agent {
     private static RaftConfig createLogConfig(ClusterConfig config, NodeId nodeId, Disk disk, MatcherOptions options) {
         return new RaftConfig(
                 nodeId.index(),
-                config.matchers().stream()
-                        .map(matcher -> InetSocketAddress.createUnresolved(matcher.host(), matcher.port()))
-                        .toList(),
+                config.matchers().stream().map(MatcherConfig::getAddress).toList(),
                 config.gateways().size(),
                 DataDirectory.open(disk, config.clusterId(), nodeId) == DataDirectory.Origin.FORMATTED,
                 RaftConfig.Timing.ofMinTimeout(

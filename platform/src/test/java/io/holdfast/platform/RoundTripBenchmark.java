@@ -51,6 +51,7 @@ public final class RoundTripBenchmark {
         ClusterCredentials credentials = new ClusterCredentials(
                 "benchmark",
                 new byte[32],
+                ClusterCredentials.FIRST_SCHEMA_VERSION,
                 scenario.usesTls() ? TestCertificates.createTrustedContext("TLSv1.3") : null);
         InetSocketAddress address = EventLoopTest.findFreeAddress();
         try (EventLoop serverLoop = new EventLoop(scenario.options());

@@ -26,7 +26,7 @@ final class Relay implements AutoCloseable {
     private final Set<Direction> blockedDirections = EnumSet.noneOf(Direction.class);
 
     Relay(InetSocketAddress serverAddress) {
-        this.serverAddress = serverAddress;
+        this.serverAddress = new InetSocketAddress(serverAddress.getHostString(), serverAddress.getPort());
         try {
             listener = new ServerSocket(0, 0, InetAddress.getLoopbackAddress());
         } catch (IOException e) {

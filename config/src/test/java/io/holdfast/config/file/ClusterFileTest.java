@@ -7,7 +7,9 @@ import io.holdfast.config.ClusterConfig;
 import io.holdfast.config.ConfigException;
 import io.holdfast.config.MatcherConfig;
 import io.holdfast.config.TradingDay;
+import io.holdfast.protocol.sbe.ReportEncoder;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.LocalTime;
@@ -56,6 +58,18 @@ class ClusterFileTest {
         assertThat(config.secret().text()).isEqualTo(SECRET);
         assertThat(config.toString()).doesNotContain(SECRET);
         assertThat(config.metricsBindHost()).isEqualTo("127.0.0.1");
+    }
+
+    @Test
+    void leavesMatcherHostToBeResolvedAtEachConnectionAttempt() throws IOException {
+        ClusterConfig config = readFile(TEXT.replace("127.0.0.1", "localhost")).config();
+        assertThat(config.matchers().getFirst().getAddress())
+                .isEqualTo(InetSocketAddress.createUnresolved("localhost", 9000));
+    }
+
+    @Test
+    void givesLinksTheVersionOfTheMessageSchema() throws IOException {
+        assertThat(readFile(TEXT).config().createCredentials().schemaVersion()).isEqualTo(ReportEncoder.SCHEMA_VERSION);
     }
 
     @Test

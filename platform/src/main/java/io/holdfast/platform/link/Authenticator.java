@@ -17,14 +17,17 @@ import javax.crypto.spec.SecretKeySpec;
  * Encodes and checks the two handshake messages.
  *
  * <pre>
- * hello: magic (4) | wire version (4) | node kind (4) | node index (4) | cluster ID (64, zero-padded) | nonce (16)
+ * hello: magic (4) | wire version (2) | schema version minus 1 (2) | node kind (4) | node index (4)
+ *        | cluster ID (64, zero-padded) | nonce (16)
  * proof: HMAC-SHA256(secret, sender's role | dialer's hello | acceptor's hello), or zeros to refuse the peer's proof
  * </pre>
+ *
+ * Release 0.1.0 reads both versions as one int32 and expects 1, so it too accepts only schema version 1.
  */
 final class Authenticator {
     static final int WIRE_VERSION = 1;
 
-    /** The magic number and the version, which every future version keeps. */
+    /** The magic number and the versions, which every future version keeps. */
     static final int PREAMBLE_LENGTH = 8;
 
     static final int HELLO_LENGTH = 96;
@@ -32,6 +35,7 @@ final class Authenticator {
 
     private static final int MAGIC = 0x4B4C4648;
     private static final int VERSION_OFFSET = 4;
+    private static final int SCHEMA_VERSION_OFFSET = 6;
     private static final int KIND_OFFSET = 8;
     private static final int INDEX_OFFSET = 12;
     private static final int CLUSTER_ID_OFFSET = 16;
@@ -54,6 +58,7 @@ final class Authenticator {
     private final NodeId localId;
     private final String clusterId;
     private final byte[] paddedClusterId;
+    private final int schemaVersion;
     private final RandomGenerator random;
     private final Mac mac;
 
@@ -61,6 +66,7 @@ final class Authenticator {
         this.localId = localId;
         this.clusterId = credentials.clusterId();
         this.paddedClusterId = Arrays.copyOf(clusterId.getBytes(UTF_8), ClusterCredentials.MAX_CLUSTER_ID_BYTES);
+        this.schemaVersion = credentials.schemaVersion();
         this.random = random;
         try {
             mac = Mac.getInstance(ALGORITHM);
@@ -76,7 +82,8 @@ final class Authenticator {
         return ByteBuffer.allocate(HELLO_LENGTH)
                 .order(LITTLE_ENDIAN)
                 .putInt(MAGIC)
-                .putInt(WIRE_VERSION)
+                .putShort((short) WIRE_VERSION)
+                .putShort((short) (schemaVersion - ClusterCredentials.FIRST_SCHEMA_VERSION))
                 .putInt(KINDS.indexOf(localId.kind()))
                 .putInt(localId.index())
                 .put(paddedClusterId)
@@ -91,10 +98,16 @@ final class Authenticator {
         }
     }
 
-    static void checkVersion(byte[] hello) throws RefusedException {
-        int version = readInt(hello, VERSION_OFFSET);
+    void checkVersions(byte[] hello) throws RefusedException {
+        int version = readUnsignedShort(hello, VERSION_OFFSET);
         if (version != WIRE_VERSION) {
             throw new RefusedException("the peer has wire format version " + version + ", expected " + WIRE_VERSION);
+        }
+        int peerSchemaVersion =
+                readUnsignedShort(hello, SCHEMA_VERSION_OFFSET) + ClusterCredentials.FIRST_SCHEMA_VERSION;
+        if (peerSchemaVersion != schemaVersion) {
+            throw new RefusedException("the peer has message schema version " + peerSchemaVersion + ", expected "
+                    + schemaVersion + "; run the same release on both");
         }
     }
 
@@ -126,6 +139,10 @@ final class Authenticator {
 
     boolean isProofValid(byte[] proof, boolean isFromDialer, byte[] dialerHello, byte[] acceptorHello) {
         return MessageDigest.isEqual(proof, createProof(isFromDialer, dialerHello, acceptorHello));
+    }
+
+    private static int readUnsignedShort(byte[] message, int offset) {
+        return ByteBuffer.wrap(message).order(LITTLE_ENDIAN).getChar(offset);
     }
 
     private static int readInt(byte[] message, int offset) {

@@ -136,7 +136,7 @@ final class Handshake implements ConnectionHandler {
         if (!isDialer()) {
             sendMessage(localHello);
         }
-        Authenticator.checkVersion(input);
+        authenticator.checkVersions(input);
         expectedBytes = HELLO_LENGTH;
     }
 

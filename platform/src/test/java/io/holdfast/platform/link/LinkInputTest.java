@@ -63,6 +63,12 @@ final class LinkInputTest {
     }
 
     @Test
+    void sendsThePreambleOfTheFirstReleaseForSchemaVersionOne() {
+        byte[] hello = new Authenticator(MATCHER, CREDENTIALS, new LinkFixture(1).simulator.getRandom()).createHello();
+        assertThat(hello).startsWith('H', 'F', 'L', 'K', 1, 0, 0, 0);
+    }
+
+    @Test
     void refusesAnAcceptorThatReturnsTheDialersProof() {
         LinkFixture fixture = new LinkFixture(1);
         ScriptedPeer acceptor = startScriptedAcceptor(fixture);

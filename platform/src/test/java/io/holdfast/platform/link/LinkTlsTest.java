@@ -60,7 +60,8 @@ final class LinkTlsTest {
     }
 
     private static ClusterCredentials createCredentials(SSLContext context) {
-        return new ClusterCredentials(CREDENTIALS.clusterId(), CREDENTIALS.secret(), context);
+        return new ClusterCredentials(
+                CREDENTIALS.clusterId(), CREDENTIALS.secret(), CREDENTIALS.schemaVersion(), context);
     }
 
     private void verifyNoLinkOpens() {

@@ -172,6 +172,12 @@ final class LinkTransportTest {
     }
 
     @Test
+    void refusesAnotherSchemaVersion() {
+        fixture.matcherCredentials = new ClusterCredentials("venue", CREDENTIALS.secret(), 2, null);
+        verifyRefusal("the peer has message schema version 2, expected 1; run the same release on both");
+    }
+
+    @Test
     void refusesAnotherNodeAtTheDialedAddress() {
         fixture.listeningId = NodeId.ofMatcher(2);
         verifyRefusal("the peer is matcher-2, expected matcher-0");
