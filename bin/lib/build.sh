@@ -7,6 +7,11 @@ compute_source_checksum() (
   find pom.xml ./*/pom.xml ./*/src/main -type f -exec cksum {} + | LC_ALL=C sort | cksum | tr ' ' -
 )
 
+# Copies the jars of the last Maven build into the directory $1.
+copy_built_jars() {
+  cp "$holdfast_home"/cli/target/lib/*.jar "$holdfast_home/cli/target/holdfast-cli.jar" "$1"
+}
+
 run_build() {
   echo "holdfast: building, which takes about a minute the first time" >&2
   rm -rf "$holdfast_home/cli/target/lib" "$build_directory.partial"
@@ -16,7 +21,7 @@ run_build() {
     return 1
   }
   mkdir -p "$build_directory.partial/lib" &&
-    cp "$holdfast_home"/cli/target/lib/*.jar "$holdfast_home/cli/target/holdfast-cli.jar" "$build_directory.partial/lib" &&
+    copy_built_jars "$build_directory.partial/lib" &&
     mv "$build_directory.partial" "$build_directory" &&
     find "${build_directory%/*}" -mindepth 1 -maxdepth 1 -type d -mtime +7 -exec rm -rf {} +
 }

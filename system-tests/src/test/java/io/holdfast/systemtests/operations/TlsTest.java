@@ -6,7 +6,6 @@ import static io.holdfast.systemtests.operations.CommandRun.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.holdfast.cli.CommandException;
-import io.holdfast.config.BrokerEntry;
 import io.holdfast.config.Secret;
 import io.holdfast.config.TlsSettings;
 import io.holdfast.config.file.BrokersFile;
@@ -100,15 +99,9 @@ class TlsTest {
     }
 
     private static TestSession readSession(int brokerIndex) {
-        BrokerEntry broker = BrokersFile.readBrokers(
-                        cluster.getNodes().getClusterFile().getBrokersPath())
-                .get(brokerIndex);
-        return new TestSession(
-                "FIX.4.4",
-                broker.senderCompId(),
-                broker.targetCompId(),
-                broker.firm(),
-                broker.password().text());
+        return TestSession.ofBroker(
+                BrokersFile.readBrokers(cluster.getNodes().getClusterFile().getBrokersPath())
+                        .get(brokerIndex));
     }
 
     /** Generates a key store, and returns the table of cluster.toml that names it. */
