@@ -1,5 +1,7 @@
 package io.holdfast.platform.tls;
 
+import static io.holdfast.platform.tls.TlsBuffers.MAX_PLAINTEXT_BYTES;
+import static io.holdfast.platform.tls.TlsBuffers.MAX_RECORD_BYTES;
 import static java.util.Objects.requireNonNull;
 import static javax.net.ssl.SSLEngineResult.HandshakeStatus.NEED_TASK;
 import static javax.net.ssl.SSLEngineResult.HandshakeStatus.NEED_WRAP;
@@ -15,14 +17,10 @@ import javax.net.ssl.SSLEngineResult;
 import javax.net.ssl.SSLException;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
-import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
 /** One {@link SSLEngine} with its buffers. One thread at a time uses it: a worker in a handshake step, else the loop. */
 final class TlsCodec {
-    private static final int MAX_PLAINTEXT_BYTES = 16 * 1024;
-    static final int MAX_RECORD_BYTES = 18 * 1024 + 5;
-
     /** What the handshake needs after a step. */
     enum HandshakeResult {
         NEEDS_INPUT,
@@ -33,25 +31,36 @@ final class TlsCodec {
     private final SSLContext sslContext;
     private final boolean isClient;
     private final boolean requiresClientCertificate;
-
-    // The unconsumed bytes of the two input buffers lie between position and limit, those of cipherOutput from 0.
-    private final ByteBuffer cipherInput = ByteBuffer.allocate(MAX_RECORD_BYTES).limit(0);
-    private final ByteBuffer plainInput = ByteBuffer.allocate(MAX_RECORD_BYTES).limit(0);
-    private final ByteBuffer cipherOutput = ByteBuffer.allocate(MAX_RECORD_BYTES);
-    private final ByteBuffer plainOutput =
-            ByteBuffer.allocate(MAX_PLAINTEXT_BYTES).limit(0);
-    private final UnsafeBuffer cipherInputView = new UnsafeBuffer(cipherInput);
-    private final UnsafeBuffer cipherOutputView = new UnsafeBuffer(cipherOutput);
+    private final TlsBuffers.Pool pool;
+    private @Nullable TlsBuffers buffers;
     private @Nullable SSLEngine engine;
     private boolean isRecordIncomplete;
+    private boolean hasFilledInput;
 
-    TlsCodec(SSLContext sslContext, boolean isClient, boolean requiresClientCertificate) {
+    TlsCodec(SSLContext sslContext, boolean isClient, boolean requiresClientCertificate, TlsBuffers.Pool pool) {
+        this.pool = pool;
         this.sslContext = sslContext;
         this.isClient = isClient;
         this.requiresClientCertificate = requiresClientCertificate;
     }
 
-    /** Takes the handshake as far as the buffers allow. Key generation and signatures take milliseconds. */
+    /** Returns the connection's buffers, from the pool if it holds none. Only the loop may call it. */
+    TlsBuffers acquireBuffers() {
+        if (buffers == null) {
+            buffers = pool.acquireBuffers();
+        }
+        return buffers;
+    }
+
+    /** Must not be called while a worker owns the codec. */
+    void releaseBuffersIfEmpty() {
+        if (buffers != null && buffers.isEmpty()) {
+            pool.releaseBuffers(buffers);
+            buffers = null;
+        }
+    }
+
+    /** Takes the handshake as far as the acquired buffers allow. Key generation and signatures take milliseconds. */
     HandshakeResult advanceHandshake() throws SSLException {
         SSLEngine current = engine == null ? createEngine() : engine;
         while (true) {
@@ -76,19 +85,30 @@ final class TlsCodec {
 
     /** Reads once from {@code socket} and returns its result. */
     int receiveFrom(Connection socket) {
-        cipherInput.compact().flip();
+        TlsBuffers current = acquireBuffers();
+        ByteBuffer cipherInput = current.cipherInput.compact().flip();
         int end = cipherInput.limit();
-        int byteCount = socket.read(cipherInputView, end, cipherInput.capacity() - end);
+        int byteCount = socket.read(current.cipherInputView, end, cipherInput.capacity() - end);
         if (byteCount > 0) {
             cipherInput.limit(end + byteCount);
             isRecordIncomplete = false;
         }
+        hasFilledInput = cipherInput.limit() == cipherInput.capacity();
         return byteCount;
+    }
+
+    /** Returns true if the last socket read filled the buffer, so that the socket probably holds more. */
+    boolean hasFilledInput() {
+        return hasFilledInput;
     }
 
     /** Writes the pending records once. Returns false on a connection error. */
     boolean sendTo(Connection socket) {
-        int byteCount = hasOutput() ? socket.write(cipherOutputView, 0, cipherOutput.position()) : 0;
+        if (!hasOutput()) {
+            return true;
+        }
+        ByteBuffer cipherOutput = getBuffers().cipherOutput;
+        int byteCount = socket.write(getBuffers().cipherOutputView, 0, cipherOutput.position());
         if (byteCount > 0) {
             cipherOutput.flip().position(byteCount).compact();
         }
@@ -96,16 +116,18 @@ final class TlsCodec {
     }
 
     boolean hasOutput() {
-        return cipherOutput.position() > 0;
+        return buffers != null && buffers.cipherOutput.position() > 0;
     }
 
     /** Returns true if {@link #decrypt} may yield bytes without another socket read. */
     boolean hasInput() {
-        return plainInput.hasRemaining() || (cipherInput.hasRemaining() && !isRecordIncomplete);
+        return buffers != null
+                && (buffers.plainInput.hasRemaining() || (buffers.cipherInput.hasRemaining() && !isRecordIncomplete));
     }
 
     /** Copies bytes of at most one record and returns their count, which is 0 for a control record. */
     int decrypt(MutableDirectBuffer target, int offset, int length) throws SSLException {
+        ByteBuffer plainInput = getBuffers().plainInput;
         if (!plainInput.hasRemaining()) {
             unwrapRecord();
             if (requireNonNull(engine).getHandshakeStatus() == NEED_TASK) {
@@ -119,12 +141,18 @@ final class TlsCodec {
 
     /** Encrypts at most one record into the empty output, and returns the count of bytes consumed. */
     int encrypt(DirectBuffer source, int offset, int length) throws SSLException {
+        ByteBuffer plainOutput = acquireBuffers().plainOutput;
         int chunkLength = Math.min(length, MAX_PLAINTEXT_BYTES);
         source.getBytes(offset, plainOutput.clear(), 0, chunkLength);
         plainOutput.limit(chunkLength);
-        wrapRecord();
-        int consumedBytes = plainOutput.position();
-        plainOutput.limit(0);
+        int consumedBytes;
+        try {
+            wrapRecord();
+            consumedBytes = plainOutput.position();
+        } finally {
+            // No plaintext may stay pending for the next connection that gets these buffers.
+            plainOutput.limit(0);
+        }
         if (!hasOutput()) {
             throw new SSLException("the engine accepts no data in state "
                     + requireNonNull(engine).getHandshakeStatus());
@@ -132,7 +160,7 @@ final class TlsCodec {
         return consumedBytes;
     }
 
-    /** Adds close_notify, or the alert of a failed handshake, to the output if there is room. */
+    /** Adds close_notify, or the alert of a failed handshake, to the output if there is room. Needs acquired buffers. */
     void closeOutput() {
         if (engine == null) {
             return;
@@ -140,11 +168,15 @@ final class TlsCodec {
         engine.closeOutbound();
         try {
             if (engine.getHandshakeStatus() == NEED_WRAP) {
-                engine.wrap(plainOutput, cipherOutput);
+                engine.wrap(getBuffers().plainOutput, getBuffers().cipherOutput);
             }
         } catch (SSLException expected) {
             // The peer then sees the end of the stream without an alert.
         }
+    }
+
+    private TlsBuffers getBuffers() {
+        return requireNonNull(buffers);
     }
 
     private SSLEngine createEngine() throws SSLException {
@@ -156,8 +188,9 @@ final class TlsCodec {
     }
 
     private boolean wrapRecord() throws SSLException {
-        SSLEngineResult.Status status =
-                requireNonNull(engine).wrap(plainOutput, cipherOutput).getStatus();
+        SSLEngineResult.Status status = requireNonNull(engine)
+                .wrap(getBuffers().plainOutput, getBuffers().cipherOutput)
+                .getStatus();
         if (status != OK && !(status == BUFFER_OVERFLOW && hasOutput())) {
             throw new SSLException("cannot encrypt: " + status);
         }
@@ -165,6 +198,8 @@ final class TlsCodec {
     }
 
     private boolean unwrapRecord() throws SSLException {
+        ByteBuffer cipherInput = getBuffers().cipherInput;
+        ByteBuffer plainInput = getBuffers().plainInput;
         SSLEngineResult result;
         try {
             result = requireNonNull(engine).unwrap(cipherInput, plainInput.compact());

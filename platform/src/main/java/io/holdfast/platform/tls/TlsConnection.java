@@ -65,6 +65,7 @@ final class TlsConnection implements Connection, ConnectionHandler {
         } catch (SSLException e) {
             setState(State.FAILED);
         }
+        codec.releaseBuffersIfEmpty();
         readByteCount += totalBytes;
         requestNotification();
         return totalBytes == 0 && state == State.FAILED ? -1 : totalBytes;
@@ -104,6 +105,7 @@ final class TlsConnection implements Connection, ConnectionHandler {
     @Override
     public void close() {
         if (state == State.ESTABLISHED) {
+            codec.acquireBuffers();
             codec.closeOutput();
             setState(State.LINGERING);
             network.startLingering(getSocket());
@@ -175,6 +177,7 @@ final class TlsConnection implements Connection, ConnectionHandler {
     }
 
     private void startHandshakeStep() {
+        codec.acquireBuffers();
         setState(State.IN_HANDSHAKE_STEP);
         if (!network.submitHandshakeStep(this::runHandshakeStep, this::finishHandshakeStep)) {
             failHandshake("too many pending handshakes");
@@ -218,6 +221,7 @@ final class TlsConnection implements Connection, ConnectionHandler {
         } else if (handshakeResult == HandshakeResult.NEEDS_FLUSH) {
             startHandshakeStep();
         } else {
+            codec.releaseBuffersIfEmpty();
             setState(State.ESTABLISHED);
             notifyWritable();
         }
@@ -227,6 +231,7 @@ final class TlsConnection implements Connection, ConnectionHandler {
         if (!codec.sendTo(getSocket())) {
             setState(State.FAILED);
         }
+        codec.releaseBuffersIfEmpty();
     }
 
     private void notifyWritable() {
@@ -236,9 +241,11 @@ final class TlsConnection implements Connection, ConnectionHandler {
         }
     }
 
-    /** Returns true if there is input to decrypt. Once the caller has bytes, the next socket read waits for an event. */
+    /** Returns true if there is input to decrypt. Once the caller has bytes, a drained socket is not read again. */
     private boolean fetchInput(int decryptedBytes) {
-        if (!codec.hasInput() && decryptedBytes == 0 && codec.receiveFrom(getSocket()) < 0) {
+        if (!codec.hasInput()
+                && (decryptedBytes == 0 || codec.hasFilledInput())
+                && codec.receiveFrom(getSocket()) < 0) {
             setState(State.FAILED);
         }
         return codec.hasInput();
@@ -255,7 +262,7 @@ final class TlsConnection implements Connection, ConnectionHandler {
             return;
         }
         isDispatching = true;
-        long byteLimit = readByteCount + TlsCodec.MAX_RECORD_BYTES;
+        long byteLimit = readByteCount + TlsBuffers.MAX_RECORD_BYTES;
         long previousByteCount;
         do {
             previousByteCount = readByteCount;

@@ -32,6 +32,7 @@ public final class TlsNetwork implements Network {
     private final SequencedSet<Connection> lingeringConnections = new LinkedHashSet<>();
     private final List<Runnable> deferredCallbacks = new ArrayList<>();
     private final Worker.Task notificationTask = new CallbackTask(() -> {}, this::runDeferredCallbacks);
+    private final TlsBuffers.Pool bufferPool = new TlsBuffers.Pool();
     private int pendingHandshakeStepCount;
 
     public TlsNetwork(Environment environment, SSLContext sslContext, boolean requiresClientCertificate) {
@@ -109,6 +110,6 @@ public final class TlsNetwork implements Network {
     }
 
     private TlsConnection createConnection(boolean isClient) {
-        return new TlsConnection(this, new TlsCodec(sslContext, isClient, requiresClientCertificate));
+        return new TlsConnection(this, new TlsCodec(sslContext, isClient, requiresClientCertificate, bufferPool));
     }
 }
