@@ -98,8 +98,11 @@ final class CancelBarriers {
                         orders.getTimeInForce(order) == TimeInForce.GOOD_TILL_CANCEL);
     }
 
-    /** Tells whether a barrier covers every order of a run, given its summary and one {@code order} of it. */
-    boolean coversOrders(int sessionId, int order, long highestOrderId, boolean hasGoodTillCancelOrder) {
+    /** Tells whether a barrier covers every order of {@code run}. {@code order} gives the instrument and the side. */
+    boolean coversRun(LevelRuns runs, int run, int order) {
+        int sessionId = runs.getSessionId(run);
+        long highestOrderId = runs.getHighestOrderId(run);
+        boolean hasGoodTillCancelOrder = runs.hasGoodTillCancelOrder(run);
         if (sessionId == LevelRuns.MIXED_SESSIONS) {
             return !hasGoodTillCancelOrder && highestOrderId < counters.getEndOfDayBarrier();
         }

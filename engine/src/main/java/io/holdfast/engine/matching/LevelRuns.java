@@ -94,6 +94,11 @@ final class LevelRuns {
                 setLastRun(levels.findOrCreateLevel(book, levels.getKey(run)), previous);
             }
         }
+        markDetached(run);
+    }
+
+    /** Records that a run has left its book. */
+    void markDetached(int run) {
         records.putInt(run, NEXT_RUN, DETACHED);
     }
 

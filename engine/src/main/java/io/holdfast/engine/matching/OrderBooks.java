@@ -52,9 +52,7 @@ final class OrderBooks {
      */
     int removeCancelledOrders(int book, long maxKey, int order) {
         int run = -orders.getLink(order, PREVIOUS_IN_LEVEL);
-        boolean isRunCancelled = run > 0
-                && barriers.coversOrders(
-                        runs.getSessionId(run), order, runs.getHighestOrderId(run), runs.hasGoodTillCancelOrder(run));
+        boolean isRunCancelled = run > 0 && barriers.coversRun(runs, run, order);
         int next = getNextOrder(book, maxKey, isRunCancelled ? levels.getOrder(run, LAST_ORDER) : order);
         if (isRunCancelled) {
             runs.detachRun(book, run);
@@ -83,13 +81,27 @@ final class OrderBooks {
         return levels.hasLevelUpTo(book, maxKey) ? levels.getOrder(levels.getBestLevel(book), FIRST_ORDER) : 0;
     }
 
+    /** Returns the order with the highest priority among the levels above {@code key} and up to {@code maxKey}, or 0. */
+    int getFirstOrderAbove(int book, long key, long maxKey) {
+        return getFirstOrderOfRun(levels.findLevelAbove(book, key), maxKey);
+    }
+
+    long getLevelKey(int order) {
+        Instrument instrument = instruments.getInstrument(orders.getInstrumentIndex(order));
+        return instrument.toLevelKey(orders.isBuy(order), orders.getPrice(order));
+    }
+
     /** Returns the order that follows {@code order} in priority among the levels up to {@code maxKey}, or 0. */
     int getNextOrder(int book, long maxKey, int order) {
         int next = orders.getLink(order, NEXT_IN_LEVEL);
         if (next > 0) {
             return next;
         }
-        int run = runs.getNextRun(-next) != 0 ? runs.getNextRun(-next) : levels.findNextLevel(book, -next);
+        int nextRun = runs.getNextRun(-next);
+        return getFirstOrderOfRun(nextRun != 0 ? nextRun : levels.findLevelAbove(book, levels.getKey(-next)), maxKey);
+    }
+
+    private int getFirstOrderOfRun(int run, long maxKey) {
         return run != 0 && levels.getKey(run) <= maxKey ? levels.getOrder(run, FIRST_ORDER) : 0;
     }
 

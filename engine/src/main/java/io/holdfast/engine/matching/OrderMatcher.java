@@ -10,9 +10,13 @@ import io.holdfast.protocol.sbe.TimeInForce;
  * one maker. Its fields are not replicated, so no snapshot may start while a taker is active.
  */
 final class OrderMatcher {
+    /** Removing this many cancelled levels takes about as long as visiting one maker. */
+    private static final int LEVELS_PER_VISIT = 8;
+
     private final MatchingState state;
     private final Orders orders;
     private final OrderBooks books;
+    private final CancelledLevelRemover levelRemover;
     private final SessionPolicies policies;
     private final OrderCloser closer;
     private final ReportWriter reports;
@@ -28,11 +32,13 @@ final class OrderMatcher {
     private int unconfirmedQuantity;
 
     private int nextMakerToCount;
+    private int remainingVisitCount;
 
     OrderMatcher(MatchingState state, OrderCloser closer, ReportWriter reports) {
         this.state = state;
         this.orders = state.orders;
         this.books = state.books;
+        this.levelRemover = new CancelledLevelRemover(state.levels, state.barriers);
         this.policies = state.policies;
         this.closer = closer;
         this.reports = reports;
@@ -60,7 +66,7 @@ final class OrderMatcher {
 
     /** Visits at most {@code maxMakerCount} makers. */
     void matchTaker(int maxMakerCount) {
-        for (int count = 0; taker != 0 && count < maxMakerCount; count++) {
+        for (remainingVisitCount = maxMakerCount; taker != 0 && remainingVisitCount > 0; remainingVisitCount--) {
             if (unconfirmedQuantity > 0) {
                 countNextMaker();
             } else {
@@ -78,7 +84,7 @@ final class OrderMatcher {
         }
         int makerSessionId = orders.getSessionId(maker);
         if (isCancelled(makerSessionId, maker)) {
-            nextMakerToCount = books.removeCancelledOrders(makerBook, maxMakerKey, maker);
+            nextMakerToCount = removeCancelledMakers(maker);
             return;
         }
         nextMakerToCount = books.getNextOrder(makerBook, maxMakerKey, maker);
@@ -101,7 +107,7 @@ final class OrderMatcher {
         }
         int makerSessionId = orders.getSessionId(maker);
         if (isCancelled(makerSessionId, maker)) {
-            books.removeCancelledOrders(makerBook, maxMakerKey, maker);
+            removeCancelledMakers(maker);
             return;
         }
         if (isSelfTrade(makerSessionId)) {
@@ -111,6 +117,17 @@ final class OrderMatcher {
         } else {
             executeTrade(makerSessionId, maker);
         }
+    }
+
+    /** Removes a cancelled maker, with the runs or levels that are cancelled with it. Returns the next maker, or 0. */
+    private int removeCancelledMakers(int maker) {
+        long key = books.getLevelKey(maker);
+        int levelCount = levelRemover.removeLevels(makerBook, key, maxMakerKey, maker);
+        if (levelCount == 0) {
+            return books.removeCancelledOrders(makerBook, maxMakerKey, maker);
+        }
+        remainingVisitCount -= levelCount / LEVELS_PER_VISIT;
+        return books.getFirstOrderAbove(makerBook, key, maxMakerKey);
     }
 
     private boolean isCancelled(int makerSessionId, int maker) {

@@ -3,6 +3,7 @@ package io.holdfast.engine.matching;
 import io.holdfast.engine.matching.table.RecordPool;
 import io.holdfast.engine.memory.PrefetchQueue;
 import io.holdfast.engine.memory.StateMemory;
+import java.util.function.IntPredicate;
 
 /**
  * The non-empty price levels of every book, ordered by a non-negative key. A book is a path-compressed trie with 8
@@ -34,6 +35,8 @@ final class PriceLevels {
 
     private final RecordPool levels;
     private final RecordPool nodes;
+    private final PrefetchQueue childLines = new PrefetchQueue(1 << DIGIT_BITS);
+    private boolean isRemovalStopped;
 
     PriceLevels(StateMemory memory) {
         levels = new RecordPool(memory, "matching.levels", LEVEL_SIZE);
@@ -77,9 +80,9 @@ final class PriceLevels {
         levels.putInt(level, end, order);
     }
 
-    /** Returns the level with the next higher key, or 0. */
-    int findNextLevel(int book, int level) {
-        return findLevelAbove(getRoot(book), getKey(level));
+    /** Returns the level with the lowest key above {@code key}, or 0. */
+    int findLevelAbove(int book, long key) {
+        return findLevelInSubtreeAbove(getRoot(book), key);
     }
 
     int findOrCreateLevel(int book, long key) {
@@ -143,6 +146,19 @@ final class PriceLevels {
         }
     }
 
+    /**
+     * Removes the levels from {@code minKey} upwards until {@code isRemovable} refuses one. The caller frees their records.
+     */
+    void removeLevelsWhile(int book, long minKey, IntPredicate isRemovable) {
+        int root = getRoot(book);
+        if (root != 0) {
+            isRemovalStopped = false;
+            root = removeFromSubtree(root, minKey, isRemovable);
+            nodes.putInt(book, ROOT, root);
+            setBestLevel(book, findFirstLevel(root));
+        }
+    }
+
     int getRoot(int book) {
         return nodes.getInt(book, ROOT);
     }
@@ -180,10 +196,50 @@ final class PriceLevels {
     private int removeChild(int node, long key) {
         int slot = getSlot(node, key);
         nodes.putInt(node, slot, 0);
-        if (Integer.bitCount(nodes.addInt(node, CHILD_MASK, -(1 << slot))) > 1) {
+        return collapseNode(node, nodes.addInt(node, CHILD_MASK, -(1 << slot)));
+    }
+
+    /** Returns what replaces {@code subtree} in its parent, which is 0 if no level remains. */
+    private int removeFromSubtree(int subtree, long minKey, IntPredicate isRemovable) {
+        if (subtree < 0) {
+            if (getKey(-subtree) < minKey) {
+                return subtree;
+            }
+            isRemovalStopped = !isRemovable.test(-subtree);
+            return isRemovalStopped ? subtree : 0;
+        }
+        int comparison = comparePrefix(subtree, minKey);
+        if (comparison < 0) {
+            return subtree;
+        }
+        int childMask = nodes.getInt(subtree, CHILD_MASK);
+        int pendingMask = comparison > 0 ? childMask : childMask & (-1 << getSlot(subtree, minKey));
+        prefetchChildren(subtree, pendingMask);
+        for (; pendingMask != 0 && !isRemovalStopped; pendingMask &= pendingMask - 1) {
+            int slot = Integer.numberOfTrailingZeros(pendingMask);
+            int child = removeFromSubtree(nodes.getInt(subtree, slot), minKey, isRemovable);
+            nodes.putInt(subtree, slot, child);
+            if (child == 0) {
+                childMask -= 1 << slot;
+            }
+        }
+        nodes.putInt(subtree, CHILD_MASK, childMask);
+        return collapseNode(subtree, childMask);
+    }
+
+    private void prefetchChildren(int node, int childMask) {
+        for (int mask = childMask; mask != 0; mask &= mask - 1) {
+            prefetchChild(nodes.getInt(node, Integer.numberOfTrailingZeros(mask)), childLines);
+        }
+        childLines.readLines();
+    }
+
+    /** Frees a node with fewer than 2 children. Returns what replaces it in its parent. */
+    private int collapseNode(int node, int childMask) {
+        if (Integer.bitCount(childMask) > 1) {
             return node;
         }
-        int remainingChild = getFirstChild(node);
+        int remainingChild = childMask == 0 ? 0 : getFirstChild(node);
         nodes.freeRecord(node);
         return remainingChild;
     }
@@ -196,7 +252,7 @@ final class PriceLevels {
         return -child;
     }
 
-    private int findLevelAbove(int subtree, long key) {
+    private int findLevelInSubtreeAbove(int subtree, long key) {
         if (subtree <= 0) {
             return subtree != 0 && getKey(-subtree) > key ? -subtree : 0;
         }
@@ -206,7 +262,7 @@ final class PriceLevels {
         }
         int level = 0;
         for (int slot = getSlot(subtree, key); level == 0 && slot < CHILDREN_SIZE; slot += Integer.BYTES) {
-            level = findLevelAbove(nodes.getInt(subtree, slot), key);
+            level = findLevelInSubtreeAbove(nodes.getInt(subtree, slot), key);
         }
         return level;
     }

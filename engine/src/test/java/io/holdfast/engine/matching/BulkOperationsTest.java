@@ -12,6 +12,7 @@ import static io.holdfast.protocol.sbe.TimeInForce.FILL_OR_KILL;
 import static io.holdfast.protocol.sbe.TimeInForce.GOOD_TILL_CANCEL;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.holdfast.protocol.sbe.CommandOutcome;
 import io.holdfast.protocol.sbe.TimeInForce;
 import java.util.ArrayList;
 import java.util.List;
@@ -88,6 +89,48 @@ class BulkOperationsTest {
         assertThat(fixture.resumeCount * QUANTUM).as("visited makers").isLessThan(orderCount / 20);
         assertThat(fixture.finishBackgroundWork()).hasSize(orderCount - reportedCount);
         assertThat(fixture.engine.getRestingOrderCount()).isZero();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, DAY", "false, FILL_OR_KILL", "true, DAY"})
+    void takerRemovesCancelledLevelsInBulk(boolean closesDay, TimeInForce timeInForce) {
+        int levelCount = 20_000;
+        for (int price = 1; price <= levelCount; price++) {
+            fixture.submitRequests(createBuy(price % 2, "o" + price, 1, price));
+        }
+        fixture.submitRequests(createBuy(2, "g", 1, 9000).withTimeInForce(GOOD_TILL_CANCEL));
+        if (closesDay) {
+            fixture.engine.closeDay();
+        } else {
+            fixture.submitRequests(createMassCancel(0, "m"), createMassCancel(1, "m"));
+        }
+        fixture.submitRequests(createBuy(0, "later", 1, 500), createBuy(0, "below", 1, 99));
+
+        assertReports(
+                fixture.submitRequests(createSell(3, "t", 2, 100).withTimeInForce(timeInForce)),
+                "t 0/0",
+                "t F/1 1@9000",
+                "g F/2 1@9000",
+                "t F/2 1@500",
+                "later F/2 1@500");
+        assertThat(fixture.resumeCount).as("steps").isBetween(levelCount / 300, levelCount / 200);
+        fixture.restoreFromSnapshot();
+        fixture.finishBackgroundWork();
+        assertReports(fixture.submitRequests(createSell(3, "u", 2, 1)), "u 0/0", "u F/1 1@99", "below F/2 1@99");
+        assertThat(fixture.engine.getRestingOrderCount()).isOne();
+    }
+
+    /** Existing logs depend on this outcome, so a taker must remove exactly the cancelled levels that it crosses. */
+    @ParameterizedTest
+    @CsvSource({"100, OK", "101, CONFLICT"})
+    void tickSizeCanChangeOnceTakerHasCrossedEveryCancelledLevel(long takerPrice, CommandOutcome expectedOutcome) {
+        for (int price = 1000; price >= 100; price--) {
+            fixture.submitRequests(createBuy(0, "o" + price, 1, price));
+        }
+        fixture.submitRequests(
+                createMassCancel(0, "m"), createSell(1, "t", 1, takerPrice).withTimeInForce(FILL_OR_KILL));
+
+        assertThat(fixture.defineInstrument("AAA", 0, 2, 1, false)).isEqualTo(expectedOutcome);
     }
 
     @Test

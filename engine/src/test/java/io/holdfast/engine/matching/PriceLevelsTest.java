@@ -23,14 +23,22 @@ class PriceLevelsTest {
             long magnitude = random.nextLong() >>> random.nextInt(1, Long.SIZE);
             long key = random.nextBoolean() ? magnitude : Long.MAX_VALUE - magnitude;
             Map.Entry<Long, Integer> neighbor = expected.ceilingEntry(key);
-            if (neighbor != null && random.nextInt(100) < (step < 1000 ? 30 : 90)) {
+            if (random.nextInt(100) == 0) {
+                List<Integer> removed = expected.tailMap(key).values().stream()
+                        .limit(random.nextInt(40))
+                        .toList();
+                levels.removeLevelsWhile(book, key, removed::contains);
+                expected.values().removeAll(removed);
+            } else if (neighbor != null && random.nextInt(100) < (step < 1000 ? 30 : 90)) {
                 levels.removeLevel(book, expected.remove(neighbor.getKey()));
             } else {
                 int level = levels.findOrCreateLevel(book, key);
                 assertThat(expected.computeIfAbsent(key, _ -> level)).isEqualTo(level);
             }
             List<Integer> actual = new ArrayList<>();
-            for (int level = levels.getBestLevel(book); level != 0; level = levels.findNextLevel(book, level)) {
+            for (int level = levels.getBestLevel(book);
+                    level != 0;
+                    level = levels.findLevelAbove(book, levels.getKey(level))) {
                 actual.add(level);
             }
             assertThat(actual).isEqualTo(List.copyOf(expected.values()));
