@@ -22,7 +22,7 @@ final class CheckedSession {
         SequenceChecker sequenceChecker = new SequenceChecker(history, options, findings);
         this.messages = sequenceChecker.checkSequence();
         if (!history.getProfile().dropCopy()) {
-            checkOrders(recording, options, sequenceChecker);
+            checkOrders(recording, options);
         }
     }
 
@@ -52,7 +52,7 @@ final class CheckedSession {
         }
     }
 
-    private void checkOrders(Recording recording, CheckOptions options, SequenceChecker sequenceChecker) {
+    private void checkOrders(Recording recording, CheckOptions options) {
         RequestChecker requestChecker = new RequestChecker(history, recording.faults(), options, findings);
         CancelChecker cancelChecker = new CancelChecker(history, recording.faults(), options, findings);
         OrderChecker orderChecker = new OrderChecker(history, options, cancelChecker, findings);
@@ -66,7 +66,7 @@ final class CheckedSession {
             if (isForeign(report)) {
                 findings.incrementCounter(Counter.FOREIGN_REPORTS);
             } else {
-                orderChecker.checkReport(report, sequenceChecker.isAfterTakeover(index));
+                orderChecker.checkReport(report);
             }
         }
         requestChecker.checkCompleteness();

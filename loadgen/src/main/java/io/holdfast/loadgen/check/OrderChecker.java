@@ -30,10 +30,10 @@ final class OrderChecker {
     }
 
     /** Takes the next application message on this run's orders. */
-    void checkReport(Event report, boolean isAfterTakeover) {
+    void checkReport(Event report) {
         history.getEvent(report.getLink(), request);
         switch (report.getType()) {
-            case EXECUTION_REPORT -> checkExecutionReport(report, isAfterTakeover);
+            case EXECUTION_REPORT -> checkExecutionReport(report);
             case CANCEL_REJECT -> checkCancelReject(report);
             case MASS_CANCEL_REPORT -> {
                 if (isAnswerTo(report, EventType.MASS_CANCEL) && report.getCode() != Codes.MASS_CANCEL_REJECTED) {
@@ -62,9 +62,9 @@ final class OrderChecker {
         }
     }
 
-    private void checkExecutionReport(Event report, boolean isAfterTakeover) {
+    private void checkExecutionReport(Event report) {
         if (report.isPendingNotice()) {
-            checkPendingNotice(report, isAfterTakeover);
+            checkPendingNotice(report);
         } else if (request.getType() == EventType.DUPLICATE_ORDER) {
             checkDuplicateAnswer(report);
         } else {
@@ -214,7 +214,7 @@ final class OrderChecker {
         }
     }
 
-    private void checkPendingNotice(Event notice, boolean isAfterTakeover) {
+    private void checkPendingNotice(Event notice) {
         EventType type = request.getType();
         boolean hasExpectedType = switch (notice.getExecType()) {
             case Codes.PENDING_NEW -> type == EventType.NEW_ORDER || type == EventType.DUPLICATE_ORDER;
@@ -224,8 +224,7 @@ final class OrderChecker {
         OrderState order = orders[request.getOrigClOrdId()];
         if (!hasExpectedType) {
             findings.addViolation(ViolationKind.WRONG_PENDING_NOTICE, notice, "does not fit " + request);
-        } else if (order != null && order.isOpen() && !isAfterTakeover && !hasQuantitiesOf(notice, order)) {
-            // A gateway that took over cannot know which reports the broker already has.
+        } else if (order != null && order.isOpen() && !hasQuantitiesOf(notice, order)) {
             findings.addViolation(ViolationKind.WRONG_PENDING_NOTICE, notice, order);
         }
     }

@@ -60,7 +60,7 @@ final class SequenceChecker {
     }
 
     /** Returns true if a move, a lost disk or a reset came before the event at {@code index}. */
-    boolean isAfterTakeover(int index) {
+    private boolean isAfterTakeover(int index) {
         return index > firstRepeatableIndex;
     }
 
