@@ -15,6 +15,7 @@ import io.holdfast.loadgen.options.TrafficShape;
 import io.holdfast.matcher.MatcherOptions;
 import io.holdfast.platform.simulation.SimulatedNode;
 import io.holdfast.platform.simulation.Simulator;
+import io.holdfast.protocol.sbe.FixVersion;
 import io.holdfast.protocol.sbe.SelfTradePolicy;
 import java.time.Duration;
 import java.time.Instant;
@@ -139,7 +140,7 @@ final class SeedPlanner {
                 plain.firm(),
                 plain.username(),
                 plain.passwordHash(),
-                plain.fixVersion(),
+                random.nextInt(4) > 0 ? FixVersion.FIX_4_4 : FixVersion.FIX_5_0_SP2,
                 /* enabled= */ true,
                 /* dropCopy= */ index > 0 && random.nextInt(6) == 0,
                 /* cancelOnDisconnect= */ random.nextInt(3) == 0,

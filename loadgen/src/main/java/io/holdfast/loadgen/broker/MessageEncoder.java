@@ -10,6 +10,7 @@ import io.holdfast.loadgen.history.Event;
 import io.holdfast.loadgen.history.EventType;
 import io.holdfast.loadgen.options.LoadOptions;
 import io.holdfast.platform.Clock;
+import io.holdfast.protocol.sbe.FixVersion;
 import java.nio.charset.StandardCharsets;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -20,6 +21,7 @@ final class MessageEncoder {
     private static final int RESERVED_LENGTH = 4096;
 
     private static final char SCOPE_ONE_SYMBOL = '1';
+    private static final char APPL_VER_ID_FIX_5_0_SP2 = '9';
 
     private final FixWriter writer = new FixWriter();
     private final UnsafeBuffer batch;
@@ -178,5 +180,8 @@ final class MessageEncoder {
         writer.putText(Tags.USERNAME, plan.entry().username());
         byte[] password = plan.entry().password().toBytes();
         writer.putBytes(Tags.PASSWORD, new UnsafeBuffer(password), 0, password.length);
+        if (plan.version() == FixVersion.FIX_5_0_SP2) {
+            writer.putChar(Tags.DEFAULT_APPL_VER_ID, APPL_VER_ID_FIX_5_0_SP2);
+        }
     }
 }

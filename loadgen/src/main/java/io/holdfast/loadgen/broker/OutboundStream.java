@@ -5,7 +5,6 @@ import io.holdfast.loadgen.history.Event;
 import io.holdfast.loadgen.history.EventType;
 import io.holdfast.loadgen.history.Outcome;
 import io.holdfast.loadgen.history.SessionHistory;
-import io.holdfast.protocol.sbe.FixVersion;
 
 /**
  * Numbers and encodes what one broker sends. The history is both its send queue and its resend store, so a venue that
@@ -37,7 +36,7 @@ final class OutboundStream {
         this.history = history;
         this.context = context;
         this.header = new SessionHeader(
-                FixVersion.FIX_4_4, plan.entry().senderCompId(), plan.entry().targetCompId());
+                plan.version(), plan.entry().senderCompId(), plan.entry().targetCompId());
     }
 
     /** Returns how many requests wait for an outcome that the venue owes. */

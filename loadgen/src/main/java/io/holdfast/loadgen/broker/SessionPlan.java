@@ -6,6 +6,7 @@ import io.holdfast.loadgen.history.SessionProfile;
 import io.holdfast.loadgen.options.LoadOptions;
 import io.holdfast.loadgen.options.Misbehavior;
 import io.holdfast.loadgen.workload.WeightedSampler;
+import io.holdfast.protocol.sbe.FixVersion;
 import io.holdfast.protocol.sbe.SelfTradePolicy;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -22,7 +23,13 @@ import org.jspecify.annotations.Nullable;
  *
  * @param flowShare its part of the flow; 0 for a drop copy
  */
-record SessionPlan(BrokerEntry entry, SessionProfile profile, Role role, double flowShare, boolean sendsNextExpected) {
+record SessionPlan(
+        BrokerEntry entry,
+        FixVersion version,
+        SessionProfile profile,
+        Role role,
+        double flowShare,
+        boolean sendsNextExpected) {
     enum Role {
         NORMAL,
         SLOW_READER,
@@ -61,7 +68,9 @@ record SessionPlan(BrokerEntry entry, SessionProfile profile, Role role, double 
                     selfTradePreventionFirms.contains(entry.firm()),
                     role != Role.NORMAL);
             boolean sendsNextExpected = random.nextDouble() < options.sessions().nextExpectedRatio();
-            plans.add(new SessionPlan(entry, profile, role, isDropCopy ? 0 : shares[rank++], sendsNextExpected));
+            FixVersion version = definition == null ? FixVersion.FIX_4_4 : definition.fixVersion();
+            plans.add(
+                    new SessionPlan(entry, version, profile, role, isDropCopy ? 0 : shares[rank++], sendsNextExpected));
         }
         return plans;
     }

@@ -1,5 +1,5 @@
 /**
- * Owns the simulated brokers: the initiator side of FIX 4.4 and the phases of a run. Depends on the FIX codec, and on the
+ * Owns the simulated brokers: the initiator side of FIX and the phases of a run. Depends on the FIX codec, and on the
  * workload, history and options packages. It touches the machine only through an Environment.
  */
 package io.holdfast.loadgen.broker;

@@ -30,11 +30,11 @@ public record VenueDescription(
         Ranges.checkRange("the number of instruments", instruments.size(), 1, Short.MAX_VALUE);
     }
 
-    /** Selects every enabled FIX 4.4 session. */
+    /** Selects every enabled session but those of FIX 4.2, whose status answers name no request. */
     public static VenueDescription of(
             List<BrokerEntry> brokers, List<InstrumentDefinition> instruments, List<SessionDefinition> definitions) {
         Set<String> unusable = definitions.stream()
-                .filter(definition -> !definition.enabled() || definition.fixVersion() != FixVersion.FIX_4_4)
+                .filter(definition -> !definition.enabled() || definition.fixVersion() == FixVersion.FIX_4_2)
                 .map(SessionDefinition::senderCompId)
                 .collect(Collectors.toSet());
         return new VenueDescription(brokers, instruments, definitions, brokers.size())
