@@ -27,6 +27,7 @@ The seeds belong to the schedule of that time; a change to the schedule or to an
 | 55 | The leader closed a gateway's link for ever. | A batch of 18 KB did not fit in the simulated log's 8 KiB entries. Production sizes were not affected. | The batch length is a parameter. |
 | 755 | A status request had no response. | Its expiry marker used up the inbound number without a report, and a takeover lost the record of its BusinessMessageReject. | A transmitted query is never expired. |
 | 5783, 18772 | A fill and a cancel were lost across a reset. | The reports followed the reply to a reset Logon that the broker had given up on. They counted as written, so its second reset waived them. | Reports count as delivered only once the broker has sent a message after its Logon. |
+| 67902 | A mass cancel's first response took 2,034 ms. | It was committed, and its report was late because leaders failed in quick succession. The gateway sent no notice for a committed mass request, on the ground that it runs in steps. | Its first report names it like any other, so it gets the same late response. |
 
 Four failures were the checker's: after a reset, the reject of a status request was linked to the order that once had
 its MsgSeqNum (seed 186), self-trade prevention spans a firm (9), a rejected status request may still be

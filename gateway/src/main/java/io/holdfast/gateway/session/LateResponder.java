@@ -52,12 +52,10 @@ final class LateResponder {
         return response;
     }
 
-    /** Returns false if the oldest request of {@code queue} may be a repeat, which has no report, or runs in steps. */
-    boolean expectsImmediateReport(RequestQueue queue) {
+    /** Returns false if the oldest request of {@code queue} may be a repeat, which has no report. */
+    boolean expectsReport(RequestQueue queue) {
         request.wrapAndApplyHeader(queue.getBuffer(), queue.getHeadOffset(), headerDecoder);
-        return request.possDup() != Flag.TRUE
-                && request.requestType() != RequestType.MASS_STATUS
-                && request.requestType() != RequestType.MASS_CANCEL;
+        return request.possDup() != Flag.TRUE;
     }
 
     /**
