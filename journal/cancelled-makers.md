@@ -22,9 +22,26 @@ only session, whether it has a GTC order, and its highest OrderID. A level recor
 
 The sweep itself is 3,906 steps of 0.15 to 0.4 ms. At one Tick per 0.5 ms that is 2 s or more.
 
+## Many cancelled levels
+
+Each level cost a read of its order, a barrier lookup and several walks from the trie's root. The second also exceeded the
+200 ms after which a leader hands over to a follower that is ahead. One sell across a million cancelled levels, in ms: the
+engine alone, native memory, a busy machine, two runs each. The reports' checksum is the same in every row.
+
+| option | levels created in price order | in random order |
+| --- | --- | --- |
+| One level at a time | 181, 248 | 1,102, 1,192 |
+| One traversal per 256 levels, which reads only their summaries and prefetches each node's children | 43, 107 | 91, 121 |
+| Also reuse the barrier while the session stays the same (built) | 25, 32 | 75, 81 |
+
+The cost is still linear. Skipping whole subtrees needs a summary in each trie node, and was rejected for two reasons. A
+new tick size is refused while a book holds any level, cancelled or not, so leaving skipped levels in the book changes
+the result of replaying a log. And release 0.1.0 would not update such summaries in a snapshot that it receives during a
+rolling upgrade, which would later hide live orders. Both need a new format version.
+
 ## What remains
 
-- The cost is per level, so an order that crosses a million cancelled levels still takes a second.
+- The cost is per level. A level with several runs or sessions is still removed by itself, at about 1 µs.
 - A run that mixes sessions (or, at the end of the day, holds a GTC order) is unlinked order by order.
 - A killed FOK order counts live orders one by one. A quantity per level needs each order to know its level, and the
   order's cache line is full.

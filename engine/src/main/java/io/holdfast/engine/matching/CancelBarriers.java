@@ -39,6 +39,7 @@ final class CancelBarriers {
     private final IntPredicate hasLookupKey = this::hasLookupKey;
     private long lookupKey;
     private long earliestBarrier;
+    private long latestBarrier;
     private Reason earliestReason = Reason.NONE;
 
     CancelBarriers(StateMemory memory, RecordTable sessionRecords, Orders orders, Counters counters) {
@@ -89,28 +90,32 @@ final class CancelBarriers {
 
     /** Returns the reason of the earliest barrier that covers an open order, or NONE. */
     Reason getCancelReason(int sessionId, int order) {
-        return getUnsweptBarrier(sessionId) == 0
-                ? Reason.NONE
-                : findEarliestReason(
-                        sessionId,
-                        order,
-                        orders.getOrderId(order),
-                        orders.getTimeInForce(order) == TimeInForce.GOOD_TILL_CANCEL);
-    }
-
-    /** Tells whether a barrier covers every order of {@code run}. {@code order} gives the instrument and the side. */
-    boolean coversRun(LevelRuns runs, int run, int order) {
-        int sessionId = runs.getSessionId(run);
-        long highestOrderId = runs.getHighestOrderId(run);
-        boolean hasGoodTillCancelOrder = runs.hasGoodTillCancelOrder(run);
-        if (sessionId == LevelRuns.MIXED_SESSIONS) {
-            return !hasGoodTillCancelOrder && highestOrderId < counters.getEndOfDayBarrier();
+        if (getUnsweptBarrier(sessionId) == 0) {
+            return Reason.NONE;
         }
-        return findEarliestReason(sessionId, order, highestOrderId, hasGoodTillCancelOrder) != Reason.NONE;
+        testBarriers(
+                sessionId,
+                order,
+                orders.getOrderId(order),
+                orders.getTimeInForce(order) == TimeInForce.GOOD_TILL_CANCEL);
+        return earliestReason;
     }
 
-    /** {@code order} gives the instrument and the side. */
-    private Reason findEarliestReason(int sessionId, int order, long orderId, boolean isGoodTillCancel) {
+    /**
+     * Returns the OrderID below which every order of a run is cancelled, given the run's summary. {@code order} gives the
+     * instrument and the side.
+     */
+    long findRunBarrier(int sessionId, int order, boolean hasGoodTillCancelOrder) {
+        if (sessionId == LevelRuns.MIXED_SESSIONS) {
+            return hasGoodTillCancelOrder ? 0 : counters.getEndOfDayBarrier();
+        }
+        testBarriers(sessionId, order, 0, hasGoodTillCancelOrder);
+        return latestBarrier;
+    }
+
+    /** Sets earliestReason and latestBarrier. {@code order} gives the instrument and the side. */
+    private void testBarriers(int sessionId, int order, long orderId, boolean isGoodTillCancel) {
+        latestBarrier = 0;
         earliestBarrier = Long.MAX_VALUE;
         earliestReason = Reason.NONE;
         int sideBarrier = orders.isBuy(order) ? BUY_BARRIER : SELL_BARRIER;
@@ -124,10 +129,10 @@ final class CancelBarriers {
             testBarrier(orderId, sessionBarriers.getLong(sessionId, DISCONNECT_BARRIER), Reason.DISCONNECT);
             testBarrier(orderId, counters.getEndOfDayBarrier(), Reason.END_OF_DAY);
         }
-        return earliestReason;
     }
 
     private void testBarrier(long orderId, long barrier, Reason reason) {
+        latestBarrier = Math.max(latestBarrier, barrier);
         if (orderId < barrier && barrier < earliestBarrier) {
             earliestBarrier = barrier;
             earliestReason = reason;

@@ -10,6 +10,8 @@ final class CancelledLevelRemover {
     /** Bounds the work of one call. */
     private static final int MAX_LEVEL_COUNT = 256;
 
+    private static final int NO_SESSION = Integer.MIN_VALUE;
+
     private final PriceLevels levels;
     private final LevelRuns runs;
     private final CancelBarriers barriers;
@@ -18,6 +20,11 @@ final class CancelledLevelRemover {
     private long maxKey;
     private int bookOrder;
     private int removedCount;
+
+    // Consecutive levels mostly share their barrier, and finding it costs more than removing a level.
+    private int cachedSessionId;
+    private boolean isCachedForGoodTillCancel;
+    private long cachedBarrier;
 
     CancelledLevelRemover(PriceLevels levels, CancelBarriers barriers) {
         this.levels = levels;
@@ -33,6 +40,7 @@ final class CancelledLevelRemover {
         this.maxKey = maxKey;
         this.bookOrder = bookOrder;
         removedCount = 0;
+        cachedSessionId = NO_SESSION;
         levels.removeLevelsWhile(book, minKey, detachIfCancelled);
         return removedCount;
     }
@@ -41,11 +49,22 @@ final class CancelledLevelRemover {
         if (removedCount == MAX_LEVEL_COUNT
                 || levels.getKey(level) > maxKey
                 || runs.getNextRun(level) != 0
-                || !barriers.coversRun(runs, level, bookOrder)) {
+                || runs.getHighestOrderId(level) >= findBarrier(level)) {
             return false;
         }
         runs.markDetached(level);
         removedCount++;
         return true;
+    }
+
+    private long findBarrier(int level) {
+        int sessionId = runs.getSessionId(level);
+        boolean hasGoodTillCancelOrder = runs.hasGoodTillCancelOrder(level);
+        if (sessionId != cachedSessionId || hasGoodTillCancelOrder != isCachedForGoodTillCancel) {
+            cachedSessionId = sessionId;
+            isCachedForGoodTillCancel = hasGoodTillCancelOrder;
+            cachedBarrier = barriers.findRunBarrier(sessionId, bookOrder, hasGoodTillCancelOrder);
+        }
+        return cachedBarrier;
     }
 }

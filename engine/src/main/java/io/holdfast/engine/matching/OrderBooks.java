@@ -52,7 +52,9 @@ final class OrderBooks {
      */
     int removeCancelledOrders(int book, long maxKey, int order) {
         int run = -orders.getLink(order, PREVIOUS_IN_LEVEL);
-        boolean isRunCancelled = run > 0 && barriers.coversRun(runs, run, order);
+        boolean isRunCancelled = run > 0
+                && runs.getHighestOrderId(run)
+                        < barriers.findRunBarrier(runs.getSessionId(run), order, runs.hasGoodTillCancelOrder(run));
         int next = getNextOrder(book, maxKey, isRunCancelled ? levels.getOrder(run, LAST_ORDER) : order);
         if (isRunCancelled) {
             runs.detachRun(book, run);

@@ -120,6 +120,15 @@ class BulkOperationsTest {
         assertThat(fixture.engine.getRestingOrderCount()).isOne();
     }
 
+    @Test
+    void bulkRemovalStopsAtGoodTillCancelLevelOfDisconnectedSession() {
+        enterBuyOrders(40);
+        fixture.submitRequests(createBuy(0, "g", 1, 50).withTimeInForce(GOOD_TILL_CANCEL), createBuy(0, "a", 1, 60));
+        fixture.engine.cancelOnDisconnect(0);
+
+        assertReports(fixture.submitRequests(createSell(1, "t", 2, 1)), "t 0/0", "t F/1 1@50", "g F/2 1@50");
+    }
+
     /** Existing logs depend on this outcome, so a taker must remove exactly the cancelled levels that it crosses. */
     @ParameterizedTest
     @CsvSource({"100, OK", "101, CONFLICT"})
