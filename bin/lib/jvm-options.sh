@@ -8,9 +8,10 @@ compile_all_branches=(-XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0)
 
 add_node_options() {
   # State and buffers are off the heap, so the heap stays at its small initial size unless a burst needs more.
-  local heap_size=$1 max_heap_size=$2
+  # TLS allocates for each record, and so fills the heap up to its soft maximum.
+  local heap_size=$1 soft_max_heap_size=$2 max_heap_size=$3
   jvm_options+=(
-    -XX:+UseZGC "-Xms$heap_size" -XX:SoftMaxHeapSize=384m "-Xmx$max_heap_size" -XX:+AlwaysPreTouch
+    -XX:+UseZGC "-Xms$heap_size" "-XX:SoftMaxHeapSize=$soft_max_heap_size" "-Xmx$max_heap_size" -XX:+AlwaysPreTouch
     -XX:MaxDirectMemorySize=1024g -XX:+UseTransparentHugePages -XX:+ExitOnOutOfMemoryError
     # Only allocation may start a collection. By default compiling does too, and a new leader compiles much.
     -XX:-ZProactive -XX:-UseCodeCacheFlushing -XX:MetaspaceSize=256m
@@ -25,7 +26,7 @@ add_node_options() {
   fi
 }
 
-# Sets jvm_options for the command $1.
+# Sets jvm_options for the command $1, whose arguments follow.
 select_jvm_options() {
   # The performance counters live in a mapped file, whose write-back can stall a safepoint.
   jvm_options=(
@@ -34,15 +35,17 @@ select_jvm_options() {
   )
   case $1 in
     matcher)
-      add_node_options 256m 2g
+      add_node_options 256m 384m 2g
       # The JVM option covers only the heap and code; this asks for huge pages for the off-heap state too.
       export GLIBC_TUNABLES=${GLIBC_TUNABLES:-glibc.malloc.hugetlb=1}
       ;;
-    gateway) add_node_options 128m 2g ;;
+    gateway) add_node_options 128m 256m 2g ;;
     load | check | demo | bench | chaos)
       # Above 32 GiB, ZGC needs more memory mappings than Linux allows by default.
       jvm_options+=(-XX:+UseZGC -XX:MaxRAMPercentage=50 -XX:ErgoHeapSizeLimit=32g -XX:MaxDirectMemorySize=1024g)
       jvm_options+=("${compile_all_branches[@]}")
+      # Otherwise the garbage of TLS lands on gigabytes of new pages, at a page fault each. See journal/tls.md.
+      [[ " $* " != *" --tls "* ]] || jvm_options+=(-XX:ZCollectionIntervalMinor=1)
       ;;
     *) jvm_options+=(-XX:+UseSerialGC -XX:TieredStopAtLevel=1) ;;
   esac

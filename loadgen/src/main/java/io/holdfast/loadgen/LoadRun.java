@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 /** One load run against a live venue. One thread controls it; {@link #markFault} may be called from any thread. */
 public final class LoadRun implements AutoCloseable {
     private static final double REQUESTS_PER_SECOND_PER_THREAD = 25_000;
+    private static final double TLS_REQUESTS_PER_SECOND_PER_THREAD = 17_000;
     private static final int MAX_AUTOMATIC_THREAD_COUNT = 10;
     private static final int CORES_PER_THREAD = 3;
     private static final double MAX_RECORD_MEMORY_SHARE = 0.7;
@@ -121,7 +122,9 @@ public final class LoadRun implements AutoCloseable {
     private static int getThreadCount(LoadOptions options) {
         int maxCount = Math.clamp(
                 Runtime.getRuntime().availableProcessors() / CORES_PER_THREAD, 1, MAX_AUTOMATIC_THREAD_COUNT);
-        int automaticCount = Math.clamp((long) Math.ceil(options.rate() / REQUESTS_PER_SECOND_PER_THREAD), 1, maxCount);
+        double threadRate =
+                options.tlsContext() == null ? REQUESTS_PER_SECOND_PER_THREAD : TLS_REQUESTS_PER_SECOND_PER_THREAD;
+        int automaticCount = Math.clamp((long) Math.ceil(options.rate() / threadRate), 1, maxCount);
         return Math.min(
                 options.threadCount() > 0 ? options.threadCount() : automaticCount,
                 options.venue().brokers().size());
