@@ -3,6 +3,7 @@ package io.holdfast.simulation;
 import static io.holdfast.simulation.Durations.SECOND_NS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.holdfast.config.MatcherSettings;
 import io.holdfast.loadgen.check.ViolationKind;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
@@ -32,7 +33,9 @@ class OutageAfterLogonScenarioTest {
         Simulation simulation = Scenarios.createSimulation(
                 5,
                 new Scenarios.Scale(3, 1, 1, 500, Duration.ofSeconds(5)),
-                load -> load.setRestingOrderCount(restingOrderCount));
+                MatcherSettings.DEFAULT,
+                ClusterPlan::createSession,
+                restingOrderCount);
         SimulatedCluster cluster = simulation.cluster;
         GatewayMember gateway = cluster.gateways.getFirst();
 

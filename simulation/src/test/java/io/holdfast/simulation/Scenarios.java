@@ -5,6 +5,7 @@ import static io.holdfast.simulation.Durations.MILLISECOND_NS;
 import io.holdfast.config.ClusterConfig;
 import io.holdfast.config.GatewaySettings;
 import io.holdfast.config.MatcherSettings;
+import io.holdfast.config.SessionDefinition;
 import io.holdfast.consensus.raft.RaftConfig;
 import io.holdfast.engine.EngineConfig;
 import io.holdfast.engine.memory.ChunkAllocator;
@@ -17,7 +18,7 @@ import io.holdfast.matcher.delivery.DeliveryLimits;
 import io.holdfast.platform.link.LinkTransport;
 import io.holdfast.platform.simulation.Simulator;
 import java.time.Duration;
-import java.util.function.UnaryOperator;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 
 /** Scripted runs with production timeouts, windows and buffer sizes, and brokers with HeartBtInt=1. */
@@ -35,29 +36,36 @@ final class Scenarios {
     record Scale(int matcherCount, int gatewayCount, int sessionCount, int rate, Duration duration) {}
 
     static Simulation createSimulation(long seed, Scale scale) {
-        return createSimulation(seed, scale, UnaryOperator.identity());
+        return createSimulation(seed, scale, MatcherSettings.DEFAULT, ClusterPlan::createSession, 0);
     }
 
-    static Simulation createSimulation(long seed, Scale scale, UnaryOperator<LoadOptions.Builder> loadCustomizer) {
+    static Simulation createSimulation(
+            long seed,
+            Scale scale,
+            MatcherSettings matcherSettings,
+            IntFunction<SessionDefinition> sessionFactory,
+            int restingOrderCount) {
         ClusterConfig config = ClusterPlan.createConfig(
-                        scale.matcherCount(), scale.gatewayCount(), MatcherSettings.DEFAULT, GatewaySettings.DEFAULT)
+                        scale.matcherCount(), scale.gatewayCount(), matcherSettings, GatewaySettings.DEFAULT)
                 .withDefinitions(
                         IntStream.range(0, scale.sessionCount())
-                                .mapToObj(ClusterPlan::createSession)
+                                .mapToObj(sessionFactory)
                                 .toList(),
                         ClusterPlan.createInstruments(SYMBOL_COUNT));
         Simulator.Options defaults = Simulator.Options.DEFAULT;
         Simulator.Options machines =
                 new Simulator.Options(defaults.networkDelay(), defaults.taskDelay(), defaults.iterationDelay(), MIB, 0);
         ClusterPlan plan = new ClusterPlan(config, machines, createMatcherOptions(), MAX_IN_FLIGHT_COUNT);
-        LoadOptions.Builder load = LoadOptions.builder(plan.createVenue())
+        LoadOptions load = LoadOptions.builder(plan.createVenue())
                 .setSeed(seed)
                 .setRate(scale.rate())
                 .setWarmUp(Duration.ZERO)
                 .setDuration(scale.duration())
                 .setTraffic(new TrafficShape(1, 0, 0))
-                .setSessions(SessionSettings.DEFAULT.withHeartbeatSeconds(1));
-        return new Simulation(seed, plan, loadCustomizer.apply(load).build(), false);
+                .setSessions(SessionSettings.DEFAULT.withHeartbeatSeconds(1))
+                .setRestingOrderCount(restingOrderCount)
+                .build();
+        return new Simulation(seed, plan, load, false);
     }
 
     /**

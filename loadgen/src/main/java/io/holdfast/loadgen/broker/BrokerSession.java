@@ -25,6 +25,9 @@ final class BrokerSession implements SessionSocket.Listener, Trader.RequestQueue
     private static final int PRIMARY = 0;
     private static final int BACKUP = 1;
 
+    /** The Text(58) of the venue's Logout at a scheduled reset. */
+    private static final String NEW_LOGON_TEXT = "The venue requires a new Logon";
+
     private enum State {
         DISCONNECTED,
         LOGGING_ON,
@@ -58,6 +61,7 @@ final class BrokerSession implements SessionSocket.Listener, Trader.RequestQueue
     private int addressIndex = PRIMARY;
     private int logonCount;
     private boolean resetsAtLogon = true;
+    private boolean isResetScheduled;
     private boolean isStopped;
     private boolean isDirty;
     private boolean wasSynchronized;
@@ -222,7 +226,9 @@ final class BrokerSession implements SessionSocket.Listener, Trader.RequestQueue
             inbound.resetNumbers();
         }
         Event logon = sendMessage(EventType.SENT_LOGON, nowNs);
-        logon.addFlag(resetsAtLogon ? Event.RESET : 0);
+        // A scheduled reset needs no 141=Y. A retry does, because the venue may have applied the first Logon.
+        logon.addFlag(resetsAtLogon && !isResetScheduled ? Event.RESET : 0);
+        isResetScheduled = false;
         logon.setRangeBegin(plan.sendsNextExpected() ? inbound.getNextExpected() : 0);
     }
 
@@ -322,7 +328,7 @@ final class BrokerSession implements SessionSocket.Listener, Trader.RequestQueue
                 outbound.setTestResponse(
                         sendMessage(EventType.SENT_HEARTBEAT, nowNs), message.getString(Tags.TEST_REQ_ID));
             case RESEND_REQUEST -> startResend(event.getRangeBegin(), event.getRangeEnd());
-            case LOGOUT -> onLogout(nowNs);
+            case LOGOUT -> onLogout(message, nowNs);
             default -> {}
         }
     }
@@ -346,7 +352,7 @@ final class BrokerSession implements SessionSocket.Listener, Trader.RequestQueue
         }
     }
 
-    private void onLogout(long nowNs) {
+    private void onLogout(FixMessage logout, long nowNs) {
         if (state == State.LOGGING_OUT) {
             // Only after a complete exchange has the broker read all that a reset would waive.
             resetsAtLogon = logoutPurpose == LogoutPurpose.RESET && !inbound.hasGap();
@@ -356,6 +362,11 @@ final class BrokerSession implements SessionSocket.Listener, Trader.RequestQueue
             context.encoder.readClock(context.environment.getClock());
             writeOutput(nowNs);
             disconnect(DisconnectReason.LOGOUT_BY_VENUE, nowNs);
+            if (plan.resetsAtEndOfDay() && NEW_LOGON_TEXT.equals(logout.getString(Tags.TEXT))) {
+                resetsAtLogon = true;
+                isResetScheduled = true;
+                outbound.abandonUnsettledRequests();
+            }
         }
     }
 

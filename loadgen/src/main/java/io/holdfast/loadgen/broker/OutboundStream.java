@@ -86,6 +86,16 @@ final class OutboundStream {
         }
     }
 
+    /** Stops waiting for the requests that crossed the venue's Logout, which it cannot ask for after a reset. */
+    void abandonUnsettledRequests() {
+        for (int index = history.getEventCount() - 1; index > 0 && unsettledCount > 0; index--) {
+            Event event = history.getEvent(index, context.scannedEvent);
+            if (event.getType().isRequest() && event.getOutcome() == Outcome.UNANSWERED) {
+                skipMessage(event);
+            }
+        }
+    }
+
     /** Starts to resend {@code beginSeqNum} through {@code endSeqNum}, where 0 means all that was sent. */
     void startResend(int beginSeqNum, int endSeqNum, boolean gapFillsRequests) {
         Event event = context.scannedEvent;

@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 record SessionPlan(
         BrokerEntry entry,
         FixVersion version,
+        boolean resetsAtEndOfDay,
         SessionProfile profile,
         Role role,
         double flowShare,
@@ -69,8 +70,14 @@ record SessionPlan(
                     role != Role.NORMAL);
             boolean sendsNextExpected = random.nextDouble() < options.sessions().nextExpectedRatio();
             FixVersion version = definition == null ? FixVersion.FIX_4_4 : definition.fixVersion();
-            plans.add(
-                    new SessionPlan(entry, version, profile, role, isDropCopy ? 0 : shares[rank++], sendsNextExpected));
+            plans.add(new SessionPlan(
+                    entry,
+                    version,
+                    definition != null && definition.resetAtEndOfDay(),
+                    profile,
+                    role,
+                    isDropCopy ? 0 : shares[rank++],
+                    sendsNextExpected));
         }
         return plans;
     }
