@@ -32,3 +32,19 @@ Two more ways to a wrong notice were found by reading:
 - A replica may be ahead of the reports sent, so its list lacks an order that the broker still sees as open. Each page
   now names the replica's last report, and the reply also waits until that report is queued behind it.
 - The list left out orders behind a cancel barrier, whose cancels were not reported yet. It now includes them.
+
+## Cost
+
+`bench gateway-takeover --rate 30000`, 2 million resting orders, run alternately on 32 cores that other work kept at a
+load of 30 to 60, so the figures are high and noisy. Seconds until a gateway's sessions are gap-free at the backup:
+
+| version | median / max of each run |
+| --- | --- |
+| Reply at once | 0.40 / 0.71, 0.53 / 0.68 |
+| Reply held, 4 pages in flight | 0.90 / 1.52, 0.64 / 1.73 |
+| Reply held, 16 pages in flight | 0.71 / 1.33 |
+
+Sixteen pages gain nothing clear, so it stays at four. The slowest session is probably the largest, whose 92 round
+trips are serial; a lower bound on the orders would shorten that and widen the stated limit.
+
+With this change and the fix for seed 67902, seeds 1 to 100,000 of the simulation pass.
