@@ -1,17 +1,14 @@
 package io.holdfast.loadgen.broker;
 
-import io.holdfast.config.BrokerEntry;
 import io.holdfast.fix.codec.FixMessage;
 import io.holdfast.fix.codec.MsgTypes;
 import io.holdfast.fix.codec.Tags;
 import io.holdfast.loadgen.history.DisconnectReason;
 import io.holdfast.loadgen.history.Event;
 import io.holdfast.loadgen.history.EventType;
-import io.holdfast.loadgen.history.Outcome;
 import io.holdfast.loadgen.history.SessionHistory;
 import io.holdfast.loadgen.options.SessionSettings;
 import io.holdfast.loadgen.workload.Trader;
-import java.net.InetSocketAddress;
 import java.util.concurrent.TimeUnit;
 import org.agrona.collections.IntArrayList;
 
@@ -21,9 +18,6 @@ final class BrokerSession implements SessionSocket.Listener, Trader.RequestQueue
 
     /** A little more than the 2 s that the venue may take to answer a Logon. */
     private static final long HANDSHAKE_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(3);
-
-    private static final int PRIMARY = 0;
-    private static final int BACKUP = 1;
 
     /** The Text(58) of the venue's Logout at a scheduled reset. */
     private static final String NEW_LOGON_TEXT = "The venue requires a new Logon";
@@ -50,41 +44,32 @@ final class BrokerSession implements SessionSocket.Listener, Trader.RequestQueue
     private final SessionSocket socket;
     private final OutboundStream outbound;
     private final InboundSequence inbound = new InboundSequence();
-    private final InetSocketAddress[] addresses;
-
-    /** Only a write reveals that the gateway's host has rebooted, so one must precede the phase's progress timeout. */
-    private final long maxIdleNs;
+    private final ReportHandler reports;
+    private final GatewaySelector gateways;
+    private final HeartbeatTimers heartbeats;
 
     private State state = State.DISCONNECTED;
     private long stateStartNs = Long.MIN_VALUE / 2;
     private LogoutPurpose logoutPurpose = LogoutPurpose.FAIL_BACK;
-    private int addressIndex = PRIMARY;
     private int logonCount;
     private boolean resetsAtLogon = true;
     private boolean isResetScheduled;
     private boolean isStopped;
     private boolean isDirty;
     private boolean wasSynchronized;
-    private boolean awaitsTestResponse;
-    private long lastSentNs;
-    private long lastReceivedNs;
 
     BrokerSession(SessionPlan plan, SessionHistory history, GroupContext context) {
         this.plan = plan;
         this.history = history;
         this.context = context;
         this.settings = context.options.sessions();
-        this.maxIdleNs = context.options.audit().progressTimeout().toNanos() / 2;
         int expectedOrderCount = (int) (plan.flowShare() * context.options.restingOrderCount() * 2) + 64;
         this.trader = new Trader(history, new IntArrayList(expectedOrderCount, -1), this);
         this.socket = new SessionSocket(context, this);
         this.outbound = new OutboundStream(plan, history, context);
-        BrokerEntry entry = plan.entry();
-        InetSocketAddress primary = InetSocketAddress.createUnresolved(entry.host(), entry.port());
-        InetSocketAddress backup = InetSocketAddress.createUnresolved(entry.backupHost(), entry.backupPort());
-        this.addresses = settings.useBackup() && !backup.equals(primary)
-                ? new InetSocketAddress[] {primary, backup}
-                : new InetSocketAddress[] {primary};
+        this.reports = new ReportHandler(plan.profile(), trader, outbound, context);
+        this.gateways = new GatewaySelector(plan.entry(), settings);
+        this.heartbeats = new HeartbeatTimers(context.options);
     }
 
     SessionPlan getPlan() {
@@ -159,7 +144,7 @@ final class BrokerSession implements SessionSocket.Listener, Trader.RequestQueue
     void setReadBudget(int byteCount, long nowNs) {
         if (state != State.LOGGING_ON) {
             socket.setReadBudget(byteCount);
-            lastReceivedNs = nowNs;
+            heartbeats.restartInboundTimer(nowNs);
         }
     }
 
@@ -170,7 +155,7 @@ final class BrokerSession implements SessionSocket.Listener, Trader.RequestQueue
             case DISCONNECTED -> {
                 if (!isStopped && elapsedNs >= RECONNECT_DELAY_NS) {
                     setState(State.LOGGING_ON, nowNs);
-                    socket.connect(addresses[addressIndex]);
+                    socket.connect(gateways.getAddress());
                 }
             }
             case LOGGING_ON -> {
@@ -210,9 +195,9 @@ final class BrokerSession implements SessionSocket.Listener, Trader.RequestQueue
                     reason == DisconnectReason.DELIBERATE || reason == DisconnectReason.LOGOUT_BY_BROKER);
         }
         if (reason == DisconnectReason.LOGON_FAILED || reason == DisconnectReason.SILENCE_TIMEOUT) {
-            addressIndex = (addressIndex + 1) % addresses.length;
+            gateways.selectNext();
         } else if (state == State.LOGGING_OUT && logoutPurpose == LogoutPurpose.FAIL_BACK) {
-            addressIndex = PRIMARY;
+            gateways.selectPrimary();
         }
         setState(State.DISCONNECTED, nowNs);
         publishSynchronization();
@@ -220,7 +205,8 @@ final class BrokerSession implements SessionSocket.Listener, Trader.RequestQueue
 
     @Override
     public void onConnected(long nowNs) {
-        history.appendEvent(EventType.CONNECTED, nowNs, context.appendedEvent).setCode((byte) addressIndex);
+        history.appendEvent(EventType.CONNECTED, nowNs, context.appendedEvent)
+                .setCode((byte) gateways.getAddressIndex());
         if (resetsAtLogon) {
             outbound.resetNumbers();
             inbound.resetNumbers();
@@ -242,8 +228,7 @@ final class BrokerSession implements SessionSocket.Listener, Trader.RequestQueue
             disconnect(DisconnectReason.LOGON_FAILED, nowNs);
             return;
         }
-        lastReceivedNs = nowNs;
-        awaitsTestResponse = false;
+        heartbeats.onMessageReceived(nowNs);
         Event event = context.recorder.recordMessage(message, history, nowNs);
         int seqNum = event.getSeqNum();
         inbound.addNumbers(seqNum, event.getType() == EventType.GAP_FILL ? event.getRangeEnd() : seqNum + 1);
@@ -251,7 +236,7 @@ final class BrokerSession implements SessionSocket.Listener, Trader.RequestQueue
             context.metrics.onVenueProgress();
         }
         if (event.getType().isReceivedApplicationMessage()) {
-            onApplicationMessage(event, nowNs);
+            reports.applyReport(event, nowNs);
         } else {
             onSessionMessage(event, message, nowNs);
         }
@@ -282,42 +267,15 @@ final class BrokerSession implements SessionSocket.Listener, Trader.RequestQueue
     }
 
     private void checkActiveTimers(long activeNs, long nowNs) {
-        long intervalNs = TimeUnit.SECONDS.toNanos(settings.heartbeatSeconds());
-        long silenceNs = nowNs - lastReceivedNs;
-        long testRequestNs = intervalNs + intervalNs / 2;
-        long failBackDelayNs = settings.failBackDelay().toNanos();
-        if (awaitsTestResponse && silenceNs >= testRequestNs + intervalNs) {
+        if (heartbeats.hasTimedOut(nowNs)) {
             disconnect(DisconnectReason.SILENCE_TIMEOUT, nowNs);
-        } else if (!awaitsTestResponse && silenceNs >= testRequestNs) {
-            awaitsTestResponse = true;
-            lastReceivedNs = nowNs - testRequestNs;
+        } else if (heartbeats.isTestRequestDue(nowNs)) {
+            heartbeats.onTestRequestSent(nowNs);
             sendMessage(EventType.SENT_TEST_REQUEST, nowNs);
-        } else if (addressIndex == BACKUP && failBackDelayNs > 0 && activeNs >= failBackDelayNs) {
+        } else if (gateways.isFailBackDue(activeNs)) {
             startLogout(LogoutPurpose.FAIL_BACK, nowNs);
-        } else if (nowNs - lastSentNs >= Math.min(intervalNs, maxIdleNs) && !outbound.hasOutput()) {
+        } else if (heartbeats.isHeartbeatDue(nowNs) && !outbound.hasOutput()) {
             sendMessage(EventType.SENT_HEARTBEAT, nowNs);
-        }
-    }
-
-    private void onApplicationMessage(Event report, long nowNs) {
-        Outcome outcome = report.getReportedOutcome();
-        Event request = history.getEvent(report.getLink(), context.requestEvent);
-        if (report.getLink() != 0 && outcome != Outcome.UNANSWERED && request.getOutcome() == Outcome.UNANSWERED) {
-            outbound.settleRequest(request);
-            request.setOutcome(outcome);
-            request.setAnsweredNs(nowNs);
-            context.generator.onOutcome(request);
-            if (outcome != Outcome.BUSINESS_REJECTED) {
-                context.metrics.onVenueProgress();
-                if (request.getType().isOrderRequest() && !plan.profile().delaysItself()) {
-                    context.metrics.recordLatency(nowNs - request.getTimeNs());
-                }
-            }
-        }
-        if (report.getType() == EventType.EXECUTION_REPORT
-                && report.getClOrdId() > 0
-                && !plan.profile().dropCopy()) {
-            context.generator.onExecutionReport(trader, report);
         }
     }
 
@@ -402,7 +360,7 @@ final class BrokerSession implements SessionSocket.Listener, Trader.RequestQueue
                 count++) {
             outbound.encodeBatch(context.encoder);
             socket.writeBatch(context.encoder.getBatch(), context.encoder.getBatchLength());
-            lastSentNs = nowNs;
+            heartbeats.onMessageSent(nowNs);
         }
     }
 
