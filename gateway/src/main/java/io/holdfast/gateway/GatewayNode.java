@@ -100,6 +100,7 @@ public final class GatewayNode implements Agent {
     @Override
     public int doWork(long nowNs) {
         int workCount = transport.doWork(nowNs);
+        workCount += context.inputScheduler.doWork();
         logons.doWork(nowNs);
         records.doWork(nowNs);
         // Requests leave before reports are written, because the commit is the longer path.

@@ -1,34 +1,39 @@
 package io.holdfast.gateway.broker;
 
 import io.holdfast.fix.codec.FixFramer;
-import io.holdfast.fix.codec.FixMessage;
+import io.holdfast.gateway.broker.InputQueue.ReadResult;
 import io.holdfast.gateway.buffer.ByteQueue;
 import io.holdfast.platform.Connection;
 import io.holdfast.platform.ConnectionHandler;
 import org.agrona.DirectBuffer;
 
-/** Reads one broker connection and hands whole messages to its listener. Input stays unconsumed under back pressure. */
+/**
+ * Reads one broker connection and hands whole messages to its listener. It reads ahead of parsing, because a response
+ * deadline cannot start while its request is in the kernel's buffer. Input stays unconsumed under back pressure.
+ */
 public final class BrokerSocket implements ConnectionHandler {
-    private static final int MIN_READ_LENGTH = 1024;
+    /** A turn ends with the message that reaches this byte count. */
+    static final int TURN_LENGTH = 4 * 1024;
 
-    /** Bounds one connection's share of an event loop iteration. */
-    private static final int MAX_READ_LENGTH = 32 * 1024;
-
+    static final int MAX_READ_AHEAD_LENGTH = 256 * 1024;
     private static final int SEND_BUFFER_SIZE = 256 * 1024;
 
     private final Connection connection;
-    private final FixMessage message;
-    private final ByteQueue input = new ByteQueue(MIN_READ_LENGTH);
+    private final InputScheduler scheduler;
+    private final InputQueue input = new InputQueue();
+    private final ByteQueue inputBytes = input.getBytes();
     private SocketListener listener;
-    private int readLength = MIN_READ_LENGTH;
+    private long arrivalNs;
+    private boolean scheduled;
     private boolean suspended;
+    private boolean readEnabled = true;
     private boolean closed;
 
-    /** Creates the socket. {@code message} is scratch space that all sockets of an event loop share. */
-    public BrokerSocket(Connection connection, FixMessage message, SocketListener listener) {
+    public BrokerSocket(Connection connection, InputScheduler scheduler, SocketListener listener) {
         this.connection = connection;
-        this.message = message;
+        this.scheduler = scheduler;
         this.listener = listener;
+        arrivalNs = scheduler.getNowNs();
         connection.setSendBufferSize(SEND_BUFFER_SIZE);
     }
 
@@ -44,22 +49,30 @@ public final class BrokerSocket implements ConnectionHandler {
         return suspended;
     }
 
+    /** Returns when the current message was read, or the end of the last suspension if that is later. */
+    public long getArrivalNs() {
+        return arrivalNs;
+    }
+
     @Override
     public void onReadable() {
-        if (closed || suspended) {
+        if (closed || !readEnabled) {
             return;
         }
-        int offset = input.reserve(readLength);
-        int byteCount = connection.read(input.getBuffer(), offset, readLength);
-        if (byteCount < 0) {
-            listener.onClosedByBroker();
-            return;
+        ReadResult result = input.readFrom(connection, scheduler.getNowNs());
+        if (!scheduled) {
+            // With a turn scheduled, the end of the stream waits for the messages before it, and is reported again.
+            if (result == ReadResult.END_OF_STREAM) {
+                listener.onClosedByBroker();
+                return;
+            }
+            processInput();
         }
-        if (byteCount == readLength) {
-            readLength = Math.min(readLength * 4, MAX_READ_LENGTH);
+        while (result == ReadResult.FILLED && canReadAhead()) {
+            result = input.readFrom(connection, scheduler.getNowNs());
+            scheduleTurn();
         }
-        input.commit(byteCount);
-        processInput();
+        updateReadInterest();
     }
 
     @Override
@@ -67,22 +80,22 @@ public final class BrokerSocket implements ConnectionHandler {
         listener.onWritable();
     }
 
-    /** Hands buffered messages to the listener for as long as it accepts them. */
+    /** Hands buffered messages to the listener for as long as it accepts them: one turn now, and the rest later. */
     public void processInput() {
-        boolean progressed = true;
-        while (progressed && !closed && !input.isEmpty()) {
-            if (!listener.canAcceptMessage()) {
-                setSuspended(true);
-                return;
-            }
-            progressed = processFrame();
+        if (suspended) {
+            // Back pressure is no delay of the cluster, so it must not make a request late.
+            arrivalNs = scheduler.getNowNs();
         }
-        setSuspended(false);
+        suspended = processTurn() && !closed;
+        updateReadInterest();
+        if (suspended) {
+            listener.onInputSuspended();
+        }
     }
 
-    /** Returns the byte count accepted, or -1 if the connection has failed or is closed. */
-    int write(DirectBuffer buffer, int offset, int length) {
-        return closed ? -1 : connection.write(buffer, offset, length);
+    /** Frees unused buffer capacity. Must not be called from a listener. */
+    public void shrink() {
+        input.shrink();
     }
 
     public void close() {
@@ -91,28 +104,72 @@ public final class BrokerSocket implements ConnectionHandler {
         connection.close();
     }
 
+    void runScheduledTurn() {
+        scheduled = false;
+        processInput();
+    }
+
+    /** Returns the byte count accepted, or -1 if the connection has failed or is closed. */
+    int write(DirectBuffer buffer, int offset, int length) {
+        return closed ? -1 : connection.write(buffer, offset, length);
+    }
+
+    /** Returns true if the listener has refused input. */
+    private boolean processTurn() {
+        long endPosition = inputBytes.getHead() + TURN_LENGTH;
+        while (!closed && !inputBytes.isEmpty()) {
+            if (!listener.canAcceptMessage()) {
+                return true;
+            }
+            if (inputBytes.getHead() >= endPosition) {
+                scheduleTurn();
+                break;
+            }
+            if (!processFrame()) {
+                break;
+            }
+        }
+        return false;
+    }
+
     private boolean processFrame() {
-        int offset = input.getHeadOffset();
-        int result = FixFramer.findFrame(input.getBuffer(), offset, offset + input.getSize());
+        int offset = inputBytes.getHeadOffset();
+        int result = FixFramer.findFrame(inputBytes.getBuffer(), offset, offset + inputBytes.getSize());
         if (result == 0) {
             return false;
         }
-        input.consume(result == FixFramer.OVERSIZED ? 1 : Math.abs(result));
-        if (result > 0 && message.parse(input.getBuffer(), offset, result)) {
-            listener.onMessage(message, offset, result);
+        long readNs = input.consumeBytes(result == FixFramer.OVERSIZED ? 1 : Math.abs(result));
+        if (readNs - arrivalNs > 0) {
+            arrivalNs = readNs;
+        }
+        if (result > 0 && scheduler.message.parse(inputBytes.getBuffer(), offset, result)) {
+            listener.onMessage(scheduler.message, offset, result);
         } else {
             listener.onGarbledInput(result == FixFramer.OVERSIZED);
         }
         return true;
     }
 
-    private void setSuspended(boolean value) {
-        if (suspended != value && !closed) {
-            suspended = value;
-            connection.setReadEnabled(!value);
+    /** A connection gets the larger buffer only after its first message, so not before its Logon is accepted. */
+    private boolean canReadAhead() {
+        return !closed && canRead() && inputBytes.getHead() > 0 && listener.canAcceptMessage();
+    }
+
+    private boolean canRead() {
+        return !suspended && inputBytes.getSize() < MAX_READ_AHEAD_LENGTH;
+    }
+
+    private void scheduleTurn() {
+        if (!scheduled) {
+            scheduled = true;
+            scheduler.scheduleTurn(this);
         }
-        if (suspended) {
-            listener.onInputSuspended();
+    }
+
+    private void updateReadInterest() {
+        if (readEnabled != canRead() && !closed) {
+            readEnabled = !readEnabled;
+            connection.setReadEnabled(readEnabled);
         }
     }
 }

@@ -46,6 +46,11 @@ public final class OutputQueue {
         return messages.isEmpty() && resentMessages.isEmpty();
     }
 
+    /** Tells whether the socket has refused bytes, so that output waits for the broker to read. */
+    public boolean isBlocked() {
+        return blocked;
+    }
+
     public boolean hasFailed() {
         return failed;
     }

@@ -33,6 +33,7 @@ public final class RecordStream {
     private long committedPosition;
     private long timedPosition;
     private long timedSinceNs;
+    private long urgentPosition;
     private long lastJournalWriteNs;
     private long nextMark;
     private long nextMarkNs;
@@ -93,6 +94,11 @@ public final class RecordStream {
         return unreleased.getTail();
     }
 
+    /** Journals the entries so far without first waiting for their commit, which the caller knows to be late. */
+    public void skipCommitWait() {
+        urgentPosition = unreleased.getTail();
+    }
+
     /** Offers the entries not yet transmitted to {@code consumer}. Returns true if none is left. */
     public boolean transmitEntries(EntryConsumer consumer) {
         while (transmitPosition < unreleased.getTail()) {
@@ -144,7 +150,7 @@ public final class RecordStream {
 
     private boolean isJournalWriteDue(long nowNs) {
         return !unreleased.isEmpty()
-                && nowNs - timedSinceNs >= COMMIT_TIMEOUT_NS
+                && (urgentPosition > unreleased.getHead() || nowNs - timedSinceNs >= COMMIT_TIMEOUT_NS)
                 && (nowNs - lastJournalWriteNs >= GROUP_COMMIT_INTERVAL_NS
                         || unreleased.getSize() >= Journal.MAX_APPEND_LENGTH);
     }

@@ -58,7 +58,6 @@ public final class LogonService {
     private final SequencedSet<PendingLogon> authenticated = new LinkedHashSet<>();
     private final Int2ObjectHashMap<PendingLogon> claims = new Int2ObjectHashMap<>();
     private final ArrayDeque<PendingLogon> transmitQueue = new ArrayDeque<>();
-    private final FixMessage socketMessage = new FixMessage();
     private final FixMessage logonMessage = new FixMessage();
     private final UnsafeBuffer request = new UnsafeBuffer(new byte[64]);
     private final MessageHeaderEncoder headerEncoder = new MessageHeaderEncoder();
@@ -100,7 +99,7 @@ public final class LogonService {
         if (unauthenticated.size() >= settings.maxPendingLogons()) {
             refuseLogon(unauthenticated.getFirst(), DisconnectReason.TOO_MANY_PENDING_LOGONS);
         }
-        PendingLogon pending = new PendingLogon(this, connection, socketMessage);
+        PendingLogon pending = new PendingLogon(this, connection, context.inputScheduler);
         pending.deadlineNs = context.getNowNs() + settings.logonTimeout().toNanos();
         unauthenticated.add(pending);
         return pending.socket;

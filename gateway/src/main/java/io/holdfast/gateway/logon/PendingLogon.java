@@ -5,6 +5,7 @@ import io.holdfast.fix.codec.MsgTypes;
 import io.holdfast.fix.session.DisconnectReason;
 import io.holdfast.fix.session.LogonRequest;
 import io.holdfast.gateway.broker.BrokerSocket;
+import io.holdfast.gateway.broker.InputScheduler;
 import io.holdfast.gateway.broker.SocketListener;
 import io.holdfast.gateway.session.SessionEntry;
 import io.holdfast.platform.Connection;
@@ -38,9 +39,9 @@ final class PendingLogon implements SocketListener {
     /** An authenticated Logon. */
     record Claim(SessionEntry entry, LogonRequest request) {}
 
-    PendingLogon(LogonService service, Connection connection, FixMessage scratchMessage) {
+    PendingLogon(LogonService service, Connection connection, InputScheduler inputScheduler) {
         this.service = service;
-        socket = new BrokerSocket(connection, scratchMessage, this);
+        socket = new BrokerSocket(connection, inputScheduler, this);
     }
 
     PendingLogon(LogonService service, BrokerSocket socket) {

@@ -38,9 +38,9 @@ public final class RequestQueue {
     }
 
     /** Adds the request that was encoded at the reserved offset. */
-    public void addRequest(int length, long seqNum, long nowNs) {
+    public void addRequest(int length, long seqNum, long arrivalNs) {
         int offset = entries.getOffset(entries.getTail());
-        getBuffer().putLong(offset + ARRIVAL_OFFSET, nowNs);
+        getBuffer().putLong(offset + ARRIVAL_OFFSET, arrivalNs);
         getBuffer().putLong(offset + REQUEST_NUMBER_OFFSET, 0);
         getBuffer().putLong(offset + SEQ_NUM_OFFSET, seqNum);
         getBuffer().putInt(offset + LENGTH_OFFSET, length);

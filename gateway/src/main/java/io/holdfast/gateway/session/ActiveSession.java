@@ -150,7 +150,7 @@ public final class ActiveSession implements SocketListener, SessionHost {
         if (output.isBacklogged()) {
             flushOutput();
             if (output.isBacklogged()) {
-                output.pauseReports();
+                output.pauseReportsForBacklog();
             }
         }
     }
@@ -222,6 +222,7 @@ public final class ActiveSession implements SocketListener, SessionHost {
             nextWatermarkNs = nowNs + WATERMARK_INTERVAL_NS;
             output.recordProgress(nowNs);
             flow.shrink();
+            socket.shrink();
         }
     }
 
@@ -291,7 +292,7 @@ public final class ActiveSession implements SocketListener, SessionHost {
         if (refusal == Reason.THROTTLED && (type == RequestType.STATUS || type == RequestType.MASS_STATUS)) {
             // The cluster could refuse it only with 39=8, which is false for a live order.
             sendBusinessReject(context.lateResponder.encodeThrottledReject(message, context.getEpochNs()));
-        } else if (flow.addRequest(message, identity.getVersion(), refusal)) {
+        } else if (flow.addRequest(message, identity.getVersion(), refusal, socket.getArrivalNs())) {
             scheduler.scheduleTransmit(this);
         } else {
             protocol.rejectMessage(message, context.translator.getRejectReason(), context.translator.getRefTag());

@@ -12,7 +12,7 @@ import org.agrona.DirectBuffer;
 
 /** One session's requests from arrival to first response: queued, transmitted, then answered by a report or late. */
 final class OrderFlow {
-    /** Leaves 700 ms of the promised 2 s for the timer scan, the commit timeout and the journal's fsync. */
+    /** Leaves 700 ms of the promised 2 s for the timer scan, the journal's fsync and slow iterations. */
     private static final long RESPONSE_DEADLINE_NS = 1_300_000_000L;
 
     private static final int MAX_QUEUED_BYTES = 2 * 1024 * 1024;
@@ -60,7 +60,7 @@ final class OrderFlow {
     }
 
     /** Queues a request. Returns false if the translator cannot represent it. */
-    boolean addRequest(FixMessage message, FixVersion version, Reason refusal) {
+    boolean addRequest(FixMessage message, FixVersion version, Reason refusal, long arrivalNs) {
         int offset = queue.reserveRequest();
         int length = context.translator.translate(
                 message, version, entry.getSessionId(), grant.sessionEpoch(), refusal, queue.getBuffer(), offset);
@@ -68,7 +68,7 @@ final class OrderFlow {
             return false;
         }
         int sizeBefore = queue.getSizeBytes();
-        queue.addRequest(length, message.getLong(Tags.MSG_SEQ_NUM), context.getNowNs());
+        queue.addRequest(length, message.getLong(Tags.MSG_SEQ_NUM), arrivalNs);
         accountQueuedBytes(sizeBefore);
         context.metrics.requests.increment();
         return true;
@@ -123,6 +123,7 @@ final class OrderFlow {
             removeHead();
             if (length > 0) {
                 outbound.sendLocalMessage(context.lateResponder.getResponse(), length);
+                context.records.skipCommitWait();
             }
         }
     }

@@ -5,6 +5,7 @@ import io.holdfast.fix.codec.FixWriter;
 import io.holdfast.fix.session.SessionRules;
 import io.holdfast.fix.venue.ReportEncoder;
 import io.holdfast.fix.venue.RequestTranslator;
+import io.holdfast.gateway.broker.InputScheduler;
 import io.holdfast.gateway.cluster.ClusterClient;
 import io.holdfast.gateway.cluster.FetchScheduler;
 import io.holdfast.gateway.journal.RecordStream;
@@ -28,6 +29,7 @@ public final class SessionContext {
     public final FetchScheduler resendFetches;
     public final FetchScheduler openOrderFetches;
     public final RecordWriter recordWriter;
+    public final InputScheduler inputScheduler = new InputScheduler(this::getNowNs);
 
     final RecordStream records;
     final long slowReaderTimeoutNs;

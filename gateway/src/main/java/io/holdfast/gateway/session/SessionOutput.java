@@ -17,6 +17,7 @@ final class SessionOutput {
     private final Resender resender;
     private final ReportSubscription subscription;
     private long lastResumeNs;
+    private boolean pausedForRelease;
     private boolean logonReplyHeld = true;
 
     SessionOutput(
@@ -79,18 +80,27 @@ final class SessionOutput {
         return !subscription.isOpen();
     }
 
+    /** Ignores a pause behind the gateway's own held messages, which does not excuse a late response. */
     boolean wasPausedSince(long timeNs) {
-        return isPaused() || lastResumeNs - timeNs > 0;
+        return (isPaused() && !pausedForRelease) || lastResumeNs - timeNs > 0;
     }
 
     void pauseReports() {
         subscription.close();
+        pausedForRelease = false;
+    }
+
+    void pauseReportsForBacklog() {
+        pauseReports();
+        pausedForRelease = queue.getHoldCount() > 0 && !queue.isBlocked();
     }
 
     void resumeReportsIfCaughtUp() {
         if (isPaused() && queue.getBacklogBytes() < RESUME_BACKLOG_BYTES) {
             subscription.openAt(getNextReportIndex());
-            lastResumeNs = context.getNowNs();
+            if (!pausedForRelease) {
+                lastResumeNs = context.getNowNs();
+            }
         }
     }
 
@@ -109,6 +119,7 @@ final class SessionOutput {
         if (queue.hasFailed()) {
             return false;
         }
+        pausedForRelease &= !queue.isBlocked();
         if (queue.getBacklogBytes() == 0) {
             delivery.onWritten(outbound.getReportIndex());
         }

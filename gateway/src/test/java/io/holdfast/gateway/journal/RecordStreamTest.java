@@ -51,6 +51,19 @@ class RecordStreamTest {
         assertThat(getJournalSize()).isLessThanOrEqualTo(JournalFile.FIRST_CHUNK_OFFSET);
     }
 
+    @Test
+    void journalsBeforeTheCommitTimeoutOnlyTheEntriesThatSkipTheWait() {
+        startNode(1, false);
+        appendEntries(0, 10);
+        stream.skipCommitWait();
+        simulator.runFor(50 * MILLISECOND_NS);
+        assertThat(stream.isReleased()).isTrue();
+
+        appendEntries(10, 20);
+        simulator.runFor(50 * MILLISECOND_NS);
+        assertThat(stream.isReleased()).isFalse();
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8})
     void recoversEveryReleasedEntryAfterPowerLoss(int seed) {

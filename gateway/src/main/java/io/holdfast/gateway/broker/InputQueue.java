@@ -1,0 +1,63 @@
+package io.holdfast.gateway.broker;
+
+import io.holdfast.gateway.buffer.ByteQueue;
+import io.holdfast.platform.Connection;
+
+/** The bytes that were read from one connection and are not parsed yet, with the time of each read. */
+final class InputQueue {
+    private static final int MIN_READ_LENGTH = 1024;
+    private static final int MAX_READ_LENGTH = 32 * 1024;
+    private static final int READ_RECORD_LENGTH = 2 * Long.BYTES;
+
+    private final ByteQueue bytes = new ByteQueue(MIN_READ_LENGTH);
+
+    /** The end position and the time of each read. */
+    private final ByteQueue reads = new ByteQueue(READ_RECORD_LENGTH * 2);
+
+    private int readLength = MIN_READ_LENGTH;
+
+    enum ReadResult {
+        DRAINED,
+        /** The read filled its buffer, so the socket probably holds more. */
+        FILLED,
+        END_OF_STREAM
+    }
+
+    ByteQueue getBytes() {
+        return bytes;
+    }
+
+    ReadResult readFrom(Connection connection, long nowNs) {
+        int offset = bytes.reserve(readLength);
+        int byteCount = connection.read(bytes.getBuffer(), offset, readLength);
+        if (byteCount < 0) {
+            return ReadResult.END_OF_STREAM;
+        }
+        if (byteCount > 0) {
+            bytes.commit(byteCount);
+            int recordOffset = reads.reserve(READ_RECORD_LENGTH);
+            reads.getBuffer().putLong(recordOffset, bytes.getTail());
+            reads.getBuffer().putLong(recordOffset + Long.BYTES, nowNs);
+            reads.commit(READ_RECORD_LENGTH);
+        }
+        if (byteCount < readLength) {
+            return ReadResult.DRAINED;
+        }
+        readLength = Math.min(readLength * 4, MAX_READ_LENGTH);
+        return ReadResult.FILLED;
+    }
+
+    /** Removes {@code length} bytes, at least one, and returns the time at which the last of them was read. */
+    long consumeBytes(int length) {
+        bytes.consume(length);
+        while (reads.getBuffer().getLong(reads.getHeadOffset()) < bytes.getHead()) {
+            reads.consume(READ_RECORD_LENGTH);
+        }
+        return reads.getBuffer().getLong(reads.getHeadOffset() + Long.BYTES);
+    }
+
+    void shrink() {
+        bytes.shrink();
+        reads.shrink();
+    }
+}

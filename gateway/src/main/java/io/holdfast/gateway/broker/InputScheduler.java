@@ -1,0 +1,42 @@
+package io.holdfast.gateway.broker;
+
+import io.holdfast.fix.codec.FixMessage;
+import java.util.ArrayDeque;
+import java.util.function.LongSupplier;
+
+/**
+ * Parses the input of the connections that have sent more than one turn's worth, round-robin and a bounded amount per
+ * event loop iteration. See journal/response-deadline.md.
+ */
+public final class InputScheduler {
+    static final int MAX_TURNS_PER_STEP = 16;
+
+    /** Scratch space for all sockets. */
+    final FixMessage message = new FixMessage();
+
+    private final LongSupplier timeSource;
+    private final ArrayDeque<BrokerSocket> sockets = new ArrayDeque<>();
+
+    /** Creates the scheduler. {@code timeSource} returns the monotonic time in nanoseconds. */
+    public InputScheduler(LongSupplier timeSource) {
+        this.timeSource = timeSource;
+    }
+
+    /** Returns the count of turns given. */
+    public int doWork() {
+        int turnCount = 0;
+        for (; turnCount < MAX_TURNS_PER_STEP && !sockets.isEmpty(); turnCount++) {
+            sockets.remove().runScheduledTurn();
+        }
+        return turnCount;
+    }
+
+    long getNowNs() {
+        return timeSource.getAsLong();
+    }
+
+    /** Queues {@code socket}, which must not be queued already. */
+    void scheduleTurn(BrokerSocket socket) {
+        sockets.add(socket);
+    }
+}
