@@ -173,9 +173,6 @@ final class BrokerGroup implements Agent {
 
     private int flushSessions(long nowNs) {
         int sessionCount = context.dirtySessions.size();
-        if (sessionCount > 0) {
-            context.encoder.readClock(context.environment.getClock());
-        }
         for (int count = 0; count < sessionCount; count++) {
             context.dirtySessions.remove().flushOutput(nowNs);
         }

@@ -317,7 +317,6 @@ final class BrokerSession implements SessionSocket.Listener, Trader.RequestQueue
             disconnect(DisconnectReason.LOGOUT_BY_BROKER, nowNs);
         } else {
             sendMessage(EventType.SENT_LOGOUT, nowNs);
-            context.encoder.readClock(context.environment.getClock());
             writeOutput(nowNs);
             disconnect(DisconnectReason.LOGOUT_BY_VENUE, nowNs);
             if (plan.resetsAtEndOfDay() && NEW_LOGON_TEXT.equals(logout.getString(Tags.TEXT))) {
@@ -358,6 +357,7 @@ final class BrokerSession implements SessionSocket.Listener, Trader.RequestQueue
         for (int count = 0;
                 count < SessionSocket.MAX_BUFFERS_PER_STEP && socket.canWrite() && outbound.hasOutput();
                 count++) {
+            context.encoder.readClock(context.environment.getClock());
             outbound.encodeBatch(context.encoder);
             socket.writeBatch(context.encoder.getBatch(), context.encoder.getBatchLength());
             heartbeats.onMessageSent(nowNs);

@@ -45,7 +45,7 @@ final class MessageEncoder {
         this.heartbeatSeconds = options.sessions().heartbeatSeconds();
     }
 
-    /** Sets the time for the batches that follow. */
+    /** Sets the time of the next batch, from which the checker counts the response timeout of its requests. */
     void readClock(Clock clock) {
         nowNs = clock.getNanoTime();
         epochOffsetNs = clock.getEpochNanos() - nowNs;
