@@ -26,6 +26,12 @@ add_node_options() {
   fi
 }
 
+# Linux stalls a threaded process for 10 to 30 ms each time that its file descriptor table doubles. Using a high
+# descriptor once grows the table of this shell, which the JVM inherits. See journal/session-isolation.md.
+reserve_file_descriptors() {
+  { ulimit -Sn hard && true 8191</dev/null; } 2>/dev/null || true
+}
+
 # Sets jvm_options for the command $1, whose arguments follow.
 select_jvm_options() {
   # The performance counters live in a mapped file, whose write-back can stall a safepoint.
@@ -39,7 +45,11 @@ select_jvm_options() {
       # The JVM option covers only the heap and code; this asks for huge pages for the off-heap state too.
       export GLIBC_TUNABLES=${GLIBC_TUNABLES:-glibc.malloc.hugetlb=1}
       ;;
-    gateway) add_node_options 128m 256m 2g ;;
+    gateway)
+      # Growing the heap stalls the allocating thread for 20 to 100 ms, so garbage alone must not make it grow.
+      add_node_options 256m 192m 2g
+      reserve_file_descriptors
+      ;;
     load | check | demo | bench | chaos)
       # Above 32 GiB, ZGC needs more memory mappings than Linux allows by default.
       jvm_options+=(-XX:+UseZGC -XX:MaxRAMPercentage=50 -XX:ErgoHeapSizeLimit=32g -XX:MaxDirectMemorySize=1024g)
