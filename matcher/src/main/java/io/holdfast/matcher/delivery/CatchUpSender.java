@@ -31,27 +31,34 @@ final class CatchUpSender {
     /** Gives each lagging subscription at most one turn. Returns the budget used, or 0 if none could advance. */
     int sendReports(GatewayLink gateway, int budgetBytes, long nowNs) {
         int usedBytes = 0;
-        int turnCount = gateway.laggingSubscriptions.size();
-        for (int turn = 0; turn < turnCount && turn * TURN_COST_BYTES + usedBytes < budgetBytes; turn++) {
-            if (!gateway.hasRoomForBulk()) {
-                break;
-            }
-            if (!gateway.catchUpLimiter.hasCredit(nowNs)) {
-                environment.requestWakeUp(gateway.catchUpLimiter.getNextCreditNs());
-                break;
-            }
-            usedBytes += runTurn(gateway.laggingSubscriptions.remove());
+        for (int remaining = gateway.laggingSubscriptions.size();
+                remaining > 0 && usedBytes < budgetBytes && canSend(gateway, nowNs);
+                remaining--) {
+            usedBytes += TURN_COST_BYTES + runTurn(gateway.laggingSubscriptions.remove());
         }
-        return usedBytes;
+        return usedBytes + startStoredReads(gateway, budgetBytes, nowNs);
     }
 
+    private boolean canSend(GatewayLink gateway, long nowNs) {
+        if (!gateway.hasRoomForBulk()) {
+            return false;
+        }
+        if (!gateway.catchUpLimiter.hasCredit(nowNs)) {
+            environment.requestWakeUp(gateway.catchUpLimiter.getNextCreditNs());
+            return false;
+        }
+        return true;
+    }
+
+    /** Returns the byte count sent. */
     private int runTurn(Subscription subscription) {
         if (!subscriptions.checkLagging(subscription)) {
             subscription.isScheduled = false;
-            return TURN_COST_BYTES;
+            return 0;
         }
-        if (!engine.isReportInMemory(subscription.sessionId, subscription.nextReportIndex)) {
-            return startStoredRead(subscription);
+        if (!isInMemory(subscription)) {
+            subscription.gateway.storedReadQueue.add(subscription);
+            return 0;
         }
         Link link = subscription.gateway.link;
         int queuedBytes = link.getQueuedBytes();
@@ -62,24 +69,48 @@ final class CatchUpSender {
         return link.getQueuedBytes() - queuedBytes;
     }
 
-    /** Returns 0 if every reader is busy. A reader's completion wakes the loop for the next attempt. */
-    private int startStoredRead(Subscription subscription) {
-        GatewayLink gateway = subscription.gateway;
-        if (gateway.storedReadCount < MAX_STORED_READS_PER_LINK
-                && engine.readStoredReports(
-                        subscription.sessionId,
-                        subscription.nextReportIndex,
-                        (_, reportIndex, buffer, offset, length) ->
-                                sendReport(subscription, reportIndex, buffer, offset, length),
-                        () -> {
-                            gateway.storedReadCount--;
-                            endTurn(subscription);
-                        })) {
-            gateway.storedReadCount++;
-            return TURN_COST_BYTES;
+    /**
+     * Stops at the first subscription that finds every reader busy, so that waiting costs nothing however many wait. A
+     * reader's completion wakes the loop for the next attempt.
+     */
+    private int startStoredReads(GatewayLink gateway, int budgetBytes, long nowNs) {
+        int usedBytes = 0;
+        while (usedBytes < budgetBytes
+                && !gateway.storedReadQueue.isEmpty()
+                && gateway.storedReadCount < MAX_STORED_READS_PER_LINK
+                && canSend(gateway, nowNs)) {
+            Subscription subscription = gateway.storedReadQueue.element();
+            if (!subscriptions.checkLagging(subscription) || isInMemory(subscription)) {
+                // It has ended or moved while it waited.
+                gateway.laggingSubscriptions.add(subscription);
+            } else if (!tryStartStoredRead(subscription)) {
+                break;
+            }
+            gateway.storedReadQueue.remove();
+            usedBytes += TURN_COST_BYTES;
         }
-        gateway.laggingSubscriptions.add(subscription);
-        return 0;
+        return usedBytes;
+    }
+
+    private boolean tryStartStoredRead(Subscription subscription) {
+        GatewayLink gateway = subscription.gateway;
+        boolean isStarted = engine.readStoredReports(
+                subscription.sessionId,
+                subscription.nextReportIndex,
+                (_, reportIndex, buffer, offset, length) ->
+                        sendReport(subscription, reportIndex, buffer, offset, length),
+                () -> {
+                    gateway.storedReadCount--;
+                    endTurn(subscription);
+                });
+        if (isStarted) {
+            gateway.storedReadCount++;
+        }
+        return isStarted;
+    }
+
+    private boolean isInMemory(Subscription subscription) {
+        return engine.isReportInMemory(subscription.sessionId, subscription.nextReportIndex);
     }
 
     private void endTurn(Subscription subscription) {

@@ -18,6 +18,9 @@ final class GatewayLink {
     /** The subscriptions behind the head of their session, served round-robin. Each is in it at most once. */
     final Queue<Subscription> laggingSubscriptions = new ArrayDeque<>();
 
+    /** The lagging subscriptions that wait for a reader of the report store, in place of a turn. */
+    final Queue<Subscription> storedReadQueue = new ArrayDeque<>();
+
     final ByteRateLimiter catchUpLimiter;
     int storedReadCount;
 
