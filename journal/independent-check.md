@@ -34,8 +34,8 @@ No run on real processes lost, duplicated or reordered an order or a report.
 | The first start | No gateway started from an unpacked release archive. | A class from a moved ahead-of-time cache has no code source location. | `ClassLocator`. No automatic test unpacks the archive. |
 | Both checkers, in a lost majority | 808 of 19 million first responses were late; the worst that was examined took 2.07 s. | After 1.5 s without a leader the whole backlog became due at once, so the oldest requests waited behind newer ones for the journal. | The limit falls gradually, from 1.3 s. The worst in later outages was 1.60 s. |
 | Reading, after the next two rows | A committed request whose report was late got no response. | The gateway assumed that the report waits for its broker to read. | It sends the pending notice unless that session's output was paused. |
-| `chaos`, seed 5 | Responses after 2.02 to 2.35 s, in the preload, before any fault. It recurred in 2 of 17 runs on an otherwise idle 8-core machine, once after the fix above. | 8,192 orders in flight against nine cold JVMs that accept about 5,000 a second. So unrelated load was not the only cause. Where the 2 s go is not proven. | Open. |
-| `holdfast check` | 107,026 responses took up to 6 s, after one gateway machine's sessions had moved to the next. | Not proven. In a repeat, that machine's gateways had short queues while its sockets to the brokers retransmitted, which points at the network. | None. It is the limit on sustained overload. |
+| `chaos`, seed 5 | Responses after 2.02 to 2.35 s, in the preload, before any fault. It recurred in 2 of 17 runs on an otherwise idle 8-core machine, once after the fix above. | 8,192 orders in flight against nine cold JVMs that accept about 5,000 a second. So unrelated load was not the only cause. The orders waited 1 s unread in the sockets. | See [late responses](response-deadline.md). |
+| `holdfast check` | 107,026 responses took up to 6 s, after one gateway machine's sessions had moved to the next. | Not proven. In a repeat, that machine's gateways had short queues while its sockets to the brokers retransmitted, which points at the network. | None then. A [missing notice](response-deadline.md), found later, fits it too. |
 | Simulation, seed 25369 | A corrupt report spread to all three matchers, which all discarded their data. | The simulation's observer did not forward `installSnapshot`, so it skipped the check that production does. | It forwards it. |
 | Simulation, seed 9563 | A takeover on an intact disk. | After a kill, the gateway registered a journal mark that was only in the page cache. A power loss then undid it. | It fsyncs the journal when it opens it. |
 | Simulation, seed 26783 | A pending notice without quantities, for an outage 1 s after the Logon. | Every other fetch of open orders went to a follower that heard nothing, and timed out. | A replica that timed out is skipped for 2 s. |
