@@ -24,7 +24,7 @@ public interface Disk {
     /** Atomically replaces {@code targetPath}. */
     void renameFile(String sourcePath, String targetPath);
 
-    /** Deletes {@code path} if it exists. */
+    /** Deletes {@code path} if it exists. A file that is still open may lose its content. */
     void deleteFile(String path);
 
     /** Makes the creations, renames and deletions in {@code directory} durable. "" is the data directory itself. */

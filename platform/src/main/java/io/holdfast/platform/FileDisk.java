@@ -36,6 +36,7 @@ public final class FileDisk implements Disk, AutoCloseable {
 
     private final Path root;
     private final FileChannel lockChannel;
+    private final FileReclaimer reclaimer = new FileReclaimer();
     private final Set<ChannelFile> openFiles = ConcurrentHashMap.newKeySet();
 
     /** Creates {@code dataDirectory} if it is missing, and locks it until {@link #close}. */
@@ -114,7 +115,7 @@ public final class FileDisk implements Disk, AutoCloseable {
     public void deleteFile(String path) {
         Path file = resolvePath(path);
         try {
-            Files.deleteIfExists(file);
+            reclaimer.deleteFile(file);
         } catch (IOException e) {
             throw describeFailure("delete", file, e);
         }
@@ -136,6 +137,7 @@ public final class FileDisk implements Disk, AutoCloseable {
     @Override
     public void close() {
         CloseHelper.quietCloseAll(List.copyOf(openFiles));
+        reclaimer.close();
         CloseHelper.quietClose(lockChannel);
     }
 

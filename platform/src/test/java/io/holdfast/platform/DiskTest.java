@@ -16,6 +16,7 @@ import java.util.SplittableRandom;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 final class DiskTest {
@@ -47,6 +48,27 @@ final class DiskTest {
             assertThat(file.read(buffer.clear().put(BLOCK_SIZE, (byte) 0), 0)).isEqualTo(BLOCK_SIZE + 10);
             assertThat(buffer.get(BLOCK_SIZE)).isEqualTo((byte) 7);
         }
+    }
+
+    @Test
+    @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void removesTheNameOfALargeFileAtOnceAndSparesItsHardLink() throws IOException {
+        int size = 8 << 20;
+        for (String path : List.of("single", "linked")) {
+            try (DiskFile file = disk.openFile(path)) {
+                file.write(ByteBuffer.allocate(size), 0);
+            }
+        }
+        Path backup = Files.createLink(directory.resolveSibling("backup"), directory.resolve("linked"));
+        try (DiskFile single = disk.openFile("single")) {
+            disk.deleteFile("linked");
+            disk.deleteFile("single");
+            assertThat(disk.listFiles("")).doesNotContain("single", "linked");
+            while (single.getSize() == size) {
+                Thread.onSpinWait();
+            }
+        }
+        assertThat(backup).hasSize(size);
     }
 
     @Test

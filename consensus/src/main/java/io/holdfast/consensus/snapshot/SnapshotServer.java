@@ -90,8 +90,9 @@ public final class SnapshotServer {
                 || request.length() < 0
                 || request.length() > limits.getChunkBytes()
                 || request.position() < 0
+                || request.position() % DiskFile.BLOCK_SIZE != 0
                 || request.position() > extents.get(request.extentIndex()).length() - request.length()) {
-            throw new MalformedMessageException("ChunkRequest lies outside the snapshot");
+            throw new MalformedMessageException("ChunkRequest is unaligned or lies outside the snapshot");
         }
         lastRequestNs = nowNs;
         if (freeTasks.isEmpty()) {
@@ -135,8 +136,10 @@ public final class SnapshotServer {
         public void run() {
             isComplete = false;
             if (disk.hasFile(path)) {
-                try (DiskFile file = disk.openFile(path)) {
-                    isComplete = length == 0 || file.read(bytes.clear().limit(length), position) == length;
+                // The read-ahead of a buffered read would delay the log's fsync by milliseconds.
+                try (DiskFile file = disk.openDirectFile(path)) {
+                    isComplete = length == 0
+                            || file.read(bytes.clear().limit(StorageLimits.alignToBlock(length)), position) >= length;
                 }
                 chunkChecksum = checksum.computeChecksum(bytes, 0, length);
             }

@@ -21,16 +21,17 @@ public final class SegmentVerifier {
     public SegmentVerifier(Disk disk, StoreConfig config) {
         this.disk = disk;
         this.segmentSize = config.segmentSize();
-        this.windowBytes = ByteBuffer.allocate(config.writeSize());
+        this.windowBytes = ByteBuffer.allocate(config.writeSize() + DiskFile.BLOCK_SIZE);
         this.window = new UnsafeBuffer(windowBytes);
     }
 
     /** Throws if a record is corrupt. */
     public void verifySegment(FileExtent extent) throws IOException {
         windowEnd = 0;
-        try (DiskFile file = disk.openFile(extent.path())) {
-            long endOffset =
-                    SegmentFormat.isCompacted(extent.path()) ? scanCompactedFile(file) : scanFile(file, extent);
+        boolean isCompacted = SegmentFormat.isCompacted(extent.path());
+        // Read-ahead would delay the log's fsync by milliseconds. Only a compacted file's index needs unaligned reads.
+        try (DiskFile file = isCompacted ? disk.openFile(extent.path()) : disk.openDirectFile(extent.path())) {
+            long endOffset = isCompacted ? scanCompactedFile(file) : scanFile(file, extent);
             if (endOffset != extent.length()) {
                 throw new IOException("corrupt record in " + extent.path() + " at offset " + endOffset);
             }
@@ -80,8 +81,8 @@ public final class SegmentVerifier {
     /** Makes the window hold a record at {@code offset}, as far as the file does, and returns where. */
     private int loadWindow(DiskFile file, long offset) {
         if (offset + RecordFormat.MAX_SIZE > windowEnd) {
-            windowStart = offset;
-            windowEnd = offset + file.read(windowBytes.clear(), offset);
+            windowStart = offset - offset % DiskFile.BLOCK_SIZE;
+            windowEnd = windowStart + file.read(windowBytes.clear(), windowStart);
         }
         return (int) (offset - windowStart);
     }

@@ -1,0 +1,76 @@
+package io.holdfast.platform;
+
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.locks.LockSupport;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Deletes a file's name at once and frees its blocks gradually. A file system that discards freed blocks would otherwise
+ * hold every fsync on the device for 60 ms per GiB. See journal/background-io.md.
+ */
+final class FileReclaimer implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(FileReclaimer.class);
+    private static final long STEP_BYTES = 2 << 20;
+    private static final long STEP_PAUSE_NS = 8_000_000;
+
+    /** Each waiting file holds a descriptor. Further ones are freed at once. */
+    private static final int MAX_WAITING_FILES = 256;
+
+    private final Semaphore permits = new Semaphore(MAX_WAITING_FILES);
+    private final ExecutorService executor = Executors.newSingleThreadExecutor(
+            Thread.ofPlatform().name("file-reclaimer").daemon().factory());
+    private volatile boolean isClosed;
+
+    /** Deletes {@code file} if it exists. A reader that still has it open sees it shrink. */
+    void deleteFile(Path file) throws IOException {
+        if (!isLargeAndUnshared(file) || !permits.tryAcquire()) {
+            Files.deleteIfExists(file);
+            return;
+        }
+        FileChannel channel = FileChannel.open(file, WRITE);
+        try {
+            Files.delete(file);
+        } catch (IOException e) {
+            channel.close();
+            throw e;
+        }
+        executor.execute(() -> shrinkFile(file, channel));
+    }
+
+    /** Frees the remaining files at once. */
+    @Override
+    public void close() {
+        isClosed = true;
+        executor.shutdown();
+    }
+
+    /** Another hard link, such as a backup's, must keep the content. */
+    private static boolean isLargeAndUnshared(Path file) throws IOException {
+        return Files.exists(file)
+                && Files.size(file) > STEP_BYTES
+                && Files.getAttribute(file, "unix:nlink").equals(1);
+    }
+
+    /** Each sync commits the freed blocks, which would otherwise gather until the file system's next commit. */
+    private void shrinkFile(Path file, FileChannel channel) {
+        try (channel) {
+            for (long size = channel.size() - STEP_BYTES; size > 0 && !isClosed; size -= STEP_BYTES) {
+                channel.truncate(size).force(false);
+                LockSupport.parkNanos(STEP_PAUSE_NS);
+            }
+        } catch (IOException e) {
+            LOG.debug("cannot shrink the deleted file {}, so it is freed at once", file, e);
+        } finally {
+            permits.release();
+        }
+    }
+}
