@@ -84,13 +84,6 @@
       </dependency>
       <dependency>
         <groupId>io.holdfast</groupId>
-        <artifactId>holdfast-platform</artifactId>
-        <version>${project.version}</version>
-        <type>test-jar</type>
-        <scope>test</scope>
-      </dependency>
-      <dependency>
-        <groupId>io.holdfast</groupId>
         <artifactId>holdfast-protocol</artifactId>
         <version>${project.version}</version>
       </dependency>

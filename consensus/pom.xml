@@ -14,11 +14,6 @@
       <groupId>io.holdfast</groupId>
       <artifactId>holdfast-platform</artifactId>
     </dependency>
-    <dependency>
-      <groupId>io.holdfast</groupId>
-      <artifactId>holdfast-platform</artifactId>
-      <type>test-jar</type>
-    </dependency>
   </dependencies>
 
   <build>

@@ -18,10 +18,5 @@
       <groupId>io.holdfast</groupId>
       <artifactId>holdfast-protocol</artifactId>
     </dependency>
-    <dependency>
-      <groupId>io.holdfast</groupId>
-      <artifactId>holdfast-platform</artifactId>
-      <type>test-jar</type>
-    </dependency>
   </dependencies>
 </project>

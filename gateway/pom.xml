@@ -22,10 +22,5 @@
       <groupId>org.hdrhistogram</groupId>
       <artifactId>HdrHistogram</artifactId>
     </dependency>
-    <dependency>
-      <groupId>io.holdfast</groupId>
-      <artifactId>holdfast-platform</artifactId>
-      <type>test-jar</type>
-    </dependency>
   </dependencies>
 </project>

@@ -30,10 +30,5 @@
       <groupId>io.holdfast</groupId>
       <artifactId>holdfast-platform</artifactId>
     </dependency>
-    <dependency>
-      <groupId>io.holdfast</groupId>
-      <artifactId>holdfast-platform</artifactId>
-      <type>test-jar</type>
-    </dependency>
   </dependencies>
 </project>

@@ -22,10 +22,5 @@
       <groupId>io.holdfast</groupId>
       <artifactId>holdfast-engine</artifactId>
     </dependency>
-    <dependency>
-      <groupId>io.holdfast</groupId>
-      <artifactId>holdfast-platform</artifactId>
-      <type>test-jar</type>
-    </dependency>
   </dependencies>
 </project>

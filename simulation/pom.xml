@@ -23,11 +23,6 @@
       <artifactId>holdfast-loadgen</artifactId>
     </dependency>
     <dependency>
-      <groupId>io.holdfast</groupId>
-      <artifactId>holdfast-platform</artifactId>
-      <type>test-jar</type>
-    </dependency>
-    <dependency>
       <groupId>ch.qos.logback</groupId>
       <artifactId>logback-classic</artifactId>
       <scope>test</scope>

@@ -42,6 +42,8 @@
       <choice name="offersVote">2</choice>
       <!-- Its disk and its state machine are current enough for it to lead without delay. -->
       <choice name="isFitToLead">3</choice>
+      <choice name="isSnapshotDue">4</choice>
+      <choice name="isWritingSnapshot">5</choice>
     </set>
   </types>
 

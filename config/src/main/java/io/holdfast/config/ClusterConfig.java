@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  * @param clusterId tells this cluster's links and data directories from those of any other
  * @param secret authenticates every link
  * @param metricsBindHost where the HTTP endpoints listen
- * @param spinTime how long an event loop polls without blocking after its last work
+ * @param matcherSpinTime how long a matcher's event loop polls without blocking after its last work
+ * @param gatewaySpinTime the same for a gateway
  * @param fixTls TLS on the FIX ports, or null for plain TCP
  * @param linkTls TLS between nodes, or null for plain TCP
  */
@@ -26,7 +27,8 @@ public record ClusterConfig(
         List<MatcherConfig> matchers,
         List<GatewayConfig> gateways,
         String metricsBindHost,
-        Duration spinTime,
+        Duration matcherSpinTime,
+        Duration gatewaySpinTime,
         @Nullable TlsSettings fixTls,
         @Nullable TlsSettings linkTls,
         MatcherSettings matcherSettings,
@@ -59,6 +61,7 @@ public record ClusterConfig(
                 gateways,
                 LOOPBACK_HOST,
                 Duration.ZERO,
+                Duration.ZERO,
                 null,
                 null,
                 matcherSettings,
@@ -75,7 +78,8 @@ public record ClusterConfig(
                 matchers,
                 gateways,
                 metricsBindHost,
-                spinTime,
+                matcherSpinTime,
+                gatewaySpinTime,
                 fixTls,
                 linkTls,
                 matcherSettings,

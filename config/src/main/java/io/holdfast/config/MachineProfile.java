@@ -1,5 +1,6 @@
 package io.holdfast.config;
 
+import io.holdfast.platform.NodeId;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -33,9 +34,14 @@ public record MachineProfile(int coreCount, int nodesPerHost) {
         return coreCount >= nodesPerHost + SPARE_CORE_COUNT;
     }
 
-    /** A loop that spins on a shared core takes it from the node that it waits for, or from a worker. */
-    public Duration getSpinTime() {
-        return coreCount >= SPINNING_CORES_PER_NODE * nodesPerHost ? DEDICATED_SPIN_TIME : Duration.ZERO;
+    /**
+     * A loop that spins on a shared core takes it from the node that it waits for, or from a worker. Matchers are few
+     * and each order passes them three times, so they get spare cores first.
+     */
+    public Duration getSpinTime(NodeId.Kind kind) {
+        int requiredCount =
+                kind == NodeId.Kind.MATCHER ? nodesPerHost * 3 / 2 + 2 : SPINNING_CORES_PER_NODE * nodesPerHost;
+        return coreCount >= requiredCount ? DEDICATED_SPIN_TIME : Duration.ZERO;
     }
 
     /** On shared cores a healthy leader is silent for as long as the scheduler runs the other nodes. */

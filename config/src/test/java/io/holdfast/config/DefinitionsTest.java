@@ -2,6 +2,7 @@ package io.holdfast.config;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.holdfast.platform.NodeId;
 import io.holdfast.protocol.sbe.DefineSessionDecoder;
 import io.holdfast.protocol.sbe.FixVersion;
 import io.holdfast.protocol.sbe.MessageHeaderDecoder;
@@ -78,11 +79,12 @@ class DefinitionsTest {
     @Test
     void spinsAndUsesShortestTimeoutOnlyWithCoresToSpare() {
         assertThat(new MachineProfile(32, 17).getMinFailureTimeout()).hasMillis(10);
-        assertThat(new MachineProfile(4, 1).getSpinTime()).isPositive();
-        assertThat(new MachineProfile(32, 17).getSpinTime()).isZero();
+        assertThat(new MachineProfile(4, 1).getSpinTime(NodeId.Kind.GATEWAY)).isPositive();
+        assertThat(new MachineProfile(32, 17).getSpinTime(NodeId.Kind.GATEWAY)).isZero();
+        assertThat(new MachineProfile(32, 17).getSpinTime(NodeId.Kind.MATCHER)).isPositive();
         assertThat(new MachineProfile(2, 5).getMinFailureTimeout()).hasMillis(100);
         assertThat(new MachineProfile(2, 17).getMinFailureTimeout()).hasMillis(250);
-        assertThat(new MachineProfile(2, 5).getSpinTime()).isZero();
+        assertThat(new MachineProfile(2, 5).getSpinTime(NodeId.Kind.MATCHER)).isZero();
     }
 
     private long readFingerprint(int offset) {

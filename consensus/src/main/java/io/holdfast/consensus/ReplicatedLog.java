@@ -41,6 +41,9 @@ public interface ReplicatedLog extends Agent, LinkHandler {
     /** Opens the recovery gate on an operator's command, which accepts the loss of entries that only absent disks hold. */
     void forceRecovery();
 
-    /** Starts a snapshot now instead of at the next size threshold. */
+    /** Makes a snapshot due now instead of at the next size threshold. */
     void requestSnapshot();
+
+    /** Starts to report durations, if this implementation measures them. */
+    default void setTimers(LogTimers timers) {}
 }

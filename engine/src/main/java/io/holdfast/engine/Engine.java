@@ -1,6 +1,7 @@
 package io.holdfast.engine;
 
 import io.holdfast.engine.memory.ChunkAllocator;
+import io.holdfast.engine.memory.HugePageAllocator;
 import io.holdfast.engine.session.SessionSummary;
 import io.holdfast.platform.Agent;
 import io.holdfast.platform.Clock;
@@ -28,8 +29,8 @@ public final class Engine implements Agent {
 
     public Engine(Environment environment, EngineConfig config, EngineListener listener) {
         ChunkAllocator allocator = config.allocatorFactory().apply(environment);
-        // Heap memory is for simulation, where the duration of a step does not matter.
-        if (allocator.isOffHeap()) {
+        // Other memory is for simulation, where the duration of a step does not matter.
+        if (allocator instanceof HugePageAllocator) {
             new EngineWarmUp(environment, config, allocator).run();
         }
         this.clock = environment.getClock();

@@ -2,6 +2,7 @@ package io.holdfast.engine;
 
 import io.holdfast.engine.memory.ChunkAllocator;
 import io.holdfast.engine.memory.HugePageAllocator;
+import io.holdfast.engine.memory.SmallPageAllocator;
 import io.holdfast.engine.snapshot.SnapshotConfig;
 import io.holdfast.engine.store.StoreConfig;
 import io.holdfast.platform.DiskFile;
@@ -31,6 +32,17 @@ public record EngineConfig(
                 new SnapshotConfig(128 * KIB, 180 * MIB, 512 * MIB),
                 600,
                 180);
+    }
+
+    /** Returns little memory, on which orders take the same branches as in production. */
+    public static EngineConfig forWarmUp() {
+        EngineConfig production = forProduction();
+        return new EngineConfig(
+                _ -> new SmallPageAllocator(),
+                new StoreConfig(MIB, 256 * KIB, MIB, SmallPageAllocator.CHUNK_SIZE),
+                new SnapshotConfig(SmallPageAllocator.CHUNK_SIZE, 180 * MIB, MIB),
+                production.operationsPerStep,
+                production.maxMessagesPerRead);
     }
 
     /** Returns heap memory and sizes so small that a short run reaches the disk and every limit. */

@@ -1,6 +1,7 @@
 package io.holdfast.matcher;
 
 import io.holdfast.config.Metrics;
+import io.holdfast.consensus.LogTimers;
 import io.holdfast.consensus.ReplicatedLog;
 import io.holdfast.engine.Engine;
 import io.holdfast.engine.EngineCounters;
@@ -10,6 +11,7 @@ import io.holdfast.protocol.sbe.NodeState;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 
 /** Copies the state of the log and the engine into the node's metrics ten times a second. */
@@ -31,6 +33,12 @@ final class MatcherMetrics {
         this.replica = replica;
         counters = engine.getCounters();
         electionCount = metrics.addCounter("elections", "Term changes seen while not recovering.");
+        log.setTimers(new LogTimers(
+                addTimer("log_write_seconds", "One write of this matcher's log, with its fsync."),
+                addTimer(
+                        "replication_seconds",
+                        "From the proposal of an entry until a majority has stored it; sampled."),
+                addTimer("leader_silence_seconds", "The gap between two messages of the leader.")));
         addGauge("leader", "1 if this matcher is the leader.", () -> replica.isLeader() ? 1 : 0);
         addGauge("term", "The current term.", log::getTerm);
         addGauge("commit_index", "The highest entry known to be committed.", log::getCommitIndex);
@@ -63,6 +71,10 @@ final class MatcherMetrics {
             counters = engine.getCounters();
             samplers.forEach(Runnable::run);
         }
+    }
+
+    private LongConsumer addTimer(String name, String help) {
+        return metrics.addHistogram(name, help)::recordDuration;
     }
 
     private void addGauge(String name, String help, LongSupplier source) {

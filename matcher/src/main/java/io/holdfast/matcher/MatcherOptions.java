@@ -38,6 +38,15 @@ public record MatcherOptions(
                 DeliveryLimits.DEFAULT);
     }
 
+    /** Small buffers, and limits that a warm-up's traffic reaches as rarely as production's does. */
+    public static MatcherOptions createForWarmUp() {
+        return new MatcherOptions(
+                EngineConfig.forWarmUp(),
+                RaftConfig.Sizes.WARM_UP,
+                LinkTransport.Options.DEFAULT,
+                DeliveryLimits.DEFAULT);
+    }
+
     /** Small heap buffers and low limits. An entry holds 8 KiB, which is more than a gateway's window. */
     public static MatcherOptions createForSimulation() {
         return new MatcherOptions(

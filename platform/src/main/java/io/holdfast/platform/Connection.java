@@ -17,6 +17,12 @@ public interface Connection {
     /** Caps the kernel's send buffer. */
     void setSendBufferSize(int byteCount);
 
+    /**
+     * Lets {@code worker} make the system calls of {@link #write} while the event loop spins. {@link #close} then drops
+     * the accepted bytes for which the socket has no room. An implementation may ignore the call.
+     */
+    default void setWriteWorker(Worker worker) {}
+
     /** Returns the peer's IP address as text. */
     String getRemoteHost();
 

@@ -171,6 +171,11 @@ public final class EventLoop implements Environment, Executor, AutoCloseable {
         return failure.get() != null;
     }
 
+    /** Tells whether the loop is busy and may use spare cores. */
+    boolean isSpinning() {
+        return spinPolicy.getSpinNs() > 0;
+    }
+
     /** Interrupts a blocking poll. The caller publishes its work first; a running loop costs it no system call. */
     void wakeUp() {
         if (isBlocked.get() && isBlocked.compareAndSet(true, false)) {

@@ -32,6 +32,7 @@ final class NioConnection implements Connection {
     private @Nullable SocketChannel channel;
     private @Nullable SelectionKey key;
     private @Nullable ConnectionHandler handler;
+    private @Nullable BackgroundWriter backgroundWriter;
     private State state = State.CONNECTING;
     private boolean isReadEnabled = true;
     private boolean isWriteBlocked;
@@ -80,10 +81,11 @@ final class NioConnection implements Connection {
             finishConnect();
             return;
         }
-        if ((readyOperations & SelectionKey.OP_WRITE) != 0 && isWriteBlocked && handler != null) {
-            isWriteBlocked = false;
-            updateInterest();
-            handler.onWritable();
+        if ((readyOperations & SelectionKey.OP_WRITE) != 0) {
+            if (backgroundWriter != null && backgroundWriter.isSocketFull()) {
+                backgroundWriter.startTask();
+            }
+            notifyWritable();
         }
         if ((readyOperations & SelectionKey.OP_READ) != 0) {
             notifyReadable();
@@ -114,6 +116,9 @@ final class NioConnection implements Connection {
         }
         if (state != State.CONNECTED || channel == null || loop.hasFailed()) {
             return -1;
+        }
+        if (backgroundWriter != null && (loop.isSpinning() || !backgroundWriter.isDrained())) {
+            return writeInBackground(backgroundWriter, buffer, offset, length);
         }
         try {
             return writeChunks(channel, buffer, offset, length);
@@ -147,6 +152,13 @@ final class NioConnection implements Connection {
     }
 
     @Override
+    public void setWriteWorker(Worker worker) {
+        if (state == State.CONNECTED && channel != null) {
+            backgroundWriter = new BackgroundWriter(channel, worker, this::onBackgroundProgress);
+        }
+    }
+
+    @Override
     public String getRemoteHost() {
         return remoteHost;
     }
@@ -157,7 +169,37 @@ final class NioConnection implements Connection {
             discardInput(channel);
         }
         state = State.CLOSED;
-        CloseHelper.quietClose(channel);
+        if (backgroundWriter == null || !backgroundWriter.isRunning()) {
+            CloseHelper.quietClose(channel);
+        }
+    }
+
+    private int writeInBackground(BackgroundWriter writer, DirectBuffer buffer, int offset, int length) {
+        if (writer.hasFailed()) {
+            return -1;
+        }
+        int byteCount = writer.appendBytes(buffer, offset, length);
+        isWriteBlocked |= byteCount < length;
+        return byteCount;
+    }
+
+    private void onBackgroundProgress() {
+        if (state == State.CLOSED) {
+            close();
+        } else if (backgroundWriter != null && backgroundWriter.isSocketFull()) {
+            updateInterest();
+        } else {
+            notifyWritable();
+        }
+    }
+
+    private void notifyWritable() {
+        boolean wasBlocked = isWriteBlocked;
+        isWriteBlocked = false;
+        updateInterest();
+        if (wasBlocked && handler != null) {
+            handler.onWritable();
+        }
     }
 
     /** Closing with unread input sends a reset, which would drop output that the kernel has accepted. */
@@ -223,7 +265,8 @@ final class NioConnection implements Connection {
 
     private void updateInterest() {
         if (state == State.CONNECTED && key != null && key.isValid()) {
-            key.interestOps((isReadEnabled ? SelectionKey.OP_READ : 0) | (isWriteBlocked ? SelectionKey.OP_WRITE : 0));
+            boolean isSocketFull = isWriteBlocked || (backgroundWriter != null && backgroundWriter.isSocketFull());
+            key.interestOps((isReadEnabled ? SelectionKey.OP_READ : 0) | (isSocketFull ? SelectionKey.OP_WRITE : 0));
         }
     }
 }

@@ -112,7 +112,12 @@ final class LoadScenarios {
     }
 
     private static void measureSteadyLoad(Bench bench, Figures figures, LoadOptions.Builder plan) {
-        addLatencyFigures(bench.measureLoad(figures, plan, Steps::waitUntilLoadEnds), figures);
+        HopTimes hopTimes = new HopTimes(bench.getCluster());
+        // The first reading loads the classes of a node's HTTP server, which must not happen in the timed phase.
+        hopTimes.measureDuring(() -> {});
+        addLatencyFigures(
+                bench.measureLoad(figures, plan, steps -> hopTimes.measureDuring(steps::waitUntilLoadEnds)), figures);
+        hopTimes.addFigures(figures);
         new ResourceUsage(bench.getCluster()).addMemoryFigures(figures, 1);
     }
 

@@ -16,6 +16,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.ToDoubleFunction;
+import java.util.stream.Collectors;
 import java.util.stream.DoubleStream;
 
 /** Reads what the nodes use of the machine, from the operating system and from their metrics. */
@@ -89,7 +90,8 @@ final class ResourceUsage {
         figures.addFigure("matcher_disk_mb", Math.rint(diskBytes / BYTES_PER_MB));
     }
 
-    private double readMetric(NodeId node, String name) {
+    /** Returns the value of each series of the node, by its name and labels. */
+    Map<String, Double> readMetrics(NodeId node) {
         int port = cluster.getNodes().getConfig().getMetricsPort(node);
         try {
             URLConnection connection = URI.create("http://" + ClusterConfig.LOOPBACK_HOST + ":" + port + "/metrics")
@@ -99,14 +101,22 @@ final class ResourceUsage {
             try (InputStream input = connection.getInputStream()) {
                 return new String(input.readAllBytes(), StandardCharsets.UTF_8)
                         .lines()
-                        .filter(line -> line.startsWith(name + " "))
-                        .mapToDouble(line -> Double.parseDouble(line.substring(name.length())))
-                        .findFirst()
-                        .orElseThrow(() -> new CommandException(node + " has no metric " + name));
+                        .filter(line -> line.startsWith("holdfast_"))
+                        .collect(Collectors.toMap(
+                                line -> line.substring(0, line.lastIndexOf(' ')),
+                                line -> Double.valueOf(line.substring(line.lastIndexOf(' ')))));
             }
         } catch (IOException e) {
             throw new CommandException("cannot read the metrics of " + node + ": " + e);
         }
+    }
+
+    private double readMetric(NodeId node, String name) {
+        Double value = readMetrics(node).get(name);
+        if (value == null) {
+            throw new CommandException(node + " has no metric " + name);
+        }
+        return value;
     }
 
     private DoubleStream readPeakRssMb(List<NodeId> nodes) {

@@ -2,7 +2,9 @@ package io.holdfast.cli.node;
 
 import io.holdfast.cli.ConfigOption;
 import io.holdfast.cli.NodeNames;
+import io.holdfast.cli.warmup.LeaderWarmUp;
 import io.holdfast.config.ClusterConfig;
+import io.holdfast.config.MachineProfile;
 import io.holdfast.consensus.raft.RaftLog;
 import io.holdfast.engine.Engine;
 import io.holdfast.fix.codec.FixMessage;
@@ -16,17 +18,44 @@ import io.holdfast.protocol.Messages;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The commands that work on one node's data directory. */
 public final class NodeCommands {
+    private static final Logger LOG = LoggerFactory.getLogger(NodeCommands.class);
+
     private NodeCommands() {}
 
     public static void formatDirectory(ClusterConfig config, NodeId node, Path dataDirectory) {
         try (FileDisk disk = new FileDisk(dataDirectory)) {
             DataDirectory.format(disk, config.clusterId(), node);
+        }
+    }
+
+    /** On shared cores the failure timeout is so long that cold code adds little, and the warm-up would slow the start. */
+    private static void startWarmUp(ClusterConfig config) {
+        if (MachineProfile.detectProfile(config.matchers(), config.gateways()).hasCorePerNode()) {
+            long startNs = System.nanoTime();
+            Executor newThread =
+                    task -> Thread.ofPlatform().name("warm-up").daemon().start(task);
+            CompletableFuture<LeaderWarmUp.Result> warmUp =
+                    CompletableFuture.supplyAsync(LeaderWarmUp::runWarmUp, newThread);
+            // The warm-up's own thread is muted.
+            var _ = warmUp.whenCompleteAsync(
+                    (result, error) -> {
+                        if (error == null) {
+                            LOG.info("the warm-up took {} ms: {}", (System.nanoTime() - startNs) / 1_000_000, result);
+                        } else {
+                            LOG.warn("the warm-up failed, so this matcher's first election will be slower", error);
+                        }
+                    },
+                    newThread);
         }
     }
 
@@ -95,6 +124,7 @@ public final class NodeCommands {
                     List.of(Environment.class, Messages.class, RaftLog.class, Engine.class, MatcherNode.class));
             return NodeRunner.runNode(config, nodeId, options.dataDirectory, environment -> {
                 MatcherNode node = new MatcherNode(config, index, environment);
+                startWarmUp(config);
                 return new NodeRunner.Node(node, node.getMetrics(), node::requestShutdown);
             });
         }

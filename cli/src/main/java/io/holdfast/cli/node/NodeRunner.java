@@ -33,7 +33,8 @@ final class NodeRunner {
 
     /** Returns the exit code. An error before the node has started is thrown instead. */
     static int runNode(ClusterConfig config, NodeId nodeId, Path dataDirectory, Function<Environment, Node> factory) {
-        long spinNs = config.spinTime().toNanos();
+        long spinNs =
+                (nodeId.kind() == NodeId.Kind.MATCHER ? config.matcherSpinTime() : config.gatewaySpinTime()).toNanos();
         EventLoop.Options options = new EventLoop.Options(spinNs, (long) (spinNs * WORKER_SPIN_SHARE));
         CompletableFuture<Integer> exitCode = new CompletableFuture<>();
         // The HTTP server loads its classes before the node exists, so that no timer of the node runs meanwhile.

@@ -6,6 +6,7 @@ import io.holdfast.config.GatewayConfig;
 import io.holdfast.config.MachineProfile;
 import io.holdfast.config.MatcherConfig;
 import io.holdfast.config.Secret;
+import io.holdfast.platform.NodeId;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
@@ -51,14 +52,14 @@ public record ClusterFile(Path path, ClusterConfig config, Path sessionsPath, Pa
         List<MatcherConfig> matchers = nodeTables.readMatchers();
         List<GatewayConfig> gateways = nodeTables.readGateways();
         MachineProfile profile = MachineProfile.detectProfile(matchers, gateways);
-        long defaultSpinTimeUs = profile.getSpinTime().toNanos() / 1000;
         ClusterConfig config = new ClusterConfig(
                 root.getName("cluster_id", MAX_CLUSTER_ID_LENGTH),
                 readSecret(root.getPath("secret_file", SECRET_FILE_NAME)),
                 matchers,
                 gateways,
                 root.getHost("metrics_bind_host", ClusterConfig.LOOPBACK_HOST),
-                Duration.of(root.getLong("spin_time_us", 0, MAX_SPIN_TIME_US, defaultSpinTimeUs), ChronoUnit.MICROS),
+                readSpinTime(root, profile.getSpinTime(NodeId.Kind.MATCHER)),
+                readSpinTime(root, profile.getSpinTime(NodeId.Kind.GATEWAY)),
                 SettingTables.readTlsSettings(document, "fix_tls"),
                 SettingTables.readTlsSettings(document, "link_tls"),
                 SettingTables.readMatcherSettings(document, profile.getMinFailureTimeout()),
@@ -93,6 +94,11 @@ public record ClusterFile(Path path, ClusterConfig config, Path sessionsPath, Pa
         Fields table = new NodeTables(document).listMatcherTables().get(matcherIndex);
         boolean bindsOldHost = table.getText("bind_host", "").equals(table.getText("host"));
         document.replaceValues(table, bindsOldHost ? Map.of("host", host, "bind_host", host) : Map.of("host", host));
+    }
+
+    private static Duration readSpinTime(Fields root, Duration defaultTime) {
+        return Duration.of(
+                root.getLong("spin_time_us", 0, MAX_SPIN_TIME_US, defaultTime.toNanos() / 1000), ChronoUnit.MICROS);
     }
 
     private static Secret readSecret(Path file) {

@@ -1,6 +1,7 @@
 package io.holdfast.consensus.raft;
 
 import io.holdfast.consensus.ReplicatedLog;
+import java.util.function.LongConsumer;
 
 /**
  * Measures the leader's silence against a timeout that follows the observed jitter. Time during which this replica's
@@ -19,6 +20,7 @@ final class FailureDetector {
     private static final int MAX_ELECTION_DOUBLINGS = 7;
 
     private final RaftConfig.Timing timing;
+    private final LongConsumer gapListener;
     private double jitterTimeoutNs;
     private double backoffTimeoutNs;
     private long lastDecayNs;
@@ -31,8 +33,9 @@ final class FailureDetector {
     private long suspectedTimeoutNs;
     private long stalledNs;
 
-    FailureDetector(RaftConfig.Timing timing, long nowNs) {
+    FailureDetector(RaftConfig.Timing timing, long nowNs, LongConsumer gapListener) {
         this.timing = timing;
+        this.gapListener = gapListener;
         lastDecayNs = nowNs;
         expectedTickNs = nowNs;
         silenceStartNs = nowNs;
@@ -118,6 +121,7 @@ final class FailureDetector {
     }
 
     private boolean recordGap(long gapNs) {
+        gapListener.accept(gapNs);
         if (gapNs > MAX_JITTER_TIMEOUTS * getTimeoutNs()) {
             return false;
         }

@@ -6,6 +6,7 @@ import io.holdfast.consensus.sbe.AppendRejectedDecoder;
 import io.holdfast.consensus.snapshot.Applier;
 import io.holdfast.consensus.storage.LogStore;
 import io.holdfast.platform.Clock;
+import io.holdfast.platform.DurationSampler;
 import java.util.Arrays;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -26,13 +27,15 @@ final class Leader {
     private final ReplicationStream[] streams;
 
     private final HandoverPolicy handoverPolicy;
+    private final DurationSampler replicationSampler;
     private long termStartIndex;
     private long majorityContactNs;
     private @Nullable ReplicationStream successor;
     private long handoverDeadlineNs;
     private boolean isHandoverSent;
 
-    Leader(Replica replica, Applier applier, Clock clock, int maxMessageBytes) {
+    Leader(Replica replica, Applier applier, Clock clock, int maxMessageBytes, DurationSampler replicationSampler) {
+        this.replicationSampler = replicationSampler;
         this.replica = replica;
         this.applier = applier;
         this.clock = clock;
@@ -60,6 +63,7 @@ final class Leader {
         termStartIndex = log.getLastIndex();
         majorityContactNs = getRunningTimeNs(nowNs);
         successor = null;
+        replicationSampler.discardSample();
         handoverPolicy.reset(nowNs);
         replica.detector.onLeaderFound(nowNs);
         replica.changeState(Replica.State.LEADING, config.selfIndex(), "a majority voted for it");
@@ -77,7 +81,9 @@ final class Leader {
         if (successor != null || !log.isNearEnd(applier.getAppliedIndex()) || !appendEntry(buffer, offset, length)) {
             return false;
         }
-        replicateEntries(clock.getNanoTime());
+        long nowNs = clock.getNanoTime();
+        replicationSampler.onStarted(log.getLastIndex(), nowNs);
+        replicateEntries(nowNs);
         return true;
     }
 
@@ -179,6 +185,7 @@ final class Leader {
         }
         if (copyCount >= config.getMajority()) {
             log.advanceCommitIndex(index);
+            replicationSampler.onCompletedThrough(index, clock.getNanoTime());
         }
     }
 

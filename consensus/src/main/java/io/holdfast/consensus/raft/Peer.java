@@ -18,6 +18,8 @@ final class Peer {
     boolean isReplacement;
     boolean offersVote;
     boolean isFitToLead;
+    boolean isSnapshotDue;
+    boolean isWritingSnapshot;
 
     private final long contactTimeoutNs;
     private boolean hasStatus;
@@ -41,6 +43,8 @@ final class Peer {
         isReplacement = status.flags().isReplacement();
         offersVote = status.flags().offersVote();
         isFitToLead = status.flags().isFitToLead();
+        isSnapshotDue = status.flags().isSnapshotDue();
+        isWritingSnapshot = status.flags().isWritingSnapshot();
         hasStatus = true;
         receivedNs = nowNs;
     }

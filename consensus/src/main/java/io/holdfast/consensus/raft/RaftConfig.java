@@ -67,7 +67,7 @@ public record RaftConfig(
 
         /** Derives the other values from {@code minTimeoutNs}, which the caller scales by the size of the machine. */
         public static Timing ofMinTimeout(long minTimeoutNs) {
-            return new Timing(minTimeoutNs / 5, minTimeoutNs, Math.max(400_000_000, 4 * minTimeoutNs));
+            return new Timing(minTimeoutNs / 4, minTimeoutNs, Math.max(400_000_000, 4 * minTimeoutNs));
         }
 
         long getStatusIntervalNs() {
@@ -108,7 +108,10 @@ public record RaftConfig(
         public static final Sizes DEFAULT =
                 new Sizes(ReplicatedLog.MAX_ENTRY_LENGTH, 64 << 20, 16 << 20, 512L << 20, 200L << 20);
 
-        /** For simulations and warm-up: every limit is reached after a few hundred entries. */
+        /** The least that still uses direct buffers, as production does. */
+        public static final Sizes WARM_UP = new Sizes(64 << 10, 1 << 20, 256 << 10, 2 << 20, 200L << 20);
+
+        /** For simulations: every limit is reached after a few hundred entries. */
         public static final Sizes SMALL = new Sizes(8 << 10, 256 << 10, 64 << 10, 256 << 10, 200L << 20);
     }
 }

@@ -1,5 +1,6 @@
 package io.holdfast.consensus.raft;
 
+import io.holdfast.consensus.LogTimers;
 import io.holdfast.consensus.ReplicatedLog;
 import io.holdfast.consensus.Role;
 import io.holdfast.consensus.StateMachine;
@@ -12,6 +13,7 @@ import io.holdfast.consensus.storage.Snapshot;
 import io.holdfast.consensus.storage.StorageLimits;
 import io.holdfast.consensus.wire.Outbox;
 import io.holdfast.platform.Clock;
+import io.holdfast.platform.DurationSampler;
 import io.holdfast.platform.Environment;
 import io.holdfast.platform.NodeId;
 import io.holdfast.platform.Worker;
@@ -36,6 +38,7 @@ public final class RaftLog implements ReplicatedLog {
     private final Replica replica;
     private final Applier applier;
     private final SnapshotManager snapshots;
+    private final SnapshotTurns snapshotTurns;
     private final SnapshotServer server;
     private final SnapshotInstaller installer;
     private final RecoveryGate gate;
@@ -44,6 +47,7 @@ public final class RaftLog implements ReplicatedLog {
     private final Election election;
     private final StatusBroadcaster broadcaster;
     private final MessageDispatcher dispatcher;
+    private LogTimers timers = LogTimers.NONE;
     private Role role = Role.RECOVERING;
     private long publishedTerm = -1;
     private int clientCount;
@@ -63,31 +67,32 @@ public final class RaftLog implements ReplicatedLog {
         StorageLimits limits = new StorageLimits(sizes.maxEntryLength(), sizes.cacheBytes(), sizes.segmentBytes());
         int memberCount = config.getMemberCount();
         log = new LogStore(environment, limits, config.isNewCluster(), memberCount > 1);
+        log.setWriteListener(durationNs -> timers.write().accept(durationNs));
         outbox = new Outbox(memberCount);
         applier = new Applier(log, stateMachine, clock);
 
         Worker worker = environment.createWorker("raft-snapshot");
-        double staggerFactor = 1 + 0.5 * config.selfIndex() / memberCount;
         snapshots = new SnapshotManager(
-                log,
-                applier,
-                stateMachine,
-                environment.getDisk(),
-                worker,
-                sizes.snapshotThresholdBytes(),
-                staggerFactor);
+                log, applier, stateMachine, environment.getDisk(), worker, sizes.snapshotThresholdBytes());
         server = new SnapshotServer(log, snapshots, outbox, environment.getDisk(), worker, limits, memberCount);
         installer = new SnapshotInstaller(
                 environment, log, snapshots, outbox, worker, limits, memberCount, sizes.snapshotBytesPerSecond());
 
         long nowNs = clock.getNanoTime();
-        detector = new FailureDetector(config.timing(), nowNs);
+        detector = new FailureDetector(
+                config.timing(), nowNs, gapNs -> timers.leaderSilence().accept(gapNs));
         replica = new Replica(config, log, outbox, detector);
         gate = new RecoveryGate(replica, nowNs);
-        leader = new Leader(replica, applier, clock, limits.getChunkBytes());
+        leader = new Leader(
+                replica,
+                applier,
+                clock,
+                limits.getChunkBytes(),
+                new DurationSampler(durationNs -> timers.replication().accept(durationNs)));
         follower = new Follower(replica, gate, installer, environment::stopNode);
         election = new Election(replica, gate, leader, applier, environment.getRandom(), nowNs);
-        broadcaster = new StatusBroadcaster(replica, gate, election, applier);
+        broadcaster = new StatusBroadcaster(replica, gate, election, applier, snapshots);
+        snapshotTurns = new SnapshotTurns(replica, snapshots);
         dispatcher = new MessageDispatcher(replica, election, leader, follower, server, installer);
         for (int member = 0; member < config.selfIndex(); member++) {
             transport.dial(NodeId.ofMatcher(member), config.matcherAddresses().get(member), this);
@@ -176,6 +181,11 @@ public final class RaftLog implements ReplicatedLog {
     }
 
     @Override
+    public void setTimers(LogTimers newTimers) {
+        timers = newTimers;
+    }
+
+    @Override
     public int doWork(long loopTimeNs) {
         // Messages are stamped with the clock, which has moved since the loop read it.
         long nowNs = clock.getNanoTime();
@@ -199,7 +209,7 @@ public final class RaftLog implements ReplicatedLog {
         gate.onProgress(Math.min(matchIndex, applier.getAppliedIndex()));
         publishRole();
         broadcaster.doWork(clientCount, nowNs);
-        snapshots.doWork(leader.getNeededIndex(nowNs), server.isServing(nowNs));
+        snapshots.doWork(leader.getNeededIndex(nowNs), server.isServing(nowNs), snapshotTurns.checkTurn(nowNs));
         installer.doWork(nowNs);
         requestWakeUp(nowNs);
         return workCount;

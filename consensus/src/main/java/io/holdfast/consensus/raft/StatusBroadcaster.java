@@ -2,6 +2,7 @@ package io.holdfast.consensus.raft;
 
 import io.holdfast.consensus.ReplicatedLog;
 import io.holdfast.consensus.snapshot.Applier;
+import io.holdfast.consensus.snapshot.SnapshotManager;
 
 /** Tells every member this replica's status: at once when a decision depends on the change, and periodically. */
 final class StatusBroadcaster {
@@ -9,12 +10,15 @@ final class StatusBroadcaster {
     private final RecoveryGate gate;
     private final Election election;
     private final Applier applier;
+    private final SnapshotManager snapshots;
     private long sentNs;
     private long sentTerm;
     private int sentSummary;
     private boolean isDue = true;
 
-    StatusBroadcaster(Replica replica, RecoveryGate gate, Election election, Applier applier) {
+    StatusBroadcaster(
+            Replica replica, RecoveryGate gate, Election election, Applier applier, SnapshotManager snapshots) {
+        this.snapshots = snapshots;
         this.replica = replica;
         this.gate = gate;
         this.election = election;
@@ -32,6 +36,8 @@ final class StatusBroadcaster {
         }
         int summary = (heardMembers << 16)
                 | ((getSupportedLeader() + 1) << 8)
+                | (snapshots.isWritingSnapshot() ? 8 : 0)
+                | (snapshots.isSnapshotDue() ? 4 : 0)
                 | (gate.isClosed() ? 2 : 0)
                 | (election.offersVote() ? 1 : 0);
         if (isDue
@@ -69,6 +75,8 @@ final class StatusBroadcaster {
                 .clear()
                 .isGated(gate.isClosed())
                 .isReplacement(gate.isReplacement())
+                .isSnapshotDue(snapshots.isSnapshotDue())
+                .isWritingSnapshot(snapshots.isWritingSnapshot())
                 .offersVote(election.offersVote())
                 .isFitToLead(election.isFitToLead(nowNs));
         replica.outbox.broadcastStatus();

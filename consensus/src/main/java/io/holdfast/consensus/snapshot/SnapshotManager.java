@@ -32,7 +32,6 @@ public final class SnapshotManager {
     private final Worker worker;
     private final StagingArea stagingArea;
     private final long minThresholdBytes;
-    private final double staggerFactor;
     private Phase phase = Phase.UNLOADED;
     private long thresholdBytes;
     private boolean isSnapshotRequested;
@@ -40,21 +39,18 @@ public final class SnapshotManager {
     private @Nullable Snapshot replacement;
     private long replacementTransferId;
 
-    /** {@code staggerFactor} scales the threshold, and differs between members so that they take turns. */
     public SnapshotManager(
             LogStore log,
             Applier applier,
             StateMachine stateMachine,
             Disk disk,
             Worker worker,
-            long minThresholdBytes,
-            double staggerFactor) {
+            long minThresholdBytes) {
         this.log = log;
         this.applier = applier;
         this.stateMachine = stateMachine;
         this.worker = worker;
         this.minThresholdBytes = minThresholdBytes;
-        this.staggerFactor = staggerFactor;
         stagingArea = new StagingArea(disk);
         updateThreshold(log.getSnapshot());
     }
@@ -81,14 +77,15 @@ public final class SnapshotManager {
      *
      * @param neededIndex the first entry that another member still needs
      * @param isServing whether another member is downloading the current snapshot
+     * @param hasTurn whether a snapshot may start
      */
-    public void doWork(long neededIndex, boolean isServing) {
+    public void doWork(long neededIndex, boolean isServing, boolean hasTurn) {
         if (phase == Phase.UNLOADED) {
             phase = Phase.REPLACING;
             loadState();
         } else if (replacement != null) {
             startReplacement(replacement);
-        } else if (phase == Phase.IDLE && isSnapshotDue()) {
+        } else if (hasTurn && isSnapshotDue() && applier.isBetweenEntries()) {
             startSnapshot();
         } else if (phase == Phase.SNAPSHOT_WRITTEN && log.getDurableIndex() >= written.index()) {
             if (log.getBytesBetween(log.getBaseIndex(), log.getLastIndex()) > MAX_RETAINED_CYCLES * thresholdBytes) {
@@ -99,11 +96,15 @@ public final class SnapshotManager {
         }
     }
 
-    private boolean isSnapshotDue() {
+    public boolean isWritingSnapshot() {
+        return phase == Phase.WRITING_SNAPSHOT;
+    }
+
+    public boolean isSnapshotDue() {
         long snapshotIndex = log.getSnapshot().index();
         // Without any snapshot, every member would replay the whole log after a restart.
         long dueBytes = snapshotIndex == 0 ? thresholdBytes / 2 : thresholdBytes;
-        return applier.isBetweenEntries()
+        return phase == Phase.IDLE
                 && applier.getAppliedIndex() > snapshotIndex
                 && (isSnapshotRequested || log.getBytesBetween(snapshotIndex, applier.getAppliedIndex()) >= dueBytes);
     }
@@ -173,6 +174,6 @@ public final class SnapshotManager {
         // The largest file stands for the cost of a snapshot, since the others are appended to and not written again.
         long imageBytes =
                 snapshot.extents().stream().mapToLong(FileExtent::length).max().orElse(0);
-        thresholdBytes = (long) (staggerFactor * (double) Math.max(minThresholdBytes, imageBytes));
+        thresholdBytes = Math.max(minThresholdBytes, imageBytes);
     }
 }

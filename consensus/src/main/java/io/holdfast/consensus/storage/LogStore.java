@@ -2,6 +2,7 @@ package io.holdfast.consensus.storage;
 
 import io.holdfast.platform.Environment;
 import io.holdfast.platform.Worker;
+import java.util.function.LongConsumer;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +31,7 @@ public final class LogStore {
     private boolean isHardStateInFlight;
     private boolean isSuspended;
     private long writeStartNs;
+    private LongConsumer writeListener = _ -> {};
     private @Nullable String corruption;
 
     /** Recovers the log from disk, which blocks. */
@@ -190,7 +192,13 @@ public final class LogStore {
         writer.submit(hardState, Math.min(commitIndex, submittedIndex));
     }
 
+    /** {@code listener} takes the duration of each write, from its submission until the event loop sees it durable. */
+    public void setWriteListener(LongConsumer listener) {
+        writeListener = listener;
+    }
+
     private void onBatchDurable() {
+        writeListener.accept(environment.getClock().getNanoTime() - writeStartNs);
         durableIndex = submittedIndex;
         isHardStateInFlight = false;
         flush();

@@ -3,6 +3,7 @@ package io.holdfast.consensus.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.holdfast.platform.simulation.SimulatedNode;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class CatchUpTest {
@@ -55,6 +56,25 @@ class CatchUpTest {
         single.waitUntil("it has another", () -> single.getLog(0).getSnapshotIndex() > firstIndex);
 
         assertThat(single.getLog(0).getSnapshotIndex() - firstIndex).isGreaterThan(firstIndex * 3 / 2);
+    }
+
+    @Test
+    void writesRequestedSnapshotsOneAfterAnother() {
+        cluster.setLoadIntervalNs(0);
+        cluster.waitForConvergence();
+        cluster.runFor(200 * MS);
+        long index = cluster.getLog(leader).getAppliedIndex();
+        cluster.getNode(0).getDisk().setExtraLatencyNs(300 * MS);
+
+        IntStream.range(0, 5).forEach(member -> cluster.getLog(member).requestSnapshot());
+        cluster.runFor(250 * MS);
+
+        assertThat(IntStream.range(0, 5))
+                .noneMatch(member -> cluster.getLog(member).getSnapshotIndex() >= index);
+        cluster.waitUntil(
+                "all have one",
+                () -> IntStream.range(0, 5)
+                        .allMatch(member -> cluster.getLog(member).getSnapshotIndex() >= index));
     }
 
     @Test

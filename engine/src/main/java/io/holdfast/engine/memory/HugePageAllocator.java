@@ -59,7 +59,7 @@ public final class HugePageAllocator implements ChunkAllocator, Worker.Task {
     public @Nullable Reservation reserveAddressRange() {
         MemorySegment segment = freeRegionSegments.poll();
         if (segment == null) {
-            segment = VirtualMemory.reserveSparse(Reservation.SEGMENT_SIZE, CHUNK_SIZE);
+            segment = VirtualMemory.reserveSparse(Reservation.getSegmentSize(Reservation.CAPACITY), CHUNK_SIZE);
         }
         return segment == null ? null : new Reservation(segment, jobs::add, freeRegionSegments);
     }

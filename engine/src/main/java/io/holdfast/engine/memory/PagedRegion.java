@@ -136,7 +136,7 @@ public final class PagedRegion {
 
     /** A view may write directly to the allocated pages that no capture still needs. It cannot address an array. */
     private void updateViews() {
-        long readLimit = reservation == null ? 0 : Reservation.CAPACITY;
+        long readLimit = reservation == null ? 0 : reservation.getCapacity();
         long scanAddress = capture == null ? Long.MAX_VALUE : capture.getScanAddress();
         for (int index = 0; index < views.size(); index++) {
             views.get(index).setLimits(readLimit, Math.min(readLimit, Math.min(allocatedPrefixSize, scanAddress)));
@@ -188,7 +188,7 @@ public final class PagedRegion {
     }
 
     private void ensureCapacity(long address, int length) {
-        long capacity = reservation != null ? Reservation.CAPACITY : MAX_ARRAY_SIZE;
+        long capacity = reservation != null ? reservation.getCapacity() : MAX_ARRAY_SIZE;
         Objects.checkFromIndexSize(address, length, capacity);
         if (reservation == null && address + length > array.length) {
             long alignedEnd = BitUtil.align(address + length, 1L << chunkShift);

@@ -15,9 +15,6 @@ public final class Reservation {
     /** Holds an order for each ClOrdID that has a handle. */
     static final long CAPACITY = 64L << 30;
 
-    /** Leaves room for the offset of {@link #getBaseAddress}. */
-    static final long SEGMENT_SIZE = CAPACITY + CHUNK_SIZE;
-
     private static final int CACHE_SET_COUNT = 1021;
     private static final int MAX_BASE_OFFSET = CACHE_SET_COUNT * BitUtil.CACHE_LINE_LENGTH;
     private static final long MAX_LOOKAHEAD_SIZE = 2L * CHUNK_SIZE;
@@ -36,6 +33,15 @@ public final class Reservation {
         touchAhead(0);
     }
 
+    /** Leaves room for the offset of {@link #getBaseAddress}. */
+    static long getSegmentSize(long capacity) {
+        return capacity + CHUNK_SIZE;
+    }
+
+    long getCapacity() {
+        return segment.byteSize() - CHUNK_SIZE;
+    }
+
     /** Segments are aligned to huge pages. Without an offset, the hot first records of all would share a cache set. */
     long getBaseAddress(int nameHash) {
         return segment.address() + (long) Math.floorMod(nameHash, CACHE_SET_COUNT) * BitUtil.CACHE_LINE_LENGTH;
@@ -43,7 +49,8 @@ public final class Reservation {
 
     /** Must precede any write above the previous {@code usedSize}. A small region stays within one huge page. */
     void touchAhead(long usedSize) {
-        long targetSize = Math.min(SEGMENT_SIZE, MAX_BASE_OFFSET + usedSize + Math.min(usedSize, MAX_LOOKAHEAD_SIZE));
+        long targetSize =
+                Math.min(segment.byteSize(), MAX_BASE_OFFSET + usedSize + Math.min(usedSize, MAX_LOOKAHEAD_SIZE));
         for (; touchedSize < targetSize; touchedSize += CHUNK_SIZE) {
             MemorySegment hugePage = segment.asSlice(touchedSize, CHUNK_SIZE);
             background.execute(() -> {

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Reserves zero-filled address space: with transparent huge pages on Linux, and from the C heap elsewhere. */
+/** Reserves zero-filled address space: on Linux with huge pages if it is aligned to them, elsewhere from the C heap. */
 @SuppressWarnings("restricted")
 final class VirtualMemory {
     private static final Logger LOG = LoggerFactory.getLogger(VirtualMemory.class);
@@ -54,6 +54,7 @@ final class VirtualMemory {
         private static final int MAP_PRIVATE_ANONYMOUS_NORESERVE = 0x4022;
         private static final int MADV_DONTNEED = 4;
         private static final int MADV_HUGEPAGE = 14;
+        private static final int MADV_NOHUGEPAGE = 15;
         private static final long MAP_FAILED = -1;
         private static final MethodHandle MMAP = findFunction(
                 "mmap", FunctionDescriptor.of(ADDRESS, ADDRESS, JAVA_LONG, JAVA_INT, JAVA_INT, JAVA_INT, JAVA_LONG));
@@ -80,7 +81,7 @@ final class VirtualMemory {
             MemorySegment segment = MemorySegment.ofAddress(BitUtil.align(mapping.address(), alignment))
                     .reinterpret(size);
             // A kernel without transparent huge pages refuses the advice, and the range then has small pages.
-            advise(segment, MADV_HUGEPAGE);
+            advise(segment, alignment > SMALL_PAGE_SIZE ? MADV_HUGEPAGE : MADV_NOHUGEPAGE);
             return segment;
         }
 

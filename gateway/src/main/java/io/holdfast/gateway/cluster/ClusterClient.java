@@ -4,6 +4,7 @@ import static io.holdfast.protocol.Messages.HEADER_LENGTH;
 
 import io.holdfast.gateway.journal.RecordStream;
 import io.holdfast.gateway.metrics.GatewayMetrics;
+import io.holdfast.platform.DurationSampler;
 import io.holdfast.platform.Environment;
 import io.holdfast.platform.link.Link;
 import io.holdfast.platform.link.LinkHandler;
@@ -39,6 +40,7 @@ public final class ClusterClient implements LinkHandler, RecordStream.EntryConsu
     private final InFlightRequests inFlight;
     private final int recordSlotCount;
     private final FailoverLog failoverLog;
+    private final DurationSampler commitSampler;
     private final MessageHeaderDecoder headerDecoder = new MessageHeaderDecoder();
     private final MatcherStatusDecoder statusDecoder = new MatcherStatusDecoder();
     private final SequenceRecordDecoder recordDecoder = new SequenceRecordDecoder();
@@ -78,6 +80,7 @@ public final class ClusterClient implements LinkHandler, RecordStream.EntryConsu
         inFlight = new InFlightRequests(options.maxInFlightCount(), options.maxBatchLength());
         recordSlotCount = options.maxInFlightCount() / 8;
         failoverLog = new FailoverLog(metrics);
+        commitSampler = new DurationSampler(metrics.commitLatency::recordDuration);
         new RegisterClientEncoder()
                 .wrapAndApplyHeader(registration, 0, new MessageHeaderEncoder())
                 .clientId(clientId)
@@ -177,6 +180,7 @@ public final class ClusterClient implements LinkHandler, RecordStream.EntryConsu
     public int doWork(long nowNs) {
         this.nowNs = nowNs;
         followLeader();
+        failoverLog.logIfSettled(inFlight.getCommittedNumber(), repointNs, nowNs);
         matchers.sendStatusIfDue(listener.getDirectoryVersion(), nowNs);
         return transmitRequests();
     }
@@ -202,8 +206,8 @@ public final class ClusterClient implements LinkHandler, RecordStream.EntryConsu
         if (sentCount > 0) {
             link.flush();
             lastBatchNs = nowNs;
+            commitSampler.onStarted(inFlight.getLastNumber(), nowNs);
         }
-        failoverLog.logIfSettled(inFlight.getCommittedNumber(), nowNs);
         return sentCount;
     }
 
@@ -258,8 +262,7 @@ public final class ClusterClient implements LinkHandler, RecordStream.EntryConsu
 
     private void switchLeader(MatcherView newLeader) {
         if (clientEpoch != 0 && newLeader.term != followedTerm) {
-            boolean wasIdle = inFlight.getLastNumber() == inFlight.getCommittedNumber();
-            failoverLog.onRepoint(newLeader, inFlight, wasIdle ? leaderHeardNs : lastProgressNs, nowNs);
+            failoverLog.onRepoint(newLeader, inFlight, inFlight.isEmpty() ? leaderHeardNs : lastProgressNs);
         }
         followedLink = newLeader.link;
         followedTerm = newLeader.term;
@@ -304,6 +307,7 @@ public final class ClusterClient implements LinkHandler, RecordStream.EntryConsu
             }
         }
         inFlight.commitThrough(number);
+        commitSampler.onCompletedThrough(number, nowNs);
         lastProgressNs = nowNs;
     }
 
@@ -319,7 +323,7 @@ public final class ClusterClient implements LinkHandler, RecordStream.EntryConsu
     }
 
     private void noteFirstInFlight() {
-        if (inFlight.getLastNumber() == inFlight.getCommittedNumber()) {
+        if (inFlight.isEmpty()) {
             lastProgressNs = nowNs;
         }
     }

@@ -13,7 +13,6 @@ final class FailoverLog {
     private int leaderIndex;
     private long term;
     private long startNs;
-    private long repointNs;
     private long lastInDoubtNumber;
     private int committedCount;
     private int resubmittedCount;
@@ -24,12 +23,11 @@ final class FailoverLog {
     }
 
     /** Classifies the requests in flight, before the status of {@code leader} is applied to them. */
-    void onRepoint(MatcherView leader, InFlightRequests inFlight, long lastProgressNs, long nowNs) {
+    void onRepoint(MatcherView leader, InFlightRequests inFlight, long lastProgressNs) {
         settling = true;
         leaderIndex = leader.index;
         term = leader.term;
         startNs = lastProgressNs;
-        repointNs = nowNs;
         lastInDoubtNumber = inFlight.getLastNumber();
         committedCount = 0;
         resubmittedCount = 0;
@@ -48,7 +46,7 @@ final class FailoverLog {
         }
     }
 
-    void logIfSettled(long committedNumber, long nowNs) {
+    void logIfSettled(long committedNumber, long repointNs, long nowNs) {
         if (!settling || committedNumber < lastInDoubtNumber) {
             return;
         }

@@ -61,6 +61,10 @@ final class InFlightRequests {
         return lastNumber;
     }
 
+    boolean isEmpty() {
+        return lastNumber == committedNumber;
+    }
+
     boolean hasUnansweredBatch() {
         return sentNumber > committedNumber;
     }

@@ -31,6 +31,8 @@ public final class GatewayMetrics {
     public final Metrics.Counter throttledRequests =
             registry.addCounter("gateway_throttled_requests", "Requests above their session's rate limit.");
 
+    public final Metrics.Histogram commitLatency = registry.addHistogram(
+            "gateway_commit_seconds", "From a batch's transmission until the leader reports it applied; sampled.");
     private final Metrics.Counter failovers = registry.addCounter("gateway_failovers", "Leader changes settled.");
     private final Metrics.Histogram failoverDuration = registry.addHistogram(
             "gateway_failover_seconds", "From the old leader's last answer until nothing was in doubt.");

@@ -4,6 +4,7 @@ import io.holdfast.engine.Engine;
 import io.holdfast.matcher.replica.Replica;
 import io.holdfast.platform.Agent;
 import io.holdfast.platform.Environment;
+import io.holdfast.platform.Worker;
 import io.holdfast.platform.link.Link;
 import io.holdfast.protocol.sbe.NodeState;
 import org.agrona.DirectBuffer;
@@ -20,6 +21,7 @@ public final class GatewayOutput implements Agent {
     private final CatchUpSender catchUpSender;
     private final FetchServer fetchServer;
     private final StateSender stateSender;
+    private final Worker writeWorker;
     private int firstBulkClientId;
 
     public GatewayOutput(
@@ -28,6 +30,7 @@ public final class GatewayOutput implements Agent {
         this.engine = engine;
         this.replica = replica;
         this.limits = limits;
+        writeWorker = environment.createWorker("gateway-writer");
         gateways = new GatewayLink[gatewayCount];
         subscriptions = new Subscriptions(engine, replica);
         catchUpSender = new CatchUpSender(environment, engine, subscriptions);
@@ -113,6 +116,7 @@ public final class GatewayOutput implements Agent {
     }
 
     void addGateway(Link link) {
+        link.setWriteWorker(writeWorker);
         gateways[link.getPeer().index()] =
                 new GatewayLink(link, limits, environment.getClock().getNanoTime());
     }

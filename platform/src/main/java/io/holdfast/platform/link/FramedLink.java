@@ -6,6 +6,7 @@ import io.holdfast.platform.Connection;
 import io.holdfast.platform.ConnectionHandler;
 import io.holdfast.platform.Environment;
 import io.holdfast.platform.NodeId;
+import io.holdfast.platform.Worker;
 import org.agrona.BitUtil;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -105,6 +106,11 @@ final class FramedLink implements Link, ConnectionHandler {
         if (!isWritten) {
             close("write failed");
         }
+    }
+
+    @Override
+    public void setWriteWorker(Worker worker) {
+        connection.setWriteWorker(worker);
     }
 
     @Override

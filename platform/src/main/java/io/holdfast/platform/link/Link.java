@@ -1,6 +1,7 @@
 package io.holdfast.platform.link;
 
 import io.holdfast.platform.NodeId;
+import io.holdfast.platform.Worker;
 import org.agrona.DirectBuffer;
 
 /** One authenticated, ordered message connection. A reconnection is a new {@code Link}. */
@@ -23,6 +24,9 @@ public interface Link {
 
     /** Writes the queued messages now, ahead of {@link Transport#flushLinks}. */
     void flush();
+
+    /** See {@link io.holdfast.platform.Connection#setWriteWorker}. */
+    default void setWriteWorker(Worker worker) {}
 
     /** Closes the link. {@code onLinkClosed} follows from {@link Transport#doWork}, never from inside this call. */
     void close(String reason);

@@ -9,7 +9,9 @@ import ch.qos.logback.classic.spi.Configurator;
 import ch.qos.logback.classic.spi.ILoggingEvent;
 import ch.qos.logback.core.Appender;
 import ch.qos.logback.core.ConsoleAppender;
+import ch.qos.logback.core.filter.Filter;
 import ch.qos.logback.core.spi.ContextAwareBase;
+import ch.qos.logback.core.spi.FilterReply;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -20,6 +22,7 @@ public final class Logging extends ContextAwareBase implements Configurator {
     /** System property for the root level, INFO by default. */
     public static final String LEVEL_PROPERTY = "holdfast.log.level";
 
+    private static final ThreadLocal<Boolean> IS_MUTED = ThreadLocal.withInitial(() -> false);
     private static final int QUEUE_CAPACITY = 16_384;
 
     /** Control characters are replaced, so that text from a peer cannot forge a log line. */
@@ -31,6 +34,11 @@ public final class Logging extends ContextAwareBase implements Configurator {
         if (LoggerFactory.getILoggerFactory() instanceof LoggerContext context) {
             applyLevel(context, level);
         }
+    }
+
+    /** Drops every later event of the calling thread. */
+    public static void muteCurrentThread() {
+        IS_MUTED.set(true);
     }
 
     /** Writes the queued events and ends logging. A process calls it last before it exits. */
@@ -47,6 +55,12 @@ public final class Logging extends ContextAwareBase implements Configurator {
         queue.setName("queue");
         queue.setQueueSize(QUEUE_CAPACITY);
         queue.setNeverBlock(true);
+        queue.addFilter(new Filter<>() {
+            @Override
+            public FilterReply decide(ILoggingEvent event) {
+                return IS_MUTED.get() ? FilterReply.DENY : FilterReply.NEUTRAL;
+            }
+        });
         queue.addAppender(createConsoleAppender(context));
         queue.start();
         context.getLogger(Logger.ROOT_LOGGER_NAME).addAppender(queue);

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.holdfast.platform.Connection;
 import io.holdfast.platform.ConnectionHandler;
+import io.holdfast.platform.Worker;
 import io.holdfast.platform.tls.TlsCodec.HandshakeResult;
 import javax.net.ssl.SSLException;
 import org.agrona.DirectBuffer;
@@ -95,6 +96,11 @@ final class TlsConnection implements Connection, ConnectionHandler {
     @Override
     public void setSendBufferSize(int byteCount) {
         getSocket().setSendBufferSize(byteCount);
+    }
+
+    @Override
+    public void setWriteWorker(Worker worker) {
+        getSocket().setWriteWorker(worker);
     }
 
     @Override

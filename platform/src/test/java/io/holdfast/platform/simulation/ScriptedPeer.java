@@ -52,6 +52,10 @@ public final class ScriptedPeer implements ConnectionHandler {
         return input.toByteArray();
     }
 
+    public int getReceivedByteCount() {
+        return input.size();
+    }
+
     /** Returns true after a read of -1. */
     public boolean hasReachedEnd() {
         return hasReachedEnd;

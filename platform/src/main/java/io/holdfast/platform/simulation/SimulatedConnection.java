@@ -1,10 +1,13 @@
 package io.holdfast.platform.simulation;
 
+import static java.util.Objects.requireNonNull;
+
 import io.holdfast.platform.Connection;
 import io.holdfast.platform.ConnectionHandler;
 import java.util.Arrays;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One end of a byte stream. A write puts its bytes into the peer's buffer at once, and a packet then tells the peer
@@ -18,8 +21,8 @@ final class SimulatedConnection implements Connection {
     private final SimulatedProcess process;
     private final String remoteHost;
     private final Runnable dispatcher = this::dispatchEvents;
-    private SimulatedConnection peer;
-    private ConnectionHandler handler;
+    private @Nullable SimulatedConnection peer;
+    private @Nullable ConnectionHandler handler;
     private int sendBufferBytes;
 
     // Stream positions of the inbound bytes: readPosition <= arrivedPosition <= writePosition.
@@ -58,7 +61,7 @@ final class SimulatedConnection implements Connection {
         int byteCount = shortenTransfer((int) Math.min(length, arrivedPosition - readPosition));
         buffer.putBytes(offset, inbound, (int) (readPosition - bufferStartPosition), byteCount);
         readPosition += byteCount;
-        peer.queueDispatch();
+        getPeer().queueDispatch();
         return byteCount;
     }
 
@@ -69,8 +72,8 @@ final class SimulatedConnection implements Connection {
         }
         int byteCount = shortenTransfer(Math.min(length, getWritableBytes()));
         if (byteCount > 0) {
-            long endPosition = peer.storeBytes(buffer, offset, byteCount);
-            sendPacket(() -> peer.receiveData(endPosition, false));
+            long endPosition = getPeer().storeBytes(buffer, offset, byteCount);
+            sendPacket(() -> getPeer().receiveData(endPosition, false));
         }
         if (byteCount < length) {
             isWriteBlocked = true;
@@ -99,13 +102,13 @@ final class SimulatedConnection implements Connection {
     @Override
     public void close() {
         if (!isClosed && peer != null) {
-            long endPosition = peer.writePosition;
-            sendPacket(() -> peer.receiveData(endPosition, true));
+            long endPosition = getPeer().writePosition;
+            sendPacket(() -> getPeer().receiveData(endPosition, true));
         }
         closeSilently();
     }
 
-    /** Closes this end without telling the peer. */
+    /** Closes this end without telling the getPeer(). */
     void closeSilently() {
         isClosed = true;
         process.removeConnection(this);
@@ -121,7 +124,7 @@ final class SimulatedConnection implements Connection {
     }
 
     boolean hasRoute(SimulatedNode source, SimulatedNode target) {
-        return peer != null && getNode().equals(source) && peer.getNode().equals(target);
+        return peer != null && getNode().equals(source) && getPeer().getNode().equals(target);
     }
 
     void setHandler(ConnectionHandler handler) {
@@ -146,6 +149,10 @@ final class SimulatedConnection implements Connection {
         isSilenced = true;
     }
 
+    private SimulatedConnection getPeer() {
+        return requireNonNull(peer);
+    }
+
     private int shortenTransfer(int byteCount) {
         boolean isShort = byteCount > 1
                 && simulator.getRandom().nextDouble() < simulator.getOptions().shortTransferProbability();
@@ -153,7 +160,9 @@ final class SimulatedConnection implements Connection {
     }
 
     private int getWritableBytes() {
-        return isConnected ? (int) Math.max(0, sendBufferBytes - (peer.writePosition - peer.readPosition)) : 0;
+        return isConnected
+                ? (int) Math.max(0, sendBufferBytes - (getPeer().writePosition - getPeer().readPosition))
+                : 0;
     }
 
     private long storeBytes(DirectBuffer source, int offset, int length) {
@@ -183,8 +192,8 @@ final class SimulatedConnection implements Connection {
         if (isClosed || isReset || !isConnected) {
             return;
         }
-        if (peer.isClosed) {
-            sendPacket(() -> peer.receiveData(0, false));
+        if (getPeer().isClosed) {
+            sendPacket(() -> getPeer().receiveData(0, false));
         } else if (getWritableBytes() == 0) {
             scheduleProbe();
         }
@@ -192,7 +201,7 @@ final class SimulatedConnection implements Connection {
 
     private void sendPacket(Runnable delivery) {
         if (!isSilenced) {
-            simulator.getNetwork().sendPacket(getNode(), peer.getNode(), delivery);
+            simulator.getNetwork().sendPacket(getNode(), getPeer().getNode(), delivery);
         }
     }
 
@@ -202,9 +211,9 @@ final class SimulatedConnection implements Connection {
         }
         if (isClosed) {
             if (!isEndOfStream && getNode().isPoweredOn()) {
-                sendPacket(peer::receiveReset);
+                sendPacket(getPeer()::receiveReset);
             } else if (!isEndOfStream) {
-                peer.scheduleProbe();
+                getPeer().scheduleProbe();
             }
             return;
         }
@@ -237,6 +246,7 @@ final class SimulatedConnection implements Connection {
     }
 
     private void dispatchEvents() {
+        ConnectionHandler handler = requireNonNull(this.handler);
         if (isConnectEventDue) {
             isConnectEventDue = false;
             if (!isClosed) {

@@ -30,7 +30,7 @@ final class SimulatedProcess implements Environment, Clock, Network {
     private final Queue<Runnable> callbacks = new ArrayDeque<>();
     private final List<SimulatedWorker> workers = new ArrayList<>();
     private final Set<SimulatedConnection> connections = new LinkedHashSet<>();
-    private Agent agent;
+    private Agent agent = _ -> 0;
     private long nextIterationNs;
     private boolean isPaused;
     private boolean hasEnded;

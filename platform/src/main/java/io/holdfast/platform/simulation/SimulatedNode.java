@@ -1,5 +1,7 @@
 package io.holdfast.platform.simulation;
 
+import static java.util.Objects.requireNonNull;
+
 import io.holdfast.platform.Agent;
 import io.holdfast.platform.Environment;
 import io.holdfast.platform.simulation.Simulator.Delay;
@@ -7,6 +9,7 @@ import java.time.Instant;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** One machine: a disk, a wall clock and at most one process. A fault on a node without a process does no harm. */
 public final class SimulatedNode {
@@ -22,8 +25,8 @@ public final class SimulatedNode {
     private final int index;
     private final Function<Environment, ? extends Agent> agentFactory;
     private final SimulatedDisk disk;
-    private SimulatedProcess process;
-    private String stopReason;
+    private @Nullable SimulatedProcess process;
+    private @Nullable String stopReason;
     private long wallClockOffsetNs;
     private boolean isPoweredOn = true;
 
@@ -135,7 +138,7 @@ public final class SimulatedNode {
     }
 
     void runIteration() {
-        process.runIteration();
+        requireNonNull(process).runIteration();
     }
 
     void onProcessStopped(String reason) {

@@ -11,10 +11,13 @@ import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** An in-memory data directory that knows which writes and directory operations are durable. */
 public final class SimulatedDisk implements Disk {
@@ -28,11 +31,15 @@ public final class SimulatedDisk implements Disk {
     }
 
     /** A creation has no {@code removedPath}, a deletion no {@code addedPath}; a rename has both and is atomic. */
-    private record DirectoryOperation(String removedPath, String addedPath, FileContent content) {
+    private record DirectoryOperation(
+            @Nullable String removedPath,
+            @Nullable String addedPath,
+            @Nullable FileContent content) {
         List<String> getDirectories() {
-            return List.of(
-                    getDirectory(removedPath == null ? addedPath : removedPath),
-                    getDirectory(addedPath == null ? removedPath : addedPath));
+            return Stream.of(removedPath, addedPath)
+                    .filter(Objects::nonNull)
+                    .map(SimulatedDisk::getDirectory)
+                    .toList();
         }
 
         void applyTo(Map<String, FileContent> target) {
@@ -40,7 +47,7 @@ public final class SimulatedDisk implements Disk {
                 target.remove(removedPath);
             }
             if (addedPath != null) {
-                target.put(addedPath, content);
+                target.put(addedPath, Objects.requireNonNull(content));
             }
         }
     }
@@ -214,7 +221,7 @@ public final class SimulatedDisk implements Disk {
         if (!hasFile(path)) {
             throw createFailure(path, "No such file");
         }
-        return files.get(path);
+        return Objects.requireNonNull(files.get(path));
     }
 
     private void applyOperation(DirectoryOperation operation) {

@@ -13,13 +13,10 @@ import java.util.random.RandomGenerator;
 
 /**
  * Runs many nodes on the calling thread, in virtual time that jumps from event to event. The same seed and the same
- * calls give the same run. Logging is off unless {@code -Dholdfast.log.level} is set.
+ * calls give the same run. The thread that creates one logs nothing afterwards, unless {@code
+ * -Dholdfast.simulation.log=true} is set.
  */
 public final class Simulator {
-    static {
-        Logging.setDefaultLevel("OFF");
-    }
-
     /** A uniform random delay. */
     public record Delay(long minNs, long maxNs) {
         long sampleNs(RandomGenerator random) {
@@ -68,6 +65,9 @@ public final class Simulator {
     }
 
     public Simulator(long seed, Options options) {
+        if (!Boolean.getBoolean("holdfast.simulation.log")) {
+            Logging.muteCurrentThread();
+        }
         this.seed = seed;
         this.options = options;
         this.random = new SplittableRandom(seed);
