@@ -29,3 +29,4 @@ All runs shared the machine with other clusters, so the latencies are upper boun
 - The JDK still allocates for each record, so a gateway collects every 2 to 4 s at 150,000 requests/s.
 - In one run at twice the machine's CPU capacity, with the 192 MB heap, most of the 4,000 simultaneous Logons timed out.
   Each event loop has one handshake worker.
+- Both valid runs at 150,000/s had a stall, of 160 and of 430 ms, that sets their p99. Its cause is not known.
