@@ -1,5 +1,6 @@
 package io.holdfast.platform;
 
+import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.IOException;
@@ -53,9 +54,9 @@ final class FileReclaimer implements AutoCloseable {
         executor.shutdown();
     }
 
-    /** Another hard link, such as a backup's, must keep the content. */
+    /** Another hard link, such as a backup's, and the target of a symbolic link must keep their content. */
     private static boolean isLargeAndUnshared(Path file) throws IOException {
-        return Files.exists(file)
+        return Files.isRegularFile(file, NOFOLLOW_LINKS)
                 && Files.size(file) > STEP_BYTES
                 && Files.getAttribute(file, "unix:nlink").equals(1);
     }

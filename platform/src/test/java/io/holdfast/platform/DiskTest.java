@@ -52,7 +52,7 @@ final class DiskTest {
 
     @Test
     @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
-    void removesTheNameOfALargeFileAtOnceAndSparesItsHardLink() throws IOException {
+    void removesTheNameOfALargeFileAtOnceAndKeepsLinkedContent() throws IOException {
         int size = 8 << 20;
         for (String path : List.of("single", "linked")) {
             try (DiskFile file = disk.openFile(path)) {
@@ -60,15 +60,19 @@ final class DiskTest {
             }
         }
         Path backup = Files.createLink(directory.resolveSibling("backup"), directory.resolve("linked"));
+        Path target = Files.copy(backup, directory.resolveSibling("target"));
+        Files.createSymbolicLink(directory.resolve("symbolic"), target);
         try (DiskFile single = disk.openFile("single")) {
+            disk.deleteFile("symbolic");
             disk.deleteFile("linked");
             disk.deleteFile("single");
-            assertThat(disk.listFiles("")).doesNotContain("single", "linked");
+            assertThat(disk.listFiles("")).doesNotContain("single", "linked", "symbolic");
             while (single.getSize() == size) {
                 Thread.onSpinWait();
             }
         }
         assertThat(backup).hasSize(size);
+        assertThat(target).hasSize(size);
     }
 
     @Test
