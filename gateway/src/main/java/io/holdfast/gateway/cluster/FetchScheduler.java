@@ -13,7 +13,6 @@ public final class FetchScheduler {
     private static final long LINK_AVOIDANCE_NS = 2_000_000_000L;
 
     private final ClusterClient client;
-    private final long pauseNs;
     private final Slot[] slots;
     private final ArrayDeque<Fetch> waiting = new ArrayDeque<>();
     private final UnsafeBuffer request = new UnsafeBuffer(new byte[64]);
@@ -30,10 +29,9 @@ public final class FetchScheduler {
         private long deadlineNs;
     }
 
-    /** Creates a scheduler with {@code slotCount} batches in flight, each slot resting {@code pauseNs} in between. */
-    public FetchScheduler(ClusterClient client, int slotCount, long pauseNs, long nowNs) {
+    /** Creates a scheduler with {@code slotCount} batches in flight. */
+    public FetchScheduler(ClusterClient client, int slotCount, long nowNs) {
         this.client = client;
-        this.pauseNs = pauseNs;
         slots = new Slot[slotCount];
         for (int index = 0; index < slotCount; index++) {
             slots[index] = new Slot();
@@ -55,7 +53,7 @@ public final class FetchScheduler {
             Fetch fetch = slot.fetch;
             if (fetch != null && slot.fetchId == fetchId) {
                 slot.fetch = null;
-                slot.deadlineNs = nowNs + pauseNs;
+                slot.deadlineNs = nowNs;
                 if (fetch.isNeeded() && !fetch.onReply(buffer, offset)) {
                     slot.deadlineNs += RETRY_DELAY_NS;
                     waiting.add(fetch);

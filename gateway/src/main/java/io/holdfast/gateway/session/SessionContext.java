@@ -62,8 +62,8 @@ public final class SessionContext {
         rules = new SessionRules(settings.sendingTimeTolerance().toNanos());
         slowReaderTimeoutNs = settings.slowReaderTimeout().toNanos();
         orderCacheShared = new OrderCache.Shared(environment.getRandom().nextLong());
-        resendFetches = new FetchScheduler(client, RESEND_FETCH_COUNT, 0, clock.getNanoTime());
-        openOrderFetches = new FetchScheduler(client, OPEN_ORDER_FETCH_COUNT, 0, clock.getNanoTime());
+        resendFetches = new FetchScheduler(client, RESEND_FETCH_COUNT, clock.getNanoTime());
+        openOrderFetches = new FetchScheduler(client, OPEN_ORDER_FETCH_COUNT, clock.getNanoTime());
         recordWriter = new RecordWriter(records);
         lateResponder = new LateResponder(client, records, orderTracker, metrics);
     }
