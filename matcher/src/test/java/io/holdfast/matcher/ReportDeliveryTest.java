@@ -1,5 +1,6 @@
 package io.holdfast.matcher;
 
+import static io.holdfast.matcher.TestCluster.MILLISECOND_NS;
 import static io.holdfast.matcher.TestCluster.SECOND_NS;
 import static io.holdfast.matcher.TestCluster.listRange;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -62,6 +63,35 @@ class ReportDeliveryTest {
         gateway.waitForReport(leader, 1, 3);
 
         assertThat(gateway.listReportIndexes(leader, 0)).hasSizeLessThan(MANY_ORDERS / 4);
+    }
+
+    @Test
+    void subscriptionsThatWaitForAReaderAreAllServedAndDelayNoOther() {
+        int[] epochs = new int[TestCluster.SESSION_COUNT];
+        for (int sessionId = 1; sessionId < epochs.length; sessionId++) {
+            epochs[sessionId] = gateway.logOn(sessionId, 1);
+            gateway.submitOrders(sessionId, epochs[sessionId], 2, 2);
+        }
+        gateway.submitOrders(0, epoch, 2, MANY_ORDERS);
+        cluster.simulator.runFor(SECOND_NS);
+        cluster.getNode(follower).getDisk().setExtraLatencyNs(20 * MILLISECOND_NS);
+        for (int sessionId = 1; sessionId < epochs.length; sessionId++) {
+            gateway.subscribe(follower, sessionId, epochs[sessionId], 1);
+        }
+        cluster.simulator.runFor(5 * MILLISECOND_NS);
+
+        long startNs = cluster.simulator.getNowNs();
+        gateway.subscribe(follower, 0, epoch, MANY_ORDERS);
+        gateway.waitForReport(follower, 0, MANY_ORDERS);
+
+        assertThat(cluster.simulator.getNowNs() - startNs)
+                .as("simulated nanoseconds until a report from memory arrives")
+                .isLessThan(MILLISECOND_NS);
+        assertThat(gateway.listReportIndexes(follower, 1)).isEmpty();
+        for (int sessionId = 1; sessionId < epochs.length; sessionId++) {
+            gateway.waitForReport(follower, sessionId, 2);
+            assertThat(gateway.listReportIndexes(follower, sessionId)).containsExactly(1L, 2L);
+        }
     }
 
     @Test

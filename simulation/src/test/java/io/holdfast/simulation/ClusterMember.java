@@ -68,11 +68,11 @@ abstract sealed class ClusterMember permits MatcherMember, GatewayMember {
     }
 
     final long getGauge(String name) {
-        return metricsByProcess.getLast().listMetrics().stream()
-                .filter(metric -> metric.getDescriptor().name().equals(name))
-                .mapToLong(metric -> ((Metrics.Gauge) metric).getValue())
-                .findFirst()
-                .orElseThrow();
+        return ((Metrics.Gauge) findMetric(name)).getValue();
+    }
+
+    final long getCounter(String name) {
+        return ((Metrics.Counter) findMetric(name)).getValue();
     }
 
     /** Adds the counters of all processes to the report. */
@@ -91,6 +91,13 @@ abstract sealed class ClusterMember permits MatcherMember, GatewayMember {
     @Override
     public final String toString() {
         return id + (node.isRunning() ? " is " + metricsByProcess.getLast().getNodeState() : " is stopped");
+    }
+
+    private Metrics.Metric findMetric(String name) {
+        return metricsByProcess.getLast().listMetrics().stream()
+                .filter(metric -> metric.getDescriptor().name().equals(name))
+                .findFirst()
+                .orElseThrow();
     }
 
     private Agent startProcess(Environment environment) {

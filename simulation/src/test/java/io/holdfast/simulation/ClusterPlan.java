@@ -81,7 +81,7 @@ record ClusterPlan(
         return config.matcherSettings().sequenceLease();
     }
 
-    private BrokerEntry createBroker(int index) {
+    BrokerEntry createBroker(int index) {
         SessionDefinition session = config.sessions().get(index);
         int gatewayCount = config.gateways().size();
         return new BrokerEntry(

@@ -52,10 +52,7 @@ final class Scenarios {
                                 .mapToObj(sessionFactory)
                                 .toList(),
                         ClusterPlan.createInstruments(SYMBOL_COUNT));
-        Simulator.Options defaults = Simulator.Options.DEFAULT;
-        Simulator.Options machines =
-                new Simulator.Options(defaults.networkDelay(), defaults.taskDelay(), defaults.iterationDelay(), MIB, 0);
-        ClusterPlan plan = new ClusterPlan(config, machines, createMatcherOptions(), MAX_IN_FLIGHT_COUNT);
+        ClusterPlan plan = createPlan(config);
         LoadOptions load = LoadOptions.builder(plan.createVenue())
                 .setSeed(seed)
                 .setRate(scale.rate())
@@ -66,6 +63,13 @@ final class Scenarios {
                 .setRestingOrderCount(restingOrderCount)
                 .build();
         return new Simulation(seed, plan, load, false);
+    }
+
+    static ClusterPlan createPlan(ClusterConfig config) {
+        Simulator.Options defaults = Simulator.Options.DEFAULT;
+        Simulator.Options machines =
+                new Simulator.Options(defaults.networkDelay(), defaults.taskDelay(), defaults.iterationDelay(), MIB, 0);
+        return new ClusterPlan(config, machines, createMatcherOptions(), MAX_IN_FLIGHT_COUNT);
     }
 
     /**

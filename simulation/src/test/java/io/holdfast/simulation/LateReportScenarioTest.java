@@ -1,0 +1,147 @@
+package io.holdfast.simulation;
+
+import static io.holdfast.protocol.Messages.HEADER_LENGTH;
+import static io.holdfast.simulation.Durations.MILLISECOND_NS;
+import static io.holdfast.simulation.Durations.SECOND_NS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.holdfast.config.ClusterConfig;
+import io.holdfast.config.GatewaySettings;
+import io.holdfast.config.MatcherConfig;
+import io.holdfast.config.MatcherSettings;
+import io.holdfast.platform.simulation.SimulatedNode;
+import io.holdfast.platform.simulation.Simulator;
+import io.holdfast.protocol.sbe.MessageHeaderEncoder;
+import io.holdfast.protocol.sbe.NodeState;
+import io.holdfast.protocol.sbe.OpenOrdersEncoder;
+import io.holdfast.protocol.sbe.ReportDeliveryEncoder;
+import io.holdfast.protocol.sbe.RequestBatchEncoder;
+import io.holdfast.protocol.sbe.SubscribeEncoder;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import org.agrona.DirectBuffer;
+import org.agrona.collections.Long2LongHashMap;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The matcher commits a broker's requests in time, and a relay delays their reports. */
+class LateReportScenarioTest {
+    private static final long RESPONSE_TIMEOUT_NS = 2 * SECOND_NS;
+
+    /** Their reports exceed the 128 KiB of output at which a gateway pauses a session's reports. */
+    private static final int BACKLOG_ORDER_COUNT = 1000;
+
+    private Simulator simulator;
+    private MatcherMember matcher;
+    private GatewayMember gateway;
+    private LinkRelay relay;
+    private ScriptedBroker broker;
+
+    @BeforeEach
+    void startCluster() {
+        MatcherConfig relayConfig = new MatcherConfig(ClusterConfig.LOOPBACK_HOST, 99, 0);
+        ClusterConfig config = ClusterPlan.createConfig(1, 1, MatcherSettings.DEFAULT, GatewaySettings.DEFAULT)
+                .withDefinitions(List.of(ClusterPlan.createSession(0)), ClusterPlan.createInstruments(1));
+        ClusterConfig gatewayConfig = new ClusterConfig(
+                config.clusterId(),
+                config.secret(),
+                List.of(relayConfig),
+                config.gateways(),
+                config.matcherSettings(),
+                config.gatewaySettings(),
+                config.sessions(),
+                config.instruments());
+        ClusterPlan plan = Scenarios.createPlan(config);
+        simulator = new Simulator(1, plan.machines());
+        RunReport report = new RunReport(simulator, false);
+        matcher = new MatcherMember(0, plan, simulator, report, new Long2LongHashMap(0));
+        gateway = new GatewayMember(0, Scenarios.createPlan(gatewayConfig), simulator, report);
+        simulator.addNode("relay", environment -> relay = new LinkRelay(environment, config, relayConfig.getAddress()));
+        simulator.getNodes().forEach(SimulatedNode::start);
+        waitUntil(() -> gateway.hasState(NodeState.READY));
+        broker = new ScriptedBroker(simulator, plan.createBroker(0));
+        logOnBroker();
+    }
+
+    @Test
+    void sendsNoticeForCommittedMassCancel() {
+        addRestingOrder();
+        relay.setDelayedTemplates(ReportDeliveryEncoder.TEMPLATE_ID);
+
+        broker.sendMessage("q", "11=mass|530=7");
+        simulator.runFor(RESPONSE_TIMEOUT_NS);
+
+        assertThat(matcher.getGauge("resting_orders")).isZero();
+        assertThat(broker.listMessages("11=mass")).singleElement().asString().contains("|150=6|");
+    }
+
+    @Test
+    void sendsNoticesWhileReportsArePausedBehindHeldNotice() {
+        relay.setDelayedTemplates(ReportDeliveryEncoder.TEMPLATE_ID);
+        sendOrder("first");
+        simulator.runFor(200 * MILLISECOND_NS);
+        long deadlineNs = simulator.getNowNs() + RESPONSE_TIMEOUT_NS;
+        for (int index = 0; index < BACKLOG_ORDER_COUNT; index++) {
+            sendOrder("order-" + index);
+        }
+        waitUntil(() -> matcher.getGauge("resting_orders") == 1 + BACKLOG_ORDER_COUNT);
+
+        // The notice for the first order is held, since neither its commit nor its journal write completes.
+        relay.setDelayedTemplates(ReportDeliveryEncoder.TEMPLATE_ID, RequestBatchEncoder.TEMPLATE_ID);
+        gateway.node.getDisk().setExtraLatencyNs(50 * MILLISECOND_NS);
+        waitUntil(() -> gateway.getCounter("gateway_pending_notices") == 1);
+        // The reports queue up behind it until the gateway pauses them, and they do not resume.
+        relay.setDelayedTemplates(SubscribeEncoder.TEMPLATE_ID, RequestBatchEncoder.TEMPLATE_ID);
+        simulator.runFor(deadlineNs - simulator.getNowNs());
+
+        int reportCount = broker.listMessages("150=0").size();
+        assertThat(reportCount).isBetween(2, BACKLOG_ORDER_COUNT);
+        assertThat(broker.listMessages("150=A")).hasSize(1 + (1 + BACKLOG_ORDER_COUNT - reportCount));
+    }
+
+    @Test
+    void loadsOpenOrdersFromMatcherOfFirstRelease() {
+        addRestingOrder();
+        relay.setRewriter(OpenOrdersEncoder.TEMPLATE_ID, LateReportScenarioTest::removeLastReportIndex);
+        logOnBroker();
+        relay.setDelayedTemplates(ReportDeliveryEncoder.TEMPLATE_ID);
+
+        broker.sendMessage("F", "11=cancel|41=resting|55=SYM0|54=1|38=1");
+        simulator.runFor(RESPONSE_TIMEOUT_NS);
+
+        assertThat(broker.listMessages("11=cancel")).singleElement().asString().contains("|150=6|", "|151=70|");
+    }
+
+    /** Returns the OpenOrders {@code message} as release 0.1.0 encodes it. */
+    private static DirectBuffer removeLastReportIndex(DirectBuffer message) {
+        int blockLength = OpenOrdersEncoder.lastReportIndexEncodingOffset();
+        int ordersOffset = HEADER_LENGTH + OpenOrdersEncoder.BLOCK_LENGTH;
+        int ordersLength = message.capacity() - ordersOffset;
+        UnsafeBuffer result = new UnsafeBuffer(new byte[HEADER_LENGTH + blockLength + ordersLength]);
+        result.putBytes(0, message, 0, HEADER_LENGTH + blockLength);
+        result.putBytes(HEADER_LENGTH + blockLength, message, ordersOffset, ordersLength);
+        new MessageHeaderEncoder().wrap(result, 0).blockLength(blockLength);
+        return result;
+    }
+
+    private void logOnBroker() {
+        broker.logOn();
+        waitUntil(() -> !broker.listMessages("35=A").isEmpty());
+    }
+
+    private void addRestingOrder() {
+        sendOrder("resting");
+        waitUntil(() -> !broker.listMessages("150=0").isEmpty());
+    }
+
+    private void sendOrder(String clOrdId) {
+        broker.sendMessage("D", "11=" + clOrdId + "|55=SYM0|54=1|38=70|40=2|44=10");
+    }
+
+    private void waitUntil(BooleanSupplier condition) {
+        assertThat(simulator.runUntil(condition, 5 * SECOND_NS))
+                .as("the condition holds before the timeout")
+                .isTrue();
+    }
+}

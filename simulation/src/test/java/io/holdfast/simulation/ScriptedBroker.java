@@ -1,0 +1,95 @@
+package io.holdfast.simulation;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import io.holdfast.config.BrokerEntry;
+import io.holdfast.platform.Connection;
+import io.holdfast.platform.ConnectionHandler;
+import io.holdfast.platform.simulation.SimulatedNode;
+import io.holdfast.platform.simulation.Simulator;
+import java.net.InetSocketAddress;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
+import java.util.Arrays;
+import java.util.List;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** One FIX 4.4 session that sends what a test tells it and records what it receives. Fields are separated by '|'. */
+final class ScriptedBroker implements ConnectionHandler {
+    private static final char SEPARATOR = '\u0001';
+    private static final DateTimeFormatter TIMESTAMP_FORMAT =
+            DateTimeFormatter.ofPattern("yyyyMMdd-HH:mm:ss.SSS").withZone(ZoneOffset.UTC);
+
+    private final Simulator simulator;
+    private final BrokerEntry entry;
+    private final SimulatedNode node;
+    private final UnsafeBuffer chunk = new UnsafeBuffer(new byte[64 * 1024]);
+    private final StringBuilder input = new StringBuilder();
+    private final StringBuilder output = new StringBuilder();
+    private Connection connection;
+    private int lastSeqNum;
+
+    ScriptedBroker(Simulator simulator, BrokerEntry entry) {
+        this.simulator = simulator;
+        this.entry = entry;
+        InetSocketAddress address = InetSocketAddress.createUnresolved(entry.host(), entry.port());
+        node = simulator.addNode("broker", environment -> {
+            connection = environment.getNetwork().connect(address, this);
+            return _ -> 0;
+        });
+    }
+
+    /** Drops the current connection and its messages, and sends a Logon on a new one. */
+    void logOn() {
+        if (node.isRunning()) {
+            node.kill();
+        }
+        input.setLength(0);
+        node.start();
+        sendMessage(
+                "A",
+                "98=0|108=30|553=" + entry.username() + "|554="
+                        + entry.password().text());
+    }
+
+    /** Adds the header, the trailer and, to a request, TransactTime. */
+    void sendMessage(String msgType, String fields) {
+        String timestamp =
+                TIMESTAMP_FORMAT.format(Instant.EPOCH.plusNanos(SimulatedNode.START_EPOCH_NS + simulator.getNowNs()));
+        String body = "35=%s|49=%s|56=%s|34=%d|52=%s|%s|"
+                .formatted(msgType, entry.senderCompId(), entry.targetCompId(), ++lastSeqNum, timestamp, fields);
+        if (!msgType.equals("A")) {
+            body += "60=" + timestamp + "|";
+        }
+        String message = ("8=FIX.4.4|9=" + body.length() + "|" + body).replace('|', SEPARATOR);
+        output.append(message)
+                .append("10=%03d".formatted(message.chars().sum() % 256))
+                .append(SEPARATOR);
+        node.execute(this::onWritable);
+    }
+
+    /** Returns the messages of the current connection that contain {@code field}, such as "35=8". */
+    List<String> listMessages(String field) {
+        return Arrays.stream(input.toString().replace(SEPARATOR, '|').split("(?=8=FIX)"))
+                .filter(message -> message.contains("|" + field + "|"))
+                .toList();
+    }
+
+    @Override
+    public void onReadable() {
+        int byteCount = connection.read(chunk, 0, chunk.capacity());
+        if (byteCount < 0) {
+            throw new AssertionError("the gateway has closed the connection after: " + input);
+        }
+        input.append(chunk.getStringWithoutLengthAscii(0, byteCount));
+    }
+
+    @Override
+    public void onWritable() {
+        if (!output.isEmpty()) {
+            UnsafeBuffer bytes = new UnsafeBuffer(output.toString().getBytes(US_ASCII));
+            output.delete(0, connection.write(bytes, 0, bytes.capacity()));
+        }
+    }
+}
