@@ -38,7 +38,37 @@ Every source package has a `package-info.java`, and no test without an assertion
 | `ByteQueue` and the link's `SendQueue` | One keeps its bytes contiguous for decoding, the other is a ring. Both are on the order path. |
 | Item loops in the engine and the gateway | They are resumable or validate as they go, and must not allocate. |
 | `TestMessages` in `engine` and `matcher`; two `CommandRun` records in `system-tests` | Sharing the first needs another test jar. The second differ in their timeouts, and could still be merged. |
-| `BrokerSession` (405 lines) and `ReferenceModel` (430) | Each is one state machine. The model is meant to be read from top to bottom. |
+| `ReferenceModel` (430 lines) | It is one state machine, meant to be read from top to bottom. |
 | Single-verb methods such as `close`, `read`, `flush` and `submit` | They follow the JDK and Agrona, and the receiver is the noun. |
-| No node checks the version of the protocol schema | An incompatible change must raise the link's and the data directory's versions by hand. |
 | A stale reset with the same SendingTime as the later Logon is accepted | A broker with timestamps in whole seconds may reset twice within one. |
+
+## Changes after 0.1.0
+
+The changes to the platform, consensus, engine, matcher, gateway and CLI were read line by line. Those to the load
+generator and the scripts were not. The threads of `BackgroundWriter`, `FileReclaimer` and the TLS buffer pool were checked
+by reading only, because the simulator runs none of them concurrently.
+
+| finding | action |
+| --- | --- |
+| `FileReclaimer` followed a symbolic link, and truncated its target outside the data directory. | Only regular files shrink. `DiskTest` fails without the fix. |
+| Both users of `FetchScheduler` passed a pause of 0. | The parameter is removed. |
+| After a Logon with more than 128 KiB of missed reports, a notice had CumQty=10 before the report of that fill. | Left: it is a limit in `docs/guarantees.md`. Withholding the notice would break the 2 s instead. |
+| If the socket refuses bytes once while held messages are released, the pause counts as the broker's backlog, and the committed requests behind it get no notice. | Left: their reports follow when the broker has read. It showed with the simulator's short writes, and not with 1 MiB socket buffers. |
+| The simulator's fault injection is now in the product's jar, where only tests call it. | Left: the warm-up needs the simulator, and the faults share its state. |
+
+### Compatibility with 0.1.0
+
+A temporary harness loaded the classes of 0.1.0 beside the current ones in one simulator: 3 matchers, 2 gateways and 8
+sessions at 1,000 requests/s. Each node was killed and restarted on its own disk with the other release, in random order,
+twice up and twice down. In the last two rounds about half of the matchers also lost their disks. Six seeds made 120
+restarts and 26 snapshot downloads, with no violation and no logged error, which includes a checksum mismatch. Real
+sockets, TLS and direct I/O were not part of it.
+
+### Regression tests
+
+| test | without its fix |
+| --- | --- |
+| `LateReportScenarioTest.sendsNoticeForCommittedMassCancel` | No response in 2 s. |
+| `LateReportScenarioTest.sendsNoticesWhileReportsArePausedBehindHeldNotice` | 1 notice instead of 307. |
+| `LateReportScenarioTest.loadsOpenOrdersFromMatcherOfFirstRelease` | No Logon reply: the gateway takes the orders' bytes for a report index. |
+| `ReportDeliveryTest.subscriptionsThatWaitForAReaderAreAllServedAndDelayNoOther` | A report from memory waits behind 99 subscriptions that wait for the disk. The defect was wasted time, not a lost report. |
