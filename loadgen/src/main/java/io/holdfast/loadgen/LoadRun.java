@@ -23,8 +23,8 @@ import org.jspecify.annotations.Nullable;
 
 /** One load run against a live venue. One thread controls it; {@link #markFault} may be called from any thread. */
 public final class LoadRun implements AutoCloseable {
-    private static final double REQUESTS_PER_SECOND_PER_THREAD = 25_000;
-    private static final double TLS_REQUESTS_PER_SECOND_PER_THREAD = 17_000;
+    private static final double REQUESTS_PER_SECOND_PER_THREAD = 19_000;
+    private static final double TLS_REQUESTS_PER_SECOND_PER_THREAD = 15_000;
     private static final int MAX_AUTOMATIC_THREAD_COUNT = 10;
     private static final int CORES_PER_THREAD = 3;
     private static final double MAX_RECORD_MEMORY_SHARE = 0.7;

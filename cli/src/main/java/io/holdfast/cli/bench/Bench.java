@@ -1,5 +1,7 @@
 package io.holdfast.cli.bench;
 
+import io.holdfast.cli.operator.Requests;
+import io.holdfast.loadgen.check.CheckOptions;
 import io.holdfast.cli.CommandException;
 import io.holdfast.cli.testbed.ActiveLoad;
 import io.holdfast.cli.testbed.TemporaryCluster;
@@ -24,6 +26,8 @@ final class Bench implements AutoCloseable {
             Counter.PENDING_NOTICES,
             Counter.VENUE_RESEND_REQUESTS);
 
+    static final CheckOptions OPERATOR_ACTIONS_ALLOWED = new CheckOptions(CheckOptions.DEFAULT.responseTimeout(), false, true);
+
     final BenchOptions options;
     private @Nullable TemporaryCluster cluster;
     private Duration startUpTime = Duration.ZERO;
@@ -47,6 +51,10 @@ final class Bench implements AutoCloseable {
     /** Returns the time from formatting the current cluster until all its nodes served. */
     Duration getStartUpTime() {
         return startUpTime;
+    }
+
+    void closeDay() {
+        getCluster().getNodes().getClient().commitCommand(Requests.encodeCloseDay(), "the close of the day");
     }
 
     void requireTwoGateways() {

@@ -1,5 +1,6 @@
 package io.holdfast.cli.bench;
 
+import java.util.function.Consumer;
 import io.holdfast.cli.Polling;
 import io.holdfast.loadgen.options.LoadOptions;
 import io.holdfast.loadgen.report.LatencySummary;
@@ -20,11 +21,21 @@ final class LoadScenarios {
     private LoadScenarios() {}
 
     static void runSteady(Bench bench, Figures figures) {
-        measureSteadyLoad(bench, figures, bench.planLoad(bench.options.duration));
+        measureSteadyLoad(bench, figures, bench.planLoad(bench.options.duration), Steps::waitUntilLoadEnds);
     }
 
+    /** Ten minutes at peak are ten days of the venue, so each day is closed, which also bounds memory and disk. */
     static void runSoak(Bench bench, Figures figures) {
-        measureSteadyLoad(bench, figures, bench.planLoad(bench.options.soakTime));
+        BenchOptions options = bench.options;
+        Duration dayTime = options.getLoadTime(options.dayReportCount);
+        LoadOptions.Builder plan = bench.planLoad(options.soakTime).setCheck(Bench.OPERATOR_ACTIONS_ALLOWED);
+        measureSteadyLoad(bench, figures, plan, steps -> {
+            for (long day = 1; dayTime.multipliedBy(day).compareTo(options.soakTime) < 0 && steps.getLoad().isTimed(); day++) {
+                Polling.sleepFor(dayTime);
+                bench.closeDay();
+            }
+            steps.waitUntilLoadEnds();
+        });
     }
 
     /** Nearly every request brings a ClOrdID, so the load lasts for those that the resting orders don't bring. */
@@ -111,12 +122,12 @@ final class LoadScenarios {
         figures.addFalseElections(measurement, 0);
     }
 
-    private static void measureSteadyLoad(Bench bench, Figures figures, LoadOptions.Builder plan) {
+    private static void measureSteadyLoad(Bench bench, Figures figures, LoadOptions.Builder plan, Consumer<Steps> action) {
         HopTimes hopTimes = new HopTimes(bench.getCluster());
         // The first reading loads the classes of a node's HTTP server, which must not happen in the timed phase.
         hopTimes.measureDuring(() -> {});
         addLatencyFigures(
-                bench.measureLoad(figures, plan, steps -> hopTimes.measureDuring(steps::waitUntilLoadEnds)), figures);
+                bench.measureLoad(figures, plan, steps -> hopTimes.measureDuring(() -> action.accept(steps))), figures);
         hopTimes.addFigures(figures);
         new ResourceUsage(bench.getCluster()).addMemoryFigures(figures, 1);
     }

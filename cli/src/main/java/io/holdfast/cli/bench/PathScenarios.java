@@ -52,7 +52,7 @@ final class PathScenarios {
                 .setVenue(venue.selectBrokers(
                         index -> !venue.brokers().get(index).gateway().equals(gateway.toString())))
                 .setRestingOrderCount(0)
-                .setCheck(new CheckOptions(CheckOptions.DEFAULT.responseTimeout(), false, true));
+                .setCheck(Bench.OPERATOR_ACTIONS_ALLOWED);
         try (ProbeSession probe = new ProbeSession(cluster, gateway)) {
             Measurement measurement = bench.measureLoad(figures, plan, steps -> {
                 probe.logOn();
@@ -60,7 +60,7 @@ final class PathScenarios {
                 steps.runStep("mass_cancel", () -> probe.cancelAllOrders(orderCount));
                 steps.runStep(PREPARE, () -> probe.placeOrders(orderCount));
                 steps.runStep("close_day", () -> {
-                    cluster.getNodes().getClient().commitCommand(Requests.encodeCloseDay(), "the close of the day");
+                    bench.closeDay();
                     probe.expectReports(ProbeSession.EXPIRED, orderCount);
                 });
                 steps.runStep(PREPARE, () -> probe.placeOrders(orderCount));

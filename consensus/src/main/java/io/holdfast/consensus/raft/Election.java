@@ -41,6 +41,7 @@ final class Election {
 
     private long detectionNs;
     private long suspicionStartNs;
+    private long agreementNs;
     private long campaignStartNs;
     private long electedNs;
 
@@ -145,7 +146,7 @@ final class Election {
                 config.selfIndex(),
                 replica.getTerm(),
                 detectionNs / 1000,
-                (campaignStartNs - suspicionStartNs) / 1000,
+                agreementNs / 1000,
                 (electedNs - campaignStartNs) / 1000,
                 (nowNs - electedNs) / 1000);
     }
@@ -265,6 +266,7 @@ final class Election {
         campaignTerm = term;
         grantedMembers = 0;
         campaignStartNs = nowNs;
+        agreementNs = nowNs - suspicionStartNs;
         majoritySinceNs = NEVER;
         detector.startElectionTimer(nowNs);
         replica.changeState(Replica.State.CAMPAIGNING, ReplicatedLog.NO_NODE, "it can win an election");
