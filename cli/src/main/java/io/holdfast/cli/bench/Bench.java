@@ -1,10 +1,10 @@
 package io.holdfast.cli.bench;
 
-import io.holdfast.cli.operator.Requests;
-import io.holdfast.loadgen.check.CheckOptions;
 import io.holdfast.cli.CommandException;
+import io.holdfast.cli.operator.Requests;
 import io.holdfast.cli.testbed.ActiveLoad;
 import io.holdfast.cli.testbed.TemporaryCluster;
+import io.holdfast.loadgen.check.CheckOptions;
 import io.holdfast.loadgen.check.Counter;
 import io.holdfast.loadgen.options.LoadOptions;
 import io.holdfast.loadgen.report.LoadResult;
@@ -26,7 +26,8 @@ final class Bench implements AutoCloseable {
             Counter.PENDING_NOTICES,
             Counter.VENUE_RESEND_REQUESTS);
 
-    static final CheckOptions OPERATOR_ACTIONS_ALLOWED = new CheckOptions(CheckOptions.DEFAULT.responseTimeout(), false, true);
+    static final CheckOptions OPERATOR_ACTIONS_ALLOWED =
+            new CheckOptions(CheckOptions.DEFAULT.responseTimeout(), false, true);
 
     final BenchOptions options;
     private @Nullable TemporaryCluster cluster;

@@ -1,6 +1,5 @@
 package io.holdfast.cli.bench;
 
-import java.util.function.Consumer;
 import io.holdfast.cli.Polling;
 import io.holdfast.loadgen.options.LoadOptions;
 import io.holdfast.loadgen.report.LatencySummary;
@@ -8,6 +7,7 @@ import io.holdfast.loadgen.report.LoadResult;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.Consumer;
 
 /** The scenarios without a fault. */
 final class LoadScenarios {
@@ -30,7 +30,10 @@ final class LoadScenarios {
         Duration dayTime = options.getLoadTime(options.dayReportCount);
         LoadOptions.Builder plan = bench.planLoad(options.soakTime).setCheck(Bench.OPERATOR_ACTIONS_ALLOWED);
         measureSteadyLoad(bench, figures, plan, steps -> {
-            for (long day = 1; dayTime.multipliedBy(day).compareTo(options.soakTime) < 0 && steps.getLoad().isTimed(); day++) {
+            for (long day = 1;
+                    dayTime.multipliedBy(day).compareTo(options.soakTime) < 0
+                            && steps.getLoad().isTimed();
+                    day++) {
                 Polling.sleepFor(dayTime);
                 bench.closeDay();
             }
@@ -122,7 +125,8 @@ final class LoadScenarios {
         figures.addFalseElections(measurement, 0);
     }
 
-    private static void measureSteadyLoad(Bench bench, Figures figures, LoadOptions.Builder plan, Consumer<Steps> action) {
+    private static void measureSteadyLoad(
+            Bench bench, Figures figures, LoadOptions.Builder plan, Consumer<Steps> action) {
         HopTimes hopTimes = new HopTimes(bench.getCluster());
         // The first reading loads the classes of a node's HTTP server, which must not happen in the timed phase.
         hopTimes.measureDuring(() -> {});

@@ -2,10 +2,8 @@ package io.holdfast.cli.bench;
 
 import io.holdfast.cli.CommandException;
 import io.holdfast.cli.Polling;
-import io.holdfast.cli.operator.Requests;
 import io.holdfast.cli.testbed.ActiveLoad;
 import io.holdfast.cli.testbed.TemporaryCluster;
-import io.holdfast.loadgen.check.CheckOptions;
 import io.holdfast.loadgen.options.LoadOptions;
 import io.holdfast.loadgen.options.Misbehavior;
 import io.holdfast.loadgen.options.TrafficShape;

@@ -38,6 +38,7 @@ public final class GatewayOutput implements Agent {
         stateSender = new StateSender(engine, replica, limits.getWindowBytes(gatewayCount));
     }
 
+    /** The periodic status needs no wake-up of its own, because an idle loop iterates every 10 ms. */
     @Override
     public int doWork(long nowNs) {
         int workCount = sendBulkTraffic(nowNs);
@@ -46,7 +47,6 @@ public final class GatewayOutput implements Agent {
                 workCount += stateSender.sendSessionStates(gateway);
                 stateSender.sendStatusIfDue(gateway, nowNs);
                 gateway.flushLink();
-                environment.requestWakeUp(gateway.nextStatusNs);
             }
         }
         return workCount;
