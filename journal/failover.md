@@ -34,6 +34,28 @@ second, since any leader lags its followers. It now tells a stuck leader from a 
 bound of 2 MiB, because a new leader must apply all of it before it serves; with 512 KiB each, first commits took up to
 188 ms.
 
+## Warming up a leader
+
+Ten handovers around a ring of five matchers showed what cold code costs. The last gateway settled after 10 to 18 ms in
+the first round and after 6 to 11 ms in the second.
+
+| option | why not, or result |
+| --- | --- |
+| Followers deliver to a discarding link | It warms the code per report but not per batch, and costs every follower 0.6 µs per order. |
+| A throwaway cluster on loopback and disk | It needs ports outside the cluster's range, and files. |
+| The simulator, with the engine on the heap | The JIT keeps the profile, and the heap's slow path would be the hot one for good. |
+| **The simulator, with the engine off the heap in small pages, and a venue's mix of requests** | 30 leader changes and 18,000 reports in 1 to 2 s of a background thread. |
+
+With and without it, alternately, three runs of four cold handovers and two pauses each, at 150,000/s with 500,000 resting
+orders; the time until the last gateway had settled, in ms:
+
+| | handovers, median (range) | pauses |
+| --- | --- | --- |
+| Without | 17 (8.8–59) | 22, 26, 26, 30, 38, 39 |
+| With | 12 (8.9–18) | 19, 22, 22, 29, 31, 32 |
+
+The first run without it had a busy host; leaving that out gives 16 (8.8–21) for the handovers. So the gain is about 4 ms.
+
 ## What failed
 
 - **An ahead-of-time cache with a leader's profiles** (`-XX:+AOTCompileEagerly`, trained by an in-process cluster with
@@ -46,6 +68,10 @@ bound of 2 MiB, because a new leader must apply all of it before it serves; with
 
 ## What is left
 
-Of a typical 30 ms, detection is 10 to 11, the election and first commit 3 to 4, and the rest is the drain: 2,000 queued
-orders at about 4 µs each on a leader whose per-batch code is still interpreted, while new orders keep arriving. The
-starting design's warm-up on throwaway state exists only for the engine, not for the log and the links.
+The waits of one warm pause by arrival time: the orders of the first 3 ms waited 14 to 18 ms, and each later group about
+2 ms less, until the backlog was gone 20 ms later. Of those 16 ms, detection is 10, the election and first commit 2 to 3,
+and one commit of the resubmitted orders the rest. The benchmark takes the worst wait of the 2 s after a fault, so on
+this machine it often reports an unrelated stall of the disk or a core instead.
+
+A new leader could accept requests before its first entry commits, since request numbers make that safe. It would save
+1 to 2 ms, and was not built.

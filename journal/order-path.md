@@ -42,21 +42,54 @@ CPU. That run changed batch pacing and slices too, and we did not separate the t
 **Overload fed itself.** Once commits took 200 ms, every gateway journaled without pause, 3,800 fsyncs/s each, on the
 matchers' disk. The journal now syncs at most every 10 ms.
 
+## The hops
+
+Histograms on each hop gave the first breakdown. To take the host's noise out of a comparison, a build read its settings
+from a file, and a driver changed them every 2 s within one run at 150,000/s. Each row is the median of five runs on a
+quiet machine, each the median of three intervals; a sixth run, with 2 to 8% of steal time, showed no order among the rows.
+
+| setting | p50 | p99 | replication | one log write | cores in use |
+| --- | --- | --- | --- | --- | --- |
+| Nothing spins | 2.74 | 5.6 | 1.39 | 0.68 | 16.3 |
+| A spinning thread writes to the gateways | 2.43 | 4.4 | 1.36 | 0.63 | 16.8 |
+| The same, and another writes to the followers | 2.08 | 4.9 | 1.16 | 0.60 | 19.4 |
+| **Matchers spin, with the thread for the gateways** | 1.97 | 4.0 | 1.07 | 0.55 | 19.7 |
+| The same, with gateway batches every 100 µs instead of 300 | 2.18 | 4.4 | 1.14 | 0.58 | 19.0 |
+| All nodes spin, with that thread | 1.65 | 3.5 | 1.08 | 0.60 | 25.5 |
+| All nodes spin, without it | 1.69 | 3.3 | 1.06 | 0.58 | 24.6 |
+
+A profile had shown why the writing thread gained nothing in its first trial, in which all nodes spun: 22% of a leader's time
+is the interrupt that wakes a blocked receiver, and a spinning receiver needs none. The bold row is the default. Spinning
+gateways are 0.3 ms faster, but leave 7 of 32 cores to everything else, and `spin_time_us = 1000` turns them on.
+
+Replication is over half of the latency, and is two log writes long: an entry waits for the write in progress and then
+for its own. One write takes 0.55 ms because five logs and 250 MB/s of reports and zero-filled segments share one
+serial device. Alone it takes 0.15 ms.
+
 ## What failed
 
-- **A sender thread** that made the leader's twelve writes per iteration from per-link rings: p50 1.8–2.7 with it and
-  1.9–2.8 without, second by second. The leader's kernel time is mostly reads and replication. Removed.
+- **Few entries in flight**, so that the five disks write in step. With all nodes spinning, p50 was 1.7–1.9 without a
+  limit, 1.8–2.1 with two entries and 2.6–3.3 with one.
+- **Lazy syncs on two of five replicas** (every 3 ms): a write fell from 0.54–0.60 to 0.49–0.60 ms, but a commit then
+  waits for the slowest of three, and p50 stayed at 1.7–2.1.
+- **Scheduling.** A gateway's loop waits 2 to 3.5% of the time for a core while a third of the cores are idle, in stalls
+  of about one 4 ms tick. Yielding in idle spins (p99 9.1 before, 8.6–13 after), 200 µs scheduler slices (11) and nice 19
+  for all background threads (6.9 before, 16 after) gained nothing. A core of its own for each loop did: p50 2.05 to 1.86,
+  p99 6.9 to 5.9, worst wait of a second 16 to 10. It is left to the operator, because two clusters on one machine
+  would pick the same cores.
 - **Serial GC**, for a heap on huge pages and no barriers, and **no bounds checks**: within the noise.
 - **Data on tmpfs**, to find the disk's share: 2.1 / 15 against 7.9 / 35 in a noisy minute. So the disk matters, but
   removing it altogether does not reach the target.
 
 ## What holds it
 
-The log alone, with an echo service, gives 0.9 / 1.5 ms (replicated-log.md). FIX adds two socket hops and the engine. In
-the cluster the engine and report delivery take about 3.5 µs per order on the leader, against 1 to 1.5 µs in the engine's
-own benchmark, whose caches no system call disturbs. With the kernel's 40%, the leader is busy for about 90% of the time
-at 150,000/s, so each burst at twice the rate queues, and that is the p99.
+**p50** is the shared disk, as above. The log alone, with an echo service, gives 0.9 / 1.5 ms (replicated-log.md).
 
-Not tried, in order of expected gain: applying on a thread that makes no system calls; delivering reports from the
-followers; prefetching an entry while it waits for its fsync; and letting two of the five replicas sync lazily when they
-share a disk.
+**The rate** is the leader's engine. At 280,000/s most intervals had a p99 of 20 to 250 ms under every setting above, and the
+time between commit and apply grew while replication stayed near 2 ms. An order costs the engine 2.9 µs on a follower and
+3.3 µs on the leader, against 1.3 µs alone in its benchmark, or 1.45 µs with all branches compiled. The profile has no
+hot spot: prefetch reads 14%, report delivery 14%, the rest below 8% each. We attribute the factor of two to 20 busy threads sharing caches and
+hardware threads, but this machine has no performance counters to prove it.
+
+Not tried: delivering reports from the followers, which makes any follower's stall a broker's stall; and applying on a
+thread of its own, which would free at most the 15% that the leader still spends in system calls.

@@ -24,7 +24,7 @@ time of the Logon reply, the 2 s limit, or the truth of the notice.
 ## Choice
 
 The reply is held, and the load has four pages in flight without a pause. The wait is bounded at 16,384 orders, or 92
-round trips. Beyond it, a request on an order that is not loaded yet is held without a notice: late, but never wrong.
+round trips. Beyond it, a request on an order that is not loaded yet is held without a notice: late.
 The checker has no allowance any more, not even its older one for every notice after a move or a reset.
 
 Two more ways to a wrong notice were found by reading:
