@@ -77,3 +77,62 @@ forward jump of the leader's clock is undone, TransactTime stays ahead until rea
 It has three older blind spots: it does not time a request whose connection closes before the response, it allows 97=Y
 and any pending quantities for the rest of a session's run after one move, and it accepts any business reject of a valid
 order. The second checker covers the first, and counts the third by text: every reject had a legitimate cause.
+
+## Second check, on e4fef6a
+
+The same topology, again by someone who had written none of the product, after the changes to the Logon reply, pending
+notices, the response deadline, TLS, the matcher's socket writes, snapshots and the warm-up. A new second broker of 36
+sessions recorded raw traffic. It checks framing, numbering, resent bodies, ExecIDs, one outcome per request, the
+quantities of fills and pending notices, both sides of each trade, the 2 s limit, and at the end every order's status
+and a resend of everything. It does not check price-time priority. TLS ran only on one machine.
+
+No run lost, duplicated or reordered an order or a report, and no pending notice was wrong. P3's 2 s limit was broken.
+
+| run | requests/s | result |
+| --- | --- | --- |
+| `chaos`, five matchers, 80 s, each alone on 8 cores | 5,000 | Seed 5 passed 14 times of 14. 25 other seeds passed, 12 of them with TLS. |
+| A: the leader isolated, one way in each direction, cut off from the gateways, at 20 IOPS, and without power; clock jumps of 100 s on it and on all gateway machines; a gateway machine's power loss. 19 million requests. | 150,000 | `holdfast check` passed. The second broker's slowest first response took 1.00 s, but its final audit timed out: see the resends below. |
+| B: a gateway machine's power loss, and 5 s later no majority for 17 s, in which its sessions try to fail back and a second gateway machine loses power; power loss of all nodes; the leader's machine replaced. 22 million requests. | 150,000 | **20,596 late responses.** The second broker's worst took 2.32 s. Nothing else. |
+| C: three losses of the majority, the third after a gateway machine's power loss | 150,000 | **72 late responses.** The second broker's worst took 1.91 s in the first outage, and about 1.5 s in the others. |
+| D and E: the start of B | 100,000 | **23,918 and 4,995 late responses.** The second broker's worst took 3.02 and 2.23 s. |
+
+### Late responses in a gateway's first outage
+
+SendingTime shows that the responses were encoded on time, after at most 1.4 s, and arrived up to 1.7 s later. In run C
+that delay reached 1.0 s in the first outage and about 0.1 s in the second, on the same processes and without TCP
+retransmissions. In run E, the three event loops of the machine that had taken sessions over ran at 99% for 2 to 3 s from
+the first notice, against about 50% before and after, while the JIT compiled. Their sockets' send queues mostly held less
+than 0.5 MB in all, and the disk was not saturated.
+
+So the time is lost in the gateway, when code that has never run meets 1.3 s of backlog. Inferred and not measured: the
+journal takes one chunk of 128 KiB per iteration, so long iterations make the encoded responses wait for it.
+
+### Resends wait for half a minute
+
+In the audit, 4,000 sessions each asked for 500 messages. A session that reconnected then waited 31.6 s for a gap of
+three messages, and so for all its later reports. The report store's writes bypass the page cache, and the sampled
+matcher's disk was about 90% busy with 6,000 reads a second. A gateway has one queue for all resends. By the code, it
+also moves a fetch to the back after 300 ms and discards its late reply.
+
+### Other observations
+
+- In run A the worst wait of a second was 0.1 to 0.7 s without any fault, up to 1.1 s around the leader's faults, 1.9 s at the
+  gateway machine's power loss, and 1.5 s when the gateway machines' clocks went back. The last is unexplained; the tunnel
+  runs on those clocks too.
+- A leader served 5 s after all nodes were started. The replaced matcher needed 87 s and two snapshots, of 2.8 and 5.1 GB.
+- The second broker was corrected twice. Its audit gave up after 20 s, and now waits 90 s and reports the time. It also
+  took a pending Logon at a machine that lost power for a Logon that the venue had failed to close; it now counts those.
+
+### Changes to tests and checkers since 7c3321d
+
+| change | verdict |
+| --- | --- |
+| The generator reads the clock for each batch | As strict on the venue. The 2 s still start before the batch is encoded and written, and only the time spent on other sessions' batches is left out. Latency still runs from the intended send time. Seed 5's passes cannot be credited to the gateway alone. |
+| A broker sends a heartbeat after half of its progress timeout | As strict. No limit or check changed, and only a write can reveal a half-open connection. A HeartBtInt above that time no longer gives a longer silence. |
+| The matching property test expects orders whose bulk cancel is unreported | It follows an intended change, and requires those orders to be listed. Slightly weaker for them: only their IDs are compared, so a wrong quantity or a repeat would pass. All other orders are compared as before. |
+| Pending notices have no allowance after a Logon or a move | Stricter. |
+| `abandonUnsettledRequests` at a scheduled reset | Too wide: it excuses every unanswered request of the session, however old, not only those that crossed the Logout. It affects only sessions with a scheduled reset, which were not loaded across one before. |
+| `sendsNoNoticeOnOrderThatIsNotLoaded` expects late responses | It asserts a documented exception to P3, and allows no other violation. |
+| FIX 5.0 SP2 sessions in the load and the simulation | More coverage. The extra random draw changes what each seed does, so earlier seeds no longer replay their failures. |
+
+The checker still does not time a request whose connection closes before its response. The second broker does.
