@@ -1,10 +1,8 @@
 package io.holdfast.cli.bench;
 
 import io.holdfast.cli.CommandException;
-import io.holdfast.cli.operator.Requests;
 import io.holdfast.cli.testbed.ActiveLoad;
 import io.holdfast.cli.testbed.TemporaryCluster;
-import io.holdfast.loadgen.check.CheckOptions;
 import io.holdfast.loadgen.check.Counter;
 import io.holdfast.loadgen.options.LoadOptions;
 import io.holdfast.loadgen.report.LoadResult;
@@ -25,9 +23,6 @@ final class Bench implements AutoCloseable {
             Counter.BUSINESS_REJECTS,
             Counter.PENDING_NOTICES,
             Counter.VENUE_RESEND_REQUESTS);
-
-    static final CheckOptions OPERATOR_ACTIONS_ALLOWED =
-            new CheckOptions(CheckOptions.DEFAULT.responseTimeout(), false, true);
 
     final BenchOptions options;
     private @Nullable TemporaryCluster cluster;
@@ -52,10 +47,6 @@ final class Bench implements AutoCloseable {
     /** Returns the time from formatting the current cluster until all its nodes served. */
     Duration getStartUpTime() {
         return startUpTime;
-    }
-
-    void closeDay() {
-        getCluster().getNodes().getClient().commitCommand(Requests.encodeCloseDay(), "the close of the day");
     }
 
     void requireTwoGateways() {

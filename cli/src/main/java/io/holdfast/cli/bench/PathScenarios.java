@@ -2,8 +2,10 @@ package io.holdfast.cli.bench;
 
 import io.holdfast.cli.CommandException;
 import io.holdfast.cli.Polling;
+import io.holdfast.cli.operator.Requests;
 import io.holdfast.cli.testbed.ActiveLoad;
 import io.holdfast.cli.testbed.TemporaryCluster;
+import io.holdfast.loadgen.check.CheckOptions;
 import io.holdfast.loadgen.options.LoadOptions;
 import io.holdfast.loadgen.options.Misbehavior;
 import io.holdfast.loadgen.options.TrafficShape;
@@ -50,7 +52,7 @@ final class PathScenarios {
                 .setVenue(venue.selectBrokers(
                         index -> !venue.brokers().get(index).gateway().equals(gateway.toString())))
                 .setRestingOrderCount(0)
-                .setCheck(Bench.OPERATOR_ACTIONS_ALLOWED);
+                .setCheck(new CheckOptions(CheckOptions.DEFAULT.responseTimeout(), false, true));
         try (ProbeSession probe = new ProbeSession(cluster, gateway)) {
             Measurement measurement = bench.measureLoad(figures, plan, steps -> {
                 probe.logOn();
@@ -58,7 +60,7 @@ final class PathScenarios {
                 steps.runStep("mass_cancel", () -> probe.cancelAllOrders(orderCount));
                 steps.runStep(PREPARE, () -> probe.placeOrders(orderCount));
                 steps.runStep("close_day", () -> {
-                    bench.closeDay();
+                    cluster.getNodes().getClient().commitCommand(Requests.encodeCloseDay(), "the close of the day");
                     probe.expectReports(ProbeSession.EXPIRED, orderCount);
                 });
                 steps.runStep(PREPARE, () -> probe.placeOrders(orderCount));

@@ -8,6 +8,11 @@ public interface Fetch {
     /** Returns false once the batch is no longer needed. */
     boolean isNeeded();
 
+    /** Tells whether the next batch is the last and has few items, so that it may overtake longer fetches. */
+    default boolean isShort() {
+        return false;
+    }
+
     /** Encodes the request for the next batch at offset 0 and returns its length. */
     int encodeRequest(MutableDirectBuffer buffer, long fetchId);
 

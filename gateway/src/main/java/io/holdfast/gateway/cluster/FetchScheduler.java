@@ -8,14 +8,19 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs bulk reads in turn, a few batches at a time, so that they take a bounded share of the event loop. */
 public final class FetchScheduler {
-    private static final long REPLY_TIMEOUT_NS = 300_000_000L;
+    /** Bounds the short fetches that go before a waiting long one. */
+    private static final int MAX_OVERTAKE_COUNT = 16;
+
     private static final long RETRY_DELAY_NS = 1_000_000L;
     private static final long LINK_AVOIDANCE_NS = 2_000_000_000L;
 
     private final ClusterClient client;
     private final Slot[] slots;
-    private final ArrayDeque<Fetch> waiting = new ArrayDeque<>();
+    private final long replyTimeoutNs;
+    private final ArrayDeque<Fetch> shortFetches = new ArrayDeque<>();
+    private final ArrayDeque<Fetch> longFetches = new ArrayDeque<>();
     private final UnsafeBuffer request = new UnsafeBuffer(new byte[64]);
+    private int overtakeCount;
     private long lastFetchId;
     private @Nullable Link timedOutLink;
     private long timedOutNs;
@@ -27,10 +32,15 @@ public final class FetchScheduler {
 
         /** When the reply times out, or, without a fetch, when the slot may be used again. */
         private long deadlineNs;
+
+        boolean isLinkClosed() {
+            return fetch != null && link != null && !link.isOpen();
+        }
     }
 
-    /** Creates a scheduler with {@code slotCount} batches in flight. */
-    public FetchScheduler(ClusterClient client, int slotCount, long nowNs) {
+    /** Creates a scheduler with {@code slotCount} batches in flight, each repeated after {@code replyTimeoutNs}. */
+    public FetchScheduler(ClusterClient client, int slotCount, long replyTimeoutNs, long nowNs) {
+        this.replyTimeoutNs = replyTimeoutNs;
         this.client = client;
         slots = new Slot[slotCount];
         for (int index = 0; index < slotCount; index++) {
@@ -41,11 +51,11 @@ public final class FetchScheduler {
 
     /** Queues the next batch of {@code fetch}, which must have none queued or in flight. */
     public void schedule(Fetch fetch) {
-        waiting.add(fetch);
+        (fetch.isShort() ? shortFetches : longFetches).add(fetch);
     }
 
     public boolean hasWaitingFetches() {
-        return !waiting.isEmpty();
+        return !shortFetches.isEmpty() || !longFetches.isEmpty();
     }
 
     public void onReply(long fetchId, DirectBuffer buffer, int offset, long nowNs) {
@@ -56,7 +66,7 @@ public final class FetchScheduler {
                 slot.deadlineNs = nowNs;
                 if (fetch.isNeeded() && !fetch.onReply(buffer, offset)) {
                     slot.deadlineNs += RETRY_DELAY_NS;
-                    waiting.add(fetch);
+                    schedule(fetch);
                 }
             }
         }
@@ -64,11 +74,11 @@ public final class FetchScheduler {
 
     public void doWork(long nowNs) {
         for (Slot slot : slots) {
-            if (nowNs - slot.deadlineNs >= 0) {
+            if (nowNs - slot.deadlineNs >= 0 || slot.isLinkClosed()) {
                 if (slot.fetch != null) {
                     timedOutLink = slot.link;
                     timedOutNs = nowNs;
-                    waiting.add(slot.fetch);
+                    schedule(slot.fetch);
                     slot.fetch = null;
                 }
                 startNext(slot, nowNs);
@@ -76,10 +86,18 @@ public final class FetchScheduler {
         }
     }
 
+    private @Nullable Fetch pollFetch() {
+        if (longFetches.isEmpty() || (!shortFetches.isEmpty() && overtakeCount++ < MAX_OVERTAKE_COUNT)) {
+            return shortFetches.poll();
+        }
+        overtakeCount = 0;
+        return longFetches.poll();
+    }
+
     private void startNext(Slot slot, long nowNs) {
-        Fetch fetch = waiting.poll();
+        Fetch fetch = pollFetch();
         while (fetch != null && !fetch.isNeeded()) {
-            fetch = waiting.poll();
+            fetch = pollFetch();
         }
         if (fetch == null) {
             return;
@@ -93,10 +111,10 @@ public final class FetchScheduler {
             slot.fetch = fetch;
             slot.link = link;
             slot.fetchId = lastFetchId;
-            slot.deadlineNs = nowNs + REPLY_TIMEOUT_NS;
+            slot.deadlineNs = nowNs + replyTimeoutNs;
         } else {
             slot.deadlineNs = nowNs + RETRY_DELAY_NS;
-            waiting.add(fetch);
+            schedule(fetch);
         }
     }
 }

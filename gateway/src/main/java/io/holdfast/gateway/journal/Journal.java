@@ -7,12 +7,11 @@ import io.holdfast.platform.Environment;
 import io.holdfast.platform.Worker;
 import java.nio.ByteBuffer;
 import org.agrona.DirectBuffer;
+import org.agrona.ExpandableArrayBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /** Runs the journal's writes, one at a time, and its read-back on a worker. */
 final class Journal {
-    static final int MAX_APPEND_LENGTH = JournalFile.MAX_CHUNK_LENGTH - CHUNK_HEADER_LENGTH;
-
     private final Worker worker;
     private final JournalFile file;
     private final JournalFile.Content recovered;
@@ -52,20 +51,23 @@ final class Journal {
         return endOffset > FIRST_CHUNK_OFFSET;
     }
 
-    /** Appends whole entries that start at {@code streamPosition}. */
+    /**
+     * Appends whole entries that start at {@code streamPosition}. One write takes any backlog, because a busy event loop
+     * starts few of them.
+     */
     void append(long streamPosition, DirectBuffer entries, int offset, int length) {
-        entries.getBytes(offset, write.chunk.clear().limit(CHUNK_HEADER_LENGTH + length), CHUNK_HEADER_LENGTH, length);
-        write.start(durableMark, endOffset + CHUNK_HEADER_LENGTH + length, streamPosition + length);
+        write.entries.putBytes(0, entries, offset, length);
+        write.start(durableMark, endOffset, streamPosition + length, length);
     }
 
     void writeMark(long mark) {
-        write.start(mark, endOffset, durablePosition);
+        write.start(mark, endOffset, durablePosition, 0);
     }
 
     /** Drops every chunk. The caller has seen all of them committed. */
     void clear() {
         read.nextOffset = FIRST_CHUNK_OFFSET;
-        write.start(durableMark, FIRST_CHUNK_OFFSET, durablePosition);
+        write.start(durableMark, FIRST_CHUNK_OFFSET, durablePosition, 0);
     }
 
     DirectBuffer getReadBuffer() {
@@ -90,13 +92,16 @@ final class Journal {
 
     private final class WriteTask implements Worker.Task {
         private final ByteBuffer chunk = JournalFile.allocateChunk();
+        private final ExpandableArrayBuffer entries = new ExpandableArrayBuffer();
+        private int entriesLength;
         private boolean running;
         private long mark;
         private long previousEndOffset;
         private long nextEndOffset;
         private long endPosition;
 
-        void start(long mark, long nextEndOffset, long endPosition) {
+        void start(long mark, long nextEndOffset, long endPosition, int entriesLength) {
+            this.entriesLength = entriesLength;
             this.mark = mark;
             this.nextEndOffset = nextEndOffset;
             this.endPosition = endPosition;
@@ -107,8 +112,9 @@ final class Journal {
 
         @Override
         public void run() {
-            if (nextEndOffset > previousEndOffset) {
-                file.writeChunk(chunk, previousEndOffset, endPosition - (chunk.limit() - CHUNK_HEADER_LENGTH));
+            if (entriesLength > 0) {
+                nextEndOffset =
+                        file.writeChunks(chunk, previousEndOffset, endPosition - entriesLength, entries, entriesLength);
             }
             file.writeHeader(mark, nextEndOffset);
             if (nextEndOffset < previousEndOffset) {

@@ -1,10 +1,13 @@
 package io.holdfast.gateway.journal;
 
+import static io.holdfast.protocol.Messages.LENGTH_PREFIX_SIZE;
+
 import io.holdfast.platform.Disk;
 import io.holdfast.platform.DiskFile;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.zip.CRC32C;
+import org.agrona.DirectBuffer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -88,10 +91,22 @@ final class JournalFile {
                 && hasValidChecksum(chunk);
     }
 
-    /** Writes and fsyncs {@code chunk}, whose entries lie between the chunk header and its limit. */
-    void writeChunk(ByteBuffer chunk, long offset, long streamPosition) {
-        chunk.putInt(4, chunk.limit()).putLong(8, streamPosition);
-        writeDurably(chunk, offset);
+    /**
+     * Writes the first {@code length} bytes of {@code entries} from {@code offset} on, in chunks of whole entries, and
+     * fsyncs them. Returns the offset at which they end. {@code chunk} is scratch space.
+     */
+    long writeChunks(ByteBuffer chunk, long offset, long streamPosition, DirectBuffer entries, int length) {
+        long endOffset = offset;
+        for (int start = 0; start < length; ) {
+            int entriesLength = findChunkEnd(entries, start, length) - start;
+            int chunkLength = CHUNK_HEADER_LENGTH + entriesLength;
+            entries.getBytes(start, chunk.clear().limit(chunkLength), CHUNK_HEADER_LENGTH, entriesLength);
+            writeBlock(chunk.putInt(4, chunkLength).putLong(8, streamPosition + start), endOffset);
+            endOffset += chunkLength;
+            start += entriesLength;
+        }
+        file.sync();
+        return endOffset;
     }
 
     void writeHeader(long mark, long endOffset) {
@@ -100,17 +115,29 @@ final class JournalFile {
                 .putInt(8, FORMAT_VERSION)
                 .putLong(12, mark)
                 .putLong(20, endOffset);
-        writeDurably(header, 0);
+        writeBlock(header, 0);
+        file.sync();
     }
 
     void deleteChunks() {
         file.truncate(FIRST_CHUNK_OFFSET);
     }
 
-    private void writeDurably(ByteBuffer block, long offset) {
+    private static int findChunkEnd(DirectBuffer entries, int start, int length) {
+        int end = start;
+        while (end < length) {
+            int nextEnd = end + LENGTH_PREFIX_SIZE + entries.getInt(end);
+            if (CHUNK_HEADER_LENGTH + nextEnd - start > MAX_CHUNK_LENGTH) {
+                break;
+            }
+            end = nextEnd;
+        }
+        return end;
+    }
+
+    private void writeBlock(ByteBuffer block, long offset) {
         block.putInt(0, computeChecksum(block));
         file.write(block.position(0), offset);
-        file.sync();
     }
 
     private boolean hasValidChecksum(ByteBuffer block) {

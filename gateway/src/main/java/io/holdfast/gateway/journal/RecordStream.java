@@ -141,7 +141,8 @@ public final class RecordStream {
             journal.clear();
         } else if (isJournalWriteDue(nowNs)) {
             lastJournalWriteNs = nowNs;
-            journalEntries();
+            journal.append(
+                    unreleased.getHead(), unreleased.getBuffer(), unreleased.getHeadOffset(), unreleased.getSize());
         } else if (isMarkDue(nowNs)) {
             nextMarkNs = nowNs + MARK_INTERVAL_NS;
             journal.writeMark(nextMark);
@@ -152,7 +153,7 @@ public final class RecordStream {
         return !unreleased.isEmpty()
                 && (urgentPosition > unreleased.getHead() || nowNs - timedSinceNs >= COMMIT_TIMEOUT_NS)
                 && (nowNs - lastJournalWriteNs >= GROUP_COMMIT_INTERVAL_NS
-                        || unreleased.getSize() >= Journal.MAX_APPEND_LENGTH);
+                        || unreleased.getSize() >= JournalFile.MAX_CHUNK_LENGTH);
     }
 
     private boolean isMarkDue(long nowNs) {
@@ -167,19 +168,5 @@ public final class RecordStream {
         markEncoder.mark(nextMark++);
         markPosition = append(markBuffer, 0, markBuffer.capacity());
         firstMarkPosition = Math.min(firstMarkPosition, markPosition);
-    }
-
-    private void journalEntries() {
-        DirectBuffer buffer = unreleased.getBuffer();
-        int offset = unreleased.getHeadOffset();
-        int length = 0;
-        while (length < unreleased.getSize()) {
-            int entryLength = LENGTH_PREFIX_SIZE + buffer.getInt(offset + length);
-            if (length + entryLength > Journal.MAX_APPEND_LENGTH) {
-                break;
-            }
-            length += entryLength;
-        }
-        journal.append(unreleased.getHead(), buffer, offset, length);
     }
 }

@@ -21,6 +21,7 @@ import org.agrona.MutableDirectBuffer;
  */
 final class Resender implements Fetch {
     private static final int MAX_QUEUED_RANGES = 16;
+    private static final int MAX_SHORT_RANGE_LENGTH = 64;
 
     /** New messages wait behind a resend for this long, and then pass between its batches. */
     private static final long MAX_BARRIER_NS = 1_000_000_000L;
@@ -112,6 +113,13 @@ final class Resender implements Fetch {
     @Override
     public boolean isNeeded() {
         return session.isConnected();
+    }
+
+    /** A gap after a reconnection is usually a few messages, and the broker takes nothing new until it is filled. */
+    @Override
+    public boolean isShort() {
+        Range range = ranges.element();
+        return range.endSeqNum - range.fetchSeqNum < MAX_SHORT_RANGE_LENGTH;
     }
 
     @Override

@@ -21,6 +21,10 @@ import io.holdfast.protocol.sbe.MessageHeaderEncoder;
 public final class SessionContext {
     private static final int RESEND_FETCH_COUNT = 2;
     private static final int OPEN_ORDER_FETCH_COUNT = 4;
+    private static final long OPEN_ORDER_FETCH_TIMEOUT_NS = 300_000_000L;
+
+    /** A resend may wait for a busy disk, and repeating it would add to that disk's queue. */
+    private static final long RESEND_FETCH_TIMEOUT_NS = 1_000_000_000L;
 
     public final ClusterClient client;
     public final GatewayMetrics metrics;
@@ -62,8 +66,9 @@ public final class SessionContext {
         rules = new SessionRules(settings.sendingTimeTolerance().toNanos());
         slowReaderTimeoutNs = settings.slowReaderTimeout().toNanos();
         orderCacheShared = new OrderCache.Shared(environment.getRandom().nextLong());
-        resendFetches = new FetchScheduler(client, RESEND_FETCH_COUNT, clock.getNanoTime());
-        openOrderFetches = new FetchScheduler(client, OPEN_ORDER_FETCH_COUNT, clock.getNanoTime());
+        resendFetches = new FetchScheduler(client, RESEND_FETCH_COUNT, RESEND_FETCH_TIMEOUT_NS, clock.getNanoTime());
+        openOrderFetches =
+                new FetchScheduler(client, OPEN_ORDER_FETCH_COUNT, OPEN_ORDER_FETCH_TIMEOUT_NS, clock.getNanoTime());
         recordWriter = new RecordWriter(records);
         lateResponder = new LateResponder(client, records, orderTracker, metrics);
     }

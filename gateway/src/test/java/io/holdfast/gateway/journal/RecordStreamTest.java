@@ -64,11 +64,28 @@ class RecordStreamTest {
         assertThat(stream.isReleased()).isFalse();
     }
 
+    @Test
+    void releasesABacklogOfManyChunksInOneWrite() {
+        startNode(1, false);
+        appendEntries(0, 20_000);
+        stream.skipCommitWait();
+
+        simulator.runUntil(() -> stream.getReleasedPosition() > 0, 1000 * MILLISECOND_NS);
+
+        assertThat(stream.isReleased()).isTrue();
+        restartWithLeader(() -> {});
+        assertThat(transmitted).isEqualTo(listRange(20_000));
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8})
     void recoversEveryReleasedEntryAfterPowerLoss(int seed) {
         startNode(seed, false);
-        appendEntries(0, 20_000);
+        // The entries arrive over time, so that the power fails while some are unreleased.
+        for (int slice = 0; slice < 100; slice++) {
+            int firstValue = slice * 200;
+            simulator.schedule(slice * MILLISECOND_NS / 10, () -> appendUnlessRestarted(firstValue, firstValue + 200));
+        }
         long powerLossPosition = new Random(seed).nextInt(1, 1_500_000);
         simulator.runUntil(() -> stream.getReleasedPosition() >= powerLossPosition, 1000 * MILLISECOND_NS);
         long releasedCount = stream.getReleasedPosition() / (Integer.BYTES + ENTRY_LENGTH);
@@ -128,6 +145,14 @@ class RecordStreamTest {
         hasLeader = true;
         node.start();
         simulator.runFor(1000 * MILLISECOND_NS);
+    }
+
+    private void appendUnlessRestarted(int firstValue, int endValue) {
+        if (!hasLeader) {
+            appendEntries(firstValue, endValue);
+            stream.skipCommitWait();
+            node.execute(() -> {});
+        }
     }
 
     private void appendEntries(int firstValue, int endValue) {
