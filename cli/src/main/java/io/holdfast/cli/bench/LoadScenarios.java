@@ -7,11 +7,11 @@ import io.holdfast.loadgen.report.LoadResult;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
-import java.util.function.Consumer;
 
 /** The scenarios without a fault. */
 final class LoadScenarios {
     private static final int LARGE_DAY_FACTOR = 10;
+    private static final int SOAK_DAYS_PER_CLUSTER = 2;
     private static final int CL_ORD_IDS_PER_RESTING_ORDER = 5;
     private static final long MAX_RATE_P99_US = 10_000;
     private static final int MAX_DOUBLING_COUNT = 8;
@@ -21,24 +21,18 @@ final class LoadScenarios {
     private LoadScenarios() {}
 
     static void runSteady(Bench bench, Figures figures) {
-        measureSteadyLoad(bench, figures, bench.planLoad(bench.options.duration), Steps::waitUntilLoadEnds);
+        measureSteadyLoad(bench, figures, bench.planLoad(bench.options.duration));
     }
 
-    /** Ten minutes at peak are ten days of the venue, so each day is closed, which also bounds memory and disk. */
+    /** Ten minutes at peak are ten days of the venue. A new cluster for every two keeps the state at a real size. */
     static void runSoak(Bench bench, Figures figures) {
-        BenchOptions options = bench.options;
-        Duration dayTime = options.getLoadTime(options.dayReportCount);
-        LoadOptions.Builder plan = bench.planLoad(options.soakTime).setCheck(Bench.OPERATOR_ACTIONS_ALLOWED);
-        measureSteadyLoad(bench, figures, plan, steps -> {
-            for (long day = 1;
-                    dayTime.multipliedBy(day).compareTo(options.soakTime) < 0
-                            && steps.getLoad().isTimed();
-                    day++) {
-                Polling.sleepFor(dayTime);
-                bench.closeDay();
-            }
-            steps.waitUntilLoadEnds();
-        });
+        Duration maxTime = bench.options.getLoadTime(SOAK_DAYS_PER_CLUSTER * bench.options.dayReportCount);
+        long clusterCount = Math.ceilDiv(bench.options.soakTime.toNanos(), Math.max(1, maxTime.toNanos()));
+        for (long number = 1; number <= clusterCount; number++) {
+            bench.removeCluster();
+            LoadOptions.Builder plan = bench.planLoad(bench.options.soakTime.dividedBy(clusterCount));
+            measureSteadyLoad(bench, figures.createGroup("cluster_" + number), plan);
+        }
     }
 
     /** Nearly every request brings a ClOrdID, so the load lasts for those that the resting orders don't bring. */
@@ -125,13 +119,12 @@ final class LoadScenarios {
         figures.addFalseElections(measurement, 0);
     }
 
-    private static void measureSteadyLoad(
-            Bench bench, Figures figures, LoadOptions.Builder plan, Consumer<Steps> action) {
+    private static void measureSteadyLoad(Bench bench, Figures figures, LoadOptions.Builder plan) {
         HopTimes hopTimes = new HopTimes(bench.getCluster());
         // The first reading loads the classes of a node's HTTP server, which must not happen in the timed phase.
         hopTimes.measureDuring(() -> {});
         addLatencyFigures(
-                bench.measureLoad(figures, plan, steps -> hopTimes.measureDuring(() -> action.accept(steps))), figures);
+                bench.measureLoad(figures, plan, steps -> hopTimes.measureDuring(steps::waitUntilLoadEnds)), figures);
         hopTimes.addFigures(figures);
         new ResourceUsage(bench.getCluster()).addMemoryFigures(figures, 1);
     }

@@ -90,7 +90,11 @@ final class OutboundStream {
     void abandonUnsettledRequests() {
         for (int index = history.getEventCount() - 1; index > 0 && unsettledCount > 0; index--) {
             Event event = history.getEvent(index, context.scannedEvent);
-            if (event.getType().isRequest() && event.getOutcome() == Outcome.UNANSWERED) {
+            if (event.getType().isRequest()) {
+                if (event.getOutcome() != Outcome.UNANSWERED) {
+                    // The venue has read this request, so it owes an answer to every earlier one.
+                    return;
+                }
                 skipMessage(event);
             }
         }
