@@ -55,3 +55,17 @@ the gateways' queues were short, as they are when committed requests leave them 
 
 A session that sends more than about 10,000 requests/s into a stalled cluster still reaches its 2 MiB, and then waits in
 its socket. Rejecting instead would also reject a bulk sender that a healthy cluster merely slows down.
+
+## A gateway's first outage under load
+
+On separate machines, gateways that had taken over a neighbour's sessions sent thousands of responses after 2 to 3 s when
+the majority was lost. A second outage added only 0.1 s.
+
+| guess | result |
+| --- | --- |
+| The journal writes one chunk of 128 KiB per iteration, which caps it at about 400 notices per iteration. | True, and now one write takes the whole backlog. It was not enough: 10,278 responses were still late. |
+| The responses are encoded on time, as their SendingTime says. | Wrong: SendingTime is read once per iteration, and iterations took 0.35 to 0.7 s. |
+
+The wait limit fell from 1.3 s to 0 within 1.3 s, so responses were due at twice the request rate, in code that was not
+yet compiled. That saturated the loop, each iteration made the next one longer, and a response leaves two iterations
+after it is encoded. The limit now falls eight times more slowly, and a step of the sessions ends after 5 ms.

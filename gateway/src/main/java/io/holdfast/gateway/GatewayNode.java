@@ -105,7 +105,7 @@ public final class GatewayNode implements Agent {
         records.doWork(nowNs);
         // Requests leave before reports are written, because the commit is the longer path.
         workCount += client.doWork(nowNs);
-        scheduler.doWork(nowNs);
+        workCount += scheduler.doWork(nowNs);
         workCount += client.transmitRequests();
         context.resendFetches.doWork(nowNs);
         context.openOrderFetches.doWork(nowNs);

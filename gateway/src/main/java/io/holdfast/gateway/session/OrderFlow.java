@@ -15,6 +15,7 @@ final class OrderFlow {
     /** Leaves 700 ms of the promised 2 s for the timer scan, the journal's fsync and slow iterations. */
     private static final long RESPONSE_DEADLINE_NS = 1_300_000_000L;
 
+    private static final int WAIT_DECAY_DIVISOR = 8;
     private static final int MAX_QUEUED_BYTES = 2 * 1024 * 1024;
 
     /** What a session may queue when the gateway's total is at its limit. */
@@ -102,11 +103,14 @@ final class OrderFlow {
     }
 
     /**
-     * In a long outage no request waits. The limit falls gradually, so that the backlog is answered oldest first: all
-     * of it at once would put the oldest requests behind other sessions' newer ones in the journal.
+     * In a long outage no request waits. The limit falls gradually, because responses then outpace requests, and
+     * a gateway in its first outage has little capacity to spare. See journal/response-deadline.md.
      */
     static long computeMaxWaitNs(long leaderlessNs) {
-        return Math.clamp(2 * RESPONSE_DEADLINE_NS - leaderlessNs, 0, RESPONSE_DEADLINE_NS);
+        return Math.clamp(
+                RESPONSE_DEADLINE_NS - (leaderlessNs - RESPONSE_DEADLINE_NS) / WAIT_DECAY_DIVISOR,
+                0,
+                RESPONSE_DEADLINE_NS);
     }
 
     /** Responds to a bounded number of requests that are due. With {@code hasAllOrders}, no open order is unknown. */

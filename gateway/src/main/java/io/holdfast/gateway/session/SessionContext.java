@@ -46,7 +46,7 @@ public final class SessionContext {
     final MessageHeaderDecoder headerDecoder = new MessageHeaderDecoder();
     final MessageHeaderEncoder headerEncoder = new MessageHeaderEncoder();
 
-    private final Clock clock;
+    final Clock clock;
     private boolean timeIsCurrent;
     private long nowNs;
     private long epochNs;

@@ -12,6 +12,9 @@ public final class SessionScheduler {
     /** Requests that one session may transmit before the next one's turn. */
     private static final int TRANSMIT_QUANTUM = 16;
 
+    /** A response leaves only after the journal has had its turn, so one step must not run through a whole backlog. */
+    private static final long MAX_STEP_NS = 5_000_000L;
+
     private static final long TIMER_SCAN_PERIOD_NS = 50_000_000L;
     private static final long TIMER_STEP_NS = 1_000_000L;
 
@@ -67,16 +70,19 @@ public final class SessionScheduler {
         return !workQueue.isEmpty();
     }
 
-    /** Runs the timers that are due, then every session that has work. */
-    public void doWork(long nowNs) {
+    /** Runs the timers that are due, then the sessions that have work. Returns how many of them had no turn. */
+    public int doWork(long nowNs) {
         runTimers(nowNs);
-        for (int remaining = workQueue.size(); remaining > 0; remaining--) {
+        long endNs = context.clock.getNanoTime() + MAX_STEP_NS;
+        int remaining = workQueue.size();
+        for (; remaining > 0 && context.clock.getNanoTime() - endNs < 0; remaining--) {
             ActiveSession session = workQueue.remove();
             session.queuedForWork = false;
             if (session.doWork()) {
                 scheduleWork(session);
             }
         }
+        return remaining;
     }
 
     void scheduleWork(ActiveSession session) {

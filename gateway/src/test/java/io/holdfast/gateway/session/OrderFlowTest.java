@@ -8,12 +8,12 @@ class OrderFlowTest {
     private static final long STEP_NS = 1_000_000;
 
     @Test
-    void lowersMaxWaitToZeroNoFasterThanTimePasses() {
+    void lowersMaxWaitToZeroEightTimesSlowerThanTimePasses() {
         assertThat(OrderFlow.computeMaxWaitNs(0)).isBetween(1_000_000_000L, 1_500_000_000L);
-        for (long leaderlessNs = 0; leaderlessNs < 3_000_000_000L; leaderlessNs += STEP_NS) {
+        for (long leaderlessNs = 0; leaderlessNs < 12_000_000_000L; leaderlessNs += STEP_NS) {
             assertThat(OrderFlow.computeMaxWaitNs(leaderlessNs) - OrderFlow.computeMaxWaitNs(leaderlessNs + STEP_NS))
-                    .isBetween(0L, STEP_NS);
+                    .isBetween(0L, STEP_NS / 8);
         }
-        assertThat(OrderFlow.computeMaxWaitNs(3_000_000_000L)).isZero();
+        assertThat(OrderFlow.computeMaxWaitNs(12_000_000_000L)).isZero();
     }
 }
