@@ -59,6 +59,11 @@ public final class SnapshotManager {
         isSnapshotRequested = true;
     }
 
+    /** Requests a snapshot at or after {@code minIndex}, if this replica has applied that far and is not writing one. */
+    void requestSnapshotFrom(long minIndex) {
+        isSnapshotRequested |= phase == Phase.IDLE && applier.getAppliedIndex() >= minIndex;
+    }
+
     /** Replaces the log and the state with the staged files of {@code transferId}, or with nothing for the empty snapshot. */
     public void replaceState(Snapshot snapshot, long transferId) {
         replacement = snapshot;

@@ -68,6 +68,8 @@ public final class SnapshotServer {
     public void onSnapshotRequest(int member, SnapshotRequestDecoder request, long nowNs) {
         Snapshot snapshot = log.getSnapshot();
         if (!manager.isStateLoaded() || snapshot.index() < request.minIndex()) {
+            // The only snapshot that is new enough may be damaged, so this member provides another.
+            manager.requestSnapshotFrom(request.minIndex());
             outbox.sendSnapshotRefusal(member, request.transferId());
             return;
         }

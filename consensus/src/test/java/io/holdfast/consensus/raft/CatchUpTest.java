@@ -102,6 +102,27 @@ class CatchUpTest {
     }
 
     @Test
+    void getsAnotherSnapshotWhenTheOnlyRecentOneIsDamaged() {
+        cluster.setLoadIntervalNs(0);
+        IntStream.range(0, 5).forEach(member -> cluster.getLog(member).requestSnapshot());
+        cluster.runFor(500 * MS);
+        cluster.setLoadIntervalNs(MS);
+        cluster.runFor(40 * MS);
+        cluster.setLoadIntervalNs(0);
+        cluster.runFor(20 * MS);
+        cluster.getLog(leader).requestSnapshot();
+        cluster.runFor(100 * MS);
+        long index = cluster.getLog(leader).getSnapshotIndex();
+        cluster.getNode(leader).getDisk().corruptByte("state/snapshot-" + index, 100);
+        node.kill();
+        cluster.wipeDisk(follower);
+
+        node.start();
+
+        cluster.waitUntil("it has caught up", () -> cluster.getLog(follower).getAppliedIndex() >= index);
+    }
+
+    @Test
     void replacesLeaderThatFindsItsDataCorrupt() {
         cluster.getLog(leader).reportCorruption("test");
 
