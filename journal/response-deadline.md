@@ -65,7 +65,8 @@ the majority was lost. A second outage added only 0.1 s.
 | --- | --- |
 | The journal writes one chunk of 128 KiB per iteration, which caps it at about 400 notices per iteration. | True, and now one write takes the whole backlog. It was not enough: 10,278 responses were still late. |
 | The responses are encoded on time, as their SendingTime says. | Wrong: SendingTime is read once per iteration, and iterations took 0.35 to 0.7 s. |
+| Responses are due at twice the request rate, which saturates cold code. | Both that rate and the length of a step are now bounded, as below. 5,998 responses were still late. |
+| The event loop stalls in an allocation. | Right. The outage's queues need ZGC medium pages, and committing one of 32 MiB took 133 to 286 ms on those machines. That is why only the first outage was late. With an initial heap of 288 MiB and pages of 16 MiB the heap did not grow, and the worst response took 1.41 s. The deadline moved from 1.3 to 1.1 s, because a run with other heap sizes still reached 2.08 s. |
 
-The wait limit fell from 1.3 s to 0 within 1.3 s, so responses were due at twice the request rate, in code that was not
-yet compiled. That saturated the loop, each iteration made the next one longer, and a response leaves two iterations
-after it is encoded. The limit now falls eight times more slowly, and a step of the sessions ends after 5 ms.
+The wait limit fell from 1.3 s to 0 within 1.3 s, so responses were due at twice the request rate, and a response leaves
+two iterations after it is encoded. The limit now falls eight times more slowly, and a step of the sessions ends after 5 ms.

@@ -46,8 +46,9 @@ select_jvm_options() {
       export GLIBC_TUNABLES=${GLIBC_TUNABLES:-glibc.malloc.hugetlb=1}
       ;;
     gateway)
-      # Growing the heap stalls the allocating thread for 20 to 100 ms, so garbage alone must not make it grow.
-      add_node_options 256m 192m 2g
+      # Growing the heap stalls the allocating thread for 20 to 300 ms, so neither garbage nor an outage's queues may
+      # make it grow. Below 1 GiB, ZGC's medium pages are 16 MiB instead of 32. See journal/response-deadline.md.
+      add_node_options 288m 192m 1000m
       reserve_file_descriptors
       ;;
     load | check | demo | bench | chaos)

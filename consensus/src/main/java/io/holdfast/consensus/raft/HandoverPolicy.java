@@ -12,6 +12,9 @@ final class HandoverPolicy {
     /** A saturated leader always lags its followers, which deliver no reports, and so would any successor. */
     private static final int APPLY_LAG_FACTOR = 5;
 
+    /** A snapshot costs a third of the throughput for seconds, and no follower writes one meanwhile. */
+    private static final int SNAPSHOT_LAG_TIMEOUTS = 6;
+
     private final Replica replica;
     private final Applier applier;
     private final ReplicationStream[] streams;
@@ -35,7 +38,7 @@ final class HandoverPolicy {
 
     /** Returns why the leader should hand over now, or null. */
     @Nullable
-    String findReason(int clientCount, long nowNs) {
+    String findReason(int clientCount, boolean isWritingSnapshot, long nowNs) {
         long followerAppliedIndex = 0;
         int followerClientCount = -1;
         for (ReplicationStream stream : streams) {
@@ -65,6 +68,10 @@ final class HandoverPolicy {
         }
         if (applyStallNs > limitNs) {
             return "its state machine has stalled while a follower's is ahead";
+        }
+        if (isWritingSnapshot
+                && applyLagNs > SNAPSHOT_LAG_TIMEOUTS * replica.config.timing().minTimeoutNs()) {
+            return "its snapshot slows its state machine";
         }
         return applyLagNs > APPLY_LAG_FACTOR * limitNs ? "its state machine lags behind a follower's" : null;
     }

@@ -149,11 +149,11 @@ final class Leader {
         }
     }
 
-    int doWork(int clientCount, long nowNs) {
+    int doWork(int clientCount, boolean isWritingSnapshot, long nowNs) {
         int workCount = replicateEntries(nowNs);
         // Also before the term's first entry is applied: after a restart, a follower may have less log to replay.
         if (successor == null) {
-            String reason = handoverPolicy.findReason(clientCount, nowNs);
+            String reason = handoverPolicy.findReason(clientCount, isWritingSnapshot, nowNs);
             if (reason != null) {
                 startHandover(ReplicatedLog.NO_NODE, reason, nowNs);
             }

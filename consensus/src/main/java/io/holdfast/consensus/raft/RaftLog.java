@@ -201,7 +201,7 @@ public final class RaftLog implements ReplicatedLog {
         int workCount = 0;
         if (replica.isLeading()) {
             leader.advanceCommitIndex();
-            workCount += leader.doWork(clientCount, nowNs);
+            workCount += leader.doWork(clientCount, snapshots.isWritingSnapshot(), nowNs);
         }
         publishRole();
         workCount += applier.doWork();

@@ -36,11 +36,15 @@ final class SnapshotTurns {
 
     private boolean hasPrecedingPeer(long nowNs) {
         for (Peer peer : replica.peers) {
-            if (peer.isHeard(nowNs)
-                    && (peer.isWritingSnapshot || (peer.isSnapshotDue && peer.index < replica.config.selfIndex()))) {
+            if (peer.isHeard(nowNs) && (peer.isWritingSnapshot || (peer.isSnapshotDue && precedesThisReplica(peer)))) {
                 return true;
             }
         }
         return false;
+    }
+
+    /** The leader is last. If its snapshot makes it hand over, its successor then has none due. */
+    private boolean precedesThisReplica(Peer peer) {
+        return replica.isLeading() || (peer.leaderIndex != peer.index && peer.index < replica.config.selfIndex());
     }
 }

@@ -166,6 +166,24 @@ class ElectionTest {
     }
 
     @Test
+    void replacesLeaderThatLagsWhileItWritesASnapshot() {
+        cluster.setLoadIntervalNs(0);
+        cluster.runFor(300 * MS);
+        cluster.setLoadIntervalNs(20 * MS);
+        cluster.runFor(50 * MS);
+        HashStateMachine stateMachine = cluster.getStateMachine(leader);
+        stateMachine.holdsSnapshot = true;
+        cluster.getLog(leader).requestSnapshot();
+        cluster.runFor(200 * MS);
+        assertLeader(leader, term);
+
+        stateMachine.maxAppliedIndex = cluster.getLog(leader).getAppliedIndex();
+        cluster.runFor(150 * MS);
+
+        assertThat(cluster.findLeader()).isNotIn(leader, ReplicatedLog.NO_NODE);
+    }
+
+    @Test
     void handsOverWhileStillReplayingAfterRestart() {
         cluster.simulator.getNodes().forEach(SimulatedNode::powerOff);
         cluster.simulator.getNodes().forEach(SimulatedNode::start);

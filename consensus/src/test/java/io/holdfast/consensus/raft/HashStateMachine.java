@@ -31,6 +31,9 @@ final class HashStateMachine implements StateMachine {
     private long hash;
     boolean isStuck;
 
+    /** A snapshot that starts while this is set never ends. */
+    boolean holdsSnapshot;
+
     /** The highest index that may be applied; a test raises it slowly to imitate a saturated member. */
     long maxAppliedIndex = Long.MAX_VALUE;
 
@@ -68,6 +71,9 @@ final class HashStateMachine implements StateMachine {
 
     @Override
     public void startSnapshot(long index, Consumer<List<FileExtent>> onDurable) {
+        if (holdsSnapshot) {
+            return;
+        }
         assertThat(index).isEqualTo(appliedIndex);
         String path = STATE_DIRECTORY + "/snapshot-" + index;
         ByteBuffer content = createContent(index, hash);

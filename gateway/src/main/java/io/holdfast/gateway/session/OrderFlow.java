@@ -12,8 +12,8 @@ import org.agrona.DirectBuffer;
 
 /** One session's requests from arrival to first response: queued, transmitted, then answered by a report or late. */
 final class OrderFlow {
-    /** Leaves 700 ms of the promised 2 s for the timer scan, the journal's fsync and slow iterations. */
-    private static final long RESPONSE_DEADLINE_NS = 1_300_000_000L;
+    /** Leaves 900 ms of the promised 2 s for the timer scan, the journal's fsync and slow iterations. */
+    private static final long RESPONSE_DEADLINE_NS = 1_100_000_000L;
 
     private static final int WAIT_DECAY_DIVISOR = 8;
     private static final int MAX_QUEUED_BYTES = 2 * 1024 * 1024;
