@@ -17,7 +17,8 @@ and the term below which it refuses leaders. A node cannot tell that its disk is
   lost without an operator's decision. Its log is not required of a candidate either: it cannot campaign, so a cluster
   in which it has the longest log would wait forever.
 - **A gateway that has seen no commit is no witness.** After a power loss of everything, all gateways would otherwise
-  attest to an empty log.
+  attest to an empty log. At first a recovering matcher's status also counted as a commit seen, which defeated this rule:
+  in seed 14378, restarted gateways vouched for three of five matchers, one with an old disk, and 210 entries were lost.
 - **"All but one" waits 500 ms.** With three members it means any two, so an old disk and a lagging member could
   otherwise outrun a third that is only slow to connect. Gateways' reports also veto a shorter log.
 - **An election without all members skips 16 terms.** An absent member may have won the next term with a forgotten vote,

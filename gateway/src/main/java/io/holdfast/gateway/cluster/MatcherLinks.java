@@ -5,6 +5,7 @@ import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.GatewayStatusEncoder;
 import io.holdfast.protocol.sbe.MatcherStatusDecoder;
 import io.holdfast.protocol.sbe.MessageHeaderEncoder;
+import io.holdfast.protocol.sbe.NodeState;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -44,7 +45,8 @@ final class MatcherLinks {
 
     void onStatus(MatcherView matcher, MatcherStatusDecoder status) {
         matcher.applyStatus(status);
-        if (status.appliedIndex() > witnessedIndex) {
+        // A recovering matcher's disk may be old, so its status must not make a restarted gateway a witness.
+        if (status.state() != NodeState.RECOVERING && status.appliedIndex() > witnessedIndex) {
             witnessedIndex = status.appliedIndex();
             witnessedTerm = status.appliedTerm();
         }
