@@ -36,3 +36,10 @@ constructor now reads the clock once.
 
 An idle follower used 7% of a core and the leader 10%, with statuses every 30 ms, 22 s after the start. With statuses
 every 20 ms and 7 s after the start, all used 11 to 12%.
+
+## The back-off's base
+
+The back-off was 1.5 times the timeout in force at a false election. On separate machines, one false election in a
+cluster's first second, when start-up gaps had raised the timeout above 100 ms, made all 22 failovers of the next four
+minutes take 130 to 199 ms instead of about 40. The back-off now starts from the minimum, and the gaps keep their own
+half-life of 5 s.

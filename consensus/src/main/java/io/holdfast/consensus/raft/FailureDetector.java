@@ -30,7 +30,6 @@ final class FailureDetector {
     private int suspectedIndex = ReplicatedLog.NO_NODE;
     private long suspectedTerm;
     private long suspectedSilenceStartNs;
-    private long suspectedTimeoutNs;
     private long stalledNs;
 
     FailureDetector(RaftConfig.Timing timing, long nowNs, LongConsumer gapListener) {
@@ -106,7 +105,6 @@ final class FailureDetector {
         suspectedIndex = leaderIndex;
         suspectedTerm = term;
         suspectedSilenceStartNs = silenceStartNs;
-        suspectedTimeoutNs = getTimeoutNs();
     }
 
     /** A prompt message from the suspected leader shows a false alarm, which cost an election if the term has moved. */
@@ -116,7 +114,10 @@ final class FailureDetector {
         }
         suspectedIndex = ReplicatedLog.NO_NODE;
         if (recordGap(nowNs - suspectedSilenceStartNs) && currentTerm > suspectedTerm) {
-            backoffTimeoutNs = BACKOFF_FACTOR * (double) suspectedTimeoutNs;
+            // Not from the jitter's timeout: one slow start-up would then lengthen every failover for twenty minutes.
+            backoffTimeoutNs =
+                    Math.min(BACKOFF_FACTOR * Math.max(backoffTimeoutNs, (double) timing.minTimeoutNs()), (double)
+                            timing.maxTimeoutNs());
         }
     }
 
