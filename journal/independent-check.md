@@ -136,3 +136,81 @@ also moves a fetch to the back after 300 ms and discards its late reply.
 | FIX 5.0 SP2 sessions in the load and the simulation | More coverage. The extra random draw changes what each seed does, so earlier seeds no longer replay their failures. |
 
 The checker still does not time a request whose connection closes before its response. The second broker does.
+
+## Third check, on d54f12f to 92aca39
+
+The second check's topology, faults and second broker, by a third checker who had written none of the product. The
+product changed five times during it, so each row names its commit. The tunnel's idle round trip was 2.3 ms.
+
+No run on real processes lost, duplicated or reordered an order or a report. The simulation found one loss, with an old
+disk, and one livelock; both are fixed. **At 150,000 requests/s P3's 2 s limit still failed in all four fault runs after
+the last fix for it, and at 100,000/s in one of four.** The rate was lowered because of the failures at 150,000/s.
+
+### The last commit, 92aca39
+
+| run | requests/s | result |
+| --- | --- | --- |
+| Simulation, seeds 1 to 100,000 | | All passed. |
+| `chaos`, five matchers, 80 s, each alone on 8 cores | 5,000 | Seed 5 passed 7 times of 7. 14 other seeds passed, 7 of them with TLS. |
+| A, 13 million requests | 100,000 | Both checkers passed. The second broker's worst took 0.98 s. |
+| B, 14 million requests | 100,000 | **395 late responses**, in one shard. The second broker passed, with 1.16 s. |
+
+The session that was examined in B, a busy one, logged on 2.3 s after the majority had returned. About 10,000 reports
+then took 2.2 s to arrive, and the responses to its new requests waited behind them. That is not fixed.
+
+### Earlier commits
+
+| run | requests/s | commit | late responses | second broker's worst, s |
+| --- | --- | --- | --- | --- |
+| D, twice | 100,000 | d54f12f | **10,278; 2,675** | 2.47; 2.07 |
+| A | 150,000 | d54f12f | 0 | 0.37 |
+| D, twice | 100,000 | 2ee83bd | **5,998; 1,430** | 2.34; 2.10 |
+| D, initial heap 352 MiB | 100,000 | 2ee83bd | 0 | 1.58 |
+| D with an outage of 8 s, heap 288 to 1000 MiB | 150,000 | 2ee83bd | 0 | 1.41 |
+| The same, heap from 304 MiB, soft maximum 176 | 150,000 | 2ee83bd | **300** | 1.86 |
+| D | 100,000 | 01ce358 | 0 | 1.24 |
+| D | 150,000 | 01ce358 | **4,244** | 1.22 |
+| B | 150,000 | 01ce358 | **43,960** | 2.95 |
+| A | 150,000 | 01ce358 | **9,589** | 0.99 |
+| B | 100,000 | 6625321 | 0 | 1.19 |
+| D | 150,000 | 6625321 | **1,249** | 1.24 |
+
+The second run of the first and third rows had a flight recording on three gateways. `chaos` passed all 80 completed runs
+on d54f12f, 01ce358 and 6625321.
+
+### Findings
+
+| found by | symptom | cause | fix |
+| --- | --- | --- | --- |
+| Both checkers, run D | The late responses of a first outage survived two fixes. | The event loop stalled for 0.35 to 0.7 s, with no Java sample, while ZGC collected without a pause. The outage's queues need medium pages, and committing one of 32 MiB took 133 to 286 ms. Gateways with a larger heap committed none in the same run. The second check's guess, the journal, was wrong, and so was this check's first, unbounded work in one step. | A heap of 288 to 1000 MiB, which had not grown at the end of any later run, and a response after 1.1 s. |
+| Simulation, seed 1427 | No leader after one corrupt report and one empty disk. | Three matchers downloaded the only recent snapshot, which was corrupt, again and again. | A member takes a snapshot when a peer needs a newer one. |
+| Simulation, seed 14378 | 200 committed entries were lost, after an old disk and a power loss of all nodes. | A restarted gateway took a recovering matcher's applied index for a commit, and so opened the recovery gate for a bare majority. | It ignores recovering matchers. |
+| 22 leader faults at 30,000/s | Each took 130 to 199 ms instead of about 45. | A false election during the matchers' warm-up set the back-off from a timeout that jitter had raised, and its half-life is 300 s. Six of ten new clusters had a second election within about 2 s. | The back-off starts from the minimum timeout. The election remains. |
+
+Any change shifts the seeds, so a later pass of 1427 or 14378 proves nothing; each fix has a unit test. f8dd191 passed all
+100,000 seeds although it had the second defect.
+
+The gap that had waited 31 s is fixed. While 4,000 sessions each asked for 500 messages, 16 gaps after a reconnection waited
+0.26 s in the median and 1.6 s at most. A resend of a whole session in that period took up to 43 s.
+
+### What was late at 150,000 requests/s after the last fix
+
+| run | observation | cause |
+| --- | --- | --- |
+| D, twice | Nearly all late responses were in one shard. The machine that had taken sessions over carried 75,000 requests/s, and where examined its waits were 1.4 to 3.4 s before the outage began. In B and the second D it retransmitted up to 880 segments per 0.3 s, with 3 to 5 MB in its send queues; in B half of its CPU was idle. | Most likely the saturated tunnel, a stated limit. The late responses were not dated one by one. |
+| B | The second broker's late responses came 3 to 7 s after the majority had returned, from gateways that were restarted in the outage. Their iterations took 0.9 to 1.5 s while their sessions logged on and resent. | Cold gateways under a logon storm. Not profiled. It is the product's delay, not the tunnel's. |
+| A | For 5 s, with no fault active, one load machine's waits rose to 5.3 s. The other three and the second broker passed, and no gateway sent a pending notice. | Not proven. It points at that machine or its tunnel. |
+
+With 48 gateways and 20,000 sessions, a cold cluster on 2ee83bd had 62 responses of up to 2.06 s in the preload, with 33,000
+orders in flight and 30,000 retransmissions in 2 s.
+
+### Changes to tests and checkers since 290afe7
+
+These were read, not mutated.
+
+| change | verdict |
+| --- | --- |
+| `recoversEveryReleasedEntryAfterPowerLoss` appends in 100 slices | As strict: same seeds, positions and assertions. Without the slices one write would release everything. It does not assert that any entry is unreleased at the power loss, so it could become trivial unnoticed. |
+| `releasesABacklogOfManyChunksInOneWrite` | New coverage. |
+| `abandonUnsettledRequests` stops at the newest answered request | Stricter: it excuses a subset of what it did. It still excuses the last requests of a session however old they are, and no test names it. |
+| `OrderFlowTest` allows 12 s instead of 3 s for the wait to reach zero | It follows an intended change, and bounds the slope eight times more tightly. |
