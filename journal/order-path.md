@@ -81,9 +81,22 @@ serial device. Alone it takes 0.15 ms.
 - **Data on tmpfs**, to find the disk's share: 2.1 / 15 against 7.9 / 35 in a noisy minute. So the disk matters, but
   removing it altogether does not reach the target.
 
+## The leader's snapshot
+
+In three of five two-minute runs on a slow host, waits grew to 1.5 s and more for seconds, at the times of the leader's
+snapshots. At 235,000/s that is reproducible: p99 goes from 15 ms to 1.4 s, with rejects. Copying pages is 10 to 14% of the
+leader's profile then, and every write to a region that is not yet scanned takes the slow path.
+
+| option | result |
+| --- | --- |
+| Scan at a sixth of the rate while entries wait | The same collapse, 118,000 rejects against 68,000. Removed. |
+| Postpone a busy leader's snapshot | Not built: an empty matcher would then replay the leader's whole log. |
+| Always hand over first | Not built: one election per GiB of log, also when the leader has capacity to spare. |
+| **Hand over when 60 ms behind during a snapshot, and let the leader snapshot last** | Worst p99 of a second 407 ms, no reject; one run at 235,000/s. |
+
 ## What holds it
 
-**p50** is the shared disk, as above. The log alone, with an echo service, gives 0.9 / 1.5 ms (replicated-log.md).
+**p50** is the shared disk, as above. One matcher alone on the disk gives 0.78 / 3.0 ms over FIX. The log alone, with an echo service, gives 0.9 / 1.5 ms (replicated-log.md).
 
 **The rate** is the leader's engine. At 280,000/s most intervals had a p99 of 20 to 250 ms under every setting above, and the
 time between commit and apply grew while replication stayed near 2 ms. An order costs the engine 2.9 µs on a follower and
