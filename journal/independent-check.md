@@ -143,7 +143,7 @@ The second check's topology, faults and second broker, by a third checker who ha
 product changed five times during it, so each row names its commit. The tunnel's idle round trip was 2.3 ms.
 
 No run on real processes lost, duplicated or reordered an order or a report. The simulation found one loss, with an old
-disk, and one livelock; both are fixed. **At 150,000 requests/s P3's 2 s limit still failed in all four fault runs after
+disk, and one livelock; both are fixed. **At 150,000 requests/s P3's 2 s limit still failed in all four runs of A, B and D after
 the last fix for it, and at 100,000/s in one of four.** The rate was lowered because of the failures at 150,000/s.
 
 ### The last commit, 92aca39
@@ -157,6 +157,10 @@ the last fix for it, and at 100,000/s in one of four.** The rate was lowered bec
 
 The session that was examined in B, a busy one, logged on 2.3 s after the majority had returned. About 10,000 reports
 then took 2.2 s to arrive, and the responses to its new requests waited behind them. That is not fixed.
+
+With default settings, `holdfast check` also passed across 11 leader kills and 11 pauses at each of 30,000 and 150,000
+requests/s, and across 12 faults with 48 gateways and 20,000 sessions. The median worst waits were 40 to 43, 85 to 120 and
+68 to 73 ms. Two of these runs, and a steady one at 150,000/s, had an election without a fault.
 
 ### Earlier commits
 
@@ -184,7 +188,7 @@ on d54f12f, 01ce358 and 6625321.
 | --- | --- | --- | --- |
 | Both checkers, run D | The late responses of a first outage survived two fixes. | The event loop stalled for 0.35 to 0.7 s, with no Java sample, while ZGC collected without a pause. The outage's queues need medium pages, and committing one of 32 MiB took 133 to 286 ms. Gateways with a larger heap committed none in the same run. The second check's guess, the journal, was wrong, and so was this check's first, unbounded work in one step. | A heap of 288 to 1000 MiB, which had not grown at the end of any later run, and a response after 1.1 s. |
 | Simulation, seed 1427 | No leader after one corrupt report and one empty disk. | Three matchers downloaded the only recent snapshot, which was corrupt, again and again. | A member takes a snapshot when a peer needs a newer one. |
-| Simulation, seed 14378 | 200 committed entries were lost, after an old disk and a power loss of all nodes. | A restarted gateway took a recovering matcher's applied index for a commit, and so opened the recovery gate for a bare majority. | It ignores recovering matchers. |
+| Simulation, seed 14378 | About 200 committed entries were lost, after an old disk and a power loss of all nodes. | By the code, a restarted gateway took a recovering matcher's applied index for a commit, and so opened the recovery gate for a bare majority. | It ignores recovering matchers. |
 | 22 leader faults at 30,000/s | Each took 130 to 199 ms instead of about 45. | A false election during the matchers' warm-up set the back-off from a timeout that jitter had raised, and its half-life is 300 s. Six of ten new clusters had a second election within about 2 s. | The back-off starts from the minimum timeout. The election remains. |
 
 Any change shifts the seeds, so a later pass of 1427 or 14378 proves nothing; each fix has a unit test. f8dd191 passed all
