@@ -22,6 +22,8 @@ import org.jspecify.annotations.Nullable;
 /** Serves reads of reports and open orders in constant memory. It changes no replicated state. */
 final class ReportReader {
     private static final int SLOT_COUNT = 4;
+    private static final int MAX_SCANS_PER_PAGE = 6;
+    private static final int MAX_ITEM_LENGTH = Messages.LENGTH_PREFIX_SIZE + Messages.MAX_REQUEST_LENGTH;
 
     private final int maxMessagesPerRead;
     private final List<ReadSlot> slots;
@@ -81,14 +83,7 @@ final class ReportReader {
         boolean isKnown =
                 state.directory.hasSession(sessionId) && state.sessions.getEpoch(sessionId) >= request.sessionEpoch();
         openOrdersLength = 0;
-        long cursor = isKnown
-                ? state.matching.scanOpenOrders(
-                        sessionId,
-                        request.cursor(),
-                        maxMessagesPerRead,
-                        timestampNs,
-                        (_, source, sourceOffset, length) -> addOpenOrder(source, sourceOffset, length))
-                : request.cursor();
+        long cursor = isKnown ? scanOpenOrders(state, sessionId, request.cursor(), timestampNs) : request.cursor();
         OpenOrdersEncoder encoder = new OpenOrdersEncoder()
                 .wrapAndApplyHeader(buffer, offset, new MessageHeaderEncoder())
                 .fetchId(request.fetchId())
@@ -98,6 +93,21 @@ final class ReportReader {
                 .lastReportIndex(isKnown ? state.streams.getLastReportIndex(sessionId) : 0)
                 .putOrders(openOrders, 0, openOrdersLength);
         return HEADER_LENGTH + encoder.encodedLength();
+    }
+
+    /** Most orders are far below the largest length, so further scans fill what the first has left of the page. */
+    private long scanOpenOrders(EngineState state, int sessionId, long firstCursor, long timestampNs) {
+        long cursor = firstCursor;
+        int scanCount = 0;
+        do {
+            cursor = state.matching.scanOpenOrders(
+                    sessionId,
+                    cursor,
+                    maxMessagesPerRead - Math.ceilDiv(openOrdersLength, MAX_ITEM_LENGTH),
+                    timestampNs,
+                    (_, source, sourceOffset, length) -> addOpenOrder(source, sourceOffset, length));
+        } while (cursor != 0 && ++scanCount < MAX_SCANS_PER_PAGE);
+        return cursor;
     }
 
     private void addOpenOrder(DirectBuffer buffer, int offset, int length) {

@@ -16,6 +16,8 @@ import io.holdfast.protocol.sbe.NodeState;
 import io.holdfast.protocol.sbe.OpenOrdersEncoder;
 import io.holdfast.protocol.sbe.ReportDeliveryEncoder;
 import io.holdfast.protocol.sbe.RequestBatchEncoder;
+import io.holdfast.protocol.sbe.ResendBatchEncoder;
+import io.holdfast.protocol.sbe.SessionStateEncoder;
 import io.holdfast.protocol.sbe.SubscribeEncoder;
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -29,6 +31,7 @@ import org.junit.jupiter.api.Test;
 class LateReportScenarioTest {
     private static final long RESPONSE_TIMEOUT_NS = 2 * SECOND_NS;
 
+    private static final long STEP_NS = 300 * MILLISECOND_NS;
     /** Their reports exceed the 128 KiB of output at which a gateway pauses a session's reports. */
     private static final int BACKLOG_ORDER_COUNT = 1000;
 
@@ -82,9 +85,7 @@ class LateReportScenarioTest {
         sendOrder("first");
         simulator.runFor(200 * MILLISECOND_NS);
         long deadlineNs = simulator.getNowNs() + RESPONSE_TIMEOUT_NS;
-        for (int index = 0; index < BACKLOG_ORDER_COUNT; index++) {
-            sendOrder("order-" + index);
-        }
+        sendBacklogOrders();
         waitUntil(() -> matcher.getGauge("resting_orders") == 1 + BACKLOG_ORDER_COUNT);
 
         // The notice for the first order is held, since neither its commit nor its journal write completes.
@@ -101,13 +102,88 @@ class LateReportScenarioTest {
     }
 
     @Test
+    void sendsNoticesWhileReportsArePausedBehindResend() {
+        addRestingOrder();
+        relay.setDelayedTemplates(ResendBatchEncoder.TEMPLATE_ID, SubscribeEncoder.TEMPLATE_ID);
+
+        broker.sendMessage("2", "7=1|16=0");
+        sendBacklogOrders();
+        simulator.runFor(RESPONSE_TIMEOUT_NS);
+
+        int noticeCount = broker.listMessages("150=A").size();
+        assertThat(noticeCount).isPositive();
+        assertThat(broker.listMessages("150=0")).hasSize(1 + BACKLOG_ORDER_COUNT - noticeCount);
+    }
+
+    @Test
+    void sendsNoticeInTimeBehindResendThatBeginsJustBeforeIt() {
+        addRestingOrder();
+        relay.setDelayedTemplates(ReportDeliveryEncoder.TEMPLATE_ID, ResendBatchEncoder.TEMPLATE_ID);
+        long resendDelayNs = 1_090 * MILLISECOND_NS;
+
+        sendOrder("late");
+        simulator.runFor(resendDelayNs);
+        broker.sendMessage("2", "7=1|16=0");
+        simulator.runFor(RESPONSE_TIMEOUT_NS - resendDelayNs);
+
+        assertThat(broker.listMessages("11=late")).singleElement().asString().contains("|150=A|");
+    }
+
+    @Test
+    void holdsLogonReplyUntilMissedReportsAreQueued() {
+        addRestingOrder();
+        relay.setDelayedTemplates(ReportDeliveryEncoder.TEMPLATE_ID);
+        sendBacklogOrders();
+        cancelRestingOrder("missed");
+        simulator.runFor(STEP_NS);
+        relay.setDelayedTemplates(ReportDeliveryEncoder.TEMPLATE_ID, SessionStateEncoder.TEMPLATE_ID);
+        broker.logOn(/* isReset= */ true);
+        simulator.runFor(STEP_NS);
+        // The delayed reports arrive between the two connections, so the gateway drops them and subscribes to them.
+        relay.setDelayedTemplates(SessionStateEncoder.TEMPLATE_ID);
+        simulator.runFor(STEP_NS);
+        relay.setDelayedTemplates(ReportDeliveryEncoder.TEMPLATE_ID);
+        simulator.runFor(STEP_NS);
+        // A gateway that pauses the reports now cannot resume them.
+        relay.setDelayedTemplates(SubscribeEncoder.TEMPLATE_ID);
+        waitUntil(this::hasLogonReply);
+
+        relay.setDelayedTemplates(SubscribeEncoder.TEMPLATE_ID, ReportDeliveryEncoder.TEMPLATE_ID);
+        cancelRestingOrder("late");
+        simulator.runFor(RESPONSE_TIMEOUT_NS);
+
+        assertThat(broker.listMessages("11=missed")).singleElement().asString().contains("|150=4|");
+        assertThat(broker.listMessages("11=late")).singleElement().asString().contains("|150=6|", "|151=0|");
+    }
+
+    /** The reply waits for 5 s only. A request on an order that is still unknown is answered late, never wrongly. */
+    @Test
+    void sendsNoNoticeOnOrderThatIsNotLoaded() {
+        addRestingOrder();
+        relay.setDelayedTemplates(OpenOrdersEncoder.TEMPLATE_ID);
+        broker.logOn(/* isReset= */ false);
+        simulator.runFor(4_900 * MILLISECOND_NS);
+        assertThat(hasLogonReply()).isFalse();
+        waitUntil(this::hasLogonReply);
+
+        relay.setDelayedTemplates(OpenOrdersEncoder.TEMPLATE_ID, ReportDeliveryEncoder.TEMPLATE_ID);
+        cancelRestingOrder("cancel");
+        simulator.runFor(RESPONSE_TIMEOUT_NS);
+        assertThat(broker.listMessages("11=cancel")).isEmpty();
+
+        relay.setDelayedTemplates(OpenOrdersEncoder.TEMPLATE_ID);
+        simulator.runFor(STEP_NS);
+        assertThat(broker.listMessages("11=cancel")).singleElement().asString().contains("|150=4|");
+    }
+
+    @Test
     void loadsOpenOrdersFromMatcherOfFirstRelease() {
         addRestingOrder();
         relay.setRewriter(OpenOrdersEncoder.TEMPLATE_ID, LateReportScenarioTest::removeLastReportIndex);
         logOnBroker();
         relay.setDelayedTemplates(ReportDeliveryEncoder.TEMPLATE_ID);
 
-        broker.sendMessage("F", "11=cancel|41=resting|55=SYM0|54=1|38=1");
+        cancelRestingOrder("cancel");
         simulator.runFor(RESPONSE_TIMEOUT_NS);
 
         assertThat(broker.listMessages("11=cancel")).singleElement().asString().contains("|150=6|", "|151=70|");
@@ -126,8 +202,22 @@ class LateReportScenarioTest {
     }
 
     private void logOnBroker() {
-        broker.logOn();
-        waitUntil(() -> !broker.listMessages("35=A").isEmpty());
+        broker.logOn(/* isReset= */ false);
+        waitUntil(this::hasLogonReply);
+    }
+
+    private boolean hasLogonReply() {
+        return !broker.listMessages("35=A").isEmpty();
+    }
+
+    private void sendBacklogOrders() {
+        for (int index = 0; index < BACKLOG_ORDER_COUNT; index++) {
+            sendOrder("order-" + index);
+        }
+    }
+
+    private void cancelRestingOrder(String clOrdId) {
+        broker.sendMessage("F", "11=" + clOrdId + "|41=resting|55=SYM0|54=1|38=1");
     }
 
     private void addRestingOrder() {

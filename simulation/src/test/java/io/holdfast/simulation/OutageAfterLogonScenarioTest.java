@@ -4,29 +4,20 @@ import static io.holdfast.simulation.Durations.SECOND_NS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.holdfast.config.MatcherSettings;
-import io.holdfast.loadgen.check.ViolationKind;
 import java.time.Duration;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A gateway loses every matcher right after it has answered the Logon of a session with open orders. */
 class OutageAfterLogonScenarioTest {
-    @Test
-    void repeatsQuantitiesOfOrdersFromEarlierConnection() {
-        RunReport report = runOutageAfterLogon(15_000);
+    /** The busiest session of the venue has about 90,000 open orders. */
+    @ParameterizedTest
+    @ValueSource(ints = {15_000, 100_000})
+    void repeatsQuantitiesOfOrdersFromEarlierConnection(int restingOrderCount) {
+        RunReport report = runOutageAfterLogon(restingOrderCount);
 
         assertThat(report.getFailures()).isEmpty();
         assertThat(report.getCount("brokers PENDING_NOTICES")).isGreaterThan(100);
-    }
-
-    /** The reply waits for 16,384 orders only. A request on any other is answered late, never wrongly. */
-    @Test
-    void sendsNoNoticeOnOrderThatIsNotLoaded() {
-        RunReport report = runOutageAfterLogon(60_000);
-
-        assertThat(report.getFailures())
-                .isNotEmpty()
-                .allSatisfy(failure -> assertThat(failure).startsWith(ViolationKind.RESPONSE_TIMEOUT.name()));
-        assertThat(report.getCount("brokers PENDING_NOTICES")).isPositive();
     }
 
     private static RunReport runOutageAfterLogon(int restingOrderCount) {

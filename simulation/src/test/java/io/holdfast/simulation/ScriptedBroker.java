@@ -41,15 +41,16 @@ final class ScriptedBroker implements ConnectionHandler {
     }
 
     /** Drops the current connection and its messages, and sends a Logon on a new one. */
-    void logOn() {
+    void logOn(boolean isReset) {
         if (node.isRunning()) {
             node.kill();
         }
         input.setLength(0);
         node.start();
+        lastSeqNum = isReset ? 0 : lastSeqNum;
         sendMessage(
                 "A",
-                "98=0|108=30|553=" + entry.username() + "|554="
+                "98=0|108=30|141=" + (isReset ? "Y" : "N") + "|553=" + entry.username() + "|554="
                         + entry.password().text());
     }
 
@@ -59,7 +60,7 @@ final class ScriptedBroker implements ConnectionHandler {
                 TIMESTAMP_FORMAT.format(Instant.EPOCH.plusNanos(SimulatedNode.START_EPOCH_NS + simulator.getNowNs()));
         String body = "35=%s|49=%s|56=%s|34=%d|52=%s|%s|"
                 .formatted(msgType, entry.senderCompId(), entry.targetCompId(), ++lastSeqNum, timestamp, fields);
-        if (!msgType.equals("A")) {
+        if (!msgType.equals("A") && !msgType.equals("2")) {
             body += "60=" + timestamp + "|";
         }
         String message = ("8=FIX.4.4|9=" + body.length() + "|" + body).replace('|', SEPARATOR);

@@ -9,6 +9,8 @@ import io.holdfast.gateway.buffer.ByteQueue;
  */
 public final class OutputQueue {
     private static final int HOLD_LENGTH = 2 * Long.BYTES;
+    private static final long SLOW_READER_BALANCE_NS = 500_000_000L;
+    private static final long MAX_BALANCE_NS = 2_000_000_000L;
 
     private final BrokerSocket socket;
     private final ByteQueue messages = new ByteQueue(1024);
@@ -21,9 +23,12 @@ public final class OutputQueue {
     private boolean blocked;
     private boolean failed;
     private long progressNs;
+    /** The time spent blocked less the time spent unblocked, as of {@code progressNs}. */
+    private long blockedBalanceNs;
 
-    public OutputQueue(BrokerSocket socket) {
+    public OutputQueue(BrokerSocket socket, long nowNs) {
         this.socket = socket;
+        progressNs = nowNs;
     }
 
     public ByteQueue getMessages() {
@@ -46,9 +51,9 @@ public final class OutputQueue {
         return messages.isEmpty() && resentMessages.isEmpty();
     }
 
-    /** Tells whether the socket has refused bytes, so that output waits for the broker to read. */
-    public boolean isBlocked() {
-        return blocked;
+    /** Tells whether output has lately waited for the broker most of the time. A burst that fills the socket has not. */
+    public boolean isBrokerBehind(long nowNs) {
+        return computeBlockedBalanceNs(nowNs) >= SLOW_READER_BALANCE_NS;
     }
 
     public boolean hasFailed() {
@@ -68,8 +73,8 @@ public final class OutputQueue {
         holds.commit(HOLD_LENGTH);
     }
 
-    public void onWritable() {
-        blocked = false;
+    public void onWritable(long nowNs) {
+        setBlocked(false, nowNs);
     }
 
     /** Writes what is released, but no new message at or after {@code barrierPosition}. */
@@ -106,9 +111,19 @@ public final class OutputQueue {
         }
         int byteCount = socket.write(queue.getBuffer(), queue.getHeadOffset(), length);
         failed = byteCount < 0;
-        blocked = byteCount < length;
-        progressNs = nowNs;
+        setBlocked(byteCount < length, nowNs);
         queue.consume(Math.max(0, byteCount));
         return !blocked;
+    }
+
+    private void setBlocked(boolean isBlocked, long nowNs) {
+        blockedBalanceNs = computeBlockedBalanceNs(nowNs);
+        blocked = isBlocked;
+        progressNs = nowNs;
+    }
+
+    private long computeBlockedBalanceNs(long nowNs) {
+        long elapsedNs = nowNs - progressNs;
+        return Math.clamp(blockedBalanceNs + (blocked ? elapsedNs : -elapsedNs), 0, MAX_BALANCE_NS);
     }
 }

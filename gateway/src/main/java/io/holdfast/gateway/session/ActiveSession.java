@@ -77,7 +77,7 @@ public final class ActiveSession implements SocketListener, SessionHost {
         this.grant = grant;
         long nowNs = context.getNowNs();
         identity = entry.createIdentity();
-        OutputQueue queue = new OutputQueue(socket);
+        OutputQueue queue = new OutputQueue(socket, nowNs);
         delivery = new DeliveryTracker(grant, nowNs);
         flow = new OrderFlow(context, entry, grant);
         orderLoader = new OpenOrderLoader(context, this, flow.getOrders());
@@ -150,7 +150,7 @@ public final class ActiveSession implements SocketListener, SessionHost {
         if (output.isBacklogged()) {
             flushOutput();
             if (output.isBacklogged()) {
-                output.pauseReportsForBacklog();
+                output.pauseReports();
             }
         }
     }
@@ -215,7 +215,7 @@ public final class ActiveSession implements SocketListener, SessionHost {
         if (context.client.getLeaderAgeNs() >= CONFIRMATION_DELAY_NS) {
             confirmSubscription();
         }
-        if (!protocol.canAcceptMessage() || output.isPaused()) {
+        if (!protocol.canAcceptMessage() || output.isPaused() || output.isLogonReplyHeld()) {
             scheduler.scheduleWork(this);
         }
         if (nowNs - nextWatermarkNs >= 0) {
@@ -361,6 +361,7 @@ public final class ActiveSession implements SocketListener, SessionHost {
 
     private void startSettling() {
         state = State.SETTLING;
+        output.releaseLogonReply();
         output.pauseReports();
         context.metrics.loggedOnSessions.setValue(context.metrics.loggedOnSessions.getValue() - 1);
     }

@@ -16,14 +16,14 @@ import org.agrona.MutableDirectBuffer;
  * it, because a gateway that is cut off from the matchers afterwards has no other source for a pending notice.
  */
 final class OpenOrderLoader implements Fetch {
-    /** Bounds the delay of a Logon reply. Any further orders are loaded after it. */
-    private static final int MAX_ORDERS_BEFORE_LOGON_REPLY = 16_384;
+    /** Half of the usual Logon timeout of FIX engines. Any further orders are loaded after the reply. */
+    private static final long MAX_LOGON_REPLY_DELAY_NS = 5_000_000_000L;
 
     private final SessionContext context;
     private final ActiveSession session;
     private final OrderCache cache;
+    private final long logonNs;
     private long cursor;
-    private long orderCount;
     private boolean complete;
 
     /** The newest report whose effect the loaded orders may show. */
@@ -33,6 +33,7 @@ final class OpenOrderLoader implements Fetch {
         this.context = context;
         this.session = session;
         this.cache = cache;
+        logonNs = context.getNowNs();
     }
 
     /** Starts loading, unless the session has never had a report. */
@@ -52,7 +53,7 @@ final class OpenOrderLoader implements Fetch {
     boolean allowsLogonReply(long sentReportIndex, boolean isOutputFull) {
         return hasAllOrders(sentReportIndex)
                 || (complete && isOutputFull)
-                || orderCount > MAX_ORDERS_BEFORE_LOGON_REPLY;
+                || context.getNowNs() - logonNs >= MAX_LOGON_REPLY_DELAY_NS;
     }
 
     @Override
@@ -86,7 +87,6 @@ final class OpenOrderLoader implements Fetch {
         int limit = position + reply.ordersLength();
         for (; position < limit; position += LENGTH_PREFIX_SIZE + buffer.getInt(position)) {
             context.orderTracker.loadOpenOrder(cache, buffer, position + LENGTH_PREFIX_SIZE, context.getNowNs());
-            orderCount++;
         }
         cursor = reply.cursor();
         complete = cursor == 0;

@@ -166,7 +166,7 @@ final class OrderFlow {
 
     /** Tells whether a committed request lacks a report that it must get, and that the broker's backlog did not delay. */
     private boolean isHeadReportOverdue(SessionOutput output) {
-        return context.lateResponder.expectsReport(queue) && !output.wasPausedSince(queue.getHeadArrivalNs());
+        return context.lateResponder.expectsReport(queue) && !output.isBrokerBehind();
     }
 
     private boolean isHeadCommitted() {

@@ -23,8 +23,8 @@ final class Resender implements Fetch {
     private static final int MAX_QUEUED_RANGES = 16;
     private static final int MAX_SHORT_RANGE_LENGTH = 64;
 
-    /** New messages wait behind a resend for this long, and then pass between its batches. */
-    private static final long MAX_BARRIER_NS = 1_000_000_000L;
+    /** New messages pass between a resend's batches after this long, so that a late response is still within 2 s. */
+    private static final long MAX_BARRIER_NS = 600_000_000L;
 
     private final SessionContext context;
     private final ActiveSession session;

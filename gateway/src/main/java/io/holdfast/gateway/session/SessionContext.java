@@ -47,6 +47,9 @@ public final class SessionContext {
     final MessageHeaderEncoder headerEncoder = new MessageHeaderEncoder();
 
     final Clock clock;
+    /** The output that all sessions have queued behind held Logon replies. */
+    long logonBacklogBytes;
+
     private boolean timeIsCurrent;
     private long nowNs;
     private long epochNs;

@@ -6,6 +6,10 @@ import io.holdfast.gateway.broker.OutputQueue;
 final class SessionOutput {
     private static final int PAUSE_BACKLOG_BYTES = 128 * 1024;
     private static final int RESUME_BACKLOG_BYTES = 32 * 1024;
+    /** What may be queued behind a held Logon reply, in one session and in all of them. */
+    private static final int MAX_LOGON_BACKLOG_BYTES = 8 * 1024 * 1024;
+
+    private static final int MAX_TOTAL_LOGON_BACKLOG_BYTES = 32 * 1024 * 1024;
     private static final int MAX_INPUT_BACKLOG_BYTES = 1024 * 1024;
     private static final int MAX_HELD_MESSAGES = 1024;
     private static final int LEASE_RESERVE_DIVISOR = 16;
@@ -16,8 +20,7 @@ final class SessionOutput {
     private final DeliveryTracker delivery;
     private final Resender resender;
     private final ReportSubscription subscription;
-    private long lastResumeNs;
-    private boolean pausedForRelease;
+    private int logonBacklogBytes;
     private boolean logonReplyHeld = true;
 
     SessionOutput(
@@ -33,7 +36,6 @@ final class SessionOutput {
         this.delivery = delivery;
         this.resender = resender;
         this.subscription = subscription;
-        lastResumeNs = context.getNowNs();
     }
 
     /** Tells whether the response to one more inbound message fits every bound. */
@@ -53,6 +55,7 @@ final class SessionOutput {
 
     void releaseLogonReply() {
         logonReplyHeld = false;
+        setLogonBacklogBytes(0);
     }
 
     boolean isNextReport(long reportIndex) {
@@ -60,7 +63,8 @@ final class SessionOutput {
     }
 
     boolean isBacklogged() {
-        return queue.getBacklogBytes() >= PAUSE_BACKLOG_BYTES;
+        boolean mayExceedLimit = logonReplyHeld && context.logonBacklogBytes < MAX_TOTAL_LOGON_BACKLOG_BYTES;
+        return queue.getBacklogBytes() >= (mayExceedLimit ? MAX_LOGON_BACKLOG_BYTES : PAUSE_BACKLOG_BYTES);
     }
 
     boolean isDrained() {
@@ -80,27 +84,18 @@ final class SessionOutput {
         return !subscription.isOpen();
     }
 
-    /** Ignores a pause behind the gateway's own held messages, which does not excuse a late response. */
-    boolean wasPausedSince(long timeNs) {
-        return (isPaused() && !pausedForRelease) || lastResumeNs - timeNs > 0;
+    /** Tells whether reports are late because the broker reads slowly, which a notice would only make worse. */
+    boolean isBrokerBehind() {
+        return queue.isBrokerBehind(context.getNowNs());
     }
 
     void pauseReports() {
         subscription.close();
-        pausedForRelease = false;
-    }
-
-    void pauseReportsForBacklog() {
-        pauseReports();
-        pausedForRelease = queue.getHoldCount() > 0 && !queue.isBlocked();
     }
 
     void resumeReportsIfCaughtUp() {
-        if (isPaused() && queue.getBacklogBytes() < RESUME_BACKLOG_BYTES) {
+        if (isPaused() && (logonReplyHeld ? !isBacklogged() : queue.getBacklogBytes() < RESUME_BACKLOG_BYTES)) {
             subscription.openAt(getNextReportIndex());
-            if (!pausedForRelease) {
-                lastResumeNs = context.getNowNs();
-            }
         }
     }
 
@@ -109,7 +104,7 @@ final class SessionOutput {
     }
 
     void onWritable() {
-        queue.onWritable();
+        queue.onWritable(context.getNowNs());
     }
 
     /** Writes what is released. Returns false if the socket has failed. */
@@ -119,7 +114,9 @@ final class SessionOutput {
         if (queue.hasFailed()) {
             return false;
         }
-        pausedForRelease &= !queue.isBlocked();
+        if (logonReplyHeld) {
+            setLogonBacklogBytes(queue.getBacklogBytes());
+        }
         if (queue.getBacklogBytes() == 0) {
             delivery.onWritten(outbound.getReportIndex());
         }
@@ -135,6 +132,11 @@ final class SessionOutput {
             outbound.appendWatermarkIfChanged();
         }
         queue.shrink();
+    }
+
+    private void setLogonBacklogBytes(int byteCount) {
+        context.logonBacklogBytes += byteCount - logonBacklogBytes;
+        logonBacklogBytes = byteCount;
     }
 
     private long getNextReportIndex() {
