@@ -1,7 +1,6 @@
 package io.holdfast.engine;
 
 import io.holdfast.engine.memory.ChunkAllocator;
-import io.holdfast.engine.memory.HugePageAllocator;
 import io.holdfast.engine.session.SessionSummary;
 import io.holdfast.platform.Agent;
 import io.holdfast.platform.Clock;
@@ -29,8 +28,7 @@ public final class Engine implements Agent {
 
     public Engine(Environment environment, EngineConfig config, EngineListener listener) {
         ChunkAllocator allocator = config.allocatorFactory().apply(environment);
-        // Other memory is for simulation, where the duration of a step does not matter.
-        if (allocator instanceof HugePageAllocator) {
+        if (config.runsWarmUp()) {
             new EngineWarmUp(environment, config, allocator).run();
         }
         this.clock = environment.getClock();

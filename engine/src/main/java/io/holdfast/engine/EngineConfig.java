@@ -14,13 +14,15 @@ import java.util.function.Function;
  *
  * @param operationsPerStep the requests plus reports after which {@code applyEntry} yields
  * @param maxMessagesPerRead at most 180, so that a ResendBatch stays within 64 KiB
+ * @param runsWarmUp whether the constructor runs {@link EngineWarmUp}, which only an engine in real time needs
  */
 public record EngineConfig(
         Function<Environment, ChunkAllocator> allocatorFactory,
         StoreConfig store,
         SnapshotConfig snapshot,
         int operationsPerStep,
-        int maxMessagesPerRead) {
+        int maxMessagesPerRead,
+        boolean runsWarmUp) {
     private static final int KIB = 1024;
     private static final int MIB = 1024 * KIB;
     private static final int READY_CHUNK_COUNT = 32;
@@ -31,7 +33,8 @@ public record EngineConfig(
                 new StoreConfig(64 * MIB, 64 * MIB, 64 * MIB, 128 * KIB),
                 new SnapshotConfig(128 * KIB, 180 * MIB, 512 * MIB),
                 600,
-                180);
+                180,
+                /* runsWarmUp= */ true);
     }
 
     /** Returns little memory, on which orders take the same branches as in production. */
@@ -42,7 +45,8 @@ public record EngineConfig(
                 new StoreConfig(MIB, 256 * KIB, MIB, SmallPageAllocator.CHUNK_SIZE),
                 new SnapshotConfig(SmallPageAllocator.CHUNK_SIZE, 180 * MIB, MIB),
                 production.operationsPerStep,
-                production.maxMessagesPerRead);
+                production.maxMessagesPerRead,
+                /* runsWarmUp= */ false);
     }
 
     /** Returns heap memory and sizes so small that a short run reaches the disk and every limit. */
@@ -52,6 +56,7 @@ public record EngineConfig(
                 new StoreConfig(16 * KIB, 8 * KIB, 32 * KIB, DiskFile.BLOCK_SIZE),
                 new SnapshotConfig(DiskFile.BLOCK_SIZE, 16 * MIB, 64 * KIB),
                 32,
-                8);
+                8,
+                /* runsWarmUp= */ false);
     }
 }

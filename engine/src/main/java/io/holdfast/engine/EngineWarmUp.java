@@ -13,19 +13,16 @@ import io.holdfast.protocol.sbe.DefineInstrumentEncoder;
 import io.holdfast.protocol.sbe.DefineSessionEncoder;
 import io.holdfast.protocol.sbe.DefineVenueEncoder;
 import io.holdfast.protocol.sbe.Flag;
-import io.holdfast.protocol.sbe.LogonEncoder;
 import io.holdfast.protocol.sbe.MessageHeaderEncoder;
-import io.holdfast.protocol.sbe.OrderRequestEncoder;
-import io.holdfast.protocol.sbe.OrderType;
 import io.holdfast.protocol.sbe.RegisterClientEncoder;
 import io.holdfast.protocol.sbe.RequestBatchEncoder;
-import io.holdfast.protocol.sbe.RequestType;
 import io.holdfast.protocol.sbe.TickEncoder;
 import io.holdfast.protocol.sbe.VerifyChecksumEncoder;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
+import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -36,6 +33,7 @@ import org.agrona.concurrent.UnsafeBuffer;
  */
 final class EngineWarmUp {
     private static final int SESSION_COUNT = 8;
+    private static final int ORDERS_PER_DAY = 8;
 
     /** Above the invocation count at which the JVM compiles a method. */
     private static final int DAY_COUNT = 288;
@@ -48,6 +46,9 @@ final class EngineWarmUp {
     private final Queue<Worker.Task> skippedTasks = new ArrayDeque<>();
     private final UnsafeBuffer entry = new UnsafeBuffer(new byte[2 * Messages.MAX_REQUEST_LENGTH]);
     private final UnsafeBuffer request = new UnsafeBuffer(new byte[Messages.MAX_REQUEST_LENGTH]);
+    private final UnsafeBuffer items = new UnsafeBuffer(new byte[Messages.MAX_REQUEST_LENGTH]);
+    private final WarmUpRequestGenerator generator =
+            new WarmUpRequestGenerator(List.of(NAME), SESSION_COUNT, new SplittableRandom(1));
     private final MessageHeaderEncoder header = new MessageHeaderEncoder();
     private final StateLifecycle lifecycle;
     private long nowNs;
@@ -82,8 +83,8 @@ final class EngineWarmUp {
                 .tickSize(1)
                 .lotSize(1)
                 .minPrice(1)
-                .maxPrice(SESSION_COUNT)
-                .maxQuantity(1)
+                .maxPrice(1_000 * Messages.PRICE_SCALE)
+                .maxQuantity(1_000)
                 .symbol(NAME)
                 .limit());
         applyCommand(new RegisterClientEncoder()
@@ -100,32 +101,15 @@ final class EngineWarmUp {
                     .username("")
                     .passwordHash("")
                     .limit());
-            applyRequest(new LogonEncoder()
-                    .wrapAndApplyHeader(request, LENGTH_PREFIX_SIZE, header)
-                    .sessionId(sessionId)
-                    .limit());
+            applyNextRequest();
         }
     }
 
     private void runDay() {
-        for (int sessionId = 0; sessionId < SESSION_COUNT; sessionId++) {
-            applyRequest(new OrderRequestEncoder()
-                    .wrapAndApplyHeader(request, LENGTH_PREFIX_SIZE, header)
-                    .sessionId(sessionId)
-                    .sessionEpoch(EPOCH)
-                    .inboundSeqNum(requestNumber)
-                    .requestType(RequestType.NEW_ORDER)
-                    .side((byte) '1')
-                    .orderType(OrderType.LIMIT)
-                    .price(1L + sessionId)
-                    .quantity(1)
-                    .clOrdId(NAME)
-                    .origClOrdId("")
-                    .symbol(NAME)
-                    .account("")
-                    .limit());
+        for (int count = 0; count < ORDERS_PER_DAY; count++) {
+            applyNextRequest();
         }
-        if (lifecycle.getState().matching.getRestingOrderCount() != SESSION_COUNT) {
+        if (lifecycle.getState().matching.getRestingOrderCount() != ORDERS_PER_DAY) {
             throw new IllegalStateException("a warm-up order was refused before logIndex=" + logIndex);
         }
         applyCommand(new ClientLostEncoder()
@@ -139,6 +123,7 @@ final class EngineWarmUp {
         applyCommand(new CloseDayEncoder()
                 .wrapAndApplyHeader(entry, LENGTH_PREFIX_SIZE, header)
                 .limit());
+        generator.onDayClosed();
         for (int count = 0; count < MAX_STEP_COUNT && lifecycle.getState().hasBackgroundWork(); count++) {
             applyCommand(new TickEncoder()
                     .wrapAndApplyHeader(entry, LENGTH_PREFIX_SIZE, header)
@@ -146,16 +131,16 @@ final class EngineWarmUp {
         }
     }
 
-    private void applyRequest(int endOffset) {
-        request.putInt(0, endOffset - LENGTH_PREFIX_SIZE);
+    private void applyNextRequest() {
+        int length = generator.encodeRequest(request);
+        int endOffset = Messages.putItem(items, 0, request, 0, length);
         applyCommand(new RequestBatchEncoder()
                 .wrapAndApplyHeader(entry, LENGTH_PREFIX_SIZE, header)
                 .clientId(CLIENT_ID)
                 .clientEpoch(EPOCH)
                 .firstRequestNumber(++requestNumber)
-                .putRequests(request, 0, endOffset)
+                .putRequests(items, 0, endOffset)
                 .limit());
-        request.setMemory(0, endOffset, (byte) 0);
     }
 
     /** Zeroes the buffer afterwards, which is the value of every field that the next command does not set. */

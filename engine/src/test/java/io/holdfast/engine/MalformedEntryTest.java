@@ -45,8 +45,9 @@ class MalformedEntryTest {
             fixture.appendEntry(mutateEntry(createEntry(fixture, workload, random), random));
         }
         EngineConfig base = EngineConfig.forSimulation();
-        EngineFixture replica =
-                new EngineFixture(seed, new EngineConfig(base.allocatorFactory(), base.store(), base.snapshot(), 1, 3));
+        EngineFixture replica = new EngineFixture(
+                seed,
+                new EngineConfig(base.allocatorFactory(), base.store(), base.snapshot(), 1, 3, base.runsWarmUp()));
         replica.log.addAll(fixture.log.subList(replica.log.size(), fixture.log.size()));
         replica.replayLog();
 

@@ -96,7 +96,8 @@ final class Scenarios {
                 new StoreConfig(4 * MIB, 4 * MIB, 4 * MIB, 128 * KIB),
                 production.snapshot(),
                 production.operationsPerStep(),
-                production.maxMessagesPerRead());
+                production.maxMessagesPerRead(),
+                /* runsWarmUp= */ false);
         RaftConfig.Sizes sizes = RaftConfig.Sizes.DEFAULT;
         return new MatcherOptions(
                 engine,

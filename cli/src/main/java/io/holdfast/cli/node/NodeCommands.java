@@ -18,8 +18,6 @@ import io.holdfast.protocol.Messages;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
@@ -41,21 +39,17 @@ public final class NodeCommands {
     /** On shared cores the failure timeout is so long that cold code adds little, and the warm-up would slow the start. */
     private static void startWarmUp(ClusterConfig config) {
         if (MachineProfile.detectProfile(config.matchers(), config.gateways()).hasCorePerNode()) {
-            long startNs = System.nanoTime();
-            Executor newThread =
-                    task -> Thread.ofPlatform().name("warm-up").daemon().start(task);
-            CompletableFuture<LeaderWarmUp.Result> warmUp =
-                    CompletableFuture.supplyAsync(LeaderWarmUp::runWarmUp, newThread);
-            // The warm-up's own thread is muted.
-            var _ = warmUp.whenCompleteAsync(
-                    (result, error) -> {
-                        if (error == null) {
-                            LOG.info("the warm-up took {} ms: {}", (System.nanoTime() - startNs) / 1_000_000, result);
-                        } else {
-                            LOG.warn("the warm-up failed, so this matcher's first election will be slower", error);
-                        }
-                    },
-                    newThread);
+            Thread.ofPlatform().name("warm-up").daemon().start(NodeCommands::runWarmUp);
+        }
+    }
+
+    private static void runWarmUp() {
+        long startNs = System.nanoTime();
+        try {
+            LeaderWarmUp.Result result = LeaderWarmUp.runWarmUp();
+            LOG.info("the warm-up took {} ms: {}", (System.nanoTime() - startNs) / 1_000_000, result);
+        } catch (RuntimeException | Error e) {
+            LOG.warn("the warm-up failed, so this matcher's first election will be slower", e);
         }
     }
 

@@ -12,6 +12,7 @@ import io.holdfast.config.PasswordHash;
 import io.holdfast.config.Secret;
 import io.holdfast.config.SessionDefinition;
 import io.holdfast.consensus.raft.RaftLog;
+import io.holdfast.engine.WarmUpRequestGenerator;
 import io.holdfast.matcher.MatcherNode;
 import io.holdfast.matcher.MatcherOptions;
 import io.holdfast.platform.DataDirectory;
@@ -46,7 +47,6 @@ public final class LeaderWarmUp {
     private final Simulator simulator = new Simulator(1, SIMULATOR_OPTIONS);
     private final ClusterConfig config = createConfig();
     private final MatcherNode[] matchers = new MatcherNode[MATCHER_COUNT];
-    private final RequestGenerator generator = new RequestGenerator(config, simulator.getRandom());
     private @Nullable WarmUpClient client;
 
     /** What a warm-up has exercised. */
@@ -54,7 +54,7 @@ public final class LeaderWarmUp {
 
     private LeaderWarmUp() {}
 
-    /** Runs on the calling thread, which logs nothing afterwards. It opens no socket and no file. */
+    /** Runs on the calling thread, and opens no socket and no file. */
     public static Result runWarmUp() {
         return new LeaderWarmUp().run();
     }
@@ -62,14 +62,14 @@ public final class LeaderWarmUp {
     private Result run() {
         IntStream.range(0, MATCHER_COUNT).forEach(this::startMatcher);
         simulator
-                .addNode("client", environment -> client = new WarmUpClient(config, environment, generator))
+                .addNode("client", environment -> client = new WarmUpClient(config, environment, simulator.getRandom()))
                 .start();
         runRequests();
         for (int count = 0; count < LEADER_CHANGE_COUNT; count++) {
             changeLeader(/* isHandover= */ count % 2 == 0);
             runRequests();
         }
-        return new Result(requireNonNull(client).getTerm(), generator.getReportCount());
+        return new Result(requireNonNull(client).getTerm(), getReportCount());
     }
 
     private void startMatcher(int index) {
@@ -105,15 +105,18 @@ public final class LeaderWarmUp {
         return -1;
     }
 
+    private long getReportCount() {
+        return requireNonNull(client).getReportCount();
+    }
+
     private void runRequests() {
-        long endCount = generator.getReportCount() + REQUESTS_PER_TERM;
-        runUntil(() -> generator.getReportCount() >= endCount);
+        long endCount = getReportCount() + REQUESTS_PER_TERM;
+        runUntil(() -> getReportCount() >= endCount);
     }
 
     private void runUntil(BooleanSupplier condition) {
         if (!simulator.runUntil(condition, STEP_TIMEOUT_NS)) {
-            throw new IllegalStateException(
-                    "the warm-up makes no progress at reportCount=" + generator.getReportCount());
+            throw new IllegalStateException("the warm-up makes no progress at reportCount=" + getReportCount());
         }
     }
 
@@ -121,7 +124,7 @@ public final class LeaderWarmUp {
         String host = ClusterConfig.LOOPBACK_HOST;
         PasswordHash passwordHash = PasswordHash.hashPassword("warm-up", simulator.getRandom());
         List<InstrumentDefinition> instruments = IntStream.range(0, SYMBOL_COUNT)
-                .mapToObj(index -> new InstrumentDefinition("SYMBOL" + index, RequestGenerator.TICK_SIZE, 1))
+                .mapToObj(index -> new InstrumentDefinition("SYMBOL" + index, WarmUpRequestGenerator.TICK_SIZE, 1))
                 .toList();
         return new ClusterConfig(
                 "warm-up",

@@ -1,6 +1,8 @@
 package io.holdfast.cli.warmup;
 
 import io.holdfast.config.ClusterConfig;
+import io.holdfast.config.InstrumentDefinition;
+import io.holdfast.engine.WarmUpRequestGenerator;
 import io.holdfast.gateway.cluster.ClusterClient;
 import io.holdfast.gateway.cluster.ClusterListener;
 import io.holdfast.gateway.journal.RecordStream;
@@ -16,6 +18,8 @@ import io.holdfast.protocol.sbe.MessageHeaderDecoder;
 import io.holdfast.protocol.sbe.MessageHeaderEncoder;
 import io.holdfast.protocol.sbe.ReportDeliveryDecoder;
 import io.holdfast.protocol.sbe.SubscribeEncoder;
+import java.util.List;
+import java.util.random.RandomGenerator;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -31,15 +35,18 @@ final class WarmUpClient implements Agent, ClusterListener {
     private final UnsafeBuffer message = new UnsafeBuffer(new byte[Messages.MAX_REQUEST_LENGTH]);
     private final MessageHeaderDecoder header = new MessageHeaderDecoder();
     private final ReportDeliveryDecoder delivery = new ReportDeliveryDecoder();
-    private final RequestGenerator generator;
+    private final WarmUpRequestGenerator generator;
     private final RecordStream records;
     private final ClusterClient client;
     private final Transport transport;
     private final long[] lastReportIndexes;
     private int subscribedLeaderNumber;
+    private long reportCount;
 
-    WarmUpClient(ClusterConfig config, Environment environment, RequestGenerator generator) {
-        this.generator = generator;
+    WarmUpClient(ClusterConfig config, Environment environment, RandomGenerator random) {
+        List<String> symbols =
+                config.instruments().stream().map(InstrumentDefinition::symbol).toList();
+        generator = new WarmUpRequestGenerator(symbols, config.sessions().size(), random);
         int matcherCount = config.matchers().size();
         lastReportIndexes = new long[config.sessions().size()];
         records = new RecordStream(environment);
@@ -48,9 +55,12 @@ final class WarmUpClient implements Agent, ClusterListener {
         client = new ClusterClient(options, environment, records, this, new GatewayMetrics(environment.getClock()));
         transport = new LinkTransport(environment, NodeId.ofGateway(0), config.createCredentials());
         for (int index = 0; index < matcherCount; index++) {
-            NodeId matcher = NodeId.ofMatcher(index);
-            transport.dial(matcher, config.getOperatorAddress(matcher), client);
+            transport.dial(NodeId.ofMatcher(index), config.matchers().get(index).getAddress(), client);
         }
+    }
+
+    long getReportCount() {
+        return reportCount;
     }
 
     long getTerm() {
@@ -82,7 +92,7 @@ final class WarmUpClient implements Agent, ClusterListener {
         if (Messages.getTemplateId(buffer, offset) == ReportDeliveryDecoder.TEMPLATE_ID) {
             int sessionId = delivery.wrapAndApplyHeader(buffer, offset, header).sessionId();
             lastReportIndexes[sessionId] = Math.max(lastReportIndexes[sessionId], delivery.reportIndex());
-            generator.onReport();
+            reportCount++;
         }
     }
 
@@ -104,7 +114,7 @@ final class WarmUpClient implements Agent, ClusterListener {
                 SubscribeEncoder subscribe = new SubscribeEncoder()
                         .wrapAndApplyHeader(message, 0, new MessageHeaderEncoder())
                         .sessionId(sessionId)
-                        .sessionEpoch(RequestGenerator.SESSION_EPOCH)
+                        .sessionEpoch(WarmUpRequestGenerator.SESSION_EPOCH)
                         .nextReportIndex(Math.max(1, lastReportIndexes[sessionId] + 1 - REPEATED_REPORT_COUNT));
                 leaderLink.offer(message, 0, subscribe.limit());
             }

@@ -12,6 +12,7 @@ import ch.qos.logback.core.ConsoleAppender;
 import ch.qos.logback.core.filter.Filter;
 import ch.qos.logback.core.spi.ContextAwareBase;
 import ch.qos.logback.core.spi.FilterReply;
+import java.util.function.Supplier;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -22,7 +23,7 @@ public final class Logging extends ContextAwareBase implements Configurator {
     /** System property for the root level, INFO by default. */
     public static final String LEVEL_PROPERTY = "holdfast.log.level";
 
-    private static final ThreadLocal<Boolean> IS_MUTED = ThreadLocal.withInitial(() -> false);
+    private static final ScopedValue<Boolean> IS_MUTED = ScopedValue.newInstance();
     private static final int QUEUE_CAPACITY = 16_384;
 
     /** Control characters are replaced, so that text from a peer cannot forge a log line. */
@@ -36,9 +37,9 @@ public final class Logging extends ContextAwareBase implements Configurator {
         }
     }
 
-    /** Drops every later event of the calling thread. */
-    public static void muteCurrentThread() {
-        IS_MUTED.set(true);
+    /** Calls {@code action}, and drops the events that the calling thread logs until it returns. */
+    public static <T> T callMuted(Supplier<T> action) {
+        return ScopedValue.where(IS_MUTED, true).call(action::get);
     }
 
     /** Writes the queued events and ends logging. A process calls it last before it exits. */
@@ -58,7 +59,7 @@ public final class Logging extends ContextAwareBase implements Configurator {
         queue.addFilter(new Filter<>() {
             @Override
             public FilterReply decide(ILoggingEvent event) {
-                return IS_MUTED.get() ? FilterReply.DENY : FilterReply.NEUTRAL;
+                return IS_MUTED.orElse(false) ? FilterReply.DENY : FilterReply.NEUTRAL;
             }
         });
         queue.addAppender(createConsoleAppender(context));

@@ -70,7 +70,7 @@ public final class SimulatedNode {
         SimulatedProcess newProcess = new SimulatedProcess(simulator, this);
         process = newProcess;
         try {
-            newProcess.setAgent(agentFactory.apply(newProcess));
+            newProcess.setAgent(simulator.callNodeCode(() -> agentFactory.apply(newProcess)));
         } catch (RuntimeException e) {
             endProcess(true);
             throw e;

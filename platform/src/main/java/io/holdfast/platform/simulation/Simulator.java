@@ -9,12 +9,12 @@ import java.util.PriorityQueue;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
 /**
  * Runs many nodes on the calling thread, in virtual time that jumps from event to event. The same seed and the same
- * calls give the same run. The thread that creates one logs nothing afterwards, unless {@code
- * -Dholdfast.simulation.log=true} is set.
+ * calls give the same run. The nodes log nothing, unless {@code -Dholdfast.simulation.log=true} is set.
  */
 public final class Simulator {
     /** A uniform random delay. */
@@ -50,6 +50,7 @@ public final class Simulator {
         }
     }
 
+    private final boolean isLogEnabled = Boolean.getBoolean("holdfast.simulation.log");
     private final long seed;
     private final Options options;
     private final SplittableRandom random;
@@ -65,9 +66,6 @@ public final class Simulator {
     }
 
     public Simulator(long seed, Options options) {
-        if (!Boolean.getBoolean("holdfast.simulation.log")) {
-            Logging.muteCurrentThread();
-        }
         this.seed = seed;
         this.options = options;
         this.random = new SplittableRandom(seed);
@@ -115,13 +113,19 @@ public final class Simulator {
     /** Runs until {@code condition} holds, which is tested after every step. Returns false after {@code timeoutNs}. */
     public boolean runUntil(BooleanSupplier condition, long timeoutNs) {
         long endNs = Math.addExact(nowNs, timeoutNs);
-        while (!condition.getAsBoolean()) {
-            if (!runStep(endNs)) {
-                nowNs = endNs;
-                return condition.getAsBoolean();
+        return callNodeCode(() -> {
+            while (!condition.getAsBoolean()) {
+                if (!runStep(endNs)) {
+                    nowNs = endNs;
+                    return condition.getAsBoolean();
+                }
             }
-        }
-        return true;
+            return true;
+        });
+    }
+
+    <T> T callNodeCode(Supplier<T> action) {
+        return isLogEnabled ? action.get() : Logging.callMuted(action);
     }
 
     Options getOptions() {

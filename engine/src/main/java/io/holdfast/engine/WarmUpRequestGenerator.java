@@ -1,6 +1,5 @@
-package io.holdfast.cli.warmup;
+package io.holdfast.engine;
 
-import io.holdfast.config.ClusterConfig;
 import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.LogonEncoder;
 import io.holdfast.protocol.sbe.MessageHeaderEncoder;
@@ -18,9 +17,9 @@ import org.agrona.collections.ArrayListUtil;
  * Encodes a Logon for each session, and then a venue's mix of requests. The JIT keeps the inlining decisions that it
  * takes during the warm-up, so every common kind of request must occur.
  */
-final class RequestGenerator {
-    static final long TICK_SIZE = Messages.PRICE_SCALE / 100;
-    static final int SESSION_EPOCH = 1;
+public final class WarmUpRequestGenerator {
+    public static final long TICK_SIZE = Messages.PRICE_SCALE / 100;
+    public static final int SESSION_EPOCH = 1;
 
     private static final int MIN_OPEN_ORDER_COUNT = 500;
     private static final int PASSIVE_PERCENT = 48;
@@ -39,24 +38,20 @@ final class RequestGenerator {
     private final int sessionCount;
     private final RandomGenerator random;
     private int requestCount;
-    private long reportCount;
 
-    RequestGenerator(ClusterConfig config, RandomGenerator random) {
+    public WarmUpRequestGenerator(List<String> symbols, int sessionCount, RandomGenerator random) {
+        this.symbols = symbols;
+        this.sessionCount = sessionCount;
         this.random = random;
-        symbols = config.instruments().stream().map(row -> row.symbol()).toList();
-        sessionCount = config.sessions().size();
     }
 
-    long getReportCount() {
-        return reportCount;
-    }
-
-    void onReport() {
-        reportCount++;
+    /** The next {@code MIN_OPEN_ORDER_COUNT} requests are passive orders again. */
+    void onDayClosed() {
+        openOrders.clear();
     }
 
     /** Writes the next request at offset 0, and returns its length. */
-    int encodeRequest(MutableDirectBuffer buffer) {
+    public int encodeRequest(MutableDirectBuffer buffer) {
         // Zero is the value of every field that is not set.
         buffer.setMemory(0, Messages.HEADER_LENGTH + OrderRequestEncoder.BLOCK_LENGTH, (byte) 0);
         if (requestCount < sessionCount) {
