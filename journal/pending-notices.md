@@ -48,3 +48,17 @@ Sixteen pages gain nothing clear, so it stays at four. The slowest session is pr
 trips are serial; a lower bound on the orders would shorten that and widen the stated limit.
 
 With this change and the fix for seed 67902, seeds 1 to 100,000 of the simulation pass.
+
+## Late responses after a Logon
+
+On separate machines, a busy session that logged on after a long outage had 395 responses later than 2 s. Three rules each
+allowed that, and each now has a scenario in `LateReportScenarioTest` or `OutageAfterLogonScenarioTest` that fails without its fix.
+
+| rule | why it was wrong | now |
+| --- | --- | --- |
+| The reply waits for at most 16,384 orders and 128 KiB of reports. | The busiest session has 90,000 orders, and 128 KiB is 60 ms of its reports. The limit was the normal case for it. | The limits are 2.5 s and 8 MiB. A page holds about 400 orders instead of 180. |
+| A committed request needs no notice if its session's reports were paused since it arrived. | The gateway's own resend or held Logon reply causes such a pause, and so does one burst that fills the socket. | Only a socket that is full most of the time excuses it. |
+| New messages wait 1 s behind a resend. | A notice is due after 1.1 s, and the sum exceeds 2 s. | 0.6 s |
+
+A limit of 5 s came first. But a broker that gives up on its Logon starts the load again at another gateway, and the load
+generator's brokers do so after 3 s.

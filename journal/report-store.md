@@ -22,6 +22,22 @@ no fsync on the order path and no recovery scan: a restore truncates it.
 Writes bypass the page cache in pieces of 128 KiB, because buffered writes would reach the disk in bursts ahead of the
 log's fsync. Reads use the page cache, and records less than 4 KiB apart share one call.
 
+## Reading missed reports
+
+A session's reports lie far apart, so each one that is not in memory costs a disk access. In a storm of 4,000 Logons with
+122,000 missed reports, the leader made 33,000 reads, and most brokers gave up on their first Logon after 3 s. One run each,
+with three matchers and four gateways on eight cores of a busy machine:
+
+| version | reads a second | all logged on after |
+| --- | --- | --- |
+| One reading thread, 64 MiB in memory | 7,500 | 4.5 s |
+| Four threads | 11,000 | 4 s |
+| Four threads, 512 MiB in memory | none needed | under 2 s |
+
+That virtual disk gains little from parallel reads. The larger tail covers 20 s at peak flow, or 40% of a day's reports, and
+is allocated only as it fills. A cache of only the disconnected sessions' reports would need less memory, but a second
+index and a check per report. It was not built.
+
 ## Reclaiming a day
 
 Copying the undelivered reports forward would free every old segment. But it needs disk reads inside a deterministic

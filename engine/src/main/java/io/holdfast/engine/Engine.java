@@ -33,7 +33,7 @@ public final class Engine implements Agent {
         }
         this.clock = environment.getClock();
         this.lifecycle = new StateLifecycle(environment, config, listener, allocator, environment::createWorker);
-        this.reader = new ReportReader(environment.getDisk(), lifecycle.getReadWorker(), config, listener);
+        this.reader = new ReportReader(environment.getDisk(), lifecycle.getReadWorkers(), config, listener);
     }
 
     @Override

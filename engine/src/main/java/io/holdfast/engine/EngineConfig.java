@@ -30,7 +30,7 @@ public record EngineConfig(
     public static EngineConfig forProduction() {
         return new EngineConfig(
                 environment -> new HugePageAllocator(environment.createWorker("memory"), READY_CHUNK_COUNT),
-                new StoreConfig(64 * MIB, 64 * MIB, 64 * MIB, 128 * KIB),
+                new StoreConfig(64 * MIB, 512 * MIB, 64 * MIB, 128 * KIB),
                 new SnapshotConfig(128 * KIB, 180 * MIB, 512 * MIB),
                 600,
                 180,

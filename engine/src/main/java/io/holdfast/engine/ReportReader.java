@@ -12,7 +12,6 @@ import io.holdfast.protocol.sbe.FetchStatus;
 import io.holdfast.protocol.sbe.MessageHeaderEncoder;
 import io.holdfast.protocol.sbe.OpenOrdersEncoder;
 import java.util.List;
-import java.util.stream.Stream;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
 import org.agrona.MutableDirectBuffer;
@@ -21,7 +20,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Serves reads of reports and open orders in constant memory. It changes no replicated state. */
 final class ReportReader {
-    private static final int SLOT_COUNT = 4;
     private static final int MAX_SCANS_PER_PAGE = 6;
     private static final int MAX_ITEM_LENGTH = Messages.LENGTH_PREFIX_SIZE + Messages.MAX_REQUEST_LENGTH;
 
@@ -31,12 +29,15 @@ final class ReportReader {
     private final MutableDirectBuffer openOrders = new ExpandableArrayBuffer();
     private int openOrdersLength;
 
-    ReportReader(Disk disk, Worker worker, EngineConfig config, EngineListener listener) {
+    ReportReader(Disk disk, List<Worker> workers, EngineConfig config, EngineListener listener) {
         int messageCount = config.maxMessagesPerRead();
         this.maxMessagesPerRead = messageCount;
-        this.slots = Stream.generate(() -> new MessageBatch(disk, config.store().segmentSize(), messageCount))
-                .limit(SLOT_COUNT)
-                .map(messages -> new ReadSlot(messages, messageCount, worker, listener))
+        this.slots = workers.stream()
+                .map(worker -> new ReadSlot(
+                        new MessageBatch(disk, config.store().segmentSize(), messageCount),
+                        messageCount,
+                        worker,
+                        listener))
                 .toList();
     }
 

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -27,6 +28,8 @@ import org.slf4j.LoggerFactory;
 /** Holds the current {@link EngineState}, and snapshots, discards and restores it. */
 final class StateLifecycle implements Agent {
     private static final Logger LOG = LoggerFactory.getLogger(StateLifecycle.class);
+    /** A session's reports lie far apart, so reading them takes one disk access each. See journal/report-store.md. */
+    private static final int READ_WORKER_COUNT = 4;
 
     private final Environment environment;
     private final Disk disk;
@@ -34,7 +37,7 @@ final class StateLifecycle implements Agent {
     private final EngineListener listener;
     private final ChunkAllocator allocator;
     private final Worker writeWorker;
-    private final Worker readWorker;
+    private final List<Worker> readWorkers;
     private final Worker snapshotWorker;
     private EngineState state;
     private EntryApplier applier;
@@ -57,7 +60,9 @@ final class StateLifecycle implements Agent {
         this.listener = listener;
         this.allocator = allocator;
         this.writeWorker = workerFactory.apply("report-writer");
-        this.readWorker = workerFactory.apply("report-reader");
+        this.readWorkers = IntStream.range(0, READ_WORKER_COUNT)
+                .mapToObj(index -> workerFactory.apply("report-reader-" + index))
+                .toList();
         this.snapshotWorker = workerFactory.apply("snapshot");
         setState(createState(new StateMemory(allocator)));
     }
@@ -66,8 +71,8 @@ final class StateLifecycle implements Agent {
         return state;
     }
 
-    Worker getReadWorker() {
-        return readWorker;
+    List<Worker> getReadWorkers() {
+        return readWorkers;
     }
 
     EntryApplier getApplier() {
@@ -120,10 +125,10 @@ final class StateLifecycle implements Agent {
                 });
     }
 
-    /** Deletes on the read worker, so that a read that was started earlier still finds its segment. */
+    /** Deletes after the running reads, so that they still find their segments. */
     void retainSnapshot(List<FileExtent> snapshot) {
         List<FileExtent> extents = List.copyOf(snapshot);
-        submitTask(readWorker, () -> SnapshotFiles.deleteOlderFiles(disk, extents), () -> {});
+        submitAfterReads(0, () -> SnapshotFiles.deleteOlderFiles(disk, extents), () -> {});
     }
 
     /** Switches to an empty state at once, and frees the old one after each worker has finished with it. */
@@ -149,8 +154,8 @@ final class StateLifecycle implements Agent {
             freeState(oldState);
         };
         Runnable drainSnapshotWorker = () -> submitTask(snapshotWorker, releaseOldState, onDiscarded);
-        Runnable drainReadWorker = () -> submitTask(readWorker, () -> {}, drainSnapshotWorker);
-        submitTask(writeWorker, oldState.store::closeFile, drainReadWorker);
+        Runnable drainReadWorkers = () -> submitAfterReads(0, () -> {}, drainSnapshotWorker);
+        submitTask(writeWorker, oldState.store::closeFile, drainReadWorkers);
     }
 
     /** The caller starts no other discard or restore before {@code onRestored}. */
@@ -211,6 +216,16 @@ final class StateLifecycle implements Agent {
 
     private boolean isBackPressured() {
         return state.store.isBackPressured() || (snapshotWriter != null && snapshotWriter.isBackPressured());
+    }
+
+    /** Passes through the read workers from {@code workerIndex} on, and runs {@code work} on the last. */
+    private void submitAfterReads(int workerIndex, Runnable work, Runnable onComplete) {
+        Worker worker = readWorkers.get(workerIndex);
+        if (workerIndex == READ_WORKER_COUNT - 1) {
+            submitTask(worker, work, onComplete);
+        } else {
+            submitTask(worker, () -> {}, () -> submitAfterReads(workerIndex + 1, work, onComplete));
+        }
     }
 
     private static void freeState(EngineState oldState) {

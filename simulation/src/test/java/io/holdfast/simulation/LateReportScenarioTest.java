@@ -156,13 +156,13 @@ class LateReportScenarioTest {
         assertThat(broker.listMessages("11=late")).singleElement().asString().contains("|150=6|", "|151=0|");
     }
 
-    /** The reply waits for 5 s only. A request on an order that is still unknown is answered late, never wrongly. */
+    /** The reply waits for 2.5 s only. A request on an order that is still unknown is answered late, never wrongly. */
     @Test
     void sendsNoNoticeOnOrderThatIsNotLoaded() {
         addRestingOrder();
         relay.setDelayedTemplates(OpenOrdersEncoder.TEMPLATE_ID);
         broker.logOn(/* isReset= */ false);
-        simulator.runFor(4_900 * MILLISECOND_NS);
+        simulator.runFor(2_400 * MILLISECOND_NS);
         assertThat(hasLogonReply()).isFalse();
         waitUntil(this::hasLogonReply);
 

@@ -16,8 +16,8 @@ import org.agrona.MutableDirectBuffer;
  * it, because a gateway that is cut off from the matchers afterwards has no other source for a pending notice.
  */
 final class OpenOrderLoader implements Fetch {
-    /** Half of the usual Logon timeout of FIX engines. Any further orders are loaded after the reply. */
-    private static final long MAX_LOGON_REPLY_DELAY_NS = 5_000_000_000L;
+    /** A broker that gives up on its Logon starts the load again. Any further orders are loaded after the reply. */
+    private static final long MAX_LOGON_REPLY_DELAY_NS = 2_500_000_000L;
 
     private final SessionContext context;
     private final ActiveSession session;

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 /** Serves a link's lagging subscriptions round-robin, from the engine's memory tail or from the report store. */
 final class CatchUpSender {
     private static final int REPORTS_PER_TURN = 32;
-    private static final int MAX_STORED_READS_PER_LINK = 2;
+    private static final int MAX_STORED_READS_PER_LINK = 3;
 
     /** What a turn costs of the step's budget besides its reports. It bounds the turns that send nothing. */
     private static final int TURN_COST_BYTES = 64;
