@@ -16,6 +16,7 @@ import java.lang.management.ManagementFactory;
 import java.net.HttpURLConnection;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -25,6 +26,7 @@ import org.slf4j.LoggerFactory;
 final class MonitoringServer implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(MonitoringServer.class);
     private static final Duration STALL_TIMEOUT = Duration.ofSeconds(5);
+    private static final long LOGGED_GAP_NS = TimeUnit.MILLISECONDS.toNanos(250);
 
     private final PrometheusRegistry registry = new PrometheusRegistry();
     private final Clock clock;
@@ -58,6 +60,7 @@ final class MonitoringServer implements AutoCloseable {
     /** Call it on the event loop's thread. */
     void publishMetrics(Metrics nodeMetrics) {
         metrics = nodeMetrics;
+        lastIterationNs.setOpaque(clock.getNanoTime());
         registry.register(new MetricsCollector(nodeMetrics));
         long threadId = Thread.currentThread().threadId();
         Collector allocation = () -> createAllocationSnapshot(threadId);
@@ -65,7 +68,11 @@ final class MonitoringServer implements AutoCloseable {
     }
 
     void recordIteration(long nowNs) {
+        long gapNs = nowNs - lastIterationNs.getOpaque();
         lastIterationNs.setOpaque(nowNs);
+        if (gapNs >= LOGGED_GAP_NS) {
+            LOG.warn("the event loop stalled for {} ms", TimeUnit.NANOSECONDS.toMillis(gapNs));
+        }
     }
 
     @Override

@@ -30,9 +30,6 @@ public final class ActiveSession implements SocketListener, SessionHost {
     /** Keeps the subscriptions of sessions that wait for nothing out of a new leader's first milliseconds. */
     private static final long CONFIRMATION_DELAY_NS = 30_000_000L;
 
-    /** A held Logon reply is given up once the cluster has had no leader for this long. */
-    private static final long LOGON_REPLY_TIMEOUT_NS = 2_000_000_000L;
-
     /** Membership of the scheduler's queues. */
     boolean queuedForWork;
 
@@ -49,6 +46,7 @@ public final class ActiveSession implements SocketListener, SessionHost {
     private final OutboundSequence outbound;
     private final OrderFlow flow;
     private final OpenOrderLoader orderLoader;
+    private final LogonReplyGate logonGate;
     private final Resender resender;
     private final FixSession protocol;
     private State state = State.CONNECTED;
@@ -87,7 +85,8 @@ public final class ActiveSession implements SocketListener, SessionHost {
                 context, entry.getSessionId(), grant, encoder, queue, delivery, this::getDurableInboundSeqNum);
         resender = new Resender(context, this, encoder, queue, delivery);
         ReportSubscription subscription = new ReportSubscription(context, entry.getSessionId(), grant.sessionEpoch());
-        output = new SessionOutput(context, queue, outbound, delivery, resender, subscription);
+        logonGate = new LogonReplyGate(context);
+        output = new SessionOutput(context, queue, outbound, delivery, resender, subscription, logonGate);
         nextWatermarkNs = nowNs + WATERMARK_INTERVAL_NS;
         if (logon.nextExpectedSeqNum() == grant.replySeqNum()) {
             delivery.onRecovered(grant.replyReportIndex());
@@ -175,9 +174,10 @@ public final class ActiveSession implements SocketListener, SessionHost {
         if (state == State.SETTLING) {
             return continueSettling();
         }
-        if (!protocol.canSendMessage()
-                || orderLoader.allowsLogonReply(outbound.getReportIndex(), output.isBacklogged())) {
-            output.releaseLogonReply();
+        if (protocol.canSendMessage()) {
+            logonGate.openIfDue(orderLoader, outbound.getReportIndex(), output.isBacklogged());
+        } else {
+            logonGate.open();
         }
         if (socket.isInputSuspended()) {
             socket.processInput();
@@ -207,15 +207,15 @@ public final class ActiveSession implements SocketListener, SessionHost {
             disconnect(DisconnectReason.SLOW_READER, false);
             return;
         }
-        if (output.isLogonReplyHeld() && context.client.getLeaderlessNs() >= LOGON_REPLY_TIMEOUT_NS) {
+        if (logonGate.hasTimedOut()) {
             disconnect(DisconnectReason.NO_MAJORITY, false);
             return;
         }
-        protocol.onTimer(nowNs, socket.isInputSuspended() || output.isLogonReplyHeld());
+        protocol.onTimer(nowNs, socket.isInputSuspended() || logonGate.isClosed());
         if (context.client.getLeaderAgeNs() >= CONFIRMATION_DELAY_NS) {
             confirmSubscription();
         }
-        if (!protocol.canAcceptMessage() || output.isPaused() || output.isLogonReplyHeld()) {
+        if (!protocol.canAcceptMessage() || output.isPaused() || logonGate.isClosed()) {
             scheduler.scheduleWork(this);
         }
         if (nowNs - nextWatermarkNs >= 0) {
@@ -361,7 +361,7 @@ public final class ActiveSession implements SocketListener, SessionHost {
 
     private void startSettling() {
         state = State.SETTLING;
-        output.releaseLogonReply();
+        logonGate.open();
         output.pauseReports();
         context.metrics.loggedOnSessions.setValue(context.metrics.loggedOnSessions.getValue() - 1);
     }

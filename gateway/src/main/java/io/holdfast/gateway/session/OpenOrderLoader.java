@@ -11,18 +11,11 @@ import io.holdfast.protocol.sbe.OpenOrdersDecoder;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
 
-/**
- * Fills a session's {@link OrderCache} with the orders left open by its earlier connections. The Logon reply waits for
- * it, because a gateway that is cut off from the matchers afterwards has no other source for a pending notice.
- */
+/** Fills a session's {@link OrderCache} with the orders left open by its earlier connections. */
 final class OpenOrderLoader implements Fetch {
-    /** A broker that gives up on its Logon starts the load again. Any further orders are loaded after the reply. */
-    private static final long MAX_LOGON_REPLY_DELAY_NS = 2_500_000_000L;
-
     private final SessionContext context;
     private final ActiveSession session;
     private final OrderCache cache;
-    private final long logonNs;
     private long cursor;
     private boolean complete;
 
@@ -33,7 +26,6 @@ final class OpenOrderLoader implements Fetch {
         this.context = context;
         this.session = session;
         this.cache = cache;
-        logonNs = context.getNowNs();
     }
 
     /** Starts loading, unless the session has never had a report. */
@@ -49,11 +41,8 @@ final class OpenOrderLoader implements Fetch {
         return complete && sentReportIndex >= lastReportIndex;
     }
 
-    /** Tells whether the Logon may be answered. With {@code isOutputFull}, no more reports can be queued behind it. */
-    boolean allowsLogonReply(long sentReportIndex, boolean isOutputFull) {
-        return hasAllOrders(sentReportIndex)
-                || (complete && isOutputFull)
-                || context.getNowNs() - logonNs >= MAX_LOGON_REPLY_DELAY_NS;
+    boolean isComplete() {
+        return complete;
     }
 
     @Override

@@ -6,10 +6,6 @@ import io.holdfast.gateway.broker.OutputQueue;
 final class SessionOutput {
     private static final int PAUSE_BACKLOG_BYTES = 128 * 1024;
     private static final int RESUME_BACKLOG_BYTES = 32 * 1024;
-    /** What may be queued behind a held Logon reply, in one session and in all of them. */
-    private static final int MAX_LOGON_BACKLOG_BYTES = 8 * 1024 * 1024;
-
-    private static final int MAX_TOTAL_LOGON_BACKLOG_BYTES = 32 * 1024 * 1024;
     private static final int MAX_INPUT_BACKLOG_BYTES = 1024 * 1024;
     private static final int MAX_HELD_MESSAGES = 1024;
     private static final int LEASE_RESERVE_DIVISOR = 16;
@@ -20,8 +16,7 @@ final class SessionOutput {
     private final DeliveryTracker delivery;
     private final Resender resender;
     private final ReportSubscription subscription;
-    private int logonBacklogBytes;
-    private boolean logonReplyHeld = true;
+    private final LogonReplyGate logonGate;
 
     SessionOutput(
             SessionContext context,
@@ -29,18 +24,20 @@ final class SessionOutput {
             OutboundSequence outbound,
             DeliveryTracker delivery,
             Resender resender,
-            ReportSubscription subscription) {
+            ReportSubscription subscription,
+            LogonReplyGate logonGate) {
         this.context = context;
         this.queue = queue;
         this.outbound = outbound;
         this.delivery = delivery;
         this.resender = resender;
         this.subscription = subscription;
+        this.logonGate = logonGate;
     }
 
     /** Tells whether the response to one more inbound message fits every bound. */
     boolean canAcceptResponse() {
-        return !logonReplyHeld
+        return !logonGate.isClosed()
                 && !resender.isFull()
                 && !context.records.isFull()
                 && queue.getHoldCount() < MAX_HELD_MESSAGES
@@ -48,23 +45,12 @@ final class SessionOutput {
                 && outbound.getRemainingLease() > context.client.getSequenceLease() / LEASE_RESERVE_DIVISOR;
     }
 
-    /** Tells whether nothing may be written yet. Reports are still numbered and queued behind the reply. */
-    boolean isLogonReplyHeld() {
-        return logonReplyHeld;
-    }
-
-    void releaseLogonReply() {
-        logonReplyHeld = false;
-        setLogonBacklogBytes(0);
-    }
-
     boolean isNextReport(long reportIndex) {
         return reportIndex == getNextReportIndex() && subscription.isOpen();
     }
 
     boolean isBacklogged() {
-        boolean mayExceedLimit = logonReplyHeld && context.logonBacklogBytes < MAX_TOTAL_LOGON_BACKLOG_BYTES;
-        return queue.getBacklogBytes() >= (mayExceedLimit ? MAX_LOGON_BACKLOG_BYTES : PAUSE_BACKLOG_BYTES);
+        return queue.getBacklogBytes() >= PAUSE_BACKLOG_BYTES && !logonGate.hasCapacity();
     }
 
     boolean isDrained() {
@@ -94,7 +80,7 @@ final class SessionOutput {
     }
 
     void resumeReportsIfCaughtUp() {
-        if (isPaused() && (logonReplyHeld ? !isBacklogged() : queue.getBacklogBytes() < RESUME_BACKLOG_BYTES)) {
+        if (isPaused() && (queue.getBacklogBytes() < RESUME_BACKLOG_BYTES || logonGate.hasCapacity())) {
             subscription.openAt(getNextReportIndex());
         }
     }
@@ -109,14 +95,12 @@ final class SessionOutput {
 
     /** Writes what is released. Returns false if the socket has failed. */
     boolean flushQueue() {
-        long barrierPosition = logonReplyHeld ? 0 : resender.getBarrierPosition();
+        long barrierPosition = logonGate.isClosed() ? 0 : resender.getBarrierPosition();
         queue.flush(context.records.getReleasedPosition(), barrierPosition, context.getNowNs());
         if (queue.hasFailed()) {
             return false;
         }
-        if (logonReplyHeld) {
-            setLogonBacklogBytes(queue.getBacklogBytes());
-        }
+        logonGate.setBacklogBytes(queue.getBacklogBytes());
         if (queue.getBacklogBytes() == 0) {
             delivery.onWritten(outbound.getReportIndex());
         }
@@ -132,11 +116,6 @@ final class SessionOutput {
             outbound.appendWatermarkIfChanged();
         }
         queue.shrink();
-    }
-
-    private void setLogonBacklogBytes(int byteCount) {
-        context.logonBacklogBytes += byteCount - logonBacklogBytes;
-        logonBacklogBytes = byteCount;
     }
 
     private long getNextReportIndex() {

@@ -40,7 +40,7 @@ final class CatchUpSender {
     }
 
     private boolean canSend(GatewayLink gateway, long nowNs) {
-        if (!gateway.hasRoomForBulk()) {
+        if (!gateway.hasCapacityForBulk()) {
             return false;
         }
         if (!gateway.catchUpLimiter.hasCredit(nowNs)) {

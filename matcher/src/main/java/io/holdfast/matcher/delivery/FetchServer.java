@@ -57,7 +57,7 @@ final class FetchServer {
     /** Starts fetches in arrival order, and returns the budget used. */
     int startFetches(GatewayLink gateway, int budgetBytes, long nowNs) {
         int usedBytes = 0;
-        while (usedBytes < budgetBytes && !gateway.pendingFetches.isEmpty() && gateway.hasRoomForBulk()) {
+        while (usedBytes < budgetBytes && !gateway.pendingFetches.isEmpty() && gateway.hasCapacityForBulk()) {
             if (!gateway.fetchLimiter.hasCredit(nowNs)) {
                 environment.requestWakeUp(gateway.fetchLimiter.getNextCreditNs());
                 break;

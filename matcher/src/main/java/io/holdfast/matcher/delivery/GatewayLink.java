@@ -45,18 +45,18 @@ final class GatewayLink {
         fetchLimiter = new ByteRateLimiter(limits.bulkBytesPerSecond(), nowNs);
     }
 
-    boolean hasRoomForReport() {
+    boolean hasCapacityForReport() {
         return link.getQueuedBytes() < limits.reportQueueBytes();
     }
 
     /** The limit is above that of reports, so that they cannot starve a Logon. */
-    boolean hasRoomForSessionState() {
+    boolean hasCapacityForSessionState() {
         return link.getQueuedBytes() < limits.reportQueueBytes() + limits.reportQueueBytes() / 2;
     }
 
     /** Bulk traffic yields as soon as the socket refuses bytes. This iteration's live reports do not count. */
-    boolean hasRoomForBulk() {
-        return hasRoomForReport() && !(wasSocketFull && link.getQueuedBytes() > 0) && link.isOpen();
+    boolean hasCapacityForBulk() {
+        return hasCapacityForReport() && !(wasSocketFull && link.getQueuedBytes() > 0) && link.isOpen();
     }
 
     void flushLink() {

@@ -53,7 +53,7 @@ final class StateSender {
         int sentCount = 0;
         while (gateway.hasPendingSessionState()
                 && replica.isServing()
-                && gateway.hasRoomForSessionState()
+                && gateway.hasCapacityForSessionState()
                 && sentCount < MAX_SESSION_STATES_PER_STEP) {
             int sessionId = gateway.takePendingSessionId();
             gateway.sendOrClose(message, 0, engine.encodeSessionState(sessionId, gateway.clientId, message, 0));
@@ -78,6 +78,6 @@ final class StateSender {
     private boolean needsDefinition(GatewayLink gateway) {
         return replica.isLeader()
                 && gateway.getDirectoryVersion() < engine.getDirectoryVersion()
-                && gateway.hasRoomForBulk();
+                && gateway.hasCapacityForBulk();
     }
 }

@@ -105,7 +105,7 @@ final class Subscriptions {
     /** Sends the report if it is the subscription's next and the link has room. */
     boolean sendReport(Subscription subscription, long reportIndex, DirectBuffer buffer, int offset, int length) {
         GatewayLink gateway = subscription.gateway;
-        if (reportIndex != subscription.nextReportIndex || !gateway.hasRoomForReport()) {
+        if (reportIndex != subscription.nextReportIndex || !gateway.hasCapacityForReport()) {
             return false;
         }
         delivery.sessionId(subscription.sessionId).reportIndex(reportIndex);

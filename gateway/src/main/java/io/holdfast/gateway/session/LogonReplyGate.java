@@ -1,0 +1,60 @@
+package io.holdfast.gateway.session;
+
+/**
+ * Holds a session's Logon reply until the gateway knows all of its open orders, and has queued the reports that it
+ * missed. A gateway that is cut off from the matchers afterwards has no other source for a pending notice.
+ */
+final class LogonReplyGate {
+    /** A broker that gives up on its Logon starts the load again. Any further orders are loaded after the reply. */
+    private static final long MAX_DELAY_NS = 2_500_000_000L;
+
+    private static final long LEADERLESS_TIMEOUT_NS = 2_000_000_000L;
+    private static final int MAX_BACKLOG_BYTES = 8 * 1024 * 1024;
+    private static final int MAX_TOTAL_BACKLOG_BYTES = 32 * 1024 * 1024;
+
+    private final SessionContext context;
+    private final long logonNs;
+    private boolean closed = true;
+    private int backlogBytes;
+
+    LogonReplyGate(SessionContext context) {
+        this.context = context;
+        logonNs = context.getNowNs();
+    }
+
+    /** Tells whether nothing may be written yet. Reports are still numbered and queued behind the reply. */
+    boolean isClosed() {
+        return closed;
+    }
+
+    /** Tells whether the Logon must be refused, because the cluster has had no leader for too long. */
+    boolean hasTimedOut() {
+        return closed && context.client.getLeaderlessNs() >= LEADERLESS_TIMEOUT_NS;
+    }
+
+    /** Tells whether more reports may be queued behind the reply. */
+    boolean hasCapacity() {
+        return closed && backlogBytes < MAX_BACKLOG_BYTES && context.logonBacklogBytes < MAX_TOTAL_BACKLOG_BYTES;
+    }
+
+    void setBacklogBytes(int byteCount) {
+        if (closed) {
+            context.logonBacklogBytes += byteCount - backlogBytes;
+            backlogBytes = byteCount;
+        }
+    }
+
+    /** With {@code isOutputFull}, the reports after {@code sentReportIndex} cannot be queued behind the reply. */
+    void openIfDue(OpenOrderLoader orderLoader, long sentReportIndex, boolean isOutputFull) {
+        if (orderLoader.hasAllOrders(sentReportIndex)
+                || (orderLoader.isComplete() && isOutputFull)
+                || context.getNowNs() - logonNs >= MAX_DELAY_NS) {
+            open();
+        }
+    }
+
+    void open() {
+        setBacklogBytes(0);
+        closed = false;
+    }
+}
