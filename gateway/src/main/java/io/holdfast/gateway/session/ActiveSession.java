@@ -373,6 +373,7 @@ public final class ActiveSession implements SocketListener, SessionHost {
             return true;
         }
         outbound.appendClosingRecord();
+        flow.getOrders().releaseOrders();
         state = State.FINISHED;
         entry.setActive(null);
         return false;

@@ -35,7 +35,7 @@ final class OrderFlow {
         this.context = context;
         this.entry = entry;
         this.grant = grant;
-        orders = new OrderCache(context.orderCacheShared);
+        orders = new OrderCache(context.orderTable);
     }
 
     OrderCache getOrders() {

@@ -10,7 +10,7 @@ import io.holdfast.gateway.cluster.ClusterClient;
 import io.holdfast.gateway.cluster.FetchScheduler;
 import io.holdfast.gateway.journal.RecordStream;
 import io.holdfast.gateway.metrics.GatewayMetrics;
-import io.holdfast.gateway.order.OrderCache;
+import io.holdfast.gateway.order.OrderTable;
 import io.holdfast.gateway.order.OrderTracker;
 import io.holdfast.platform.Clock;
 import io.holdfast.platform.Environment;
@@ -37,7 +37,7 @@ public final class SessionContext {
 
     final RecordStream records;
     final long slowReaderTimeoutNs;
-    final OrderCache.Shared orderCacheShared;
+    final OrderTable orderTable;
     final LateResponder lateResponder;
     final OrderTracker orderTracker = new OrderTracker();
     final RequestTranslator translator = new RequestTranslator();
@@ -68,7 +68,7 @@ public final class SessionContext {
         clock = environment.getClock();
         rules = new SessionRules(settings.sendingTimeTolerance().toNanos());
         slowReaderTimeoutNs = settings.slowReaderTimeout().toNanos();
-        orderCacheShared = new OrderCache.Shared(environment.getRandom().nextLong());
+        orderTable = new OrderTable(environment.getRandom().nextLong());
         resendFetches = new FetchScheduler(client, RESEND_FETCH_COUNT, RESEND_FETCH_TIMEOUT_NS, clock.getNanoTime());
         openOrderFetches =
                 new FetchScheduler(client, OPEN_ORDER_FETCH_COUNT, OPEN_ORDER_FETCH_TIMEOUT_NS, clock.getNanoTime());

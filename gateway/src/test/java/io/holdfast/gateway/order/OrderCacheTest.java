@@ -11,7 +11,8 @@ class OrderCacheTest {
     private static final int ORDER_COUNT = 50_000;
     private static final long SECOND_NS = 1_000_000_000L;
 
-    private final OrderCache cache = new OrderCache(new OrderCache.Shared(7));
+    private final OrderTable table = new OrderTable(7);
+    private OrderCache cache = new OrderCache(table);
 
     @Test
     void keepsOpenOrdersAndDropsFinishedOnesAfterTheirRetention() {
@@ -38,6 +39,41 @@ class OrderCacheTest {
         OrderState actual = new OrderState();
         assertThat(cache.findOrder(computeKey(1), actual)).isTrue();
         assertThat(actual).usingRecursiveComparison().isEqualTo(expected);
+    }
+
+    @Test
+    void hidesAnOrderFromOtherCachesEvenUnderTheSameKey() {
+        putOrder(1, false, 0);
+
+        assertThat(new OrderCache(table).containsOrder(computeKey(1))).isFalse();
+        assertThat(cache.containsOrder(computeKey(1))).isTrue();
+    }
+
+    @Test
+    void reusesTheSpaceOfReleasedCaches() {
+        IntStream.range(0, ORDER_COUNT).forEach(index -> putOrder(index, false, 0));
+        long firstSizeBytes = table.getSizeBytes();
+
+        for (int count = 0; count < 20; count++) {
+            cache.releaseOrders();
+            cache = new OrderCache(table);
+            IntStream.range(0, ORDER_COUNT).forEach(index -> putOrder(index, false, 0));
+        }
+
+        assertThat(countKnown(0) + countKnown(1)).isEqualTo(ORDER_COUNT);
+        assertThat(table.getSizeBytes()).isLessThan(2 * firstSizeBytes);
+    }
+
+    @Test
+    void keepsItsSizeWhileOrdersComeAndGo() {
+        IntStream.range(0, 300).forEach(_ -> new OrderCache(table));
+        IntStream.range(0, ORDER_COUNT).forEach(index -> putOrder(index, false, 0));
+        long sizeBytes = table.getSizeBytes();
+
+        IntStream.range(ORDER_COUNT, 40 * ORDER_COUNT)
+                .forEach(index -> putOrder(index, true, index * SECOND_NS / ORDER_COUNT));
+
+        assertThat(table.getSizeBytes()).isEqualTo(sizeBytes);
     }
 
     private long countKnown(int parity) {
