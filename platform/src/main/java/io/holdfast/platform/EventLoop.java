@@ -83,11 +83,12 @@ public final class EventLoop implements Environment, Executor, AutoCloseable {
             if (isStopRequested) {
                 break;
             }
-            workCount += agent.doWork(clock.getNanoTime());
+            long startNs = clock.getNanoTime();
+            workCount += agent.doWork(startNs);
             long nowNs = clock.getNanoTime();
             if (workCount > 0) {
                 lastWorkNs = nowNs;
-                spinPolicy.recordWork(nowNs);
+                spinPolicy.recordWork(nowNs - startNs, nowNs);
             }
             timeoutMs = workCount > 0 || nowNs - lastWorkNs < spinPolicy.getSpinNs() ? 0 : computeTimeoutMs(nowNs);
         }

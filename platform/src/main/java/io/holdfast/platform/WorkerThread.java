@@ -79,7 +79,7 @@ final class WorkerThread implements Worker {
 
     private boolean waitForTask(long sequence) {
         long startNs = System.nanoTime();
-        spinPolicy.recordWork(startNs);
+        spinPolicy.recordWork(/* durationNs= */ 0, startNs);
         while (submittedCount.get() == sequence && !isClosed) {
             if (System.nanoTime() - startNs < spinPolicy.getSpinNs()) {
                 Thread.onSpinWait();
