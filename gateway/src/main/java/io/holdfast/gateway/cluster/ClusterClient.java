@@ -261,8 +261,10 @@ public final class ClusterClient implements LinkHandler, RecordStream.EntryConsu
     }
 
     private void switchLeader(MatcherView newLeader) {
-        if (clientEpoch != 0 && newLeader.term != followedTerm) {
-            failoverLog.onRepoint(newLeader, inFlight, inFlight.isEmpty() ? leaderHeardNs : lastProgressNs);
+        boolean isFailover = clientEpoch != 0 && newLeader.term != followedTerm;
+        if (isFailover) {
+            failoverLog.onRepoint(
+                    newLeader, inFlight.getLastNumber(), inFlight.isEmpty() ? leaderHeardNs : lastProgressNs);
         }
         followedLink = newLeader.link;
         followedTerm = newLeader.term;
@@ -270,10 +272,16 @@ public final class ClusterClient implements LinkHandler, RecordStream.EntryConsu
         inFlight.rewindTransmission();
         leaderNumber++;
         repointNs = nowNs;
-        long lastCommitted = Math.min(newLeader.lastRequestNumber, inFlight.getLastNumber());
-        for (long number = inFlight.getCommittedNumber() + 1; number <= lastCommitted; number++) {
-            if (inFlight.isOrderRequest(number)) {
+        for (long number = inFlight.getCommittedNumber() + 1; number <= inFlight.getLastNumber(); number++) {
+            if (!inFlight.isOrderRequest(number)) {
+                continue;
+            }
+            boolean isCommitted = number <= newLeader.lastRequestNumber;
+            if (isCommitted) {
                 listener.onCommittedInDoubt(inFlight.getOrderSessionId(number));
+            }
+            if (isFailover) {
+                failoverLog.countOrder(isCommitted, inFlight.isExpired(number));
             }
         }
     }

@@ -22,27 +22,25 @@ final class FailoverLog {
         this.metrics = metrics;
     }
 
-    /** Classifies the requests in flight, before the status of {@code leader} is applied to them. */
-    void onRepoint(MatcherView leader, InFlightRequests inFlight, long lastProgressNs) {
+    /** Starts a failover. Each order in doubt must then be passed to {@link #countOrder}. */
+    void onRepoint(MatcherView leader, long lastRequestNumber, long lastProgressNs) {
         settling = true;
         leaderIndex = leader.index;
         term = leader.term;
         startNs = lastProgressNs;
-        lastInDoubtNumber = inFlight.getLastNumber();
+        lastInDoubtNumber = lastRequestNumber;
         committedCount = 0;
         resubmittedCount = 0;
         expiredCount = 0;
-        for (long number = inFlight.getCommittedNumber() + 1; number <= lastInDoubtNumber; number++) {
-            if (!inFlight.isOrderRequest(number)) {
-                continue;
-            }
-            if (number <= leader.lastRequestNumber) {
-                committedCount++;
-            } else if (inFlight.isExpired(number)) {
-                expiredCount++;
-            } else {
-                resubmittedCount++;
-            }
+    }
+
+    void countOrder(boolean isCommitted, boolean isExpired) {
+        if (isCommitted) {
+            committedCount++;
+        } else if (isExpired) {
+            expiredCount++;
+        } else {
+            resubmittedCount++;
         }
     }
 

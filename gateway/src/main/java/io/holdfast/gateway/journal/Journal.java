@@ -96,28 +96,27 @@ final class Journal {
         private int entriesLength;
         private boolean running;
         private long mark;
-        private long previousEndOffset;
+        private long appendOffset;
         private long nextEndOffset;
         private long endPosition;
 
-        void start(long mark, long nextEndOffset, long endPosition, int entriesLength) {
-            this.entriesLength = entriesLength;
+        /** Keeps the chunks below {@code appendOffset}, and writes the first {@code entriesLength} bytes of entries there. */
+        void start(long mark, long appendOffset, long endPosition, int entriesLength) {
             this.mark = mark;
-            this.nextEndOffset = nextEndOffset;
+            this.appendOffset = appendOffset;
             this.endPosition = endPosition;
-            previousEndOffset = endOffset;
+            this.entriesLength = entriesLength;
             running = true;
             worker.submit(this);
         }
 
         @Override
         public void run() {
-            if (entriesLength > 0) {
-                nextEndOffset =
-                        file.writeChunks(chunk, previousEndOffset, endPosition - entriesLength, entries, entriesLength);
-            }
+            nextEndOffset = entriesLength == 0
+                    ? appendOffset
+                    : file.writeChunks(chunk, appendOffset, endPosition - entriesLength, entries, entriesLength);
             file.writeHeader(mark, nextEndOffset);
-            if (nextEndOffset < previousEndOffset) {
+            if (appendOffset < endOffset) {
                 file.deleteChunks();
             }
         }

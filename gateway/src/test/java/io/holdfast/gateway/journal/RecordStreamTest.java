@@ -89,6 +89,10 @@ class RecordStreamTest {
         long powerLossPosition = new Random(seed).nextInt(1, 1_500_000);
         simulator.runUntil(() -> stream.getReleasedPosition() >= powerLossPosition, 1000 * MILLISECOND_NS);
         long releasedCount = stream.getReleasedPosition() / (Integer.BYTES + ENTRY_LENGTH);
+        assertThat(releasedCount).isPositive();
+        assertThat(stream.isReleased())
+                .as("all entries are released before the power loss")
+                .isFalse();
 
         restartWithLeader(() -> {});
 
