@@ -10,10 +10,12 @@ import io.holdfast.protocol.sbe.ReportKind;
 import io.holdfast.protocol.sbe.RequestType;
 import io.holdfast.protocol.sbe.SelfTradePolicy;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.stream.Stream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.ShrinkingMode;
@@ -185,17 +187,14 @@ class MatchingPropertiesTest {
         void compareOpenOrders(int sessionId) {
             addActualReports(fixture.submitRequests());
             compareReports();
-            List<Long> unreportedOrderIds = expectedBulkCancels.stream()
+            Stream<OrderState> unreportedOrders = expectedBulkCancels.stream()
                     .filter(cancel -> cancel.sessionId() == sessionId && !actualBulkCancels.contains(cancel))
-                    .map(cancel -> cancel.order().orderId())
-                    .toList();
-            List<TestReport.OrderState> scannedOrders = fixture.scanOpenOrders(sessionId).stream()
+                    .map(cancel -> cancel.order().toOpenState());
+            assertThat(fixture.scanOpenOrders(sessionId))
                     .map(TestReport::order)
-                    .toList();
-            assertThat(scannedOrders).map(TestReport.OrderState::orderId).containsAll(unreportedOrderIds);
-            assertThat(scannedOrders)
-                    .filteredOn(order -> !unreportedOrderIds.contains(order.orderId()))
-                    .isEqualTo(model.getOpenOrders(sessionId));
+                    .isEqualTo(Stream.concat(model.getOpenOrders(sessionId).stream(), unreportedOrders)
+                            .sorted(Comparator.comparingLong(OrderState::orderId))
+                            .toList());
         }
 
         void finishBackgroundWork() {

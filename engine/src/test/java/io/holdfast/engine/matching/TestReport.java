@@ -34,7 +34,21 @@ record TestReport(
             long quantity,
             long filledQuantity,
             long leavesQuantity,
-            long averagePrice) {}
+            long averagePrice) {
+        /** Returns the state that a cancelled order had before its cancel. */
+        OrderState toOpenState() {
+            char openStatus = filledQuantity == 0 ? '0' : '1';
+            return new OrderState(
+                    orderId,
+                    openStatus,
+                    side,
+                    price,
+                    quantity,
+                    filledQuantity,
+                    quantity - filledQuantity,
+                    averagePrice);
+        }
+    }
 
     /** {@code orderId} replaces the report's own. */
     static TestReport decodeReport(ReportDecoder report, long orderId) {
