@@ -10,11 +10,14 @@ import io.holdfast.config.MatcherSettings;
 import io.holdfast.config.PasswordHash;
 import io.holdfast.config.Secret;
 import io.holdfast.config.SessionDefinition;
+import io.holdfast.config.SessionLimits;
 import io.holdfast.loadgen.options.VenueDescription;
 import io.holdfast.matcher.MatcherOptions;
 import io.holdfast.platform.NodeId;
 import io.holdfast.platform.simulation.Simulator;
 import io.holdfast.protocol.Messages;
+import io.holdfast.protocol.sbe.FixVersion;
+import io.holdfast.protocol.sbe.SelfTradePolicy;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -50,9 +53,45 @@ record ClusterPlan(
                 List.of());
     }
 
-    /** Creates a session without policies. Sessions alternate between two firms. */
+    /** Creates a FIX 4.4 session without policies or limits. */
     static SessionDefinition createSession(int index) {
-        return new SessionDefinition("S" + index, VENUE_COMP_ID, "F" + index % 2, PASSWORD_HASH);
+        return createSession(index, /* resetAtEndOfDay= */ false);
+    }
+
+    static SessionDefinition createSession(int index, boolean resetAtEndOfDay) {
+        return createSession(
+                index,
+                FixVersion.FIX_4_4,
+                /* dropCopy= */ false,
+                /* cancelOnDisconnect= */ false,
+                resetAtEndOfDay,
+                SelfTradePolicy.ALLOW,
+                SessionLimits.NONE);
+    }
+
+    /** Sessions alternate between two firms. */
+    static SessionDefinition createSession(
+            int index,
+            FixVersion fixVersion,
+            boolean dropCopy,
+            boolean cancelOnDisconnect,
+            boolean resetAtEndOfDay,
+            SelfTradePolicy selfTradePolicy,
+            SessionLimits limits) {
+        String name = "S" + index;
+        return new SessionDefinition(
+                name,
+                VENUE_COMP_ID,
+                "F" + index % 2,
+                name,
+                PASSWORD_HASH,
+                fixVersion,
+                /* enabled= */ true,
+                dropCopy,
+                cancelOnDisconnect,
+                resetAtEndOfDay,
+                selfTradePolicy,
+                limits);
     }
 
     static List<InstrumentDefinition> createInstruments(int count) {

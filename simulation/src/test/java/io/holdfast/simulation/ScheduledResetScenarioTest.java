@@ -5,7 +5,6 @@ import static io.holdfast.simulation.Durations.SECOND_NS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.holdfast.config.MatcherSettings;
-import io.holdfast.config.SessionDefinition;
 import io.holdfast.config.TradingDay;
 import io.holdfast.platform.simulation.SimulatedNode;
 import java.time.Duration;
@@ -35,7 +34,7 @@ class ScheduledResetScenarioTest {
                 failureOffsetMs,
                 new Scenarios.Scale(3, 2, SESSION_COUNT, 1000, Duration.ofMillis(1300)),
                 createMatcherSettings(),
-                ScheduledResetScenarioTest::createSession,
+                index -> ClusterPlan.createSession(index, /* resetAtEndOfDay= */ index < RESET_SESSION_COUNT),
                 1000);
 
         simulation.runWithFaults(() -> {
@@ -62,22 +61,5 @@ class ScheduledResetScenarioTest {
                 defaults.minFailureTimeout(),
                 defaults.snapshotThresholdBytes(),
                 new TradingDay(LocalTime.ofInstant(closeTime, ZoneOffset.UTC), ZoneOffset.UTC));
-    }
-
-    private static SessionDefinition createSession(int index) {
-        SessionDefinition plain = ClusterPlan.createSession(index);
-        return new SessionDefinition(
-                plain.senderCompId(),
-                plain.targetCompId(),
-                plain.firm(),
-                plain.username(),
-                plain.passwordHash(),
-                plain.fixVersion(),
-                plain.enabled(),
-                plain.dropCopy(),
-                plain.cancelOnDisconnect(),
-                /* resetAtEndOfDay= */ index < RESET_SESSION_COUNT,
-                plain.selfTradePolicy(),
-                plain.limits());
     }
 }

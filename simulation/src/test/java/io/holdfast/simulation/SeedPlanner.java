@@ -133,15 +133,9 @@ final class SeedPlanner {
 
     /** The first session always trades. */
     private SessionDefinition createSession(int index) {
-        SessionDefinition plain = ClusterPlan.createSession(index);
-        return new SessionDefinition(
-                plain.senderCompId(),
-                plain.targetCompId(),
-                plain.firm(),
-                plain.username(),
-                plain.passwordHash(),
+        return ClusterPlan.createSession(
+                index,
                 random.nextInt(4) > 0 ? FixVersion.FIX_4_4 : FixVersion.FIX_5_0_SP2,
-                /* enabled= */ true,
                 /* dropCopy= */ index > 0 && random.nextInt(6) == 0,
                 /* cancelOnDisconnect= */ random.nextInt(3) == 0,
                 /* resetAtEndOfDay= */ false,

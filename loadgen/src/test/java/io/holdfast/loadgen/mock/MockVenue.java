@@ -5,11 +5,14 @@ import io.holdfast.config.InstrumentDefinition;
 import io.holdfast.config.PasswordHash;
 import io.holdfast.config.Secret;
 import io.holdfast.config.SessionDefinition;
+import io.holdfast.config.SessionLimits;
 import io.holdfast.loadgen.options.VenueDescription;
 import io.holdfast.platform.Agent;
 import io.holdfast.platform.Connection;
 import io.holdfast.platform.ConnectionHandler;
 import io.holdfast.platform.Environment;
+import io.holdfast.protocol.sbe.FixVersion;
+import io.holdfast.protocol.sbe.SelfTradePolicy;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
@@ -75,20 +78,19 @@ public final class MockVenue implements Agent {
 
     private static SessionDefinition createDefinition(String name) {
         PasswordHash hash = PasswordHash.hashPassword(PASSWORD, new SplittableRandom(1));
-        SessionDefinition plain = new SessionDefinition(name, "VENUE", "FIRM", hash);
         return new SessionDefinition(
                 name,
                 "VENUE",
                 "FIRM",
                 name,
                 hash,
-                plain.fixVersion(),
+                FixVersion.FIX_4_4,
                 true,
                 name.equals(DROP_COPY),
                 name.equals(CANCEL_ON_DISCONNECT),
                 false,
-                plain.selfTradePolicy(),
-                plain.limits());
+                SelfTradePolicy.ALLOW,
+                SessionLimits.NONE);
     }
 
     private MockSession getSession(String name) {
