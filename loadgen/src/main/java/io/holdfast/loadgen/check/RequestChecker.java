@@ -11,6 +11,7 @@ import java.util.List;
 /** Checks that each request of one session has exactly one outcome, in order, and a first response in time. */
 final class RequestChecker {
     private static final long NEVER = Long.MAX_VALUE;
+    private static final long NO_MESSAGE = Long.MIN_VALUE;
 
     private final SessionHistory history;
     private final List<Fault> faults;
@@ -53,15 +54,21 @@ final class RequestChecker {
 
     /** Checks the requests that got no outcome or a late response, once all responses are in. */
     void checkCompleteness() {
-        long connectionEndNs = NEVER;
+        // Both describe the rest of the connection of the event at index.
+        long lastReceivedNs = NO_MESSAGE;
+        boolean hasResendRequest = false;
         for (int index = history.getEventCount() - 1; index > 0; index--) {
             EventType type = history.getEvent(index, request).getType();
             if (type == EventType.DISCONNECTED) {
-                connectionEndNs = request.getTimeNs();
+                lastReceivedNs = NO_MESSAGE;
+                hasResendRequest = false;
+            } else if (type.isReceived()) {
+                lastReceivedNs = Math.max(lastReceivedNs, request.getTimeNs());
+                hasResendRequest |= type == EventType.RESEND_REQUEST;
             } else if (type.isRequest()) {
                 findings.incrementCounter(Counter.REQUESTS);
                 checkOutcomeExists();
-                checkResponseTime(connectionEndNs);
+                checkResponseTime(lastReceivedNs, hasResendRequest);
             }
         }
     }
@@ -122,18 +129,26 @@ final class RequestChecker {
         }
     }
 
-    private void checkResponseTime(long connectionEndNs) {
+    /**
+     * Without a response on its connection, a request is timed until the last message on it, which proves that the gateway
+     * still ran. The close proves nothing, because it may come long after a power loss.
+     */
+    private void checkResponseTime(long lastReceivedNs, boolean hasResendRequest) {
         long writtenNs = request.getWrittenNs();
         long responseNs = firstResponseNs[request.getIndex()];
+        long waitEndNs = Math.min(responseNs, lastReceivedNs);
+        boolean isUnanswered = responseNs > lastReceivedNs;
+        boolean isWithdrawn = isUnanswered && hasResendRequest && request.hasFlag(Event.GAP_FILLED);
         if (writtenNs == 0
-                || responseNs >= connectionEndNs
+                || waitEndNs == NO_MESSAGE
+                || isWithdrawn
                 || history.getProfile().delaysItself()) {
             return;
         }
-        long waitNs = responseNs - writtenNs;
-        if (waitNs > responseTimeoutNs && !overlapsGatewayOutage(writtenNs, responseNs)) {
-            findings.addViolation(
-                    ViolationKind.RESPONSE_TIMEOUT, request, "first response after " + waitNs / 1_000_000 + " ms");
+        long waitNs = waitEndNs - writtenNs;
+        if (waitNs > responseTimeoutNs && !overlapsGatewayOutage(writtenNs, waitEndNs)) {
+            String description = isUnanswered ? "no response on its connection in " : "first response after ";
+            findings.addViolation(ViolationKind.RESPONSE_TIMEOUT, request, description + waitNs / 1_000_000 + " ms");
         }
     }
 

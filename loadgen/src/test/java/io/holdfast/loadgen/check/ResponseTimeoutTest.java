@@ -1,0 +1,83 @@
+package io.holdfast.loadgen.check;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.holdfast.loadgen.history.ChunkPool;
+import io.holdfast.loadgen.history.Event;
+import io.holdfast.loadgen.history.EventType;
+import io.holdfast.loadgen.history.Fault;
+import io.holdfast.loadgen.history.SessionHistory;
+import io.holdfast.loadgen.history.SessionProfile;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A request is written at 1,000 ms, and its connection closes without a response. */
+class ResponseTimeoutTest {
+    private final SessionHistory history =
+            new SessionHistory(new SessionProfile("S", "F", false, false, false, false), ChunkPool.createOnHeap(), 0);
+    private Event request;
+
+    @BeforeEach
+    void writeRequest() {
+        request = appendEvent(EventType.CANCEL, 1000);
+        request.setWrittenNs(request.getTimeNs());
+    }
+
+    @Test
+    void reportsRequestIfGatewaySentAnotherMessageAfterTheTimeout() {
+        appendEvent(EventType.HEARTBEAT, 3001);
+
+        assertThat(closeAndCountTimeouts(List.of())).isOne();
+    }
+
+    @Test
+    void acceptsRequestIfGatewayFellSilentBeforeTheTimeout() {
+        appendEvent(EventType.HEARTBEAT, 3000);
+
+        assertThat(closeAndCountTimeouts(List.of())).isZero();
+    }
+
+    @Test
+    void acceptsRequestThatGatewayOutageDelayed() {
+        appendEvent(EventType.HEARTBEAT, 3001);
+
+        assertThat(closeAndCountTimeouts(List.of(new Fault("pause", toNanos(1000), toNanos(500)))))
+                .isZero();
+    }
+
+    @Test
+    void acceptsRequestThatBrokerGapFilledOnSameConnection() {
+        appendEvent(EventType.RESEND_REQUEST, 1001);
+        request.addFlag(Event.GAP_FILLED);
+        appendEvent(EventType.HEARTBEAT, 3001);
+
+        assertThat(closeAndCountTimeouts(List.of())).isZero();
+    }
+
+    @Test
+    void reportsRequestThatBrokerGapFilledOnNextConnection() {
+        appendEvent(EventType.HEARTBEAT, 3001);
+        request.addFlag(Event.GAP_FILLED);
+
+        assertThat(closeAndCountTimeouts(List.of())).isOne();
+    }
+
+    private long closeAndCountTimeouts(List<Fault> faults) {
+        appendEvent(EventType.DISCONNECTED, 9000);
+        appendEvent(EventType.LOGON, 9100);
+        appendEvent(EventType.RESEND_REQUEST, 9100);
+        Findings findings = new Findings("S");
+        new RequestChecker(history, faults, CheckOptions.DEFAULT, findings).checkCompleteness();
+        return findings.toResult(true).violationCounts().getOrDefault(ViolationKind.RESPONSE_TIMEOUT, 0L);
+    }
+
+    private Event appendEvent(EventType type, long timeMs) {
+        return history.appendEvent(type, toNanos(timeMs), new Event());
+    }
+
+    private static long toNanos(long timeMs) {
+        return TimeUnit.MILLISECONDS.toNanos(timeMs);
+    }
+}
