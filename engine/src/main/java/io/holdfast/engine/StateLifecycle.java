@@ -10,6 +10,7 @@ import io.holdfast.engine.store.ReportStore;
 import io.holdfast.engine.store.SegmentCompactor;
 import io.holdfast.engine.store.SegmentVerifier;
 import io.holdfast.platform.Agent;
+import io.holdfast.platform.CallbackTask;
 import io.holdfast.platform.Disk;
 import io.holdfast.platform.Environment;
 import io.holdfast.platform.FileExtent;
@@ -234,16 +235,6 @@ final class StateLifecycle implements Agent {
     }
 
     private static void submitTask(Worker worker, Runnable work, Runnable onComplete) {
-        worker.submit(new Worker.Task() {
-            @Override
-            public void run() {
-                work.run();
-            }
-
-            @Override
-            public void onComplete() {
-                onComplete.run();
-            }
-        });
+        worker.submit(new CallbackTask(work, onComplete));
     }
 }

@@ -31,15 +31,6 @@ public record RaftConfig(
         }
     }
 
-    /** Uses {@link Timing#DEFAULT} and {@link Sizes#DEFAULT}. */
-    public RaftConfig(int selfIndex, List<InetSocketAddress> matcherAddresses, int gatewayCount, boolean isNewCluster) {
-        this(selfIndex, matcherAddresses, gatewayCount, isNewCluster, Timing.DEFAULT, Sizes.DEFAULT);
-    }
-
-    public RaftConfig withSizes(Sizes newSizes) {
-        return new RaftConfig(selfIndex, matcherAddresses, gatewayCount, isNewCluster, timing, newSizes);
-    }
-
     public int getMemberCount() {
         return matcherAddresses.size();
     }

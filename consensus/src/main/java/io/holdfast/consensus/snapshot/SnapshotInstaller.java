@@ -6,6 +6,7 @@ import io.holdfast.consensus.storage.LogStore;
 import io.holdfast.consensus.storage.Snapshot;
 import io.holdfast.consensus.storage.StorageLimits;
 import io.holdfast.consensus.wire.Outbox;
+import io.holdfast.platform.CallbackTask;
 import io.holdfast.platform.Environment;
 import io.holdfast.platform.FileExtent;
 import io.holdfast.platform.Worker;
@@ -99,7 +100,7 @@ public final class SnapshotInstaller {
         if (cancelled != null) {
             LOG.info("Snapshot download from matcher-{} is cancelled: {}", source, reason);
             phase = Phase.CLEANING;
-            worker.submit(new BlockingStep(
+            worker.submit(new CallbackTask(
                     () -> {
                         cancelled.closeFile();
                         stagingArea.clear();
@@ -162,7 +163,7 @@ public final class SnapshotInstaller {
             cancelDownload("a chunk is damaged or out of order");
         } else if (current.isComplete()) {
             phase = Phase.SYNCING;
-            worker.submit(new BlockingStep(stagingArea::sync, () -> onStaged(current.getSnapshot())));
+            worker.submit(new CallbackTask(stagingArea::sync, () -> onStaged(current.getSnapshot())));
         } else {
             nextRequestNs = Math.max(nextRequestNs, nowNs - MAX_BURST_NS);
             while (current.canRequestChunk() && nextRequestNs <= nowNs) {

@@ -3,6 +3,7 @@ package io.holdfast.consensus.snapshot;
 import io.holdfast.consensus.StateMachine;
 import io.holdfast.consensus.storage.LogStore;
 import io.holdfast.consensus.storage.Snapshot;
+import io.holdfast.platform.CallbackTask;
 import io.holdfast.platform.Disk;
 import io.holdfast.platform.FileExtent;
 import io.holdfast.platform.Worker;
@@ -157,7 +158,7 @@ public final class SnapshotManager {
     private void loadState() {
         Snapshot snapshot = log.getSnapshot();
         long transferId = log.getTransferId();
-        worker.submit(new BlockingStep(() -> stagingArea.moveIntoState(transferId, snapshot), () -> {
+        worker.submit(new CallbackTask(() -> stagingArea.moveIntoState(transferId, snapshot), () -> {
             if (transferId == 0) {
                 stateMachine.restoreSnapshot(snapshot.extents(), isIntact -> onRestored(snapshot, isIntact));
             } else {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.holdfast.consensus.Role;
 import io.holdfast.consensus.StateMachine;
+import io.holdfast.platform.CallbackTask;
 import io.holdfast.platform.Disk;
 import io.holdfast.platform.DiskFile;
 import io.holdfast.platform.Environment;
@@ -145,16 +146,6 @@ final class HashStateMachine implements StateMachine {
     }
 
     private void submitTask(Runnable work, Runnable continuation) {
-        worker.submit(new Worker.Task() {
-            @Override
-            public void run() {
-                work.run();
-            }
-
-            @Override
-            public void onComplete() {
-                continuation.run();
-            }
-        });
+        worker.submit(new CallbackTask(work, continuation));
     }
 }

@@ -165,8 +165,13 @@ final class SimulatedCluster {
     }
 
     private RaftNode createNode(int member, Environment environment) {
-        RaftConfig config =
-                new RaftConfig(member, addresses, GATEWAY_COUNT, isFormatted[member]).withSizes(RaftConfig.Sizes.SMALL);
+        RaftConfig config = new RaftConfig(
+                member,
+                addresses,
+                GATEWAY_COUNT,
+                isFormatted[member],
+                RaftConfig.Timing.DEFAULT,
+                RaftConfig.Sizes.SMALL);
         stateMachines[member] = new HashStateMachine(member, history, environment);
         nodes[member] = new RaftNode(config, environment, stateMachines[member]);
         return nodes[member];

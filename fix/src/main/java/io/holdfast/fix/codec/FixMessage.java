@@ -60,11 +60,6 @@ public final class FixMessage {
         return msgType;
     }
 
-    /** Allocates. */
-    public String getBeginString() {
-        return getString(Tags.BEGIN_STRING);
-    }
-
     public boolean hasBeginString(FixVersion version) {
         return hasValue(Tags.BEGIN_STRING, SessionHeader.getBeginString(version));
     }

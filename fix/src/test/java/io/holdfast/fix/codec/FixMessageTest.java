@@ -22,7 +22,7 @@ class FixMessageTest {
         FixMessage message = parseMessage("D", "43=Y|" + ORDER + "58=\u00e9=\u00ff|9001=42|");
 
         assertThat(message.getMsgType()).isEqualTo(MsgTypes.NEW_ORDER_SINGLE);
-        assertThat(message.getBeginString()).isEqualTo("FIX.4.4");
+        assertThat(message.getString(Tags.BEGIN_STRING)).isEqualTo("FIX.4.4");
         assertThat(message.hasBeginString(FixVersion.FIX_4_4)).isTrue();
         assertThat(message.hasBeginString(FixVersion.FIX_4_2)).isFalse();
         assertThat(message.getLong(Tags.MSG_SEQ_NUM)).isEqualTo(7);

@@ -2,6 +2,7 @@ package io.holdfast.systemtests.faults;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.holdfast.systemtests.fixture.CommandRun;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -9,9 +10,8 @@ import org.junit.jupiter.api.io.TempDir;
 class BenchTest {
     /** A busy machine may keep the generator from offering its load, which invalidates a figure but breaks no promise. */
     @Test
-    void reportsCheckedFiguresAndRemovesItsCluster(@TempDir Path directory, @TempDir Path outputDirectory)
-            throws Exception {
-        CommandRun run = CommandRun.runOnSmallVenue(
+    void reportsCheckedFiguresAndRemovesItsCluster(@TempDir Path directory, @TempDir Path outputDirectory) {
+        CommandRun run = SmallVenue.runCommand(
                 "bench steady failover mass-operations --share-cluster --duration 1 --warm-up 1 --faults 2 --mass-orders 1000",
                 directory,
                 "--output",

@@ -1,8 +1,8 @@
 package io.holdfast.systemtests.operations;
 
+import static io.holdfast.systemtests.fixture.CommandRun.runCommand;
 import static io.holdfast.systemtests.fixture.Orders.formatBuy;
 import static io.holdfast.systemtests.fixture.Orders.formatStatus;
-import static io.holdfast.systemtests.operations.CommandRun.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.holdfast.cli.CommandException;

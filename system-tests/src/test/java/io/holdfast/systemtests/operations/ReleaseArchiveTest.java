@@ -10,6 +10,7 @@ import io.holdfast.cli.HoldfastCommand;
 import io.holdfast.cli.local.FreePorts;
 import io.holdfast.config.file.BrokersFile;
 import io.holdfast.config.file.ClusterFile;
+import io.holdfast.systemtests.fixture.CommandRun;
 import io.holdfast.systemtests.fixture.FixClient;
 import io.holdfast.systemtests.fixture.TestCluster;
 import io.holdfast.systemtests.fixture.TestSession;

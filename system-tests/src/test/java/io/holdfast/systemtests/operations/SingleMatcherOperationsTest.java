@@ -1,9 +1,9 @@
 package io.holdfast.systemtests.operations;
 
+import static io.holdfast.systemtests.fixture.CommandRun.runCommand;
 import static io.holdfast.systemtests.fixture.Orders.formatBuy;
 import static io.holdfast.systemtests.fixture.Orders.formatCancel;
 import static io.holdfast.systemtests.fixture.Orders.formatStatus;
-import static io.holdfast.systemtests.operations.CommandRun.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.holdfast.cli.CommandException;

@@ -1,14 +1,15 @@
 package io.holdfast.systemtests.operations;
 
+import static io.holdfast.systemtests.fixture.CommandRun.runCommand;
 import static io.holdfast.systemtests.fixture.Orders.formatBuy;
 import static io.holdfast.systemtests.fixture.Orders.formatSell;
-import static io.holdfast.systemtests.operations.CommandRun.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.holdfast.cli.CommandException;
 import io.holdfast.config.Secret;
 import io.holdfast.config.TlsSettings;
 import io.holdfast.config.file.BrokersFile;
+import io.holdfast.systemtests.fixture.CommandRun;
 import io.holdfast.systemtests.fixture.FixClient;
 import io.holdfast.systemtests.fixture.TestCluster;
 import io.holdfast.systemtests.fixture.TestSession;

@@ -39,7 +39,8 @@ public final class LogEchoServer implements Agent, StateMachine, LinkHandler {
     private LogEchoServer(boolean usesJRaft, ReplicaLaunch launch, EventLoop loop) {
         this.loop = loop;
         List<InetSocketAddress> addresses = LogEngine.listAddresses(launch.layout());
-        RaftConfig config = new RaftConfig(launch.replicaIndex(), addresses, 1, true);
+        RaftConfig config = new RaftConfig(
+                launch.replicaIndex(), addresses, 1, true, RaftConfig.Timing.DEFAULT, RaftConfig.Sizes.DEFAULT);
         transport = new LinkTransport(loop, NodeId.ofMatcher(launch.replicaIndex()), LogEngine.CREDENTIALS);
         log = usesJRaft
                 ? new JRaftLog(config, loop, transport, this, launch.getDirectory(), () -> loop.execute(() -> {}))

@@ -1,0 +1,25 @@
+package io.holdfast.systemtests.faults;
+
+import io.holdfast.cli.local.Launcher;
+import io.holdfast.systemtests.fixture.CommandRun;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Runs the commands that create a cluster of their own, at a size that fits two cores. */
+final class SmallVenue {
+    private static final String OPTIONS =
+            "--matchers 3 --gateways 2 --sessions 20 --firms 5 --symbols 10 --resting 1000 --rate 500";
+    private static final Duration TIMEOUT = Duration.ofMinutes(15);
+
+    private SmallVenue() {}
+
+    /** The cluster's temporary directory lies in {@code parentDirectory}. */
+    static CommandRun runCommand(String commandLine, Path parentDirectory, String... extraArguments) {
+        List<String> arguments = new ArrayList<>(List.of((commandLine + " " + OPTIONS).split(" ")));
+        arguments.addAll(List.of("--dir", parentDirectory.toString()));
+        arguments.addAll(List.of(extraArguments));
+        return CommandRun.runProcess(Launcher.createProcess(arguments), TIMEOUT);
+    }
+}
