@@ -22,7 +22,6 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
-import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -47,15 +46,15 @@ final class EngineWarmUp {
     private final UnsafeBuffer entry = new UnsafeBuffer(new byte[2 * Messages.MAX_REQUEST_LENGTH]);
     private final UnsafeBuffer request = new UnsafeBuffer(new byte[Messages.MAX_REQUEST_LENGTH]);
     private final UnsafeBuffer items = new UnsafeBuffer(new byte[Messages.MAX_REQUEST_LENGTH]);
-    private final WarmUpRequestGenerator generator =
-            new WarmUpRequestGenerator(List.of(NAME), SESSION_COUNT, new SplittableRandom(1));
     private final MessageHeaderEncoder header = new MessageHeaderEncoder();
+    private final WarmUpRequestGenerator generator;
     private final StateLifecycle lifecycle;
     private long nowNs;
     private long logIndex;
     private long requestNumber;
 
     EngineWarmUp(Environment environment, EngineConfig config, ChunkAllocator allocator) {
+        generator = new WarmUpRequestGenerator(List.of(NAME), SESSION_COUNT, environment.getRandom());
         lifecycle = new StateLifecycle(environment, config, new EngineListener() {}, allocator, _ -> skippedTasks::add);
         nowNs = environment.getClock().getNanoTime();
     }
