@@ -17,6 +17,7 @@ import io.holdfast.consensus.sbe.VoteGrantedEncoder;
 import io.holdfast.consensus.sbe.VoteRequestEncoder;
 import io.holdfast.platform.NodeId;
 import io.holdfast.platform.link.Link;
+import io.holdfast.platform.logging.Logging;
 import java.util.Arrays;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
@@ -40,8 +41,15 @@ class MessageFuzzTest {
         SimulatedCluster cluster = SimulatedCluster.startLoaded(seed, 3);
         int target = cluster.findFollower((int) seed % 2);
         RaftLog log = cluster.getLog(target);
-        RandomGenerator random = new SplittableRandom(seed);
         DiscardingLink link = new DiscardingLink(NodeId.ofMatcher((target + 1) % 3));
+
+        int closeCount = Logging.callMuted(() -> sendMessages(log, link, new SplittableRandom(seed)));
+
+        assertThat(closeCount).isBetween(1000, 19_000);
+    }
+
+    /** Returns how many times {@code log} closed the link. */
+    private static int sendMessages(RaftLog log, DiscardingLink link, RandomGenerator random) {
         log.onLinkOpened(link);
         for (int i = 0; i < 20_000; i++) {
             UnsafeBuffer message = createMessage(random, log.getTerm(), log.getLastIndex());
@@ -51,7 +59,7 @@ class MessageFuzzTest {
                 log.onLinkOpened(link);
             }
         }
-        assertThat(link.closeCount).isBetween(1000, 19_000);
+        return link.closeCount;
     }
 
     private static UnsafeBuffer createMessage(RandomGenerator random, long term, long lastIndex) {
