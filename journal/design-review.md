@@ -72,3 +72,24 @@ sockets, TLS and direct I/O were not part of it.
 | `LateReportScenarioTest.sendsNoticesWhileReportsArePausedBehindHeldNotice` | 1 notice instead of 307. |
 | `LateReportScenarioTest.loadsOpenOrdersFromMatcherOfFirstRelease` | No Logon reply: the gateway takes the orders' bytes for a report index. |
 | `ReportDeliveryTest.subscriptionsThatWaitForAReaderAreAllServedAndDelayNoOther` | A report from memory waits behind 99 subscriptions that wait for the disk. The defect was wasted time, not a lost report. |
+
+## Third review: changes after 55b10a0
+
+Those commits and `holdfast bench` were read line by line. The rest was searched: for repeated runs of four or more
+lines, for methods and fields that no class file refers to, for long methods, and for tests without an assertion.
+
+| area | change |
+| --- | --- |
+| Warm-up | The simulator mutes only its nodes, so one thread runs and logs the warm-up. `EngineConfig` says whether an engine warms up. Both warm-ups use `WarmUpRequestGenerator`; the engine's start took 541 ms against 546 (medians of five, alternating). |
+| Repetition | `CallbackTask` replaces three copies of it. One `CommandRun`. A leader change walks the requests in flight once. Simulated sessions are built in one place. |
+| Size | The hold of a Logon reply, which was spread over four classes, is `LogonReplyGate`. |
+| Dead code | `FixMessage.getBeginString`, `RaftConfig.withSizes` and one `RaftConfig` constructor. |
+| Tests | The journal's power-loss test asserts that some entry is unreleased. `OutboundStreamTest` holds which requests a scheduled reset abandons. The matching property test compares orders with an unreported bulk cancel in full. |
+| Checker | It did not time a request whose connection closed before its response. It now times it until the last message on that connection, which proves that the gateway still ran. 6,000 seeds pass. |
+| Bug | A Logon reply could wait 5 s, while the load generator's broker gives up after 3 s. The reply now waits 2.5 s at most. |
+
+| left | why |
+| --- | --- |
+| The checker cannot time a request after which the gateway sends nothing at all. | A broker cannot tell that from a power loss, whose close it sees only when the host is back. |
+| About 25 members of product classes that only tests call, half of them the simulator's faults | They need the private state of their class, or are presets beside the production ones. |
+| `HopTimes` and `ResourceUsage.Meter` both subtract two readings per node. | One reads a number and the other a whole scrape. The shared part is three lines. |
