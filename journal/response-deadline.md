@@ -70,3 +70,22 @@ the majority was lost. A second outage added only 0.1 s.
 
 The wait limit fell from 1.3 s to 0 within 1.3 s, so responses were due at twice the request rate, and a response leaves
 two iterations after it is encoded. The limit now falls eight times more slowly, and a step of the sessions ends after 5 ms.
+
+## A cold gateway
+
+On separate machines, gateways that were restarted during an outage responded after up to 1.69 s, which left little margin.
+A flight recording showed no stall, but single compilations of 250 to 535 ms: the loop ran its first-tier code for 3 to 4 s,
+under two to three times its usual load.
+
+A gateway now runs simulated brokers against a simulated cluster until its first session logs on. That takes one thread
+5 to 7 s. Two gateways were restarted 10 s before the end of an outage, with 666 sessions and 25,000 requests/s on ten cores
+of a busy machine; one run each:
+
+| | worst wait of each half second after the outage, ms |
+| --- | --- |
+| Without | 623, 626, 622, 619, 507, 200, 183, 445 |
+| With | 21, 23, 41, 31, 30, 30, 13, 14 |
+
+It added 130 MB of resident memory, half of which was the compiler's freed memory, so the JVM now trims that. It is off
+without two cores per node, where twelve warm-ups would starve a leader. It does not help a gateway whose brokers are
+already waiting, because delaying their Logons would cost more than cold code does.

@@ -49,6 +49,8 @@ select_jvm_options() {
       # Growing the heap stalls the allocating thread for 20 to 300 ms, so neither garbage nor an outage's queues may
       # make it grow. Below 1 GiB, ZGC's medium pages are 16 MiB instead of 32. See journal/response-deadline.md.
       add_node_options 288m 192m 1000m
+      # The C library would keep about 70 MB that the compiler has freed.
+      jvm_options+=(-XX:TrimNativeHeapInterval=15000)
       reserve_file_descriptors
       ;;
     load | check | demo | bench | chaos)

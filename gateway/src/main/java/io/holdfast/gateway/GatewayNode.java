@@ -2,7 +2,6 @@ package io.holdfast.gateway;
 
 import io.holdfast.config.ClusterConfig;
 import io.holdfast.config.GatewayConfig;
-import io.holdfast.config.Metrics;
 import io.holdfast.config.TlsSettings;
 import io.holdfast.gateway.cluster.ClusterClient;
 import io.holdfast.gateway.cluster.ClusterListener;
@@ -86,8 +85,8 @@ public final class GatewayNode implements Agent {
         }
     }
 
-    public Metrics getMetrics() {
-        return metrics.registry;
+    public GatewayMetrics getMetrics() {
+        return metrics;
     }
 
     /** Logs every session out, and runs {@code onDone} once their closing records are durable or time is up. */

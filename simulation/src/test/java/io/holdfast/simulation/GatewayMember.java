@@ -30,7 +30,7 @@ final class GatewayMember extends ClusterMember {
                 Messages.MAX_BATCH_LENGTH,
                 plan.matcherOptions().logSizes().maxEntryLength() - Messages.LENGTH_PREFIX_SIZE);
         gateway = new GatewayNode(plan.config(), id.index(), environment, plan.maxInFlightCount(), maxBatchLength);
-        addMetrics(gateway.getMetrics());
+        addMetrics(gateway.getMetrics().registry);
         return gateway;
     }
 

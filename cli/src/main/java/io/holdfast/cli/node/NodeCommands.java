@@ -2,13 +2,13 @@ package io.holdfast.cli.node;
 
 import io.holdfast.cli.ConfigOption;
 import io.holdfast.cli.NodeNames;
-import io.holdfast.cli.warmup.LeaderWarmUp;
+import io.holdfast.cli.warmup.WarmUpThread;
 import io.holdfast.config.ClusterConfig;
-import io.holdfast.config.MachineProfile;
 import io.holdfast.consensus.raft.RaftLog;
 import io.holdfast.engine.Engine;
 import io.holdfast.fix.codec.FixMessage;
 import io.holdfast.gateway.GatewayNode;
+import io.holdfast.gateway.metrics.GatewayMetrics;
 import io.holdfast.matcher.MatcherNode;
 import io.holdfast.platform.DataDirectory;
 import io.holdfast.platform.Environment;
@@ -18,38 +18,18 @@ import io.holdfast.protocol.Messages;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The commands that work on one node's data directory. */
 public final class NodeCommands {
-    private static final Logger LOG = LoggerFactory.getLogger(NodeCommands.class);
 
     private NodeCommands() {}
 
     public static void formatDirectory(ClusterConfig config, NodeId node, Path dataDirectory) {
         try (FileDisk disk = new FileDisk(dataDirectory)) {
             DataDirectory.format(disk, config.clusterId(), node);
-        }
-    }
-
-    /** On shared cores the failure timeout is so long that cold code adds little, and the warm-up would slow the start. */
-    private static void startWarmUp(ClusterConfig config) {
-        if (MachineProfile.detectProfile(config.matchers(), config.gateways()).hasCorePerNode()) {
-            Thread.ofPlatform().name("warm-up").daemon().start(NodeCommands::runWarmUp);
-        }
-    }
-
-    private static void runWarmUp() {
-        long startNs = System.nanoTime();
-        try {
-            LeaderWarmUp.Result result = LeaderWarmUp.runWarmUp();
-            LOG.info("the warm-up took {} ms: {}", (System.nanoTime() - startNs) / 1_000_000, result);
-        } catch (RuntimeException | Error e) {
-            LOG.warn("the warm-up failed, so this matcher's first election will be slower", e);
         }
     }
 
@@ -96,7 +76,9 @@ public final class NodeCommands {
             ClassPreloader.loadModules(List.of(Environment.class, Messages.class, FixMessage.class, GatewayNode.class));
             return NodeRunner.runNode(config, nodeId, options.dataDirectory, environment -> {
                 GatewayNode node = new GatewayNode(config, index, environment);
-                return new NodeRunner.Node(node, node.getMetrics(), node::requestShutdown);
+                GatewayMetrics metrics = node.getMetrics();
+                WarmUpThread.startForGateway(config, () -> metrics.loggedOnSessions.getValue() > 0);
+                return new NodeRunner.Node(node, metrics.registry, node::requestShutdown);
             });
         }
     }
@@ -118,7 +100,7 @@ public final class NodeCommands {
                     List.of(Environment.class, Messages.class, RaftLog.class, Engine.class, MatcherNode.class));
             return NodeRunner.runNode(config, nodeId, options.dataDirectory, environment -> {
                 MatcherNode node = new MatcherNode(config, index, environment);
-                startWarmUp(config);
+                WarmUpThread.startForMatcher(config);
                 return new NodeRunner.Node(node, node.getMetrics(), node::requestShutdown);
             });
         }

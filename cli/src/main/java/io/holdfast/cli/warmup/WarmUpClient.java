@@ -26,7 +26,6 @@ import org.agrona.concurrent.UnsafeBuffer;
 /** A gateway without brokers: it submits the generator's requests, and subscribes again at each new leader. */
 final class WarmUpClient implements Agent, ClusterListener {
     private static final int MAX_IN_FLIGHT_COUNT = 256;
-    private static final int MAX_BATCH_LENGTH = 16 * 1024;
     private static final int REQUESTS_PER_BATCH = 4;
 
     /** Asking for old reports again makes each new leader run its catch-up. */
@@ -51,7 +50,7 @@ final class WarmUpClient implements Agent, ClusterListener {
         lastReportIndexes = new long[config.sessions().size()];
         records = new RecordStream(environment);
         ClusterClient.Options options =
-                new ClusterClient.Options(0, matcherCount, MAX_IN_FLIGHT_COUNT, MAX_BATCH_LENGTH);
+                new ClusterClient.Options(0, matcherCount, MAX_IN_FLIGHT_COUNT, WarmUpCluster.MAX_BATCH_LENGTH);
         client = new ClusterClient(options, environment, records, this, new GatewayMetrics(environment.getClock()));
         transport = new LinkTransport(environment, NodeId.ofGateway(0), config.createCredentials());
         for (int index = 0; index < matcherCount; index++) {

@@ -1,0 +1,57 @@
+package io.holdfast.cli.warmup;
+
+import io.holdfast.config.ClusterConfig;
+import io.holdfast.config.MachineProfile;
+import java.time.Duration;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs a node's warm-up in the background, if the machine has the cores for it. */
+public final class WarmUpThread {
+    private static final Logger LOG = LoggerFactory.getLogger(WarmUpThread.class);
+    /** Brokers that wait for a restarted gateway log on within this time, and then need the compiler themselves. */
+    private static final Duration GATEWAY_START_DELAY = Duration.ofSeconds(1);
+
+    private WarmUpThread() {}
+
+    /** On shared cores the failure timeout is so long that cold code adds little, and the warm-up would slow the start. */
+    public static void startForMatcher(ClusterConfig config) {
+        if (detectProfile(config).hasCorePerNode()) {
+            startThread(Duration.ZERO, LeaderWarmUp::runWarmUp);
+        }
+    }
+
+    /** Gateways are many, so without spare cores their warm-ups would cause a false election. */
+    public static void startForGateway(ClusterConfig config, BooleanSupplier hasSessions) {
+        if (detectProfile(config).hasSpareCorePerNode()) {
+            startThread(GATEWAY_START_DELAY, () -> GatewayWarmUp.runWarmUp(hasSessions));
+        }
+    }
+
+    private static MachineProfile detectProfile(ClusterConfig config) {
+        return MachineProfile.detectProfile(config.matchers(), config.gateways());
+    }
+
+    private static void startThread(Duration delay, Supplier<Record> warmUp) {
+        Thread.ofPlatform().name("warm-up").daemon().start(() -> {
+            LockSupport.parkNanos(delay.toNanos());
+            long startNs = System.nanoTime();
+            try {
+                Record result = warmUp.get();
+                LOG.info(
+                        "the warm-up took {} ms: {}",
+                        TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNs),
+                        result);
+            } catch (CancellationException e) {
+                LOG.info("the warm-up ended early, because a session has logged on");
+            } catch (RuntimeException | Error e) {
+                LOG.warn("the warm-up failed, so this node's first load and failover will be slower", e);
+            }
+        });
+    }
+}
