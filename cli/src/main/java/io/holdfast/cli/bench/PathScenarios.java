@@ -22,7 +22,7 @@ final class PathScenarios {
     private static final String PREPARE = "prepare";
     private static final int REPEAT_COUNT = 100;
     private static final int SMALL_RESEND_COUNT = 100;
-    private static final int RESERVED_FAULT_TIMES = 8;
+    private static final int RESERVED_FAULT_TIMES = 12;
     private static final double BUSY_SHARE = 0.5;
     private static final int SESSIONS_PER_SLOW_READER = 400;
     private static final int SESSIONS_PER_ESTABLISHED_SESSION = 10;
