@@ -166,6 +166,12 @@ class RunningClusterTest {
         runAdminCommand("replace-matcher", "matcher-0", "--host", "localhost").assertFailure(REFUSED, "still running");
     }
 
+    @Test
+    void refusesForcedRecoveryOfLeader() {
+        runAdminCommand("force-recovery", cluster.getClient().findLeader(), "--accept-data-loss")
+                .assertFailure(REFUSED, "conflicts with the current state");
+    }
+
     private static CommandResult runAdminCommand(Object... arguments) {
         List<Object> options = List.of("--json", "--config", directory.resolve("cluster.toml"));
         return runCommand(Stream.concat(Stream.of(arguments), options.stream()).toArray());

@@ -9,7 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** The result of sending one request to several nodes, where one node's failure does not stop the rest. */
-record Broadcast(List<String> confirmedNodes, List<String> failures) {
+record Broadcast(List<String> confirmedNodes, List<CommandException> failures) {
     static Broadcast sendToNodes(OperatorClient client, List<NodeId> nodes, NodeRequest request) {
         Broadcast broadcast = new Broadcast(new ArrayList<>(), new ArrayList<>());
         for (NodeId node : nodes) {
@@ -17,7 +17,7 @@ record Broadcast(List<String> confirmedNodes, List<String> failures) {
                 client.sendCommand(node, request, "the request to " + node);
                 broadcast.confirmedNodes.add(node.toString());
             } catch (CommandException e) {
-                broadcast.failures.add(String.valueOf(e.getMessage()));
+                broadcast.failures.add(e);
             }
         }
         return broadcast;
@@ -28,12 +28,20 @@ record Broadcast(List<String> confirmedNodes, List<String> failures) {
     }
 
     Row toRow() {
-        return new Row().addValue("nodes", confirmedNodes).addValue("failures", failures);
+        return new Row().addValue("nodes", confirmedNodes).addValue("failures", listFailureMessages());
     }
 
+    /** The exit code is REFUSED only if every failed node answered; otherwise an outcome is unknown. */
     void checkFailures() {
         if (!failures.isEmpty()) {
-            throw new CommandException(CommandException.UNAVAILABLE, String.join("; ", failures));
+            boolean isRefused = failures.stream().allMatch(e -> e.getExitCode() == CommandException.REFUSED);
+            throw new CommandException(
+                    isRefused ? CommandException.REFUSED : CommandException.UNAVAILABLE,
+                    String.join("; ", listFailureMessages()));
         }
+    }
+
+    private List<String> listFailureMessages() {
+        return failures.stream().map(e -> String.valueOf(e.getMessage())).toList();
     }
 }

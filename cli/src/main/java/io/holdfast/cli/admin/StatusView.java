@@ -70,11 +70,20 @@ final class StatusView {
                     failovers.addFirst(new Row()
                             .addValue("time", time.toString())
                             .addValue("term", latest.term())
-                            .addValue("duration_ms", toMillis(latest.lastFailoverDurationNs())));
+                            .addValue("duration_ms", toMillis(getLongestDurationNs(witnesses))));
                 });
         if (failovers.size() > MAX_FAILOVER_COUNT) {
             failovers.removeLast();
         }
+    }
+
+    /** A gateway whose last failover is an earlier one does not count. */
+    private long getLongestDurationNs(List<NodeStatus> gateways) {
+        return gateways.stream()
+                .filter(gateway -> gateway.lastFailoverTimeNs() >= lastFailoverTimeNs - SAME_FAILOVER_WINDOW_NS)
+                .mapToLong(NodeStatus::lastFailoverDurationNs)
+                .max()
+                .orElseThrow();
     }
 
     private @Nullable String getLeaderName() {

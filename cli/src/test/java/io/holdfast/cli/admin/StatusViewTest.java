@@ -27,13 +27,41 @@ class StatusViewTest {
 
     @Test
     void derivesRateAndListsEachFailoverOnce() {
-        NodeStatus gateway = new NodeStatus(
-                NodeId.ofGateway(0), NodeState.READY, null, 2, 0, 0, 40, 0, 0, 0, 1, 60 * SECOND_NS, 23_500_000, false);
+        NodeStatus gateway = createGateway(0, 60 * SECOND_NS, 23_500_000);
         view.addSample(new ClusterStatus(List.of(createMatcher(0, NodeState.LEADER, 2, 1000), gateway)), SECOND_NS);
         view.addSample(new ClusterStatus(List.of(createMatcher(0, NodeState.LEADER, 2, 4000), gateway)), 3 * SECOND_NS);
         assertThat(view.formatText())
                 .contains("40 sessions logged on, 1500 requests/s")
                 .containsOnlyOnce("1970-01-01T00:01:00Z  2     23.5");
+    }
+
+    @Test
+    void reportsSlowestGatewayOfLatestFailover() {
+        view.addSample(
+                new ClusterStatus(List.of(
+                        createGateway(0, 60 * SECOND_NS - 2_000_000, 25_000_000),
+                        createGateway(1, 60 * SECOND_NS, 11_000_000),
+                        createGateway(2, 30 * SECOND_NS, 90_000_000))),
+                0);
+        assertThat(view.formatText()).endsWith("1970-01-01T00:01:00Z  2     25.0");
+    }
+
+    private static NodeStatus createGateway(int index, long failoverTimeNs, long durationNs) {
+        return new NodeStatus(
+                NodeId.ofGateway(index),
+                NodeState.READY,
+                null,
+                2,
+                0,
+                0,
+                40,
+                0,
+                0,
+                0,
+                1,
+                failoverTimeNs,
+                durationNs,
+                false);
     }
 
     private static NodeStatus createMatcher(int index, NodeState state, long term, long requestCount) {
