@@ -1,7 +1,7 @@
 package io.holdfast.engine.memory;
 
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A contiguous byte range with long addresses. It reads as zero until written, so it needs no sizing. It lies in a
- * {@link Reservation} if the allocator has one, and otherwise in a growing array. A primitive must not cross a multiple
+ * {@link Reservation} if the allocator has one, and otherwise in a growing direct buffer. A primitive must not cross a multiple
  * of {@link #PAGE_SIZE}; a byte range may. Hot paths use a {@link RegionView}.
  */
 public final class PagedRegion {
@@ -23,18 +23,20 @@ public final class PagedRegion {
     public static final int PAGE_SIZE = 1024;
 
     private static final int MAX_CHUNK_SIZE = 256 * 1024;
-    private static final int MAX_ARRAY_SIZE = Integer.MAX_VALUE - MAX_CHUNK_SIZE + 1;
-    private static final byte[] EMPTY_ARRAY = {};
+    private static final int MAX_BUFFER_SIZE = Integer.MAX_VALUE - MAX_CHUNK_SIZE + 1;
 
-    /** Where address 0 is: a native address, or an offset from the start of {@link #array}. */
-    private long base = BufferUtil.ARRAY_BASE_OFFSET;
+    /** The native address of address 0. */
+    private long base;
+
+    /** How many bytes from {@link #base} may be accessed. */
+    private long mappedSize;
 
     private final List<RegionView> views = new ArrayList<>();
     private final int chunkShift;
     private final BitSet allocatedChunks = new BitSet();
-    private final UnsafeBuffer range = new UnsafeBuffer(EMPTY_ARRAY);
+    private final UnsafeBuffer range = new UnsafeBuffer(0, 0);
     private @Nullable Reservation reservation;
-    private byte[] array = EMPTY_ARRAY;
+    private @Nullable ByteBuffer buffer;
     private long allocatedPrefixSize;
     private long endAddress;
     private @Nullable CapturedRegion capture;
@@ -44,6 +46,7 @@ public final class PagedRegion {
         reservation = allocator.reserveAddressRange();
         if (reservation != null) {
             base = reservation.getBaseAddress(name.hashCode());
+            mappedSize = reservation.getCapacity();
         }
     }
 
@@ -86,9 +89,9 @@ public final class PagedRegion {
             reservation.release();
         }
         reservation = null;
-        base = BufferUtil.ARRAY_BASE_OFFSET;
+        mappedSize = 0;
         endAddress = 0;
-        array = EMPTY_ARRAY;
+        buffer = null;
         allocatedChunks.clear();
         allocatedPrefixSize = 0;
         updateViews();
@@ -101,10 +104,6 @@ public final class PagedRegion {
 
     public long getAllocatedBytes() {
         return (long) allocatedChunks.cardinality() << chunkShift;
-    }
-
-    long getBaseAddress() {
-        return base;
     }
 
     void addView(RegionView view) {
@@ -126,20 +125,15 @@ public final class PagedRegion {
     /** Returns a buffer that is valid until the next call of a method of this region. */
     private UnsafeBuffer wrapRange(long address, int length) {
         ensureCapacity(address, length);
-        if (reservation != null) {
-            range.wrap(base + address, length);
-        } else {
-            range.wrap(array, (int) address, length);
-        }
+        range.wrap(base + address, length);
         return range;
     }
 
-    /** A view may write directly to the allocated pages that no capture still needs. It cannot address an array. */
+    /** A view may write directly to the allocated pages that no capture still needs. */
     private void updateViews() {
-        long readLimit = reservation == null ? 0 : reservation.getCapacity();
         long scanAddress = capture == null ? Long.MAX_VALUE : capture.getScanAddress();
         for (int index = 0; index < views.size(); index++) {
-            views.get(index).setLimits(readLimit, Math.min(readLimit, Math.min(allocatedPrefixSize, scanAddress)));
+            views.get(index).setRange(base, mappedSize, Math.min(allocatedPrefixSize, scanAddress));
         }
     }
 
@@ -148,21 +142,19 @@ public final class PagedRegion {
             return 0;
         }
         long offset = base + Objects.checkFromIndexSize(address, size, endAddress);
-        byte[] object = reservation == null ? array : null;
         return switch (size) {
-            case Long.BYTES -> UnsafeApi.getLong(object, offset);
-            case Integer.BYTES -> UnsafeApi.getInt(object, offset);
-            default -> UnsafeApi.getByte(object, offset);
+            case Long.BYTES -> UnsafeApi.getLong(offset);
+            case Integer.BYTES -> UnsafeApi.getInt(offset);
+            default -> UnsafeApi.getByte(offset);
         };
     }
 
     private void writeValue(long address, int size, long value) {
         prepareWrite(address, size);
-        byte[] object = reservation == null ? array : null;
         switch (size) {
-            case Long.BYTES -> UnsafeApi.putLong(object, base + address, value);
-            case Integer.BYTES -> UnsafeApi.putInt(object, base + address, (int) value);
-            default -> UnsafeApi.putByte(object, base + address, (byte) value);
+            case Long.BYTES -> UnsafeApi.putLong(base + address, value);
+            case Integer.BYTES -> UnsafeApi.putInt(base + address, (int) value);
+            default -> UnsafeApi.putByte(base + address, (byte) value);
         }
     }
 
@@ -188,11 +180,22 @@ public final class PagedRegion {
     }
 
     private void ensureCapacity(long address, int length) {
-        long capacity = reservation != null ? reservation.getCapacity() : MAX_ARRAY_SIZE;
+        long capacity = reservation != null ? reservation.getCapacity() : MAX_BUFFER_SIZE;
         Objects.checkFromIndexSize(address, length, capacity);
-        if (reservation == null && address + length > array.length) {
+        if (address + length > mappedSize) {
             long alignedEnd = BitUtil.align(address + length, 1L << chunkShift);
-            array = Arrays.copyOf(array, (int) Math.min(capacity, Math.max(alignedEnd, 2L * array.length)));
+            growBuffer((int) Math.min(capacity, Math.max(alignedEnd, 2 * mappedSize)));
         }
+    }
+
+    private void growBuffer(int size) {
+        ByteBuffer larger = ByteBuffer.allocateDirect(size);
+        if (buffer != null) {
+            larger.put(0, buffer, 0, buffer.capacity());
+        }
+        buffer = larger;
+        base = BufferUtil.address(larger);
+        mappedSize = size;
+        updateViews();
     }
 }

@@ -8,19 +8,24 @@ import org.agrona.UnsafeApi;
  */
 public class RegionView {
     private final PagedRegion region;
-    private final long base;
+    private long base;
     private long readLimit;
     private long writeLimit;
 
-    @SuppressWarnings("this-escape") // The region calls only setLimits, which is final.
+    @SuppressWarnings("this-escape") // The region calls only setRange, which is final.
     public RegionView(StateMemory memory, String name) {
         region = memory.getRegion(name);
-        base = region.getBaseAddress();
         region.addView(this);
     }
 
     public final int getInt(long address) {
-        return isBelow(address, readLimit) ? UnsafeApi.getInt(base + address) : region.getInt(address);
+        if (isBelow(address, readLimit)) {
+            return UnsafeApi.getInt(base + address);
+        }
+        if (address < 0) {
+            throw createBoundsException(address);
+        }
+        return 0;
     }
 
     public final void putInt(long address, int value) {
@@ -32,7 +37,13 @@ public class RegionView {
     }
 
     public final long getLong(long address) {
-        return isBelow(address, readLimit) ? UnsafeApi.getLong(base + address) : region.getLong(address);
+        if (isBelow(address, readLimit)) {
+            return UnsafeApi.getLong(base + address);
+        }
+        if (address < 0) {
+            throw createBoundsException(address);
+        }
+        return 0;
     }
 
     public final void putLong(long address, long value) {
@@ -50,7 +61,7 @@ public class RegionView {
         return sum;
     }
 
-    /** Queues the cache line at {@code address}. Does nothing if that is out of range or on the heap. */
+    /** Queues the cache line at {@code address}. Does nothing if that is out of range. */
     public final void prefetchLine(long address, PrefetchQueue queue) {
         if (isBelow(address, readLimit)) {
             queue.addNativeAddress(base + address);
@@ -61,9 +72,14 @@ public class RegionView {
         region.clear(address, length);
     }
 
-    final void setLimits(long readLimit, long writeLimit) {
+    final void setRange(long base, long readLimit, long writeLimit) {
+        this.base = base;
         this.readLimit = readLimit;
         this.writeLimit = writeLimit;
+    }
+
+    private static IndexOutOfBoundsException createBoundsException(long address) {
+        return new IndexOutOfBoundsException("address is negative: " + address);
     }
 
     private static boolean isBelow(long address, long limit) {
