@@ -40,7 +40,7 @@ final class BatchApplier {
         this.state = state;
         this.budget = budget;
         this.listener = listener;
-        this.lookahead = new OrderLookahead(state);
+        this.lookahead = new OrderLookahead(state, listener);
     }
 
     /** Returns false if the well-formed batch at {@code offset} is unfinished and must be passed again. */

@@ -21,6 +21,7 @@ final class OrderLookahead {
     private static final int MAX_ITEM_COUNT = 4 * MatchingEngine.MAX_GROUP_SIZE;
 
     private final EngineState state;
+    private final EngineListener listener;
     private final MessageHeaderDecoder header = new MessageHeaderDecoder();
     private final RequestBatchDecoder batch = new RequestBatchDecoder();
     private final OrderRequestDecoder order = new OrderRequestDecoder();
@@ -29,14 +30,17 @@ final class OrderLookahead {
     /** The distance of each order from the entry's end, because an unfinished entry may return at another offset. */
     private final int[] remainingLengths = new int[MatchingEngine.MAX_GROUP_SIZE];
 
+    private final int[] sessionIds = new int[MatchingEngine.MAX_GROUP_SIZE];
+
     private int orderCount;
     private int nextIndex;
     private int itemCount;
     private int batchEnd;
     private int entryEnd;
 
-    OrderLookahead(EngineState state) {
+    OrderLookahead(EngineState state, EngineListener listener) {
         this.state = state;
+        this.listener = listener;
     }
 
     /** Must be called between two entries. */
@@ -80,6 +84,7 @@ final class OrderLookahead {
             addOrders(buffer, start, start + batch.requestsLength());
             next += length;
         }
+        listener.onReportsExpected(sessionIds, orderCount);
         state.store.prefetchEnd(orderCount, queue);
         state.matching.finishGroup(queue);
     }
@@ -92,9 +97,10 @@ final class OrderLookahead {
             }
             int offset = position + LENGTH_PREFIX_SIZE;
             if (isOrder(buffer, position, length)) {
-                remainingLengths[orderCount++] = entryEnd - position;
                 state.matching.addToGroup(order.wrapAndApplyHeader(buffer, offset, header));
                 state.sessions.prefetchRow(order.sessionId(), queue);
+                sessionIds[orderCount] = order.sessionId();
+                remainingLengths[orderCount++] = entryEnd - position;
             }
             position = offset + length;
         }

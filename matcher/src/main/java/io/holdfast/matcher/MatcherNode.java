@@ -174,6 +174,11 @@ public final class MatcherNode implements Agent {
         }
 
         @Override
+        public void onReportsExpected(int[] sessionIds, int sessionCount) {
+            gatewayOutput.prefetchSubscriptions(sessionIds, sessionCount);
+        }
+
+        @Override
         public void onLogonApplied(int sessionId, int clientId, int previousOwnerClientId) {
             gatewayOutput.onLogonApplied(sessionId, clientId, previousOwnerClientId);
         }

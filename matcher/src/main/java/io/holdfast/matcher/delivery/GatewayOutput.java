@@ -80,6 +80,10 @@ public final class GatewayOutput implements Agent {
         subscriptions.onReportAppended(sessionId, reportIndex, buffer, offset, length);
     }
 
+    public void prefetchSubscriptions(int[] sessionIds, int sessionCount) {
+        subscriptions.prefetchSubscriptions(sessionIds, sessionCount);
+    }
+
     public void onLogonApplied(int sessionId, int clientId, int previousOwnerClientId) {
         subscriptions.onLogonApplied(sessionId);
         if (replica.isLeader()) {

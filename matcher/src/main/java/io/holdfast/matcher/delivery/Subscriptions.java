@@ -31,6 +31,10 @@ final class Subscriptions {
 
     private int generation;
 
+    /** Keeps the compiler from removing the reads of {@link #prefetchSubscriptions}. */
+    @SuppressWarnings("UnusedVariable")
+    private int prefetchChecksum;
+
     Subscriptions(Engine engine, Replica replica) {
         this.engine = engine;
         this.replica = replica;
@@ -68,6 +72,16 @@ final class Subscriptions {
     void removeAll() {
         Arrays.fill(firstBySessionId, null);
         generation++;
+    }
+
+    /** Reads both ends of each session's subscription, in a loop so short that the cache misses overlap. */
+    void prefetchSubscriptions(int[] sessionIds, int sessionCount) {
+        for (int index = 0; index < sessionCount; index++) {
+            Subscription subscription = getFirst(sessionIds[index]);
+            if (subscription != null) {
+                prefetchChecksum += subscription.sessionId + subscription.gateway.clientId;
+            }
+        }
     }
 
     void onReportAppended(int sessionId, long reportIndex, DirectBuffer buffer, int offset, int length) {
@@ -178,7 +192,7 @@ final class Subscriptions {
     }
 
     private @Nullable Subscription getFirst(int sessionId) {
-        return sessionId < firstBySessionId.length ? firstBySessionId[sessionId] : null;
+        return sessionId >= 0 && sessionId < firstBySessionId.length ? firstBySessionId[sessionId] : null;
     }
 
     private Subscription findOrAddSubscription(GatewayLink gateway, int sessionId) {
