@@ -15,6 +15,7 @@ final class RequestPrefetcher {
     private final MatchingState state;
     private final Orders orders;
     private final PriceLevels levels;
+    private final LevelRuns runs;
     private final ReportSink sink;
 
     // The order that a cancel or a replace removes.
@@ -32,6 +33,7 @@ final class RequestPrefetcher {
     private final Chains books = new Chains();
     private final Chains trieNodes = new Chains();
     private final Chains joinedLevels = new Chains();
+    private final Chains joinedRuns = new Chains();
 
     /** Handles of records that the next round reads, each with a value. A full list drops further ones. */
     private static final class Chains {
@@ -58,6 +60,7 @@ final class RequestPrefetcher {
         this.state = state;
         this.orders = state.orders;
         this.levels = state.levels;
+        this.runs = new LevelRuns(levels);
         this.sink = sink;
     }
 
@@ -130,8 +133,13 @@ final class RequestPrefetcher {
     }
 
     private void advanceTrieChains(PrefetchQueue queue) {
+        for (int index = 0, count = joinedRuns.takeCount(); index < count; index++) {
+            orders.prefetchOrder(levels.getOrder(joinedRuns.handles[index], PriceLevels.LAST_ORDER), queue);
+        }
         for (int index = 0, count = joinedLevels.takeCount(); index < count; index++) {
-            orders.prefetchOrder(levels.getOrder(joinedLevels.handles[index], PriceLevels.LAST_ORDER), queue);
+            int run = runs.getLastRun(joinedLevels.handles[index]);
+            levels.prefetchChild(-run, queue);
+            joinedRuns.addChain(run, 0);
         }
         for (int index = 0, count = trieNodes.takeCount(); index < count; index++) {
             long key = trieNodes.values[index];
@@ -223,5 +231,6 @@ final class RequestPrefetcher {
         books.takeCount();
         trieNodes.takeCount();
         joinedLevels.takeCount();
+        joinedRuns.takeCount();
     }
 }
