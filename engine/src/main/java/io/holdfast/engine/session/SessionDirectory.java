@@ -40,6 +40,7 @@ public final class SessionDirectory {
     private final NameTable senderCompIds;
     private final NameTable firms;
     private final NavigableMap<Long, Integer> sessionIdsByVersion = new TreeMap<>();
+    private long directoryVersion;
     private final List<IntArrayList> dropCopySessionsByFirm = new ArrayList<>();
     private final BitSet firmsWithDropCopy = new BitSet();
     private final UnsafeBuffer scratch = new UnsafeBuffer(new byte[MAX_DEFINITION_LENGTH]);
@@ -75,7 +76,7 @@ public final class SessionDirectory {
     }
 
     public long getDirectoryVersion() {
-        return sessionIdsByVersion.isEmpty() ? 0 : sessionIdsByVersion.lastKey();
+        return directoryVersion;
     }
 
     /** Returns the session with the lowest version above {@code version}, or {@link #NOT_FOUND}. */
@@ -172,6 +173,7 @@ public final class SessionDirectory {
 
     private void addToIndexes(int sessionId) {
         sessionIdsByVersion.put(getVersion(sessionId), sessionId);
+        directoryVersion = Math.max(directoryVersion, getVersion(sessionId));
         while (dropCopySessionsByFirm.size() < firms.getNameCount()) {
             dropCopySessionsByFirm.add(new IntArrayList());
         }
