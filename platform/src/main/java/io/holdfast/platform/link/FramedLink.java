@@ -28,7 +28,6 @@ final class FramedLink implements Link, ConnectionHandler {
     private final LinkHandler handler;
     private final long livenessTimeoutNs;
     private final SendQueue sendQueue;
-    private final UnsafeBuffer prefix = new UnsafeBuffer(new byte[PREFIX_LENGTH]);
     private final UnsafeBuffer input;
     private int inputStart;
     private int inputEnd;
@@ -37,6 +36,7 @@ final class FramedLink implements Link, ConnectionHandler {
     private boolean hasReceived;
     private long lastReceiveNs;
     private long nextKeepAliveNs;
+    private boolean hasOffered;
     private @Nullable String closeReason;
 
     FramedLink(
@@ -168,10 +168,13 @@ final class FramedLink implements Link, ConnectionHandler {
         } else if (nowNs - lastReceiveNs >= livenessTimeoutNs) {
             close("nothing received for " + (nowNs - lastReceiveNs) / 1_000_000 + " ms");
         }
-        if (nowNs >= nextKeepAliveNs && sendQueue.getSize() == 0 && sendQueue.reserveBytes(PREFIX_LENGTH)) {
+        if (nowNs >= nextKeepAliveNs) {
             nextKeepAliveNs = nowNs + livenessTimeoutNs / KEEP_ALIVES_PER_TIMEOUT;
-            appendPrefix(KEEP_ALIVE);
-            flush();
+            if (!hasOffered && sendQueue.getSize() == 0 && sendQueue.reserveBytes(PREFIX_LENGTH)) {
+                sendQueue.appendInt(KEEP_ALIVE);
+                flush();
+            }
+            hasOffered = false;
         }
     }
 
@@ -191,13 +194,9 @@ final class FramedLink implements Link, ConnectionHandler {
         if (!isOpen() || !sendQueue.reserveBytes(PREFIX_LENGTH + length)) {
             return false;
         }
-        appendPrefix(length);
+        sendQueue.appendInt(length);
+        hasOffered = true;
         return true;
-    }
-
-    private void appendPrefix(int value) {
-        prefix.putInt(0, value, LITTLE_ENDIAN);
-        sendQueue.appendBytes(prefix, 0, PREFIX_LENGTH);
     }
 
     private int dispatchMessages() {

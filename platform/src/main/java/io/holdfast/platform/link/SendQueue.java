@@ -37,6 +37,14 @@ final class SendQueue {
         return true;
     }
 
+    /** Appends {@code value} in little-endian order. */
+    void appendInt(int value) {
+        byte[] bytes = ring.byteArray();
+        for (int shift = 0; shift < Integer.SIZE; shift += Byte.SIZE) {
+            bytes[(head + size++) & (bytes.length - 1)] = (byte) (value >> shift);
+        }
+    }
+
     void appendBytes(DirectBuffer source, int offset, int length) {
         int tail = (head + size) & (ring.capacity() - 1);
         int firstLength = Math.min(length, ring.capacity() - tail);
