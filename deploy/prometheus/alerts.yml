@@ -24,7 +24,7 @@ groups:
       - alert: HoldfastFrequentElections
         expr: max(increase(holdfast_elections_total[10m])) > 3
         labels: {severity: warning}
-        annotations: {summary: "More than three elections in ten minutes. Check for CPU or disk stalls, or raise min_failure_timeout_ms."}
+        annotations: {summary: "More than three elections in ten minutes. Unless matchers were restarted or handed over, check for CPU or disk stalls, or raise min_failure_timeout_ms."}
       - alert: HoldfastReplicaLags
         expr: holdfast_apply_lag_entries > 10000
         for: 1m

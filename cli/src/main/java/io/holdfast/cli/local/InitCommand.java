@@ -5,6 +5,7 @@ import io.holdfast.config.file.ClusterGenerator;
 import io.holdfast.config.file.ClusterPlan;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -44,7 +45,11 @@ public final class InitCommand implements Runnable {
         ClusterPlan plan = new ClusterPlan(
                 matcherCount, gatewayCount, sessionCount, firmCount, symbolCount, basePort, matcherHosts, gatewayHosts);
         Path configPath = ClusterGenerator.generateCluster(directoryOption.getPath(), plan);
-        System.out.println("Wrote " + configPath + ". Start the cluster on this machine with: holdfast local up --dir "
-                + directoryOption.getPath());
+        boolean isLocal = Stream.concat(matcherHosts.stream(), gatewayHosts.stream())
+                .allMatch(ClusterConfig.LOOPBACK_HOST::equals);
+        String nextStep = isLocal
+                ? "Start the cluster on this machine with: holdfast local up --dir " + directoryOption.getPath()
+                : "See docs/operations.md for its deployment on several hosts.";
+        System.out.println("Wrote " + configPath + ". " + nextStep);
     }
 }

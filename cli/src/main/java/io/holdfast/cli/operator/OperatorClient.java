@@ -68,7 +68,7 @@ public final class OperatorClient implements AutoCloseable {
     }
 
     public NodeId findLeader() {
-        return waitForLeader(_ -> true, "there is no leader").node();
+        return waitForLeader(_ -> true, "no leader was found").node();
     }
 
     /** Sends {@code request} to one node, and throws unless the outcome is OK. */
@@ -100,7 +100,7 @@ public final class OperatorClient implements AutoCloseable {
 
     /** Hands leadership to {@code target}, or for null to the most current follower, and returns the new leader. */
     public NodeStatus transferLeadership(@Nullable NodeId target) {
-        NodeStatus oldLeader = waitForLeader(_ -> true, "there is no leader");
+        NodeStatus oldLeader = waitForLeader(_ -> true, "no leader was found");
         if (oldLeader.node().equals(target)) {
             return oldLeader;
         }
