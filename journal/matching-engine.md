@@ -97,6 +97,28 @@ byte array views.
 | A branch-free scan of a bucket | 0 to 5%. |
 | No record checksum at all, as a bound on a checksum per batch | 0 to 4%, so each record keeps its own. |
 
+## The production JVM options
+
+A running leader takes about twice the benchmark's time per order. Its state is on huge pages (`AnonHugePages` in
+`smaps_rollup`), though its heap is not, because ZGC maps shared memory. Report delivery, which the benchmark lacks, was
+10 to 12% of `applyEntry`. The benchmark also lacked the options that compile every branch.
+
+For this table, one JVM per variant ran `EngineBenchmark` with those options and entries of 128. All took turns on one core, and
+counted thread CPU time. Equal variants differed by up to 5%, once by 10%.
+
+| variant | change of the median |
+| --- | --- |
+| Reads without a fallback call: every region has a native address, so the compiler can keep a view's fields in registers. Kept. | −5, −6 and −10% in three comparisons |
+| Prefetch of a level's last run. Kept. | `addOrder` from 6% to 3.6%, most of which moved into the prefetch; 10th percentile −2 to −3% in three pairs |
+| No range check on any read or write, as a bound | No better than the first row |
+| Default trap limits | −14% before the first row, −4% after it. Failover needs the options (failover.md). |
+| Serial GC, whose heap has huge pages | −9% and +2% |
+| Shenandoah | +21% |
+| No Agrona bounds checks | −6%, one comparison; they stay as a guard |
+| More inlining; `PagedRegion` never inlined; AVX2 only | +8%; 0%; 0% |
+
+The rest of the factor is not explained by any one method: the leader's profile is as flat as the benchmark's.
+
 ## What limits it
 
 In the last profile, the prefetch reads were 23% of `applyEntry`, stalls at other loads about 16%, and the rest was spread

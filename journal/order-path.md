@@ -94,13 +94,49 @@ leader's profile then, and every write to a region that is not yet scanned takes
 | Always hand over first | Not built: one election per GiB of log, also when the leader has capacity to spare. |
 | **Hand over when 60 ms behind during a snapshot, and let the leader snapshot last** | Worst p99 of a second 407 ms, no reject; one run at 235,000/s. |
 
+## A saturated leader
+
+A profile of the leader at 220,000/s showed it writing to the gateways itself. A loop counted as busy, and so used its
+writing thread, only with 3,000 iterations per second, and a leader with a backlog has fewer than 1,000. Long iterations
+now count by their duration.
+
+These are alternating runs of `holdfast bench steady` on an otherwise idle machine, in order, each with its steal time.
+A profiler ran for 2 to 3 s of each.
+
+| change | rate | p99 before | p99 after |
+| --- | --- | --- | --- |
+| Busy by duration | 250,000/s | 3,131 with rejects (15%), 91 with rejects (3%), 105 (1%) | 33 (4%), 30 (2%), 33 (0.5%) |
+| The changes of the next table, together | 225,000/s | 24 (13%), 10.3 (2%), 31 (7%) | 13 (5%), 7.9 (0.5%), 10.5 (1%) |
+
+The first change took the gateways' output from 15% of the leader's thread to 3.5%. In the second comparison the new code
+had less steal time in every pair, so its p99 proves little. The engine's share of the leader's thread fell from 69, 56 and
+64% to 54, 48 and 48%. At similar steal time that is about 15%, from 2.5 to 2.15 µs per order.
+
+| change | its own gain |
+| --- | --- |
+| Prefetch the subscriptions of a group, and write a frame's prefix in place (not timed apart) | Delivery fell from 6.1–7.0% of the thread to 3.3–5.0%; the lookahead stayed at 19–22% |
+| Keep the directory version in a field, instead of walking a tree for each gateway in each iteration | It was 9% of a spinning leader's samples and 2.6% of an idle one's |
+| Reads without a fallback call, and the prefetch of a level's last run | About 5% and 2% of the engine (matching-engine.md) |
+
+Not built: a thread for the writes to the followers, which take 8 to 10% of a saturated leader's time. Heartbeats would then
+depend on two threads, and a catch-up on the writer's 64 KiB ring.
+
+## A gateway's table of open orders
+
+Each session had 64 tables of its own. With about ten orders in each, one or another was always at a new peak and doubled:
+16 heap bytes per order. One table per gateway has 512 shards of several hundred orders, and reserves 1,200 orders per
+session. `holdfast bench allocation` now gives 1.15 bytes at the venue's size on a busy machine, and 0.7 to 0.9 with two
+gateways. An allocation profile shows none of it in the table: it is the sessions' byte queues, which grow in a burst.
+
+Off-heap tables would have met the measure too, but the heap is resident anyway, so they would have added about 30 MB.
+
 ## What holds it
 
 **p50** is the shared disk, as above. One matcher alone on the disk gives 0.78 / 3.0 ms over FIX. The log alone, with an echo service, gives 0.9 / 1.5 ms (replicated-log.md).
 
 **The rate** is the leader's engine. At 280,000/s most intervals had a p99 of 20 to 250 ms under every setting above, and the
-time between commit and apply grew while replication stayed near 2 ms. An order costs the engine 2.9 µs on a follower and
-3.3 µs on the leader, against 1.3 µs alone in its benchmark, or 1.45 µs with all branches compiled. The profile has no
+time between commit and apply grew while replication stayed near 2 ms. Before the changes for a saturated leader, an order cost the
+engine 2.9 µs on a follower and 3.3 µs on the leader, against 1.3 µs alone in its benchmark, or 1.45 µs with all branches compiled. The profile has no
 hot spot: prefetch reads 14%, report delivery 14%, the rest below 8% each. We attribute the factor of two to 20 busy threads sharing caches and
 hardware threads, but this machine has no performance counters to prove it.
 

@@ -15,7 +15,7 @@ public interface ChunkAllocator {
 
     void freeChunk(Chunk chunk);
 
-    /** Returns the address range for a new region, or null if the region must stay on the heap. */
+    /** Returns the address range for a new region, or null if the region must use a growing buffer. */
     default @Nullable Reservation reserveAddressRange() {
         return null;
     }

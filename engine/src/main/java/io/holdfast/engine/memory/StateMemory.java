@@ -17,7 +17,7 @@ public final class StateMemory {
         this.allocator = allocator;
     }
 
-    /** Returns a memory of heap chunks, for tests. */
+    /** Returns a memory of heap chunks that reserves no address range, for tests. */
     public static StateMemory onHeap(int chunkSize) {
         return new StateMemory(ChunkAllocator.onHeap(chunkSize));
     }
