@@ -97,8 +97,8 @@ leader's profile then, and every write to a region that is not yet scanned takes
 ## A saturated leader
 
 A profile of the leader at 220,000/s showed it writing to the gateways itself. A loop counted as busy, and so used its
-writing thread, only with 3,000 iterations per second, and a leader with a backlog has fewer than 1,000. Long iterations
-now count by their duration.
+writing thread, only with 3,000 iterations per second, and a leader with a backlog has fewer than 1,000. Now a loop
+that works for half of the time is busy too.
 
 These are alternating runs of `holdfast bench steady` on an otherwise idle machine, in order, each with its steal time.
 A profiler ran for 2 to 3 s of each.
@@ -117,6 +117,14 @@ had less steal time in every pair, so its p99 proves little. The engine's share 
 | Prefetch the subscriptions of a group, and write a frame's prefix in place (not timed apart) | Delivery fell from 6.1–7.0% of the thread to 3.3–5.0%; the lookahead stayed at 19–22% |
 | Keep the directory version in a field, instead of walking a tree for each gateway in each iteration | It was 9% of a spinning leader's samples and 2.6% of an idle one's |
 | Reads without a fallback call, and the prefetch of a level's last run | About 5% and 2% of the engine (matching-engine.md) |
+
+The first version of that change, which these runs used, counted each 100 µs of work as one more iteration. An idle leader
+then used 12.0 to 14.2% of a core, against 11.7 to 12.5% before, so it became the separate rule above.
+
+**An idle leader** uses about 7.5% between the bursts of the sessions' heartbeats. The generator's sessions log on together,
+so their heartbeats come together, and the leader spins through each burst: 20 to 27% over those two seconds. Keep-alives,
+which a link in use no longer sends, were 1.7% of its samples. Not tried: spinning only after a second of load, and
+blocking at once after an iteration in which only sockets had work.
 
 Not built: a thread for the writes to the followers, which take 8 to 10% of a saturated leader's time. Heartbeats would then
 depend on two threads, and a catch-up on the writer's 64 KiB ring.

@@ -8,12 +8,13 @@ final class SpinPolicy {
     private static final long WINDOW_NS = 20_000_000;
     private static final int MIN_BUSY_WORK_COUNT = 60;
 
-    /** Long work counts once more for each of these, because a saturated thread has few iterations. */
-    private static final long WORK_UNIT_NS = 100_000;
+    /** A saturated thread has few iterations, but long ones. */
+    private static final long MIN_BUSY_WORK_NS = WINDOW_NS / 2;
 
     private final long busySpinNs;
     private long windowStartNs;
-    private long workCount;
+    private int workCount;
+    private long workNs;
     private boolean wasBusy;
 
     SpinPolicy(long busySpinNs) {
@@ -22,15 +23,21 @@ final class SpinPolicy {
 
     void recordWork(long durationNs, long nowNs) {
         if (nowNs - windowStartNs >= WINDOW_NS) {
-            wasBusy = workCount >= MIN_BUSY_WORK_COUNT && nowNs - windowStartNs < 2 * WINDOW_NS;
+            wasBusy = isWindowBusy() && nowNs - windowStartNs < 2 * WINDOW_NS;
             windowStartNs = nowNs;
             workCount = 0;
+            workNs = 0;
         }
-        workCount += 1 + durationNs / WORK_UNIT_NS;
+        workCount++;
+        workNs += durationNs;
     }
 
     /** Returns how long to poll after the last work before blocking. */
     long getSpinNs() {
-        return wasBusy || workCount >= MIN_BUSY_WORK_COUNT ? busySpinNs : 0;
+        return wasBusy || isWindowBusy() ? busySpinNs : 0;
+    }
+
+    private boolean isWindowBusy() {
+        return workCount >= MIN_BUSY_WORK_COUNT || workNs >= MIN_BUSY_WORK_NS;
     }
 }

@@ -12,6 +12,7 @@ class SpinPolicyTest {
     @ParameterizedTest(name = "{0}")
     @CsvSource({
         "heartbeats only, 1000, 50, false",
+        "commits of heartbeats, 600, 200, false",
         "frequent short iterations, 100, 20, true",
         "a backlog in few long iterations, 1500, 1200, true"
     })
