@@ -35,6 +35,8 @@ public final class OrderTable {
     private static final int TICK_SHIFT = 20;
     private static final long TICK_MASK = 0xFF_FFFF;
     private static final long FINISHED_BIT = 1L << 31;
+    private static final int ORD_STATUS_SHIFT = 32;
+    private static final int STATUS_TICK_SHIFT = 40;
 
     private final long[][] shards = new long[1 << SHARD_BITS][];
     private final int[] entryCounts = new int[1 << SHARD_BITS];
@@ -79,7 +81,7 @@ public final class OrderTable {
         state.orderQuantity = (int) (shard[slot + QUANTITIES] >>> Integer.SIZE);
         state.cumulativeQuantity = (int) shard[slot + QUANTITIES];
         state.leavesQuantity = (int) (shard[slot + STATUS] & (FINISHED_BIT - 1));
-        state.ordStatus = (byte) (shard[slot + STATUS] >>> Integer.SIZE);
+        state.ordStatus = (byte) (shard[slot + STATUS] >>> ORD_STATUS_SHIFT);
     }
 
     void putOrder(long owner, long key, OrderState state, boolean finished, long nowNs) {
@@ -98,8 +100,10 @@ public final class OrderTable {
         shard[slot + ORDER_ID] = state.orderId;
         shard[slot + AVERAGE_PRICE] = state.averagePrice;
         shard[slot + QUANTITIES] = (long) state.orderQuantity << Integer.SIZE | state.cumulativeQuantity;
-        shard[slot + STATUS] =
-                tick << 40 | (state.ordStatus & 0xFFL) << 32 | (finished ? FINISHED_BIT : 0) | state.leavesQuantity;
+        shard[slot + STATUS] = tick << STATUS_TICK_SHIFT
+                | (state.ordStatus & 0xFFL) << ORD_STATUS_SHIFT
+                | (finished ? FINISHED_BIT : 0)
+                | state.leavesQuantity;
     }
 
     private void rebuildShard(int shardIndex, long tick) {
@@ -146,7 +150,7 @@ public final class OrderTable {
     }
 
     private static boolean isExpired(long status, long tick) {
-        return (status & FINISHED_BIT) != 0 && ((tick - (status >>> 40)) & TICK_MASK) > RETENTION_TICKS;
+        return (status & FINISHED_BIT) != 0 && ((tick - (status >>> STATUS_TICK_SHIFT)) & TICK_MASK) > RETENTION_TICKS;
     }
 
     /** Returns the slot that holds the order, or the free one where it belongs. */
