@@ -50,3 +50,9 @@ The first `startSnapshot` of a process took 14.7 ms (under a profiler), enough f
 page. The engine now starts and aborts a snapshot of throwaway state when it is constructed, which loads the classes.
 The first start then took 1.4 ms and the second 0.5 ms. The one long step during the first snapshot remains. It is
 probably the JIT compiler discarding code that had never taken the copy-on-write branch; that was not confirmed.
+
+## A wider download window
+
+On separate machines a snapshot arrived at under 80 MB/s, which matched the window of 768 KiB and a loaded round trip of
+10 ms. With 2 MiB it arrived at 61 MB/s, and the extra chunks only waited in the source's socket, ahead of its heartbeats.
+One connection through that network's tunnel is the limit, so the window stays.

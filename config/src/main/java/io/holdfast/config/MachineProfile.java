@@ -34,7 +34,7 @@ public record MachineProfile(int coreCount, int nodesPerHost) {
         return coreCount >= nodesPerHost + SPARE_CORE_COUNT;
     }
 
-    public boolean hasSpareCorePerNode() {
+    public boolean hasTwoCoresPerNode() {
         return coreCount >= 2 * nodesPerHost;
     }
 

@@ -8,14 +8,14 @@ import java.net.ServerSocket;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
 
-/** Finds unused ports below the ephemeral range, where no outgoing connection can take one later. */
+/** Finds unused ports below 16,384, the lowest usual start of the ephemeral range, so that no outgoing connection can take one later. */
 public final class FreePorts {
     private FreePorts() {}
 
     /** Returns the first of {@link ClusterPlan#PORT_COUNT} free ports. */
     public static int findBasePort() {
         return ThreadLocalRandom.current()
-                .ints(100, 10_000, 19_000)
+                .ints(100, 7_000, 15_800)
                 .filter(basePort -> IntStream.range(basePort, basePort + ClusterPlan.PORT_COUNT)
                         .allMatch(FreePorts::isFree))
                 .findFirst()

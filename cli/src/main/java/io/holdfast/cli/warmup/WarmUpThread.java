@@ -28,7 +28,7 @@ public final class WarmUpThread {
 
     /** Gateways are many, so without spare cores their warm-ups would cause a false election. */
     public static void startForGateway(ClusterConfig config, BooleanSupplier hasSessions) {
-        if (detectProfile(config).hasSpareCorePerNode()) {
+        if (detectProfile(config).hasTwoCoresPerNode()) {
             startThread(GATEWAY_START_DELAY, () -> GatewayWarmUp.runWarmUp(hasSessions));
         }
     }

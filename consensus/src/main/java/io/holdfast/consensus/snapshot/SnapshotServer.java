@@ -21,8 +21,8 @@ import org.slf4j.LoggerFactory;
 
 /** Serves the current snapshot to members that download it, one requested chunk at a time. */
 public final class SnapshotServer {
-    /** How many chunks a member may request before the first has arrived: the full rate at a round trip of 10 ms. */
-    static final int WINDOW_CHUNKS = 16;
+    /** How many chunks a member may request before the first of them has arrived. */
+    static final int WINDOW_CHUNKS = 6;
 
     /** Either side abandons a transfer that is idle for this long. */
     static final long IDLE_TIMEOUT_NS = 2_000_000_000L;
