@@ -119,7 +119,10 @@ had less steal time in every pair, so its p99 proves little. The engine's share 
 | Reads without a fallback call, and the prefetch of a level's last run | About 5% and 2% of the engine (matching-engine.md) |
 
 The first version of that change, which these runs used, counted each 100 µs of work as one more iteration. An idle leader
-then used 12.0 to 14.2% of a core, against 11.7 to 12.5% before, so it became the separate rule above.
+then used 12.0 to 14.2% of a core, against 11.7 to 12.5% before, so it became the separate rule above. With that, an idle
+leader used 12.2% in a quiet run, and 16.8 and 17.2% in two on a very busy host. At 250,000/s the p99 was 23 and 19 against the
+first version's 30, 19 and 17. A third run, in which the vCPUs waited twice as long for the host as in any of those three, had
+1,423 with rejects.
 
 **An idle leader** uses about 7.5% between the bursts of the sessions' heartbeats. The generator's sessions log on together,
 so their heartbeats come together, and the leader spins through each burst: 20 to 27% over those two seconds. Keep-alives,
