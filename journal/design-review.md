@@ -91,5 +91,8 @@ lines, for methods and fields that no class file refers to, for long methods, an
 | left | why |
 | --- | --- |
 | The checker cannot time a request after which the gateway sends nothing at all. | A broker cannot tell that from a power loss, whose close it sees only when the host is back. |
-| About 25 members of product classes that only tests call, half of them the simulator's faults | They need the private state of their class, or are presets beside the production ones. |
+| About 25 members of product classes that only tests call, most of them the simulator's | They need the private state of their class, or are presets beside the production ones. |
 | `HopTimes` and `ResourceUsage.Meter` both subtract two readings per node. | One reads a number and the other a whole scrape. The shared part is three lines. |
+
+The commits from 93a3d81 to 97a3d85 were read as diffs, and no wrong answer was found. The gateway's warm-up runs beside
+the real gateway, and they share no mutable static field.
