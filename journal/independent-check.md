@@ -218,3 +218,113 @@ These were read, not mutated.
 | `releasesABacklogOfManyChunksInOneWrite` | New coverage. |
 | `abandonUnsettledRequests` stops at the newest answered request | Stricter: it excuses a subset of what it did. It still excuses the last requests of a session however old they are, and no test names it. |
 | `OrderFlowTest` allows 12 s instead of 3 s for the wait to reach zero | It follows an intended change, and bounds the slope eight times more tightly. |
+
+## Fourth check, on 93a3d81 to 9d469f4
+
+By a fourth checker who had written none of the product, with the release archive, default settings, 4,000 sessions and
+400,000 resting orders. Five matchers ran on five machines of 8 vCPUs.
+
+| topology | gateways | load |
+| --- | --- | --- |
+| T1, as before | 12 on four machines of 8 vCPUs | Four machines of 8 vCPUs |
+| T2, the venue's | 12 on twelve machines of 4 vCPUs | Eight machines of 4 vCPUs |
+
+The tunnel had an idle round trip of 1.3 to 4.9 ms, and uses at most one core of each machine. Every machine sampled its
+CPU, steal time, tunnel, retransmissions and socket queues twice a second. Runs A and B have the second check's faults.
+In B a partition of the matchers into 2, 2 and 1 removes the majority, and brokers fail back after 10 s.
+
+A new second broker of 36 sessions, on a machine of its own, checks what the second check's did, and also price-time
+priority, status answers during the run, and that an order first seen in a resend is refused. It found each of seven
+defects that were planted in a record. It was corrected twice after its first run: a replace to the same quantity loses
+priority, as documented, and a request or Logon is excused if its gateway lost power before the response was due.
+
+No run lost, duplicated or reordered an order or a report. **On the last commit, runs A and B had no violation. One later
+run for the figures had 6 late responses, on a starved load machine.**
+
+### The last commit, 9d469f4
+
+Each of these runs was made once.
+
+| run | requests/s | requests | result | worst first response: load, second broker, s |
+| --- | --- | --- | --- | --- |
+| A, T2 | 150,000 | 21 million | Both checkers passed. | 0.62, 0.56 |
+| B, T2 | 150,000 | 22 million | Both passed. | 1.39, 1.35 |
+| A, T1 | 100,000 | 14 million | Both passed. | 0.73, 0.37 |
+| B, T1 | 100,000 | 19 million | Both passed. | 1.25, 1.22 |
+| Simulation, seeds 1 to 100,000 | | | All passed. | |
+| `chaos`, five matchers, 80 s, each alone on 8 cores | 5,000 | | Seeds 1 to 24 passed, 8 of them with TLS. | |
+
+In A on T1 an election came just before the slow disk, which so hit a follower; on T2 it hit the leader. In B on T2 the
+leader's machine was destroyed under load, but its replacement started after the load. On T1 it caught up in 67 s, 63 of
+them under load.
+
+### Figures on T2, 9d469f4
+
+Times are in ms. A fault's wait is the worst from 0.3 s before it to 0.6 s after it, as median / max, and each victim had
+caught up before the next fault. Only `holdfast check` ran. Each cell is one run, but the 8 kills come from two.
+
+| requests/s | steady p50 / p99 / p99.9 | kills | pauses | partitions |
+| --- | --- | --- | --- | --- |
+| 30,000 | 14 / 31 / 48 | | | |
+| 150,000 | 13 / 37 / 55 | 8: 141 / 248 | 18: 117 / 216 | 12: 119 / 185 |
+| 30,000 on 44 gateways and 20,000 sessions | 16 / 58 / 117, faults included | 5: 57 / 106 | 5: 75 / 147 | |
+
+The machines degraded during these runs: one matcher had 31% steal time in both runs of kills, and three machines were
+lost for an unknown cause. One of those held 4 of the 48 gateways. These runs give no figure:
+
+| run | why | observed |
+| --- | --- | --- |
+| 6 kills at 150,000/s | Not offered: a load machine had 34% steal time. | Passed; 128 / 502. |
+| 4 kills at 150,000/s | Not offered: it had 56%. A matcher's machine was lost late in the run. | **6 late responses**; 233 / 457. |
+| 5 kills at 150,000/s | A gateway's machine was lost without a reset. | Passed. The first two took 201 and 148. That gateway's brokers waited up to 76 s, for their heartbeat timeout, and then moved. |
+| 3 kills at 150,000/s | Not offered: one generator lagged by 15 ms. | Passed; 143 / 172. |
+| 250,000/s for 30 s | Not offered: a lag of 14 ms. | Passed; 24 / 117 / 153, with an election. |
+| 300,000/s for 30 s, on 11 gateways | Not offered: a lag of 14 ms. | Passed, with 29,212 business rejects and two leader changes. |
+| 48 gateways at 30,000/s | A gateway's machine was lost, and the run was ended at its time limit. | Not checked. |
+
+So 150,000/s is the highest valid rate on this commit; 90d4988 held 300,000/s.
+
+### Earlier commits
+
+| run | requests/s | commit | late responses | worst first response: load, second broker, s |
+| --- | --- | --- | --- | --- |
+| B without the replacement, T2 | 150,000 | 93a3d81 | 0 | 1.23, not run |
+| The same, T1 | 100,000 | 93a3d81 | 0 | 1.61, 1.27 |
+| The same, T1 | 150,000 | 9817de4 | 0 | 1.71, 1.42 |
+| A, T2; the slow disk hit a follower | 150,000 | 9817de4 | 0 | 1.00, 0.63 |
+| B, T2; too long, so two matchers stopped on full disks as it ended | 150,000 | 17e91c0 | 0 | 1.32, 1.29 |
+| Five leader kills, T2 | 150,000 | 6acc446 | 0 | 0.25, not run |
+| B without the replacement, T1 | 150,000 | 340cd81 | **238** | 3.13, 1.31 |
+| B, T2 | 150,000 | cd18a70 | 0 | 1.23, 1.18 |
+| Three leader kills, 48 gateways, 20,000 sessions | 150,000 | cd18a70 | 0 | 0.79, 0.57 |
+| Steady, T2; p50 68 ms, p99 399 ms | 300,000 | 90d4988 | 0 | 1.08, not run |
+
+17e91c0 and 90d4988 each passed 100,000 seeds, and together 15 of 16 `chaos` runs. The third check's commit was not run
+again, and its scripts are gone, so these passes do not measure what each fix gained.
+
+### Findings
+
+| symptom | cause | fix |
+| --- | --- | --- |
+| The 238 late responses, all in one shard, from seven gateways | That load machine's tunnel was at 100% of its core, with up to 2,600 retransmissions per 0.5 s and 3.6 MB of requests in its send queues. The examined gateway had empty queues. Such a tunnel is at 80% in steady state, so T1 does not carry 150,000/s. | None. |
+| The 6 late responses, of up to 2.23 s, on one connection | That load machine had 56% steal time and 11,000 retransmissions in the run; the other seven had at most 43. The gateway had empty queues and sent no notice. There is no packet trace. | None. The machine was replaced. |
+| A restarted gateway responded after 1.69 s | Three cold JVMs left 2 to 6% of their machine idle, while single compilations took up to 535 ms and busy sessions resent their requests. | A gateway warm-up. In the next such run none took over 1.4 s in its first seconds. |
+| `chaos` seed 1 on 90d4988 could not start a gateway | These machines' ephemeral ports start at 16,384, and the status poll connected to itself on the gateway's port. | Ports below 16,384. The last runs passed `--base-port`, so they do not test that. |
+| A snapshot downloads at 60 to 80 MB/s | Not the download's window, which was this check's first guess: with 2 MiB, the donor's TCP send queue held it all. | The larger window was reverted. |
+| Elections without a fault: up to eight in a new cluster's first seconds, and up to two in most runs with leader faults | The 10 ms minimum timeout is within these machines' jitter. No node logged a stall for them. | None. |
+| A killed matcher needs 8 to 35 s or more to catch up at 150,000/s, and a replaced one 58 to 104 s | Not profiled. | None. |
+
+Not checked: the systemd units, because these machines do not run systemd; TLS between machines; 2 million resting orders.
+
+### Changes to tests and checkers since e6d3f96
+
+These were read, not mutated.
+
+| change | verdict |
+| --- | --- |
+| A request without a response on its connection is timed until the last message there | Stricter, and it closes an old blind spot. A gateway that sends nothing more before the close is still not timed; this check dated those cases, and each followed a gateway's power loss or the loss of its machine. |
+| `sendsNoNoticeOnOrderThatIsNotLoaded` moved to a scripted scenario | Stricter: 100,000 open orders must now pass where 60,000 were expected to be late. It still asserts the documented exception, for a Logon that takes 2.5 s. |
+| The matching property test compares orders with an unreported bulk cancel in full | Stricter. |
+| `recoversEveryReleasedEntryAfterPowerLoss` asserts that some entries are released and some are not | Stricter. |
+| Late reports, the order table, the scheduled reset, the spin policy and the gateway warm-up | New coverage. |
+| Shared fixtures for commands, sessions and tasks | As strict: no seed, limit or assertion changed. |
