@@ -3,7 +3,9 @@ package io.holdfast.platform.simulation;
 import io.holdfast.platform.DiskFile;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 
@@ -16,6 +18,10 @@ final class FileContent {
     /** The durable version of each page that was modified after the last sync. */
     private final Map<Integer, byte[]> durablePages = new TreeMap<>();
 
+    /** The device's version of each page that a failed sync marked clean without writing it. */
+    private final Map<Integer, byte[]> stalePages = new TreeMap<>();
+
+    private final BitSet badPages = new BitSet();
     private byte[][] pages = new byte[0][];
     private long size;
     private long durableSize;
@@ -24,13 +30,15 @@ final class FileContent {
         return size;
     }
 
-    int read(ByteBuffer target, long position) {
+    int read(ByteBuffer target, long position, boolean isDirect) {
         int totalBytes = (int) Math.clamp(size - position, 0L, (long) target.remaining());
         long current = position;
         while (current < position + totalBytes) {
             int offset = (int) (current % PAGE_BYTES);
             int length = (int) Math.min(PAGE_BYTES - offset, position + totalBytes - current);
-            target.put(getPage(computePageIndex(current)), offset, length);
+            int pageIndex = computePageIndex(current);
+            byte[] page = getPage(pageIndex);
+            target.put(isDirect ? stalePages.getOrDefault(pageIndex, page) : page, offset, length);
             current += length;
         }
         return totalBytes;
@@ -42,6 +50,7 @@ final class FileContent {
             int offset = (int) (current % PAGE_BYTES);
             int length = Math.min(PAGE_BYTES - offset, source.remaining());
             source.get(getWritablePage(computePageIndex(current)), offset, length);
+            badPages.clear(computePageIndex(current));
             current += length;
             size = Math.max(size, current);
         }
@@ -52,11 +61,45 @@ final class FileContent {
             Arrays.fill(getWritablePage(computePageIndex(current)), (int) (current % PAGE_BYTES), PAGE_BYTES, (byte) 0);
         }
         size = Math.min(size, newSize);
+        badPages.clear(computePageIndex(size + PAGE_BYTES - 1), Integer.MAX_VALUE);
     }
 
     void sync() {
         durablePages.clear();
         durableSize = size;
+    }
+
+    /** Marks all pages clean, although some or all of them have not reached the device. */
+    void failSync(RandomGenerator random) {
+        boolean areAllLost = random.nextBoolean();
+        durablePages.forEach((pageIndex, durablePage) -> {
+            if (areAllLost || random.nextBoolean()) {
+                stalePages.put(pageIndex, durablePage);
+            }
+        });
+        sync();
+    }
+
+    void dropPageCache() {
+        stalePages.forEach(this::setPage);
+        stalePages.clear();
+    }
+
+    void markBadBlock(long position) {
+        badPages.set(computePageIndex(position));
+    }
+
+    boolean hasBadBlock(long position, int length) {
+        long endPosition = Math.min(size, position + length);
+        int pageIndex = position < endPosition ? badPages.nextSetBit(computePageIndex(position)) : -1;
+        return pageIndex >= 0 && (long) pageIndex * PAGE_BYTES < endPosition;
+    }
+
+    /** Returns whether a write of this range must first read a bad block, to keep the block's other bytes. */
+    boolean hasPartlyCoveredBadBlock(long position, int length) {
+        long endPosition = position + length;
+        return (position % PAGE_BYTES != 0 && badPages.get(computePageIndex(position)))
+                || (endPosition % PAGE_BYTES != 0 && hasBadBlock(endPosition, 1));
     }
 
     /** Flips bits in both the current and the durable version of the byte at {@code position}. */
@@ -65,6 +108,7 @@ final class FileContent {
         int offset = (int) (position % PAGE_BYTES);
         setPage(pageIndex, copyWithFlippedBits(getPage(pageIndex), offset, mask));
         durablePages.computeIfPresent(pageIndex, (_, page) -> copyWithFlippedBits(page, offset, mask));
+        stalePages.computeIfPresent(pageIndex, (_, page) -> copyWithFlippedBits(page, offset, mask));
     }
 
     /** Returns an independent file with the current bytes, all durable. */
@@ -72,6 +116,7 @@ final class FileContent {
         FileContent copy = new FileContent();
         copy.pages = pages.clone();
         durablePages.keySet().forEach(pageIndex -> copy.pages[pageIndex] = pages[pageIndex].clone());
+        copy.badPages.or(badPages);
         copy.size = size;
         copy.durableSize = size;
         return copy;
@@ -80,6 +125,7 @@ final class FileContent {
     /** Returns what a power loss leaves: none, some or all of the unsynced sectors, and any size since the sync. */
     FileContent createCopyAfterPowerLoss(RandomGenerator random) {
         FileContent copy = createCopy();
+        stalePages.forEach(copy::setPage);
         double lossProbability = Math.clamp(random.nextDouble(-0.25, 1.25), 0.0, 1.0);
         durablePages.forEach((pageIndex, durablePage) -> {
             for (int offset = 0; offset < PAGE_BYTES; offset += SECTOR_BYTES) {
@@ -124,7 +170,8 @@ final class FileContent {
 
     private byte[] getWritablePage(int pageIndex) {
         byte[] page = getPage(pageIndex);
-        if (durablePages.putIfAbsent(pageIndex, page) == null) {
+        if (!durablePages.containsKey(pageIndex)) {
+            durablePages.put(pageIndex, Objects.requireNonNullElse(stalePages.remove(pageIndex), page));
             setPage(pageIndex, page.clone());
         }
         return pages[pageIndex];

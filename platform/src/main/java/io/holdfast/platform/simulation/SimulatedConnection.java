@@ -32,6 +32,10 @@ final class SimulatedConnection implements Connection {
     private long arrivedPosition;
     private long writePosition;
 
+    /** The index in the inbound stream of a bit that will arrive flipped, or a negative value. */
+    private long flippedBitIndex = -1;
+
+    private boolean isNextWriteCorrupt;
     private boolean isConnected;
     private boolean isConnectEventDue;
     private boolean isReadEnabled = true;
@@ -72,6 +76,10 @@ final class SimulatedConnection implements Connection {
         }
         int byteCount = shortenTransfer(Math.min(length, getWritableBytes()));
         if (byteCount > 0) {
+            if (isNextWriteCorrupt) {
+                isNextWriteCorrupt = false;
+                flipBit(simulator.getRandom().nextLong((long) byteCount * Byte.SIZE));
+            }
             long endPosition = getPeer().storeBytes(buffer, offset, byteCount);
             sendPacket(() -> getPeer().receiveData(endPosition, false));
         }
@@ -108,7 +116,7 @@ final class SimulatedConnection implements Connection {
         closeSilently();
     }
 
-    /** Closes this end without telling the getPeer(). */
+    /** Closes this end without telling the peer. */
     void closeSilently() {
         isClosed = true;
         process.removeConnection(this);
@@ -149,6 +157,14 @@ final class SimulatedConnection implements Connection {
         isSilenced = true;
     }
 
+    void corruptNextWrite() {
+        isNextWriteCorrupt = true;
+    }
+
+    void flipBit(long bitOffset) {
+        getPeer().flippedBitIndex = getPeer().writePosition * Byte.SIZE + bitOffset;
+    }
+
     private SimulatedConnection getPeer() {
         return requireNonNull(peer);
     }
@@ -176,6 +192,11 @@ final class SimulatedConnection implements Connection {
         }
         source.getBytes(offset, inbound, (int) (writePosition - bufferStartPosition), length);
         writePosition += length;
+        if (flippedBitIndex >= 0 && flippedBitIndex / Byte.SIZE < writePosition) {
+            int index = (int) (flippedBitIndex / Byte.SIZE - bufferStartPosition);
+            inbound[index] = (byte) (inbound[index] ^ (1 << (int) (flippedBitIndex % Byte.SIZE)));
+            flippedBitIndex = -1;
+        }
         return writePosition;
     }
 

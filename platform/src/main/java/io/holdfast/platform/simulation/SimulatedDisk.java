@@ -22,6 +22,8 @@ import org.jspecify.annotations.Nullable;
 /** An in-memory data directory that knows which writes and directory operations are durable. */
 public final class SimulatedDisk implements Disk {
     private static final int MAX_OPERATIONS_BEFORE_CRASH = 16;
+    private static final long DEFAULT_CAPACITY_BYTES = 1L << 40;
+    private static final String IO_ERROR = "Input/output error";
 
     /** A copy of all files at one moment, as a backup would hold it. */
     public static final class Image {
@@ -52,19 +54,12 @@ public final class SimulatedDisk implements Disk {
         }
     }
 
-    /** Unwinds a worker task whose process has died. It is an Error, so that the task does not catch it. */
-    private static final class CrashError extends Error {
-        private static final long serialVersionUID = 1L;
-
-        CrashError() {
-            super("simulated crash", null, false, false);
-        }
-    }
-
     private final RandomGenerator random;
     private final Map<String, FileContent> files = new TreeMap<>();
     private final Map<String, FileContent> durableFiles = new TreeMap<>();
     private final List<DirectoryOperation> unsyncedOperations = new ArrayList<>();
+    private final DiskFaults faults = new DiskFaults();
+    private long capacityBytes = DEFAULT_CAPACITY_BYTES;
     private long operationsBeforeCrash = Long.MAX_VALUE;
     private long extraLatencyNs;
     private boolean isFull;
@@ -103,19 +98,19 @@ public final class SimulatedDisk implements Disk {
 
     @Override
     public void renameFile(String sourcePath, String targetPath) {
-        applyOperation(new DirectoryOperation(sourcePath, targetPath, getContent(sourcePath)));
+        applyOperation(targetPath, new DirectoryOperation(sourcePath, targetPath, getContent(sourcePath)));
     }
 
     @Override
     public void deleteFile(String path) {
         if (hasFile(path)) {
-            applyOperation(new DirectoryOperation(path, null, null));
+            applyOperation(path, new DirectoryOperation(path, null, null));
         }
     }
 
     @Override
     public void syncDirectory(String directory) {
-        countOperation();
+        startOperation(DiskOperation.SYNC, directory + "/");
         // A rename between directories also needs the earlier operations of the other directory.
         Set<String> directories = new HashSet<>(Set.of(directory));
         Deque<DirectoryOperation> syncedOperations = new ArrayDeque<>();
@@ -127,6 +122,22 @@ public final class SimulatedDisk implements Disk {
             }
         }
         syncedOperations.forEach(operation -> operation.applyTo(durableFiles));
+    }
+
+    /** Returns the capacity less the sizes of all files, or 0 while the disk is {@linkplain #setFull full}. */
+    @SuppressWarnings("MissingOverride")
+    public long getUsableBytes() {
+        long usedBytes = files.values().stream().mapToLong(FileContent::getSize).sum();
+        return isFull ? 0 : Math.max(0, capacityBytes - usedBytes);
+    }
+
+    /** Returns the switches for hung operations and EIO. */
+    public DiskFaults getFaults() {
+        return faults;
+    }
+
+    public long getFileSize(String path) {
+        return getContent(path).getSize();
     }
 
     /** Returns the sorted paths of the files in all directories. */
@@ -164,11 +175,50 @@ public final class SimulatedDisk implements Disk {
 
     /** Changes the byte at {@code position} of {@code path} to another value, durably. */
     public void corruptByte(String path, long position) {
+        getContentAt(path, position).flipBits(position, random.nextInt(1, 256));
+    }
+
+    /** Flips bit {@code bitIndex}, from 0 to 7, of the byte at {@code position} of {@code path}, durably. */
+    public void flipBit(String path, long position, int bitIndex) {
+        getContentAt(path, position).flipBits(position, 1 << Objects.checkIndex(bitIndex, Byte.SIZE));
+    }
+
+    /** Shortens {@code path} to {@code size} bytes, durably. */
+    public void truncateFile(String path, long size) {
         FileContent content = getContent(path);
-        if (position >= content.getSize()) {
-            throw new IllegalArgumentException("position " + position + " is beyond the end of " + path);
-        }
-        content.flipBits(position, random.nextInt(1, 256));
+        content.truncate(size);
+        content.sync();
+    }
+
+    /** Removes, durably, every file whose path starts with {@code pathPrefix}. Open handles keep their content. */
+    public void removeFiles(String pathPrefix) {
+        files.keySet().removeIf(path -> path.startsWith(pathPrefix));
+        durableFiles.keySet().removeIf(path -> path.startsWith(pathPrefix));
+        unsyncedOperations.replaceAll(operation ->
+                operation.addedPath() != null && operation.addedPath().startsWith(pathPrefix)
+                        ? new DirectoryOperation(operation.removedPath(), null, null)
+                        : operation);
+    }
+
+    /**
+     * Makes the block at {@code position} of {@code path} unreadable, also after a power loss. Reads and partial writes
+     * of the block fail with EIO until a write replaces all of it, or a truncation removes it.
+     */
+    public void markBadBlock(String path, long position) {
+        getContentAt(path, position).markBadBlock(position);
+    }
+
+    /**
+     * Evicts the pages that a failed sync left in the page cache only. As in Linux, buffered reads return such pages
+     * until then, also in a later process, and no later sync writes them unless they are modified again.
+     */
+    public void dropPageCache() {
+        files.values().forEach(FileContent::dropPageCache);
+    }
+
+    /** Makes writes fail that would raise the sum of the file sizes above {@code capacityBytes}. The default is 1 TiB. */
+    public void setCapacityBytes(long capacityBytes) {
+        this.capacityBytes = capacityBytes;
     }
 
     /** While the disk is full, creating or extending a file fails. */
@@ -187,7 +237,11 @@ public final class SimulatedDisk implements Disk {
 
     /** Runs {@code task} up to a random one of its modifying operations, most often an early one. */
     void runUntilCrash(Runnable task) {
-        operationsBeforeCrash = random.nextInt(random.nextBoolean() ? 3 : MAX_OPERATIONS_BEFORE_CRASH);
+        runUntilCrash(task, random.nextInt(random.nextBoolean() ? 3 : MAX_OPERATIONS_BEFORE_CRASH));
+    }
+
+    void runUntilCrash(Runnable task, int operationCount) {
+        operationsBeforeCrash = operationCount;
         try {
             task.run();
         } catch (CrashError expected) {
@@ -205,14 +259,30 @@ public final class SimulatedDisk implements Disk {
         return new UncheckedIOException(new IOException(path + ": " + cause));
     }
 
-    private void countOperation() {
-        if (operationsBeforeCrash-- <= 0) {
-            throw new CrashError();
+    private void startOperation(DiskOperation operation, String path) {
+        if (!tryStartOperation(operation, path)) {
+            throw createFailure(path, IO_ERROR);
         }
     }
 
-    private void requireFreeSpace(String path) {
-        if (isFull) {
+    /** Returns false if the operation must fail with EIO. */
+    private boolean tryStartOperation(DiskOperation operation, String path) {
+        if (operation != DiskOperation.READ && operationsBeforeCrash-- <= 0) {
+            throw new CrashError();
+        }
+        return !faults.interceptOperation(operation, path);
+    }
+
+    private FileContent getContentAt(String path, long position) {
+        FileContent content = getContent(path);
+        if (position >= content.getSize()) {
+            throw new IllegalArgumentException("position " + position + " is beyond the end of " + path);
+        }
+        return content;
+    }
+
+    private void requireFreeSpace(String path, long byteCount) {
+        if (isFull || (capacityBytes != DEFAULT_CAPACITY_BYTES && byteCount > getUsableBytes())) {
             throw createFailure(path, "No space left on device");
         }
     }
@@ -224,8 +294,8 @@ public final class SimulatedDisk implements Disk {
         return Objects.requireNonNull(files.get(path));
     }
 
-    private void applyOperation(DirectoryOperation operation) {
-        countOperation();
+    private void applyOperation(String path, DirectoryOperation operation) {
+        startOperation(DiskOperation.WRITE, path);
         operation.applyTo(files);
         unsyncedOperations.add(operation);
     }
@@ -239,8 +309,8 @@ public final class SimulatedDisk implements Disk {
 
         OpenFile(String path, boolean isDirect) {
             if (!hasFile(path)) {
-                requireFreeSpace(path);
-                applyOperation(new DirectoryOperation(null, path, new FileContent()));
+                requireFreeSpace(path, 1);
+                applyOperation(path, new DirectoryOperation(null, path, new FileContent()));
             }
             this.path = path;
             this.isDirect = isDirect;
@@ -250,22 +320,40 @@ public final class SimulatedDisk implements Disk {
         @Override
         public int read(ByteBuffer target, long position) {
             requireAlignment(target, position);
-            return getOpenContent().read(target, position);
+            startOperation(DiskOperation.READ, path);
+            if (getOpenContent().hasBadBlock(position, target.remaining())) {
+                throw createFailure(path, IO_ERROR);
+            }
+            return getOpenContent().read(target, position, isDirect);
         }
 
         @Override
         public void write(ByteBuffer source, long position) {
             requireAlignment(source, position);
-            countOperation();
+            boolean isSuccessful = tryStartOperation(DiskOperation.WRITE, path);
             if (position + source.remaining() > getSize()) {
-                requireFreeSpace(path);
+                requireFreeSpace(path, position + source.remaining() - getSize());
+            }
+            if (content.hasPartlyCoveredBadBlock(position, source.remaining())) {
+                throw createFailure(path, IO_ERROR);
+            }
+            if (!isSuccessful) {
+                int writtenBytes = random.nextInt(source.remaining() / BLOCK_SIZE + 1) * BLOCK_SIZE;
+                content.write(source.slice(source.position(), writtenBytes), position);
+                throw createFailure(path, IO_ERROR);
             }
             getOpenContent().write(source, position);
         }
 
         @Override
         public void sync() {
-            countOperation();
+            if (!tryStartOperation(DiskOperation.SYNC, path)) {
+                getOpenContent().failSync(random);
+                if (isDirect) {
+                    content.dropPageCache();
+                }
+                throw createFailure(path, IO_ERROR);
+            }
             getOpenContent().sync();
         }
 
@@ -276,7 +364,7 @@ public final class SimulatedDisk implements Disk {
 
         @Override
         public void truncate(long size) {
-            countOperation();
+            startOperation(DiskOperation.WRITE, path);
             getOpenContent().truncate(size);
         }
 

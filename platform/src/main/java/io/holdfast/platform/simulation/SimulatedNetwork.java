@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.agrona.collections.LongHashSet;
 
 /**
@@ -74,6 +75,16 @@ public final class SimulatedNetwork {
         findConnections(first, second).forEach(SimulatedConnection::dropPackets);
     }
 
+    /** Flips one random bit in the next write of {@code source} on each of its connections with {@code target}. */
+    public void corruptNextWrite(SimulatedNode source, SimulatedNode target) {
+        findEnds(source, target).forEach(SimulatedConnection::corruptNextWrite);
+    }
+
+    /** Flips the bit at {@code bitOffset} of what {@code source} writes from now on each connection with {@code target}. */
+    public void flipBit(SimulatedNode source, SimulatedNode target, long bitOffset) {
+        findEnds(source, target).forEach(connection -> connection.flipBit(bitOffset));
+    }
+
     void addListener(
             SimulatedProcess process, InetSocketAddress address, Function<Connection, ConnectionHandler> acceptor) {
         boolean isWildcard = address.getHostString().equals("0.0.0.0")
@@ -125,6 +136,10 @@ public final class SimulatedNetwork {
         connections.add(connection);
         process.addConnection(connection);
         return connection;
+    }
+
+    private Stream<SimulatedConnection> findEnds(SimulatedNode source, SimulatedNode target) {
+        return connections.stream().filter(connection -> connection.hasRoute(source, target));
     }
 
     private List<SimulatedConnection> findConnections(SimulatedNode first, SimulatedNode second) {

@@ -151,6 +151,7 @@ final class SimulatedProcess implements Environment, Clock, Network {
 
     void markEnded() {
         hasEnded = true;
+        workers.forEach(SimulatedWorker::abortHungTask);
     }
 
     void interruptTasks() {

@@ -3,6 +3,7 @@ package io.holdfast.platform.simulation;
 import io.holdfast.platform.Worker;
 import java.util.ArrayDeque;
 import java.util.Queue;
+import org.jspecify.annotations.Nullable;
 
 /** Runs each task at the end of its simulated duration, so that a crash before then loses or interrupts it. */
 final class SimulatedWorker implements Worker {
@@ -11,6 +12,10 @@ final class SimulatedWorker implements Worker {
     private final SimulatedDisk disk;
     private final String name;
     private final Queue<Task> tasks = new ArrayDeque<>();
+
+    /** The first of {@link #tasks}, if it is blocked inside a hung operation. */
+    private @Nullable SuspendableTask hungTask;
+
     private boolean isScheduled;
 
     SimulatedWorker(Simulator simulator, SimulatedProcess process, String name) {
@@ -39,9 +44,17 @@ final class SimulatedWorker implements Worker {
 
     /** Models a crash during the current task: only some of its first disk operations happen. */
     void runPartOfNextTask() {
-        if (!tasks.isEmpty() && !process.isPaused() && !process.hasEnded()) {
+        if (hungTask == null && !tasks.isEmpty() && !process.isPaused() && !process.hasEnded()) {
             Task task = tasks.remove();
             disk.runUntilCrash(() -> runTask(task));
+        }
+    }
+
+    /** Unwinds a hung task of an ended process. None of its further operations happens. */
+    void abortHungTask() {
+        if (hungTask != null) {
+            disk.runUntilCrash(hungTask::abort, 0);
+            hungTask = null;
         }
     }
 
@@ -50,10 +63,28 @@ final class SimulatedWorker implements Worker {
         if (process.isPaused() || process.hasEnded()) {
             return;
         }
-        Task task = tasks.remove();
-        runTask(task);
-        process.execute(task::onComplete);
+        if (hungTask == null && !disk.getFaults().hasHangs()) {
+            runTask(tasks.element());
+        } else if (!runUntilHang(tasks.element())) {
+            return;
+        }
+        process.execute(tasks.remove()::onComplete);
         scheduleNextTask();
+    }
+
+    /** Starts or continues {@code task} on a stack of its own, and returns whether it ended. */
+    private boolean runUntilHang(Task task) {
+        SuspendableTask suspendable = hungTask != null
+                ? hungTask
+                : new SuspendableTask(() -> simulator.callNodeCode(() -> {
+                    runTask(task);
+                    return task;
+                }));
+        hungTask = null;
+        if (!disk.getFaults().runUntilHang(suspendable, this::scheduleNextTask)) {
+            hungTask = suspendable;
+        }
+        return hungTask == null;
     }
 
     private void runTask(Task task) {

@@ -9,6 +9,7 @@ import io.holdfast.platform.Environment;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -130,6 +131,21 @@ final class SimulatorTest {
         simulator.runFor(3 * SECOND_NS);
         node.start();
         assertThat(simulator.runUntil(client::hasReachedEnd, SECOND_NS)).isTrue();
+    }
+
+    @Test
+    void flipsOneBitInOneDirection() {
+        ScriptedPeer client = connectPeers();
+        SimulatedNode serverNode = simulator.getNodes().get(0);
+        SimulatedNode clientNode = simulator.getNodes().get(1);
+        simulator.getNetwork().flipBit(clientNode, serverNode, 10);
+        simulator.getNetwork().corruptNextWrite(serverNode, clientNode);
+        client.sendBytes(new byte[3]);
+        server.sendBytes(new byte[100]);
+        server.sendBytes(new byte[100]);
+        simulator.runFor(SECOND_NS);
+        assertThat(server.getReceivedBytes()).containsExactly(0, 4, 0);
+        assertThat(BitSet.valueOf(client.getReceivedBytes()).cardinality()).isEqualTo(1);
     }
 
     private ScriptedPeer connectPeers() {
