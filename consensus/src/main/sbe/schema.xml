@@ -34,6 +34,23 @@
       <type name="votedFor" primitiveType="int8"/>
       <type name="isReplacement" primitiveType="int8"/>
     </composite>
+    <!-- Starts and ends a batch of format version 2. The CRC-32C covers the later fields; BatchHeader is version 1. -->
+    <composite name="BatchDescriptor">
+      <type name="checksum" primitiveType="int32"/>
+      <type name="reserved" primitiveType="uint8" length="3"/>
+      <type name="formatVersion" primitiveType="uint8"/>
+      <type name="logId" primitiveType="int64"/>
+      <type name="position" primitiveType="int64"/>
+      <type name="term" primitiveType="int64"/>
+      <type name="commitIndex" primitiveType="int64"/>
+      <type name="votedFor" primitiveType="int8"/>
+      <type name="isReplacement" primitiveType="int8"/>
+      <type name="entriesLength" primitiveType="int32"/>
+      <type name="entriesChecksum" primitiveType="int32"/>
+      <type name="previousTerm" primitiveType="int64" description="Of the entry before the batch's first one"/>
+      <type name="lastIndex" primitiveType="int64" description="The end of the log after this batch"/>
+      <type name="lastTerm" primitiveType="int64"/>
+    </composite>
     <set name="StatusFlags" encodingType="uint8">
       <choice name="isGated">0</choice>
       <!-- Started on an empty disk and has not caught up since. -->
@@ -132,6 +149,22 @@
     <field name="position" id="2" type="int64"/>
     <field name="extentIndex" id="3" type="int32"/>
     <field name="checksum" id="4" type="int32"/>
+  </sbe:message>
+
+  <!-- Asks for the entry (lastIndex, term) and those of the same term before it. With firstIndex > lastIndex it asks only
+       whether the member's state covers lastIndex. -->
+  <sbe:message name="RepairRequest" id="15">
+    <field name="requestId" id="1" type="int64"/>
+    <field name="firstIndex" id="2" type="int64"/>
+    <field name="lastIndex" id="3" type="int64"/>
+    <field name="term" id="4" type="int64"/>
+  </sbe:message>
+
+  <!-- Entries that end at the request's lastIndex fill the rest. -->
+  <sbe:message name="RepairResponse" id="16">
+    <field name="requestId" id="1" type="int64"/>
+    <field name="previousTerm" id="2" type="int64"/>
+    <field name="result" id="3" type="uint8"/>
   </sbe:message>
 
   <!-- One write of the log, without a message header. Further entries follow the first one's payload. -->

@@ -7,6 +7,8 @@ import io.holdfast.consensus.sbe.ChunkEncoder;
 import io.holdfast.consensus.sbe.ChunkRequestEncoder;
 import io.holdfast.consensus.sbe.HandoverEncoder;
 import io.holdfast.consensus.sbe.MessageHeaderEncoder;
+import io.holdfast.consensus.sbe.RepairRequestEncoder;
+import io.holdfast.consensus.sbe.RepairResponseEncoder;
 import io.holdfast.consensus.sbe.SnapshotOfferEncoder;
 import io.holdfast.consensus.sbe.SnapshotRefusalEncoder;
 import io.holdfast.consensus.sbe.SnapshotRequestEncoder;
@@ -42,6 +44,8 @@ public final class Outbox {
     private final SnapshotRefusalEncoder snapshotRefusal = new SnapshotRefusalEncoder();
     private final ChunkRequestEncoder chunkRequest = new ChunkRequestEncoder();
     private final ChunkEncoder chunk = new ChunkEncoder();
+    private final RepairRequestEncoder repairRequest = new RepairRequestEncoder();
+    private final RepairResponseEncoder repairResponse = new RepairResponseEncoder();
 
     public Outbox(int memberCount) {
         links = new Link[memberCount];
@@ -169,6 +173,26 @@ public final class Outbox {
 
     public void sendChunk(int member, DirectBuffer bytes, int length) {
         send(member, ChunkEncoder.BLOCK_LENGTH, bytes, 0, length);
+    }
+
+    public void sendRepairRequest(int member, long requestId, long firstIndex, long lastIndex, long term) {
+        repairRequest
+                .wrapAndApplyHeader(buffer, 0, header)
+                .requestId(requestId)
+                .firstIndex(firstIndex)
+                .lastIndex(lastIndex)
+                .term(term);
+        send(member, RepairRequestEncoder.BLOCK_LENGTH);
+    }
+
+    public void sendRepairResponse(
+            int member, long requestId, int result, long previousTerm, DirectBuffer entries, int length) {
+        repairResponse
+                .wrapAndApplyHeader(buffer, 0, header)
+                .requestId(requestId)
+                .previousTerm(previousTerm)
+                .result((short) result);
+        send(member, RepairResponseEncoder.BLOCK_LENGTH, entries, 0, length);
     }
 
     private void broadcastMessage(int blockLength) {

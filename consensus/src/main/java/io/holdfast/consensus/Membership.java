@@ -1,0 +1,74 @@
+package io.holdfast.consensus;
+
+import io.holdfast.platform.NodeId;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/**
+ * The members of a cluster, and the answer to every question about a quorum. A member set is an {@code int} in which
+ * bit {@code n} stands for the member with index {@code n}.
+ */
+public record Membership(int memberCount) {
+    private static final int MAX_MEMBER_COUNT = 7;
+
+    public Membership {
+        if (memberCount < 1 || memberCount > MAX_MEMBER_COUNT || memberCount % 2 == 0) {
+            throw new IllegalArgumentException("memberCount is " + memberCount + ", not 1, 3, 5 or 7");
+        }
+    }
+
+    /** Returns the set of {@code member} alone. */
+    public static int toSet(int member) {
+        return 1 << member;
+    }
+
+    /** Returns the node names of {@code memberSet}, separated by commas. */
+    public static String formatSet(int memberSet) {
+        return IntStream.range(0, MAX_MEMBER_COUNT)
+                .filter(member -> (memberSet & toSet(member)) != 0)
+                .mapToObj(member -> NodeId.ofMatcher(member).toString())
+                .collect(Collectors.joining(", "));
+    }
+
+    public boolean isMember(int index) {
+        return index >= 0 && index < memberCount;
+    }
+
+    /** Returns the members that are not in {@code memberSet}. */
+    public int getComplement(int memberSet) {
+        return (toSet(memberCount) - 1) & ~memberSet;
+    }
+
+    public boolean isQuorum(int memberSet) {
+        return isQuorumWithout(memberSet, 0);
+    }
+
+    /** Tells whether {@code memberSet} remains a quorum when any {@code excludedCount} of its members are removed. */
+    public boolean isQuorumWithout(int memberSet, int excludedCount) {
+        return Integer.bitCount(memberSet) - excludedCount > memberCount / 2;
+    }
+
+    /** Returns the highest value that a quorum has reached. {@code values} has one element per member. */
+    public long getQuorumValue(long[] values) {
+        long quorumValue = Long.MIN_VALUE;
+        for (long value : values) {
+            if (value > quorumValue && isQuorum(findMembersAtLeast(values, value))) {
+                quorumValue = value;
+            }
+        }
+        return quorumValue;
+    }
+
+    /** Returns how many undetected old disks a recovery must survive: with one absent member, a minority. */
+    public int getToleratedOldDiskCount() {
+        return Math.max(1, memberCount / 2 - 1);
+    }
+
+    private static int findMembersAtLeast(long[] values, long minValue) {
+        int memberSet = 0;
+        for (int member = 0; member < values.length; member++) {
+            memberSet |= values[member] >= minValue ? toSet(member) : 0;
+        }
+        return memberSet;
+    }
+}
