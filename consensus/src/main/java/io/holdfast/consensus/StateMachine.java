@@ -1,6 +1,7 @@
 package io.holdfast.consensus;
 
 import io.holdfast.platform.FileExtent;
+import io.holdfast.platform.SnapshotCheck;
 import java.util.List;
 import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
@@ -34,7 +35,31 @@ public interface StateMachine {
      * Loads {@code snapshot}, or the initial state if it is empty, in the background, and removes from {@link
      * #STATE_DIRECTORY} all that lies outside it. {@code onRestored} receives false if a file is corrupt or missing.
      */
-    void restoreSnapshot(List<FileExtent> snapshot, Consumer<Boolean> onRestored);
+    default void restoreSnapshot(List<FileExtent> snapshot, Consumer<Boolean> onRestored) {
+        loadSnapshot(snapshot, check -> onRestored.accept(check instanceof SnapshotCheck.Intact));
+    }
+
+    /**
+     * Loads {@code snapshot}, or the initial state if it is empty, in the background. If it is intact, this removes
+     * from {@link #STATE_DIRECTORY} all that lies outside it, and otherwise it changes no file.
+     */
+    default void loadSnapshot(List<FileExtent> snapshot, Consumer<SnapshotCheck> onLoaded) {
+        restoreSnapshot(
+                snapshot,
+                isIntact -> onLoaded.accept(
+                        isIntact
+                                ? SnapshotCheck.INTACT
+                                : new SnapshotCheck.Damaged("a file of " + snapshot + " is damaged")));
+    }
+
+    /**
+     * Checks a peer's {@code snapshot}, whose extents lie at {@code stagedPaths}, in the background. It leaves the
+     * current state and its files unchanged, and may repair the staged files from them.
+     */
+    default void verifySnapshot(
+            List<FileExtent> snapshot, List<String> stagedPaths, Consumer<SnapshotCheck> onVerified) {
+        onVerified.accept(SnapshotCheck.INTACT);
+    }
 
     /** Like {@link #restoreSnapshot} for the files of a peer. It also checks what a restore leaves to later reads. */
     default void installSnapshot(List<FileExtent> snapshot, Consumer<Boolean> onRestored) {

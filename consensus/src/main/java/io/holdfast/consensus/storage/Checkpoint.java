@@ -10,9 +10,14 @@ package io.holdfast.consensus.storage;
  */
 record Checkpoint(
         long logId,
+        int segmentBytes,
         long startPosition,
         long baseIndex,
         long baseTerm,
         HardState hardState,
         Snapshot snapshot,
-        long transferId) {}
+        long transferId) {
+    /** What {@link LogDirectory#format} writes. The first start replaces it before it writes a batch. */
+    static final Checkpoint UNUSED =
+            new Checkpoint(0, 0, 0, 0, 0, new HardState(0, HardState.NO_VOTE, false), Snapshot.EMPTY, 0);
+}

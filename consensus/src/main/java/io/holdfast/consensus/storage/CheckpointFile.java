@@ -18,17 +18,16 @@ final class CheckpointFile {
     static final String PATH = DIRECTORY + "/checkpoint";
 
     private static final String TEMPORARY_PATH = PATH + ".tmp";
+    private static final int FORMAT_VERSION = 1;
     private static final int MESSAGE_OFFSET = Integer.BYTES;
     private static final int MANIFEST_OFFSET =
             MESSAGE_OFFSET + MessageHeaderEncoder.ENCODED_LENGTH + CheckpointEncoder.BLOCK_LENGTH;
     private static final int MAX_LENGTH = 32 << 20;
 
     private final Disk disk;
-    private final int segmentBytes;
 
-    CheckpointFile(Disk disk, StorageLimits limits) {
+    CheckpointFile(Disk disk) {
         this.disk = disk;
-        this.segmentBytes = limits.segmentBytes();
     }
 
     void write(Checkpoint checkpoint) {
@@ -41,9 +40,10 @@ final class CheckpointFile {
                 .baseTerm(checkpoint.baseTerm())
                 .transferId(checkpoint.transferId())
                 .term(checkpoint.hardState().term())
-                .segmentBytes(segmentBytes)
+                .segmentBytes(checkpoint.segmentBytes())
                 .votedFor((byte) checkpoint.hardState().votedFor())
                 .isReplacement((byte) (checkpoint.hardState().isReplacement() ? 1 : 0));
+        new MessageHeaderEncoder().wrap(buffer, MESSAGE_OFFSET).version(FORMAT_VERSION);
         int length = MANIFEST_OFFSET + checkpoint.snapshot().encode(buffer, MANIFEST_OFFSET);
         ByteBuffer bytes = ByteBuffer.wrap(buffer.byteArray());
         buffer.putInt(0, new Checksum().computeChecksum(bytes, MESSAGE_OFFSET, length), ByteOrder.LITTLE_ENDIAN);
@@ -60,11 +60,11 @@ final class CheckpointFile {
     Checkpoint read() throws CorruptLogException {
         DirectBuffer buffer = readVerifiedBytes();
         MessageHeaderDecoder header = new MessageHeaderDecoder().wrap(buffer, MESSAGE_OFFSET);
-        requireEqual("format version", header.version(), CheckpointDecoder.SCHEMA_VERSION);
+        requireEqual("format version", header.version(), FORMAT_VERSION);
         CheckpointDecoder decoder = new CheckpointDecoder().wrapAndApplyHeader(buffer, MESSAGE_OFFSET, header);
-        requireEqual("segmentBytes", decoder.segmentBytes(), segmentBytes);
         return new Checkpoint(
                 decoder.logId(),
+                decoder.segmentBytes(),
                 decoder.startPosition(),
                 decoder.baseIndex(),
                 decoder.baseTerm(),
@@ -90,7 +90,7 @@ final class CheckpointFile {
         }
     }
 
-    private static void requireEqual(String name, int actual, int expected) {
+    static void requireEqual(String name, int actual, int expected) {
         if (actual != expected) {
             throw new IllegalStateException(PATH + " has " + name + " " + actual + ", expected " + expected);
         }

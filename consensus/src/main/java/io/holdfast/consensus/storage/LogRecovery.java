@@ -29,7 +29,7 @@ final class LogRecovery {
         this.limits = limits;
         this.index = index;
         disk = environment.getDisk();
-        checkpointFile = new CheckpointFile(disk, limits);
+        checkpointFile = new CheckpointFile(disk);
         List<Long> numbers = SegmentFiles.listNumbers(disk);
         allocatedPosition = numbers.isEmpty() ? 0 : (numbers.getLast() + 1) * limits.segmentBytes();
     }
@@ -42,7 +42,12 @@ final class LogRecovery {
         // The last process may have died between a rename and its directory sync.
         syncDirectories();
         try (SegmentFiles files = new SegmentFiles(disk, limits)) {
-            return scanLog(checkpointFile.read(), files);
+            Checkpoint checkpoint = checkpointFile.read();
+            if (checkpoint.equals(Checkpoint.UNUSED)) {
+                return createLog(false);
+            }
+            CheckpointFile.requireEqual("segmentBytes", checkpoint.segmentBytes(), limits.segmentBytes());
+            return scanLog(checkpoint, files);
         } catch (CorruptLogException e) {
             if (!hasPeers) {
                 throw new IllegalStateException("the log is corrupt and has no other replica: " + e.getMessage(), e);
@@ -55,7 +60,14 @@ final class LogRecovery {
     private Result createLog(boolean isReplacement) {
         HardState hardState = new HardState(0, HardState.NO_VOTE, isReplacement);
         Checkpoint checkpoint = new Checkpoint(
-                environment.getRandom().nextLong(), allocatedPosition, 0, 0, hardState, Snapshot.EMPTY, 0);
+                environment.getRandom().nextLong(),
+                limits.segmentBytes(),
+                allocatedPosition,
+                0,
+                0,
+                hardState,
+                Snapshot.EMPTY,
+                0);
         checkpointFile.write(checkpoint);
         syncDirectories();
         index.reset(checkpoint);

@@ -50,7 +50,7 @@ public final class LogStore {
         allocator = new SegmentAllocator(environment, limits, checkpoint.startPosition(), recovered.endPosition());
         readWorker = environment.createWorker("raft-reader");
         checkpointWorker = environment.createWorker("raft-checkpoint");
-        checkpointFile = new CheckpointFile(environment.getDisk(), limits);
+        checkpointFile = new CheckpointFile(environment.getDisk());
         writer =
                 new BatchWriter(environment, limits, checkpoint.logId(), recovered.endPosition(), this::onBatchDurable);
     }
@@ -222,6 +222,7 @@ public final class LogStore {
         long baseIndex = index.getBaseIndex();
         checkpoint = new Checkpoint(
                 checkpoint.logId(),
+                limits.segmentBytes(),
                 index.getStartPosition(),
                 baseIndex,
                 index.getTerm(baseIndex),
@@ -240,6 +241,11 @@ public final class LogStore {
         return isSuspended;
     }
 
+    /** Tells whether entries between the snapshot and the log's base are missing. */
+    public boolean isAwaitingRepair() {
+        return index.getBaseIndex() > checkpoint.snapshot().index();
+    }
+
     public boolean isWriting() {
         return writer.isBusy();
     }
@@ -248,6 +254,7 @@ public final class LogStore {
     public void replaceLog(Snapshot snapshot, long transferId, long cycleBytes, Runnable onDurable) {
         checkpoint = new Checkpoint(
                 checkpoint.logId(),
+                limits.segmentBytes(),
                 writer.getPosition(),
                 snapshot.index(),
                 snapshot.term(),

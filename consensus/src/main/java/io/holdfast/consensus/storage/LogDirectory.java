@@ -1,0 +1,34 @@
+package io.holdfast.consensus.storage;
+
+import io.holdfast.consensus.StateMachine;
+import io.holdfast.platform.Disk;
+
+/** Prepares the log of a new cluster's member, so that an absent log always means loss. Every method blocks. */
+public final class LogDirectory {
+    private LogDirectory() {}
+
+    /**
+     * Writes an empty log.
+     *
+     * @throws IllegalStateException if {@code disk} holds a log or a state that has been used
+     */
+    public static void format(Disk disk) {
+        if (isUsed(disk)) {
+            throw new IllegalStateException("the data directory already holds files in " + CheckpointFile.DIRECTORY
+                    + "/ or " + StateMachine.STATE_DIRECTORY + "/");
+        }
+        new CheckpointFile(disk).write(Checkpoint.UNUSED);
+    }
+
+    /** Completes a formatted data directory of version 1, which had no log until its first start. */
+    public static void migrateFormatted(Disk disk) {
+        if (!isUsed(disk) && !disk.hasFile(CheckpointFile.PATH)) {
+            format(disk);
+        }
+    }
+
+    private static boolean isUsed(Disk disk) {
+        return !SegmentFiles.listNumbers(disk).isEmpty()
+                || !disk.listFiles(StateMachine.STATE_DIRECTORY).isEmpty();
+    }
+}
