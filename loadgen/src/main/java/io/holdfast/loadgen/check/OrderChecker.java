@@ -4,6 +4,7 @@ import io.holdfast.loadgen.history.Codes;
 import io.holdfast.loadgen.history.Event;
 import io.holdfast.loadgen.history.EventType;
 import io.holdfast.loadgen.history.SessionHistory;
+import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,17 +15,22 @@ final class OrderChecker {
     private final SessionHistory history;
     private final CheckOptions options;
     private final CancelChecker cancelChecker;
+    private final PendingRequests pendingRequests;
     private final Findings findings;
     private final Event request = new Event();
     private final Event target = new Event();
 
-    /** By each accepted ClOrdID of the order's chain. */
+    /** By each ClOrdID of the order's chain, accepted or refused. */
     private final @Nullable OrderState[] orders;
+
+    /** The ClOrdIDs in {@link #orders} that the venue may not know. */
+    private final BitSet uncommittedClOrdIds = new BitSet();
 
     OrderChecker(SessionHistory history, CheckOptions options, CancelChecker cancelChecker, Findings findings) {
         this.history = history;
         this.options = options;
         this.cancelChecker = cancelChecker;
+        this.pendingRequests = new PendingRequests(history);
         this.findings = findings;
         this.orders = new OrderState[history.getEventCount()];
     }
@@ -32,6 +38,9 @@ final class OrderChecker {
     /** Takes the next application message on this run's orders. */
     void checkReport(Event report) {
         history.getEvent(report.getLink(), request);
+        if (isChangeRequest() && !report.isPendingNotice()) {
+            pendingRequests.removeRequest(request.getIndex());
+        }
         switch (report.getType()) {
             case EXECUTION_REPORT -> checkExecutionReport(report);
             case CANCEL_REJECT -> checkCancelReject(report);
@@ -43,6 +52,9 @@ final class OrderChecker {
             default -> {
                 if (report.getLink() == 0) {
                     findings.addViolation(ViolationKind.REPORT_MISMATCH, report, "refers to no request");
+                } else if (isChangeRequest()) {
+                    orders[request.getIndex()] = orders[request.getOrigClOrdId()];
+                    uncommittedClOrdIds.set(request.getIndex());
                 }
             }
         }
@@ -135,9 +147,6 @@ final class OrderChecker {
         if (order == null) {
             return;
         }
-        if (request.getOrderQuantity() <= order.cumulativeQuantity) {
-            findings.addViolation(ViolationKind.WRONG_ARITHMETIC, report, "replaced to CumQty or less, " + order);
-        }
         addToChain(report, order);
         order.applyTerms(request);
         compareWithModel(report, order, ViolationKind.WRONG_ARITHMETIC);
@@ -167,6 +176,8 @@ final class OrderChecker {
             return;
         }
         OrderState order = orders[request.getOrigClOrdId()];
+        orders[request.getIndex()] = order;
+        uncommittedClOrdIds.set(request.getIndex());
         boolean isOpen = order != null && order.isOpen() && order.currentClOrdId == request.getOrigClOrdId();
         boolean isTooLate = order == null || !isOpen || isBelowFilledQuantity(order);
         findings.incrementCounter(isTooLate ? Counter.TOO_LATE_CANCEL_REJECTS : Counter.OTHER_CANCEL_REJECTS);
@@ -174,7 +185,7 @@ final class OrderChecker {
             findings.addViolation(ViolationKind.WRONG_DUPLICATE_HANDLING, report, "the ClOrdID was sent once");
         } else if (order != null && isOpen && report.getCode() == Codes.CANCEL_UNKNOWN_ORDER) {
             findings.addViolation(ViolationKind.ORDER_LOST, report, order);
-        } else if (order != null && isOpen && !Codes.isOpen(report.getOrdStatus())) {
+        } else if (order != null && isOpen && !pendingRequests.hasValidStatus(report, order)) {
             findings.addViolation(ViolationKind.STATUS_MISMATCH, report, order);
         }
     }
@@ -198,7 +209,7 @@ final class OrderChecker {
             }
         } else if (!isUnknown) {
             compareWithModel(report, order, ViolationKind.STATUS_MISMATCH);
-        } else if (order.isOpen() || !options.allowOperatorActions()) {
+        } else if (!uncommittedClOrdIds.get(clOrdId) && (order.isOpen() || !options.allowOperatorActions())) {
             findings.addViolation(ViolationKind.ORDER_LOST, report, order);
         }
     }
@@ -209,7 +220,7 @@ final class OrderChecker {
         boolean hasExpectedType = request.hasFlag(Event.POSS_RESEND)
                 ? report.getExecType() == Codes.ORDER_STATUS
                 : report.getExecType() == Codes.REJECTED && report.getCode() == Codes.DUPLICATE_CL_ORD_ID;
-        if (order != null && !(hasExpectedType && report.getOrdStatus() == order.status)) {
+        if (order != null && !(hasExpectedType && pendingRequests.hasValidStatus(report, order))) {
             findings.addViolation(ViolationKind.WRONG_DUPLICATE_HANDLING, report, order);
         }
     }
@@ -222,9 +233,15 @@ final class OrderChecker {
             default -> type == EventType.REPLACE;
         };
         OrderState order = orders[request.getOrigClOrdId()];
+        if (isChangeRequest()) {
+            pendingRequests.addNotice(notice);
+        }
         if (!hasExpectedType) {
             findings.addViolation(ViolationKind.WRONG_PENDING_NOTICE, notice, "does not fit " + request);
-        } else if (order != null && order.isOpen() && !hasQuantitiesOf(notice, order)) {
+        } else if (order != null
+                && order.isOpen()
+                && !uncommittedClOrdIds.get(request.getOrigClOrdId())
+                && !hasQuantitiesOf(notice, order)) {
             findings.addViolation(ViolationKind.WRONG_PENDING_NOTICE, notice, order);
         }
     }
@@ -232,6 +249,10 @@ final class OrderChecker {
     private static boolean hasQuantitiesOf(Event notice, OrderState order) {
         return notice.getCumulativeQuantity() == order.cumulativeQuantity
                 && notice.getLeavesQuantity() == order.getLeavesQuantity();
+    }
+
+    private boolean isChangeRequest() {
+        return request.getType() == EventType.CANCEL || request.getType() == EventType.REPLACE;
     }
 
     private boolean isAnswerTo(Event report, EventType expectedType) {
@@ -254,7 +275,7 @@ final class OrderChecker {
     private void compareWithModel(Event report, OrderState order, ViolationKind kind) {
         if (!order.isNamedBy(report)) {
             findings.addViolation(ViolationKind.REPORT_MISMATCH, report, "wrong OrderID, symbol or side, " + order);
-        } else if (!order.isDescribedBy(report)) {
+        } else if (!order.isDescribedBy(report) || !pendingRequests.hasValidStatus(report, order)) {
             findings.addViolation(kind, report, order);
         }
     }

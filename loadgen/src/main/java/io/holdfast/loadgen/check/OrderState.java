@@ -33,11 +33,14 @@ final class OrderState {
         applyTerms(request);
     }
 
-    /** Takes the ClOrdID, quantity and price of a new order or an accepted replace. */
+    /** Takes the ClOrdID, quantity and price of a new order or a replace, which ends the order at CumQty or less. */
     void applyTerms(Event request) {
         currentClOrdId = request.getIndex();
-        quantity = request.getOrderQuantity();
+        quantity = Math.max(request.getOrderQuantity(), cumulativeQuantity);
         priceTicks = request.getPriceTicks();
+        if (quantity == cumulativeQuantity) {
+            status = Codes.FILLED;
+        }
     }
 
     void applyFill(Event fill) {
@@ -67,11 +70,10 @@ final class OrderState {
         return report.getOrderIdHash() == orderIdHash && report.getSymbol() == symbol && report.getSide() == side;
     }
 
-    /** Returns true if the quantities, the average price and the status of {@code report} are this order's. */
+    /** Returns true if the quantities and the average price of {@code report} are this order's. */
     boolean isDescribedBy(Event report) {
         long averagePrice = cumulativeQuantity == 0 ? 0 : notionalTicks * CENTITICKS_PER_TICK / cumulativeQuantity;
-        return report.getOrdStatus() == status
-                && report.getOrderQuantity() == quantity
+        return report.getOrderQuantity() == quantity
                 && report.getCumulativeQuantity() == cumulativeQuantity
                 && report.getLeavesQuantity() == getLeavesQuantity()
                 && Math.abs(report.getAveragePriceCentiticks() - averagePrice) <= 1;
