@@ -1,5 +1,9 @@
 <?xml version="1.0" encoding="UTF-8"?>
-<sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" package="io.holdfast.protocol.sbe" id="1" version="1"
+<!--
+  The version is the latest cluster version. A released message only gains fields, at the end of its fixed or its
+  variable part and with sinceVersion. A node acts on a new field, value or message only once that version is active.
+-->
+<sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" package="io.holdfast.protocol.sbe" id="1" version="2"
                    byteOrder="littleEndian">
   <types>
     <composite name="messageHeader">
@@ -10,6 +14,10 @@
     </composite>
     <composite name="Text">
       <type name="length" primitiveType="uint8"/>
+      <type name="varData" primitiveType="uint8" length="0" characterEncoding="ISO-8859-1"/>
+    </composite>
+    <composite name="Attributes">
+      <type name="length" primitiveType="uint16"/>
       <type name="varData" primitiveType="uint8" length="0" characterEncoding="ISO-8859-1"/>
     </composite>
     <composite name="Payload">
@@ -155,6 +163,8 @@
            description="In units of 1e-8, or 0 if absent"/>
     <field name="quantity" id="12" type="int64"
            description="0 if absent or unrepresentable"/>
+    <field name="orderId" id="17" type="int64" sinceVersion="2"
+           description="OrderID(37) of a cancel, replace or status request: 0 if absent, -1 if the venue cannot have issued it"/>
     <data name="clOrdId" id="13" type="Text"
            description="At most 40 bytes"/>
     <data name="origClOrdId" id="14" type="Text"
@@ -163,6 +173,8 @@
            description="At most 32 bytes, empty for all symbols in a mass request"/>
     <data name="account" id="16" type="Text"
            description="At most 32 bytes"/>
+    <data name="attributes" id="30" type="Attributes" sinceVersion="2"
+           description="FIX fields that the answers echo, opaque to the engine"/>
   </sbe:message>
 
   <!-- Takes ownership of a FIX session and reserves the MsgSeqNum of the reply. The result is read from SessionState. -->
@@ -304,6 +316,11 @@
     <field name="checksum" id="2" type="int64"/>
   </sbe:message>
 
+  <!-- The rules and formats of this cluster version apply from here on. A version that is not higher changes nothing. -->
+  <sbe:message name="ActivateVersion" id="32" sinceVersion="2">
+    <field name="clusterVersion" id="1" type="int32"/>
+  </sbe:message>
+
   <!-- ===== Stored messages: all that is needed to encode a FIX application message. ===== -->
 
   <!-- A report computed by every replica. Prices are in units of 1e-8. -->
@@ -341,6 +358,7 @@
            description="Or the echoed request ID, as in OrderRequest"/>
     <data name="symbol" id="25" type="Text"/>
     <data name="account" id="26" type="Text"/>
+    <data name="attributes" id="30" type="Attributes" sinceVersion="2"/>
   </sbe:message>
 
   <!-- An ExecutionReport with 150=A, 6 or E. Its ExecID is made of sessionId, sessionEpoch and seqNum. -->
@@ -361,6 +379,7 @@
     <data name="origClOrdId" id="14" type="Text"/>
     <data name="symbol" id="15" type="Text"/>
     <data name="account" id="16" type="Text"/>
+    <data name="attributes" id="30" type="Attributes" sinceVersion="2"/>
   </sbe:message>
 
   <!-- A BusinessMessageReject. -->
@@ -370,6 +389,7 @@
     <field name="reason" id="3" type="BusinessRejectReason"/>
     <data name="refMsgType" id="4" type="Text"/>
     <data name="refId" id="5" type="Text"/>
+    <data name="attributes" id="30" type="Attributes" sinceVersion="2"/>
   </sbe:message>
 
   <!-- ===== Gateway to matcher. RequestBatch and RegisterClient are also sent as they are, to the leader. ===== -->
@@ -432,6 +452,8 @@
            description="Request bytes that the gateway may have uncommitted, 0 until the venue is defined"/>
     <field name="directoryVersion" id="9" type="int64"/>
     <field name="sequenceLease" id="10" type="int64"/>
+    <field name="activeVersion" id="11" type="int32" sinceVersion="2"
+           description="The cluster version in force"/>
   </sbe:message>
 
   <!-- Sent by the leader, in version order, for each session changed after the directoryVersion of the gateway. -->

@@ -95,8 +95,8 @@ final class BatchApplier {
                             order.wrap(
                                     buffer,
                                     offset + Messages.HEADER_LENGTH,
-                                    OrderRequestDecoder.BLOCK_LENGTH,
-                                    OrderRequestDecoder.SCHEMA_VERSION),
+                                    header.wrap(buffer, offset).blockLength(),
+                                    header.version()),
                             groupIndex);
                 } else {
                     applyOtherRequest(clientId, buffer, offset, length);

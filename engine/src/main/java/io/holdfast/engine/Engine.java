@@ -6,6 +6,7 @@ import io.holdfast.platform.Agent;
 import io.holdfast.platform.Clock;
 import io.holdfast.platform.Environment;
 import io.holdfast.platform.FileExtent;
+import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.DefineInstrumentEncoder;
 import io.holdfast.protocol.sbe.FetchOpenOrdersDecoder;
@@ -22,15 +23,18 @@ import org.agrona.MutableDirectBuffer;
  * state during a restore. Each {@code encode} method writes a whole message, header included, and returns its length.
  */
 public final class Engine implements Agent {
+    private final Environment environment;
     private final Clock clock;
     private final StateLifecycle lifecycle;
     private final ReportReader reader;
+    private boolean isStopped;
 
     public Engine(Environment environment, EngineConfig config, EngineListener listener) {
         ChunkAllocator allocator = config.allocatorFactory().apply(environment);
         if (config.runsWarmUp()) {
             new EngineWarmUp(environment, config, allocator).run();
         }
+        this.environment = environment;
         this.clock = environment.getClock();
         this.lifecycle = new StateLifecycle(environment, config, listener, allocator, environment::createWorker);
         this.reader = new ReportReader(environment.getDisk(), lifecycle.getReadWorkers(), config, listener);
@@ -43,10 +47,25 @@ public final class Engine implements Agent {
 
     /**
      * Applies a committed entry. Returns false after a bounded amount of work, or while the disk is behind, and must
-     * then be called again with the same entry. Malformed content is skipped and counted.
+     * then be called again with the same entry. An entry that this release cannot apply stops the node.
      */
     public boolean applyEntry(long index, long timestampNs, DirectBuffer buffer, int offset, int length) {
-        return lifecycle.getApplier().applyEntry(index, timestampNs, buffer, offset, length);
+        try {
+            return !isStopped && lifecycle.getApplier().applyEntry(index, timestampNs, buffer, offset, length);
+        } catch (UnknownCommandException e) {
+            isStopped = true;
+            environment.stopNode("cannot apply log entry " + index + ": " + e.getMessage() + "; upgrade this matcher");
+            return false;
+        }
+    }
+
+    public int getActiveVersion() {
+        return getState().version.getVersion();
+    }
+
+    /** Returns whether the log has reached a cluster version under which clients may add commands. */
+    public boolean isVersionServed() {
+        return getActiveVersion() >= ClusterVersion.MIN_SERVED;
     }
 
     /** Captures the state between two entries. One snapshot runs at a time. */

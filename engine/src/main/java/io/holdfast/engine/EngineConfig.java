@@ -7,14 +7,16 @@ import io.holdfast.engine.snapshot.SnapshotConfig;
 import io.holdfast.engine.store.StoreConfig;
 import io.holdfast.platform.DiskFile;
 import io.holdfast.platform.Environment;
+import io.holdfast.protocol.ClusterVersion;
 import java.util.function.Function;
 
 /**
  * Sizes of an engine. Only the store's segment size and the snapshot's block size must be equal on all replicas.
  *
  * @param operationsPerStep the requests plus reports after which {@code applyEntry} yields
- * @param maxMessagesPerRead at most 180, so that a ResendBatch stays within 64 KiB
+ * @param maxMessagesPerRead at most 120, so that a ResendBatch stays within 64 KiB
  * @param runsWarmUp whether the constructor runs {@link EngineWarmUp}, which only an engine in real time needs
+ * @param maxClusterVersion the highest version that a log entry or a snapshot may activate
  */
 public record EngineConfig(
         Function<Environment, ChunkAllocator> allocatorFactory,
@@ -22,10 +24,33 @@ public record EngineConfig(
         SnapshotConfig snapshot,
         int operationsPerStep,
         int maxMessagesPerRead,
-        boolean runsWarmUp) {
+        boolean runsWarmUp,
+        int maxClusterVersion) {
     private static final int KIB = 1024;
     private static final int MIB = 1024 * KIB;
     private static final int READY_CHUNK_COUNT = 32;
+
+    public EngineConfig(
+            Function<Environment, ChunkAllocator> allocatorFactory,
+            StoreConfig store,
+            SnapshotConfig snapshot,
+            int operationsPerStep,
+            int maxMessagesPerRead,
+            boolean runsWarmUp) {
+        this(
+                allocatorFactory,
+                store,
+                snapshot,
+                operationsPerStep,
+                maxMessagesPerRead,
+                runsWarmUp,
+                ClusterVersion.LATEST);
+    }
+
+    public EngineConfig withMaxClusterVersion(int version) {
+        return new EngineConfig(
+                allocatorFactory, store, snapshot, operationsPerStep, maxMessagesPerRead, runsWarmUp, version);
+    }
 
     public static EngineConfig forProduction() {
         return new EngineConfig(
@@ -33,7 +58,7 @@ public record EngineConfig(
                 new StoreConfig(64 * MIB, 512 * MIB, 64 * MIB, 128 * KIB),
                 new SnapshotConfig(128 * KIB, 180 * MIB, 512 * MIB),
                 600,
-                180,
+                120,
                 /* runsWarmUp= */ true);
     }
 

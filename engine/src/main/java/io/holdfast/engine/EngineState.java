@@ -9,11 +9,13 @@ import io.holdfast.engine.session.SessionDirectory;
 import io.holdfast.engine.session.SessionNumbering;
 import io.holdfast.engine.session.SessionTable;
 import io.holdfast.engine.store.ReportStore;
+import io.holdfast.engine.version.ActiveVersion;
 
 /** The components that own one {@link StateMemory}. A restore replaces all of them together. */
 final class EngineState {
     final StateMemory memory;
     final ReportStore store;
+    final ActiveVersion version;
     final VenueState venue;
     final ClientTable clients;
     final SessionDirectory directory;
@@ -27,6 +29,7 @@ final class EngineState {
     EngineState(StateMemory memory, ReportStore store, EngineListener listener) {
         this.memory = memory;
         this.store = store;
+        this.version = new ActiveVersion(memory);
         this.venue = new VenueState(memory);
         this.clients = new ClientTable(memory);
         this.directory = new SessionDirectory(memory);

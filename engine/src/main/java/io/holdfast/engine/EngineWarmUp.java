@@ -6,7 +6,9 @@ import io.holdfast.engine.memory.ChunkAllocator;
 import io.holdfast.platform.Environment;
 import io.holdfast.platform.FileExtent;
 import io.holdfast.platform.Worker;
+import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.Messages;
+import io.holdfast.protocol.sbe.ActivateVersionEncoder;
 import io.holdfast.protocol.sbe.ClientLostEncoder;
 import io.holdfast.protocol.sbe.CloseDayEncoder;
 import io.holdfast.protocol.sbe.DefineInstrumentEncoder;
@@ -73,6 +75,10 @@ final class EngineWarmUp {
     }
 
     private void defineVenue() {
+        applyCommand(new ActivateVersionEncoder()
+                .wrapAndApplyHeader(entry, LENGTH_PREFIX_SIZE, header)
+                .clusterVersion(ClusterVersion.LATEST)
+                .limit());
         applyCommand(new DefineVenueEncoder()
                 .wrapAndApplyHeader(entry, LENGTH_PREFIX_SIZE, header)
                 .sequenceLease(1)

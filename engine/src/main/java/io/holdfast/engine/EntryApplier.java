@@ -3,18 +3,25 @@ package io.holdfast.engine;
 import static io.holdfast.engine.MessageValidator.MALFORMED;
 import static io.holdfast.protocol.Messages.LENGTH_PREFIX_SIZE;
 
+import io.holdfast.engine.version.ActiveVersion;
+import io.holdfast.protocol.sbe.ActivateVersionDecoder;
+import io.holdfast.protocol.sbe.MessageHeaderDecoder;
 import io.holdfast.protocol.sbe.RequestBatchDecoder;
 import org.agrona.DirectBuffer;
 
 /** Applies the commands of one log entry in resumable steps. */
 final class EntryApplier {
+    private final ActiveVersion version;
+    private final int maxClusterVersion;
     private final VenueState venue;
     private final StepBudget budget;
     private final BatchApplier batches;
     private final CommandApplier commands;
     private int appliedLength;
 
-    EntryApplier(EngineState state, StepBudget budget, EngineListener listener) {
+    EntryApplier(EngineState state, StepBudget budget, EngineListener listener, int maxClusterVersion) {
+        this.version = state.version;
+        this.maxClusterVersion = maxClusterVersion;
         this.venue = state.venue;
         this.budget = budget;
         this.batches = new BatchApplier(state, budget, listener);
@@ -34,7 +41,9 @@ final class EntryApplier {
             }
             int commandOffset = offset + appliedLength + LENGTH_PREFIX_SIZE;
             int templateId = MessageValidator.getValidTemplateId(buffer, commandOffset, commandLength);
-            if (templateId != RequestBatchDecoder.TEMPLATE_ID) {
+            if (templateId == ActivateVersionDecoder.TEMPLATE_ID) {
+                activateVersion(buffer, commandOffset);
+            } else if (templateId != RequestBatchDecoder.TEMPLATE_ID) {
                 commands.applyCommand(templateId, timestampNs, buffer, commandOffset, commandLength);
             } else if (!batches.applyBatch(timestampNs, buffer, commandOffset, commandLength, offset + length)) {
                 return false;
@@ -45,5 +54,16 @@ final class EntryApplier {
         batches.finishEntry();
         venue.recordAppliedEntry(index);
         return true;
+    }
+
+    private void activateVersion(DirectBuffer buffer, int offset) {
+        int clusterVersion = new ActivateVersionDecoder()
+                .wrapAndApplyHeader(buffer, offset, new MessageHeaderDecoder())
+                .clusterVersion();
+        if (clusterVersion > maxClusterVersion) {
+            throw new UnknownCommandException("it activates cluster version " + clusterVersion
+                    + ", and this release supports up to " + maxClusterVersion);
+        }
+        version.raiseVersion(clusterVersion);
     }
 }

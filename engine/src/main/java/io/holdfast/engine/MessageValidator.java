@@ -2,12 +2,10 @@ package io.holdfast.engine;
 
 import static io.holdfast.protocol.Messages.HEADER_LENGTH;
 import static io.holdfast.protocol.Messages.LENGTH_PREFIX_SIZE;
-import static io.holdfast.protocol.Messages.MAX_ACCOUNT_LENGTH;
-import static io.holdfast.protocol.Messages.MAX_CL_ORD_ID_LENGTH;
-import static io.holdfast.protocol.Messages.MAX_REQUEST_LENGTH;
-import static io.holdfast.protocol.Messages.MAX_SYMBOL_LENGTH;
 
+import io.holdfast.protocol.MessageLayout;
 import io.holdfast.protocol.Messages;
+import io.holdfast.protocol.sbe.ActivateVersionDecoder;
 import io.holdfast.protocol.sbe.CancelFirmOrdersDecoder;
 import io.holdfast.protocol.sbe.ClientLostDecoder;
 import io.holdfast.protocol.sbe.CloseDayDecoder;
@@ -30,53 +28,64 @@ import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
 /** Checks the structure of commands and requests, so that no decoder reads outside its message. */
-final class MessageValidator {
-    static final int MALFORMED = -1;
-    private static final int ANY_TEXT = 255;
-    private static final int NO_PAYLOAD = -1;
+public final class MessageValidator {
+    static final int MALFORMED = MessageLayout.MALFORMED;
 
-    private static final @Nullable Layout[] LAYOUTS = new Layout[VerifyChecksumDecoder.TEMPLATE_ID + 1];
+    private static final int MAX_TEMPLATE_ID = 255;
+    private static final @Nullable MessageLayout[] LAYOUTS = new MessageLayout[MAX_TEMPLATE_ID + 1];
+    private static final @Nullable Kind[] KINDS = new Kind[MAX_TEMPLATE_ID + 1];
+
+    private enum Kind {
+        /** An item of a RequestBatch. */
+        REQUEST,
+        /** An item of a log entry. */
+        COMMAND,
+        /** An item of a log entry, or the payload of an OperatorCommand. */
+        ADMIN_COMMAND
+    }
 
     static {
-        addLayout(
-                OrderRequestDecoder.TEMPLATE_ID,
-                OrderRequestDecoder.BLOCK_LENGTH,
-                NO_PAYLOAD,
-                MAX_CL_ORD_ID_LENGTH,
-                MAX_CL_ORD_ID_LENGTH,
-                MAX_SYMBOL_LENGTH,
-                MAX_ACCOUNT_LENGTH);
-        addLayout(LogonDecoder.TEMPLATE_ID, LogonDecoder.BLOCK_LENGTH, NO_PAYLOAD);
-        addLayout(SequenceRecordDecoder.TEMPLATE_ID, SequenceRecordDecoder.BLOCK_LENGTH, MAX_REQUEST_LENGTH);
-        addLayout(JournalMarkDecoder.TEMPLATE_ID, JournalMarkDecoder.BLOCK_LENGTH, NO_PAYLOAD);
-        addLayout(NoOperationDecoder.TEMPLATE_ID, NoOperationDecoder.BLOCK_LENGTH, NO_PAYLOAD);
-        addLayout(RequestBatchDecoder.TEMPLATE_ID, RequestBatchDecoder.BLOCK_LENGTH, Integer.MAX_VALUE);
-        addLayout(RegisterClientDecoder.TEMPLATE_ID, RegisterClientDecoder.BLOCK_LENGTH, NO_PAYLOAD);
-        addLayout(ClientLostDecoder.TEMPLATE_ID, ClientLostDecoder.BLOCK_LENGTH, NO_PAYLOAD);
-        addLayout(TickDecoder.TEMPLATE_ID, TickDecoder.BLOCK_LENGTH, NO_PAYLOAD);
-        addLayout(
-                DefineSessionDecoder.TEMPLATE_ID,
-                DefineSessionDecoder.BLOCK_LENGTH,
-                NO_PAYLOAD,
-                ANY_TEXT,
-                ANY_TEXT,
-                ANY_TEXT,
-                ANY_TEXT,
-                ANY_TEXT);
-        addLayout(
-                DefineInstrumentDecoder.TEMPLATE_ID,
-                DefineInstrumentDecoder.BLOCK_LENGTH,
-                NO_PAYLOAD,
-                MAX_SYMBOL_LENGTH);
-        addLayout(DefineVenueDecoder.TEMPLATE_ID, DefineVenueDecoder.BLOCK_LENGTH, NO_PAYLOAD);
-        addLayout(CloseDayDecoder.TEMPLATE_ID, CloseDayDecoder.BLOCK_LENGTH, NO_PAYLOAD);
-        addLayout(CancelFirmOrdersDecoder.TEMPLATE_ID, CancelFirmOrdersDecoder.BLOCK_LENGTH, NO_PAYLOAD, ANY_TEXT);
-        addLayout(SetSequenceNumbersDecoder.TEMPLATE_ID, SetSequenceNumbersDecoder.BLOCK_LENGTH, NO_PAYLOAD);
-        addLayout(OperatorCommandDecoder.TEMPLATE_ID, OperatorCommandDecoder.BLOCK_LENGTH, Integer.MAX_VALUE);
-        addLayout(VerifyChecksumDecoder.TEMPLATE_ID, VerifyChecksumDecoder.BLOCK_LENGTH, NO_PAYLOAD);
+        addLayouts(
+                Kind.REQUEST,
+                OrderRequestDecoder.class,
+                LogonDecoder.class,
+                SequenceRecordDecoder.class,
+                JournalMarkDecoder.class,
+                NoOperationDecoder.class);
+        addLayouts(
+                Kind.COMMAND,
+                RequestBatchDecoder.class,
+                RegisterClientDecoder.class,
+                ClientLostDecoder.class,
+                TickDecoder.class,
+                OperatorCommandDecoder.class,
+                VerifyChecksumDecoder.class,
+                ActivateVersionDecoder.class);
+        addLayouts(
+                Kind.ADMIN_COMMAND,
+                DefineSessionDecoder.class,
+                DefineInstrumentDecoder.class,
+                DefineVenueDecoder.class,
+                CloseDayDecoder.class,
+                CancelFirmOrdersDecoder.class,
+                SetSequenceNumbersDecoder.class);
     }
 
     private MessageValidator() {}
+
+    /** A leader proposes only what passes this check, because any other command stops every replica once committed. */
+    public static boolean isValidCommand(DirectBuffer buffer, int offset, int length) {
+        int templateId = getValidTemplateId(buffer, offset, length);
+        return switch (templateId) {
+            case RequestBatchDecoder.TEMPLATE_ID -> areValidRequests(buffer, getPayloadOffset(buffer, offset));
+            case OperatorCommandDecoder.TEMPLATE_ID ->
+                isValidItem(Kind.ADMIN_COMMAND, buffer, getPayloadOffset(buffer, offset), offset + length);
+            case RegisterClientDecoder.TEMPLATE_ID ->
+                ClientTable.isValidClientId(
+                        buffer.getInt(offset + HEADER_LENGTH + RegisterClientDecoder.clientIdEncodingOffset()));
+            default -> templateId != MALFORMED && KINDS[templateId] != Kind.REQUEST;
+        };
+    }
 
     /** Returns the length in the prefix at {@code offset}, or {@link #MALFORMED} if the item passes {@code end}. */
     static int getItemLength(DirectBuffer buffer, int offset, int end) {
@@ -95,44 +104,36 @@ final class MessageValidator {
             return MALFORMED;
         }
         int templateId = Messages.getTemplateId(buffer, offset);
-        Layout layout = templateId < LAYOUTS.length ? LAYOUTS[templateId] : null;
-        return layout != null && layout.isMatch(buffer, offset, offset + length) ? templateId : MALFORMED;
+        MessageLayout layout = templateId <= MAX_TEMPLATE_ID ? LAYOUTS[templateId] : null;
+        return layout != null && layout.measureMessage(buffer, offset, length) != MALFORMED ? templateId : MALFORMED;
     }
 
-    private static void addLayout(int templateId, int blockLength, int maxPayloadLength, int... maxTextLengths) {
-        LAYOUTS[templateId] = new Layout(blockLength, maxPayloadLength, maxTextLengths);
-    }
-
-    /** A fixed block, then Text fields, then at most one Payload. */
-    private static final class Layout {
-        private final int minBlockLength;
-        private final int maxPayloadLength;
-        private final int[] maxTextLengths;
-
-        Layout(int minBlockLength, int maxPayloadLength, int[] maxTextLengths) {
-            this.minBlockLength = minBlockLength;
-            this.maxPayloadLength = maxPayloadLength;
-            this.maxTextLengths = maxTextLengths;
-        }
-
-        boolean isMatch(DirectBuffer buffer, int offset, int end) {
-            int blockLength = buffer.getChar(offset + MessageHeaderDecoder.blockLengthEncodingOffset());
-            int position = offset + HEADER_LENGTH + blockLength;
-            for (int maxTextLength : maxTextLengths) {
-                int textLength = position < end ? Byte.toUnsignedInt(buffer.getByte(position)) : Integer.MAX_VALUE;
-                if (textLength > maxTextLength) {
-                    return false;
-                }
-                position += 1 + textLength;
-            }
-            if (blockLength < minBlockLength || position > end) {
+    private static boolean areValidRequests(DirectBuffer buffer, int payloadOffset) {
+        int start = payloadOffset + LENGTH_PREFIX_SIZE;
+        int end = start + buffer.getInt(payloadOffset);
+        for (int position = start; position < end; position += LENGTH_PREFIX_SIZE + buffer.getInt(position)) {
+            if (!isValidItem(Kind.REQUEST, buffer, position, end)) {
                 return false;
             }
-            if (maxPayloadLength == NO_PAYLOAD) {
-                return true;
-            }
-            int payloadLength = getItemLength(buffer, position, end);
-            return payloadLength != MALFORMED && payloadLength <= maxPayloadLength;
+        }
+        return true;
+    }
+
+    private static boolean isValidItem(Kind kind, DirectBuffer buffer, int offset, int end) {
+        int templateId = getValidTemplateId(buffer, offset + LENGTH_PREFIX_SIZE, getItemLength(buffer, offset, end));
+        return templateId != MALFORMED && KINDS[templateId] == kind;
+    }
+
+    /** Returns the offset of the length prefix of a message's only data field. */
+    private static int getPayloadOffset(DirectBuffer buffer, int offset) {
+        return offset + HEADER_LENGTH + buffer.getChar(offset + MessageHeaderDecoder.blockLengthEncodingOffset());
+    }
+
+    private static void addLayouts(Kind kind, Class<?>... decoderClasses) {
+        for (Class<?> decoderClass : decoderClasses) {
+            MessageLayout layout = new MessageLayout(decoderClass);
+            LAYOUTS[layout.getTemplateId()] = layout;
+            KINDS[layout.getTemplateId()] = kind;
         }
     }
 }

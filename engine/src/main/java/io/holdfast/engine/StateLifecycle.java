@@ -212,7 +212,10 @@ final class StateLifecycle implements Agent {
     private void setState(EngineState newState) {
         state = newState;
         applier = new EntryApplier(
-                newState, new StepBudget(newState.venue, config.operationsPerStep(), this::isBackPressured), listener);
+                newState,
+                new StepBudget(newState.venue, config.operationsPerStep(), this::isBackPressured),
+                listener,
+                config.maxClusterVersion());
     }
 
     private boolean isBackPressured() {

@@ -2,6 +2,8 @@ package io.holdfast.engine;
 
 import io.holdfast.engine.memory.LongTable;
 import io.holdfast.engine.memory.StateMemory;
+import io.holdfast.engine.version.ActiveVersion;
+import io.holdfast.protocol.ClusterVersion;
 import java.util.OptionalLong;
 
 /** The venue-wide settings and counters, and the running checksum of the reports with its recent history. */
@@ -23,10 +25,12 @@ final class VenueState {
     private static final int HISTORY_CHECKSUM = 1;
     private static final int HISTORY_COLUMN_COUNT = 2;
 
+    private final ActiveVersion version;
     private final LongTable values;
     private final LongTable history;
 
     VenueState(StateMemory memory) {
+        this.version = new ActiveVersion(memory);
         this.values = new LongTable(memory, "venue", COLUMN_COUNT);
         this.history = new LongTable(memory, "checksum-history", HISTORY_COLUMN_COUNT);
     }
@@ -42,7 +46,11 @@ final class VenueState {
         values.addValue(0, ORDER_REQUEST_COUNT, 1);
     }
 
+    /** Version 1 skipped such a message, so its entries still do. */
     void recordMalformedMessage() {
+        if (version.isAtLeast(ClusterVersion.V2)) {
+            throw new UnknownCommandException("it holds a command that this release cannot decode");
+        }
         values.addValue(0, MALFORMED_MESSAGE_COUNT, 1);
     }
 

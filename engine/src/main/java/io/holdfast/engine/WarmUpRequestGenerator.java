@@ -94,6 +94,7 @@ public final class WarmUpRequestGenerator {
                 .origClOrdId(origClOrdId)
                 .symbol(order.symbol())
                 .account("")
+                .attributes("")
                 .limit();
     }
 }

@@ -17,6 +17,7 @@ import io.holdfast.protocol.sbe.SessionDefinitionDecoder;
 import java.util.List;
 import org.agrona.ExpandableArrayBuffer;
 import org.agrona.MutableDirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 
 class CommandTest {
@@ -74,11 +75,10 @@ class CommandTest {
 
     @Test
     void refusesInvalidOperatorCommands() {
-        assertThat(List.of(
-                        encodeSession("", "F", _ -> {}),
-                        encodeVenue(0),
-                        encodeRegistration(PRIMARY, 9, 9),
-                        new byte[3]))
+        assertThat(List.of(encodeRegistration(PRIMARY, 9, 9), new byte[3]))
+                .map(TestMessages::encodeOperatorCommand)
+                .noneMatch(command -> MessageValidator.isValidCommand(new UnsafeBuffer(command), 0, command.length));
+        assertThat(List.of(encodeSession("", "F", _ -> {}), encodeVenue(0)))
                 .map(fixture::applyOperatorCommand)
                 .containsOnly(CommandOutcome.INVALID);
     }

@@ -13,6 +13,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.holdfast.platform.FileExtent;
 import io.holdfast.platform.simulation.SimulatedNode;
 import io.holdfast.platform.simulation.Simulator;
+import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.sbe.CommandOutcome;
 import io.holdfast.protocol.sbe.DefineSessionEncoder;
 import java.util.ArrayList;
@@ -40,11 +41,16 @@ final class EngineFixture {
     }
 
     EngineFixture(long seed, EngineConfig config) {
+        this(seed, config, ClusterVersion.LATEST);
+    }
+
+    EngineFixture(long seed, EngineConfig config, int clusterVersion) {
         simulator = new Simulator(seed);
         node = simulator.addNode("matcher-0", environment -> engine = new Engine(environment, config, listener));
         node.start();
         assertThat(restoreSnapshot(List.of())).isTrue();
         applyCommands(
+                TestMessages.encodeActivation(clusterVersion),
                 encodeInstrument(),
                 encodeVenue(LEASE),
                 encodeRegistration(PRIMARY, 1, 1),

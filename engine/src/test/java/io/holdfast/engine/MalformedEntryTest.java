@@ -19,6 +19,7 @@ import static io.holdfast.engine.TestMessages.encodeVenue;
 import static io.holdfast.engine.TestMessages.encodeVerifyChecksum;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.sbe.RequestType;
 import java.util.Arrays;
 import java.util.List;
@@ -37,7 +38,7 @@ class MalformedEntryTest {
     @ParameterizedTest
     @MethodSource("getSeeds")
     void appliesMutatedEntriesIdenticallyOnEveryReplica(long seed) {
-        EngineFixture fixture = new EngineFixture(seed);
+        EngineFixture fixture = new EngineFixture(seed, EngineConfig.forSimulation(), ClusterVersion.V1);
         RandomWorkload workload = new RandomWorkload(fixture, seed);
         workload.runSteps(30);
         SplittableRandom random = new SplittableRandom(seed);
@@ -47,7 +48,8 @@ class MalformedEntryTest {
         EngineConfig base = EngineConfig.forSimulation();
         EngineFixture replica = new EngineFixture(
                 seed,
-                new EngineConfig(base.allocatorFactory(), base.store(), base.snapshot(), 1, 3, base.runsWarmUp()));
+                new EngineConfig(base.allocatorFactory(), base.store(), base.snapshot(), 1, 3, base.runsWarmUp()),
+                ClusterVersion.V1);
         replica.log.addAll(fixture.log.subList(replica.log.size(), fixture.log.size()));
         replica.replayLog();
 
@@ -58,7 +60,7 @@ class MalformedEntryTest {
 
     @Test
     void usesUpNumberOfMalformedRequest() {
-        EngineFixture fixture = new EngineFixture(8);
+        EngineFixture fixture = new EngineFixture(8, EngineConfig.forSimulation(), ClusterVersion.V1);
         fixture.addSession("F");
         fixture.applyRequests(EngineFixture.PRIMARY, new byte[5], encodeLogon(0, 1, 1, 1, false));
 

@@ -1,6 +1,7 @@
 package io.holdfast.engine;
 
 import io.holdfast.protocol.Messages;
+import io.holdfast.protocol.sbe.ActivateVersionEncoder;
 import io.holdfast.protocol.sbe.BusinessRejectEncoder;
 import io.holdfast.protocol.sbe.CancelFirmOrdersEncoder;
 import io.holdfast.protocol.sbe.ClientLostEncoder;
@@ -102,6 +103,13 @@ final class TestMessages {
                 .limit());
     }
 
+    static byte[] encodeActivation(int clusterVersion) {
+        return encodeMessage(buffer -> new ActivateVersionEncoder()
+                .wrapAndApplyHeader(buffer, 0, new MessageHeaderEncoder())
+                .clusterVersion(clusterVersion)
+                .limit());
+    }
+
     static byte[] encodeTick() {
         return encodeMessage(buffer -> new TickEncoder()
                 .wrapAndApplyHeader(buffer, 0, new MessageHeaderEncoder())
@@ -185,6 +193,7 @@ final class TestMessages {
                 .origClOrdId("")
                 .symbol(SYMBOL)
                 .account("")
+                .attributes("")
                 .limit());
     }
 
@@ -212,6 +221,7 @@ final class TestMessages {
                 .refSeqNum(refSeqNum)
                 .refMsgType("D")
                 .refId("id")
+                .attributes("")
                 .limit());
     }
 

@@ -70,7 +70,8 @@ public final class MatcherNode implements Agent {
         engine = new Engine(environment, options.engineConfig(), new EngineEvents());
         replica = new Replica(engine, new ReplicaEvents());
         log = logFactory.createLog(logConfig, environment, logTransport, replica);
-        proposer = new Proposer(log, options.logSizes().maxEntryLength(), environment.getClock(), metrics);
+        proposer = new Proposer(
+                log, options.logSizes().maxEntryLength(), engine::isVersionServed, environment.getClock(), metrics);
         liveness = new GatewayLiveness(gatewayCount, environment.getClock().getNanoTime());
         checksumGuard = new ChecksumGuard(index, matcherCount, environment::stopNode);
         leaderTasks = new LeaderTasks(config, environment, engine, proposer, liveness);

@@ -62,7 +62,8 @@ final class TestMessages {
                         .clOrdId("order-" + inboundSeqNum)
                         .origClOrdId("")
                         .symbol(SYMBOL)
-                        .account(""));
+                        .account("")
+                        .attributes(""));
     }
 
     static UnsafeBuffer encodeSubscribe(int sessionId, int sessionEpoch, long nextReportIndex) {

@@ -22,9 +22,10 @@ public final class Messages {
     public static final int MAX_CL_ORD_ID_LENGTH = 40;
     public static final int MAX_SYMBOL_LENGTH = 32;
     public static final int MAX_ACCOUNT_LENGTH = 32;
+    public static final int MAX_ATTRIBUTES_LENGTH = 240;
 
     /** Upper bound on an encoded request or stored message. */
-    public static final int MAX_REQUEST_LENGTH = 320;
+    public static final int MAX_REQUEST_LENGTH = 504;
 
     /** Upper bound on an encoded RequestBatch. */
     public static final int MAX_BATCH_LENGTH = 64 * 1024;
@@ -34,6 +35,10 @@ public final class Messages {
     public static int getTemplateId(DirectBuffer buffer, int offset) {
         return buffer.getShort(offset + MessageHeaderDecoder.templateIdEncodingOffset(), ByteOrder.LITTLE_ENDIAN)
                 & 0xFFFF;
+    }
+
+    public static int getSchemaVersion(DirectBuffer buffer, int offset) {
+        return buffer.getChar(offset + MessageHeaderDecoder.versionEncodingOffset(), ByteOrder.LITTLE_ENDIAN);
     }
 
     /** Writes one item of a log entry or batch behind its length, and returns the offset after it. */

@@ -47,7 +47,8 @@ class AuditRecordTest {
                 .clOrdId(clOrdId)
                 .origClOrdId("previous")
                 .symbol("SYM")
-                .account("account");
+                .account("account")
+                .attributes("");
         PasswordHash hash = PasswordHash.hashPassword("password", new Random(1));
         return new AuditRecord(new SessionDefinition("S1", "VENUE", "F", hash), new StoredMessage(9, 4, false, buffer));
     }

@@ -4,6 +4,7 @@ import static io.holdfast.protocol.Messages.HEADER_LENGTH;
 
 import io.holdfast.engine.matching.table.ByteArrays;
 import io.holdfast.engine.matching.table.Text;
+import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.MessageHeaderEncoder;
 import io.holdfast.protocol.sbe.OrderType;
@@ -20,7 +21,10 @@ final class ReportFields {
     private final UnsafeBuffer buffer = new UnsafeBuffer(bytes);
 
     ReportFields() {
-        new ReportEncoder().wrapAndApplyHeader(buffer, 0, new MessageHeaderEncoder());
+        MessageHeaderEncoder header = new MessageHeaderEncoder();
+        new ReportEncoder().wrapAndApplyHeader(buffer, 0, header);
+        // A report without attributes keeps the bytes that it had in version 1.
+        header.version(ClusterVersion.V1);
     }
 
     /** Starts an execution report without a trade. */

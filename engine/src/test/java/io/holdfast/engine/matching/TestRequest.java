@@ -124,6 +124,7 @@ final class TestRequest {
                 .clOrdId(clOrdId)
                 .origClOrdId(origClOrdId)
                 .symbol(symbol)
-                .account(account);
+                .account(account)
+                .attributes("");
     }
 }

@@ -79,7 +79,8 @@ public final class RequestTranslator {
                 .side((byte) message.getChar(Tags.SIDE))
                 .orderType(OrderType.NONE)
                 .timeInForce(TimeInForce.DAY)
-                .price(0);
+                .price(0)
+                .orderId(0);
         Reason fault = encodeRequest(message, requestType);
         encoder.refusal(refusal != Reason.NONE ? refusal : fault);
         return Messages.HEADER_LENGTH + encoder.encodedLength();
@@ -169,6 +170,7 @@ public final class RequestTranslator {
         }
         encoder.putSymbol(source, message.getOffset(Tags.SYMBOL), includesSymbol ? message.getLength(Tags.SYMBOL) : 0);
         encoder.putAccount(source, message.getOffset(Tags.ACCOUNT), message.getLength(Tags.ACCOUNT));
+        encoder.putAttributes(source, 0, 0);
     }
 
     /** Returns the tag that the origClOrdId field holds for {@code requestType}. */

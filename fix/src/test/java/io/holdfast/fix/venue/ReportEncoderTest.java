@@ -168,6 +168,7 @@ class ReportEncoderTest {
                 .reason(reason)
                 .refMsgType("D")
                 .refId(refId)
+                .attributes("")
                 .buffer();
         for (FixVersion version : Frames.VERSIONS) {
             assertThat(encodeMessage(reject, version)).contains("|35=j|", "|52=20270107-14:30:00.123|", expected);

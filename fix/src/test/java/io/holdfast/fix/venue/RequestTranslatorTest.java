@@ -41,6 +41,7 @@ class RequestTranslatorTest {
         assertThat(request.price()).isEqualTo(1_025_000_000);
         assertThat(request.quantity()).isEqualTo(100);
         assertThat(readTexts(request)).isEqualTo("A1/A0/SYM0001/ACC");
+        assertThat(request.attributes()).isEmpty();
         assertThat(request.limit()).isEqualTo(length);
     }
 

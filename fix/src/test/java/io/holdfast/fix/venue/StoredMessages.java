@@ -58,7 +58,8 @@ final class StoredMessages {
                 .clOrdId("A2")
                 .origClOrdId("A1")
                 .symbol("SYM")
-                .account("ACC");
+                .account("ACC")
+                .attributes("");
     }
 
     /** Returns the refusal of an OrderRequest, which echoes its fields. */
@@ -79,6 +80,7 @@ final class StoredMessages {
                 .origClOrdId(request.origClOrdId())
                 .symbol(request.symbol())
                 .account(request.account())
+                .attributes("")
                 .buffer();
     }
 

@@ -100,6 +100,8 @@ public final class OrderTracker {
         notice.putSymbol(text, 0, text.capacity());
         request.wrapAccount(text);
         notice.putAccount(text, 0, text.capacity());
+        request.wrapAttributes(text);
+        notice.putAttributes(text, 0, text.capacity());
         return HEADER_LENGTH + notice.encodedLength();
     }
 

@@ -93,7 +93,8 @@ final class LateResponder {
     /** Encodes a BusinessReject for a message type that the venue does not support, and returns its length. */
     int encodeUnsupportedReject(long refSeqNum, String refMsgType, long epochNs) {
         beginReject(refSeqNum, BusinessRejectReason.UNSUPPORTED_MESSAGE_TYPE, refMsgType, epochNs)
-                .refId("");
+                .refId("")
+                .attributes("");
         return HEADER_LENGTH + reject.encodedLength();
     }
 
@@ -103,7 +104,8 @@ final class LateResponder {
         int idTag = type == RequestType.STATUS ? Tags.CL_ORD_ID : Tags.MASS_STATUS_REQ_ID;
         int idLength = message.getLength(idTag) > Messages.MAX_CL_ORD_ID_LENGTH ? 0 : message.getLength(idTag);
         beginReject(message.getLong(Tags.MSG_SEQ_NUM), BusinessRejectReason.THROTTLED, getMsgType(type), epochNs)
-                .putRefId(message.getBuffer(), message.getOffset(idTag), idLength);
+                .putRefId(message.getBuffer(), message.getOffset(idTag), idLength)
+                .putAttributes(response, 0, 0);
         return HEADER_LENGTH + reject.encodedLength();
     }
 
@@ -125,7 +127,8 @@ final class LateResponder {
         }
         String refMsgType = getMsgType(request.requestType());
         beginReject(request.inboundSeqNum(), BusinessRejectReason.CLUSTER_UNAVAILABLE, refMsgType, epochNs)
-                .putRefId(refId, 0, refId.capacity());
+                .putRefId(refId, 0, refId.capacity())
+                .putAttributes(response, 0, 0);
         return HEADER_LENGTH + reject.encodedLength();
     }
 

@@ -25,16 +25,13 @@ public final class GatewayInput implements LinkHandler {
     private static final int MAX_SESSION_ID = (1 << 20) - 1;
 
     private final MessageChecker checker = new MessageChecker()
-            .allowMessage(
-                    RequestBatchDecoder.TEMPLATE_ID,
-                    RequestBatchDecoder.BLOCK_LENGTH,
-                    RequestBatchDecoder.requestsHeaderLength())
-            .allowMessage(RegisterClientDecoder.TEMPLATE_ID, RegisterClientDecoder.BLOCK_LENGTH)
-            .allowMessage(GatewayStatusDecoder.TEMPLATE_ID, GatewayStatusDecoder.BLOCK_LENGTH)
-            .allowMessage(SubscribeDecoder.TEMPLATE_ID, SubscribeDecoder.BLOCK_LENGTH)
-            .allowMessage(QuerySessionDecoder.TEMPLATE_ID, QuerySessionDecoder.BLOCK_LENGTH)
-            .allowMessage(FetchResendDecoder.TEMPLATE_ID, FetchResendDecoder.BLOCK_LENGTH)
-            .allowMessage(FetchOpenOrdersDecoder.TEMPLATE_ID, FetchOpenOrdersDecoder.BLOCK_LENGTH);
+            .allowMessage(RequestBatchDecoder.class)
+            .allowMessage(RegisterClientDecoder.class)
+            .allowMessage(GatewayStatusDecoder.class)
+            .allowMessage(SubscribeDecoder.class)
+            .allowMessage(QuerySessionDecoder.class)
+            .allowMessage(FetchResendDecoder.class)
+            .allowMessage(FetchOpenOrdersDecoder.class);
     private final MessageHeaderDecoder header = new MessageHeaderDecoder();
     private final RequestBatchDecoder requestBatch = new RequestBatchDecoder();
     private final RegisterClientDecoder registerClient = new RegisterClientDecoder();
@@ -99,7 +96,7 @@ public final class GatewayInput implements LinkHandler {
     private boolean submitCommand(GatewayLink gateway, int clientId, DirectBuffer buffer, int offset, int length) {
         MessageChecker.requireInRange("clientId", clientId, gateway.clientId, gateway.clientId);
         MessageChecker.requireInRange("command length", length, 0, proposer.getMaxCommandLength());
-        if (!replica.isLeader() || proposer.appendCommand(buffer, offset, length)) {
+        if (!replica.isLeader() || proposer.appendGatewayCommand(buffer, offset, length)) {
             return true;
         }
         // The next GatewayStatus waits behind this message, which is no fault of the network.

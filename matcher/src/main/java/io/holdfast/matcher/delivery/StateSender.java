@@ -41,9 +41,10 @@ final class StateSender {
                 .clientEpoch(engine.getClientEpoch(gateway.clientId))
                 .incarnation(engine.getClientIncarnation(gateway.clientId))
                 .lastRequestNumber(engine.getLastRequestNumber(gateway.clientId))
-                .windowBytes(engine.isVenueDefined() ? windowBytes : 0)
+                .windowBytes(engine.isVenueDefined() && engine.isVersionServed() ? windowBytes : 0)
                 .directoryVersion(engine.getDirectoryVersion())
-                .sequenceLease(engine.getSequenceLease());
+                .sequenceLease(engine.getSequenceLease())
+                .activeVersion(engine.getActiveVersion());
         gateway.isStatusDue = !gateway.link.offer(message, 0, Messages.HEADER_LENGTH + status.encodedLength());
         gateway.nextStatusNs = nowNs + STATUS_INTERVAL_NS;
     }

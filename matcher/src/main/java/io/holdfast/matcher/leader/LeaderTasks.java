@@ -7,18 +7,24 @@ import io.holdfast.engine.Engine;
 import io.holdfast.matcher.replica.GatewayLiveness;
 import io.holdfast.matcher.replica.Proposer;
 import io.holdfast.platform.Environment;
+import io.holdfast.protocol.ClusterVersion;
 import java.util.ArrayList;
 import java.util.List;
 
 /** All the commands that a leader originates. */
 public final class LeaderTasks {
     private final List<LeaderTask> tasks = new ArrayList<>();
+    private final Engine engine;
+    private final VersionActivator activator;
 
     public LeaderTasks(
             ClusterConfig config, Environment environment, Engine engine, Proposer proposer, GatewayLiveness liveness) {
+        this.engine = engine;
+        activator = new VersionActivator(engine, proposer, () -> ClusterVersion.LATEST);
         MatcherSettings settings = config.matcherSettings();
         // The publisher needs an empty entry, so it goes first.
         tasks.add(new ChecksumPublisher(engine, proposer));
+        tasks.add(activator);
         tasks.add(new DefinitionImport(config, engine, proposer));
         tasks.add(new BackgroundTicker(environment, engine, proposer));
         tasks.add(new GatewayLossDetector(settings.gatewayLostTimeout(), engine, proposer, liveness));
@@ -35,6 +41,11 @@ public final class LeaderTasks {
     }
 
     public void pollTasks(long nowNs) {
+        if (!engine.isVersionServed()) {
+            // No command may run under the rules of an older version.
+            activator.pollTask(nowNs);
+            return;
+        }
         for (int i = 0; i < tasks.size(); i++) {
             tasks.get(i).pollTask(nowNs);
         }

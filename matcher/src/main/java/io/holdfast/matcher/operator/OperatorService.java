@@ -2,6 +2,7 @@ package io.holdfast.matcher.operator;
 
 import io.holdfast.consensus.ReplicatedLog;
 import io.holdfast.engine.Engine;
+import io.holdfast.engine.MessageValidator;
 import io.holdfast.matcher.replica.MessageChecker;
 import io.holdfast.matcher.replica.Proposer;
 import io.holdfast.matcher.replica.Replica;
@@ -34,22 +35,16 @@ public final class OperatorService implements LinkHandler {
     private static final int MAX_COMMAND_LENGTH = 4096;
 
     private final MessageChecker checker = new MessageChecker()
-            .allowMessage(QueryNodeDecoder.TEMPLATE_ID, QueryNodeDecoder.BLOCK_LENGTH)
-            .allowMessage(
-                    OperatorCommandDecoder.TEMPLATE_ID,
-                    OperatorCommandDecoder.BLOCK_LENGTH,
-                    OperatorCommandDecoder.payloadHeaderLength())
-            .allowMessage(TransferLeadershipDecoder.TEMPLATE_ID, TransferLeadershipDecoder.BLOCK_LENGTH)
-            .allowMessage(ForceRecoveryDecoder.TEMPLATE_ID, ForceRecoveryDecoder.BLOCK_LENGTH)
-            .allowMessage(TakeSnapshotDecoder.TEMPLATE_ID, TakeSnapshotDecoder.BLOCK_LENGTH)
-            .allowMessage(
-                    SetMatcherAddressDecoder.TEMPLATE_ID,
-                    SetMatcherAddressDecoder.BLOCK_LENGTH,
-                    SetMatcherAddressDecoder.ipAddressHeaderLength())
-            .allowMessage(ListSessionsDecoder.TEMPLATE_ID, ListSessionsDecoder.BLOCK_LENGTH)
-            .allowMessage(ListInstrumentsDecoder.TEMPLATE_ID, ListInstrumentsDecoder.BLOCK_LENGTH)
-            .allowMessage(ListReportsDecoder.TEMPLATE_ID, ListReportsDecoder.BLOCK_LENGTH)
-            .allowMessage(ListNumberedMessagesDecoder.TEMPLATE_ID, ListNumberedMessagesDecoder.BLOCK_LENGTH);
+            .allowMessage(QueryNodeDecoder.class)
+            .allowMessage(OperatorCommandDecoder.class)
+            .allowMessage(TransferLeadershipDecoder.class)
+            .allowMessage(ForceRecoveryDecoder.class)
+            .allowMessage(TakeSnapshotDecoder.class)
+            .allowMessage(SetMatcherAddressDecoder.class)
+            .allowMessage(ListSessionsDecoder.class)
+            .allowMessage(ListInstrumentsDecoder.class)
+            .allowMessage(ListReportsDecoder.class)
+            .allowMessage(ListNumberedMessagesDecoder.class);
     private final MessageHeaderDecoder header = new MessageHeaderDecoder();
     private final UnsafeBuffer statusBuffer =
             new UnsafeBuffer(new byte[Messages.HEADER_LENGTH + NodeStatusEncoder.BLOCK_LENGTH]);
@@ -180,9 +175,14 @@ public final class OperatorService implements LinkHandler {
         long commandId =
                 operatorCommand.wrapAndApplyHeader(buffer, offset, header).commandId();
         MessageChecker.requireInRange("command length", length, 0, MAX_COMMAND_LENGTH);
+        if (!MessageValidator.isValidCommand(buffer, offset, length)) {
+            OperatorReplies.sendResult(link, commandId, CommandOutcome.INVALID);
+            return true;
+        }
         if (replica.isLeader()) {
-            return pendingCommands.submitCommand(
-                    link, commandId, replica.getTerm(), MessageChecker.copyMessage(buffer, offset, length));
+            return engine.isVersionServed()
+                    && pendingCommands.submitCommand(
+                            link, commandId, replica.getTerm(), MessageChecker.copyMessage(buffer, offset, length));
         }
         OperatorReplies.sendResult(link, commandId, CommandOutcome.NOT_LEADER);
         return true;

@@ -2,28 +2,22 @@ package io.holdfast.matcher.replica;
 
 import io.holdfast.platform.link.Link;
 import io.holdfast.platform.link.MalformedMessageException;
+import io.holdfast.protocol.ClusterVersion;
+import io.holdfast.protocol.MessageLayout;
 import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.MessageHeaderDecoder;
-import java.nio.ByteOrder;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /** Checks the type and the lengths of each message on one kind of link, since Agrona's bounds checks may be off. */
 public final class MessageChecker {
-    private record Layout(int blockLength, int dataPrefixSize) {}
-
-    private final Int2ObjectHashMap<Layout> layouts = new Int2ObjectHashMap<>();
+    private final Int2ObjectHashMap<MessageLayout> layouts = new Int2ObjectHashMap<>();
     private final MessageHeaderDecoder header = new MessageHeaderDecoder();
 
-    /** Allows a message that has only fixed fields. */
-    public MessageChecker allowMessage(int templateId, int blockLength) {
-        return allowMessage(templateId, blockLength, 0);
-    }
-
-    /** Allows a message that ends with one data field, whose length takes {@code dataPrefixSize} bytes. */
-    public MessageChecker allowMessage(int templateId, int blockLength, int dataPrefixSize) {
-        layouts.put(templateId, new Layout(blockLength, dataPrefixSize));
+    public MessageChecker allowMessage(Class<?> decoderClass) {
+        MessageLayout layout = new MessageLayout(decoderClass);
+        layouts.put(layout.getTemplateId(), layout);
         return this;
     }
 
@@ -36,19 +30,16 @@ public final class MessageChecker {
         requireInRange("message length", length, Messages.HEADER_LENGTH, Link.MAX_MESSAGE_LENGTH);
         header.wrap(buffer, offset);
         requireInRange("schemaId", header.schemaId(), MessageHeaderDecoder.SCHEMA_ID, MessageHeaderDecoder.SCHEMA_ID);
-        Layout layout = layouts.get(header.templateId());
+        MessageLayout layout = layouts.get(header.templateId());
         if (layout == null) {
             throw new MalformedMessageException("templateId " + header.templateId() + " is not valid on this link");
         }
-        int maxBlockLength = length - Messages.HEADER_LENGTH - layout.dataPrefixSize();
-        requireInRange("blockLength", header.blockLength(), layout.blockLength(), maxBlockLength);
-        if (layout.dataPrefixSize() > 0) {
-            int prefixOffset = offset + Messages.HEADER_LENGTH + header.blockLength();
-            int dataLength = layout.dataPrefixSize() == Byte.BYTES
-                    ? Byte.toUnsignedInt(buffer.getByte(prefixOffset))
-                    : buffer.getInt(prefixOffset, ByteOrder.LITTLE_ENDIAN);
-            int expectedLength = maxBlockLength - header.blockLength();
-            requireInRange("data field length", dataLength, expectedLength, expectedLength);
+        // Only a later schema version can have further data fields.
+        int knownLength = layout.measureMessage(buffer, offset, length);
+        if (knownLength == MessageLayout.MALFORMED
+                || (knownLength < length && header.version() <= ClusterVersion.LATEST)) {
+            throw new MalformedMessageException(
+                    "the fields of templateId " + header.templateId() + " do not match the message length " + length);
         }
         return header.templateId();
     }

@@ -2,8 +2,11 @@ package io.holdfast.matcher.replica;
 
 import io.holdfast.config.Metrics;
 import io.holdfast.consensus.ReplicatedLog;
+import io.holdfast.engine.MessageValidator;
 import io.holdfast.platform.Clock;
+import io.holdfast.platform.link.MalformedMessageException;
 import io.holdfast.protocol.Messages;
+import java.util.function.BooleanSupplier;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -14,6 +17,7 @@ public final class Proposer {
 
     private final long[] proposalTimesNs = new long[TIMED_ENTRY_COUNT];
     private final ReplicatedLog log;
+    private final BooleanSupplier isVersionServed;
     private final Clock clock;
     private final Metrics.Histogram commitLatency;
     private final UnsafeBuffer entry;
@@ -22,7 +26,9 @@ public final class Proposer {
     private long proposedCount;
     private long appliedCount;
 
-    public Proposer(ReplicatedLog log, int maxEntryLength, Clock clock, Metrics metrics) {
+    public Proposer(
+            ReplicatedLog log, int maxEntryLength, BooleanSupplier isVersionServed, Clock clock, Metrics metrics) {
+        this.isVersionServed = isVersionServed;
         this.log = log;
         this.clock = clock;
         entry = new UnsafeBuffer(new byte[maxEntryLength]);
@@ -38,8 +44,17 @@ public final class Proposer {
         if (length > getMaxCommandLength() - entryLength) {
             return false;
         }
+        if (!MessageValidator.isValidCommand(buffer, offset, length)) {
+            throw new MalformedMessageException(
+                    "the engine cannot apply the command with templateId " + Messages.getTemplateId(buffer, offset));
+        }
         entryLength = Messages.putItem(entry, entryLength, buffer, offset, length);
         return true;
+    }
+
+    /** Like {@link #appendCommand} for a gateway's command, which waits until {@code isVersionServed} holds. */
+    public boolean appendGatewayCommand(DirectBuffer buffer, int offset, int length) {
+        return isVersionServed.getAsBoolean() && appendCommand(buffer, offset, length);
     }
 
     public boolean isEmpty() {

@@ -83,7 +83,8 @@ public class FixCodecBenchmark {
                 .clOrdId(CL_ORD_ID)
                 .origClOrdId("")
                 .symbol(SYMBOL)
-                .account("");
+                .account("")
+                .attributes("");
     }
 
     /** Frames, parses, validates and translates a NewOrderSingle. */

@@ -172,6 +172,7 @@ final class OrderFlow implements EngineListener {
                 .sessionEpoch(EntryWriter.FIRST_EPOCH)
                 .inboundSeqNum(++lastSeqNums[sessionId])
                 .requestType(type)
+                .orderId(0)
                 .refusal(Reason.NONE)
                 .possDup(Flag.FALSE)
                 .possResend(Flag.FALSE)
@@ -183,7 +184,8 @@ final class OrderFlow implements EngineListener {
                 .putClOrdId(formatClOrdId(++requestNumber), 0, CL_ORD_ID_LENGTH)
                 .putOrigClOrdId(formatClOrdId(targetNumber), 0, type == RequestType.NEW_ORDER ? 0 : CL_ORD_ID_LENGTH)
                 .putSymbol(symbols[symbol], 0, symbols[symbol].length)
-                .putAccount(clOrdId, 0, 0);
+                .putAccount(clOrdId, 0, 0)
+                .putAttributes(clOrdId, 0, 0);
         writer.finishRequest(request.limit());
         if (orderType == OrderType.LIMIT
                 && (timeInForce == TimeInForce.DAY || timeInForce == TimeInForce.GOOD_TILL_CANCEL)) {

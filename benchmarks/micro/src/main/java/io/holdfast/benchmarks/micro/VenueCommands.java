@@ -2,7 +2,9 @@ package io.holdfast.benchmarks.micro;
 
 import static io.holdfast.benchmarks.micro.EntryWriter.GATEWAY_COUNT;
 
+import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.Messages;
+import io.holdfast.protocol.sbe.ActivateVersionEncoder;
 import io.holdfast.protocol.sbe.DefineInstrumentEncoder;
 import io.holdfast.protocol.sbe.DefineSessionEncoder;
 import io.holdfast.protocol.sbe.DefineVenueEncoder;
@@ -28,6 +30,10 @@ final class VenueCommands {
 
     static void writeEntry(EntryWriter writer) {
         writer.startEntry();
+        writer.finishMessage(new ActivateVersionEncoder()
+                .wrapAndApplyHeader(writer.buffer, writer.getMessageOffset(), writer.header)
+                .clusterVersion(ClusterVersion.LATEST)
+                .limit());
         writer.finishMessage(new DefineVenueEncoder()
                 .wrapAndApplyHeader(writer.buffer, writer.getMessageOffset(), writer.header)
                 .sequenceLease(LIMIT)

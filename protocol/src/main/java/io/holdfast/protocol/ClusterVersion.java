@@ -1,0 +1,18 @@
+package io.holdfast.protocol;
+
+import io.holdfast.protocol.sbe.MessageHeaderEncoder;
+
+/** Numbers the sets of matching rules and message formats. A committed ActivateVersion raises the one in force. */
+public final class ClusterVersion {
+    /** In force at the start of every log. Its rules now run only in a replay. */
+    public static final int V1 = 1;
+
+    public static final int V2 = 2;
+
+    /** The lowest version under which this build links to a peer and serves clients. */
+    public static final int MIN_SERVED = V2;
+
+    public static final int LATEST = MessageHeaderEncoder.SCHEMA_VERSION;
+
+    private ClusterVersion() {}
+}
