@@ -51,12 +51,13 @@
       <validValue name="MARKET">1</validValue>
       <validValue name="LIMIT">2</validValue>
     </enum>
-    <!-- TimeInForce(59). -->
+    <!-- TimeInForce(59). UNCHANGED: a replace without that field. -->
     <enum name="TimeInForce" encodingType="uint8">
       <validValue name="DAY">0</validValue>
       <validValue name="GOOD_TILL_CANCEL">1</validValue>
       <validValue name="IMMEDIATE_OR_CANCEL">2</validValue>
       <validValue name="FILL_OR_KILL">3</validValue>
+      <validValue name="UNCHANGED" sinceVersion="2">4</validValue>
     </enum>
     <!-- ExecutionReport, OrderCancelReject or OrderMassCancelReport. -->
     <enum name="ReportKind" encodingType="uint8">
@@ -97,6 +98,10 @@
       <validValue name="OPERATOR">28</validValue>
       <validValue name="END_OF_DAY">29</validValue>
       <validValue name="UNSUPPORTED_INSTRUCTION">30</validValue>
+      <validValue name="STORAGE_BUDGET" sinceVersion="2">31</validValue>
+      <validValue name="ORDER_ID_MISMATCH" sinceVersion="2">32</validValue>
+      <validValue name="TIME_IN_FORCE_MISMATCH" sinceVersion="2">33</validValue>
+      <validValue name="MASS_STATUS_ABORTED" sinceVersion="2">34</validValue>
     </enum>
     <!-- Why a gateway refused a message by itself. -->
     <enum name="BusinessRejectReason" encodingType="uint8">
@@ -140,6 +145,17 @@
       <validValue name="NOT_FOUND">2</validValue>
       <validValue name="INVALID">3</validValue>
       <validValue name="CONFLICT">4</validValue>
+    </enum>
+    <!-- Why a DefineSession or DefineInstrument is refused. IDENTITY: the FIX version or the venue's CompID. -->
+    <enum name="DefinitionConflict" encodingType="uint8" sinceVersion="2">
+      <validValue name="NONE">0</validValue>
+      <validValue name="INVALID">1</validValue>
+      <validValue name="CAPACITY">2</validValue>
+      <validValue name="TICK_SIZE_WITH_ORDERS">3</validValue>
+      <validValue name="FIRM_WITH_ORDERS">4</validValue>
+      <validValue name="DROP_COPY_WITH_ORDERS">5</validValue>
+      <validValue name="IDENTITY_WITH_ORDERS">6</validValue>
+      <validValue name="IDENTITY_WHILE_LOGGED_ON">7</validValue>
     </enum>
   </types>
 
@@ -321,6 +337,25 @@
     <field name="clusterVersion" id="1" type="int32"/>
   </sbe:message>
 
+  <!-- Adds DefineSession and DefineInstrument items to a change set, without effect. Row 0 starts a new set and drops the previous one. -->
+  <sbe:message name="StageDefinitions" id="33" sinceVersion="2">
+    <field name="changeSetId" id="1" type="int64"/>
+    <field name="firstRowIndex" id="2" type="int32"/>
+    <data name="rows" id="3" type="Payload"/>
+  </sbe:message>
+
+  <!-- Applies every staged row, or none. -->
+  <sbe:message name="CommitDefinitions" id="34" sinceVersion="2">
+    <field name="changeSetId" id="1" type="int64"/>
+    <field name="rowCount" id="2" type="int32"/>
+  </sbe:message>
+
+  <!-- A session whose retained reports plus open orders reach this count gets no new order or replace. -->
+  <sbe:message name="SetStorageQuota" id="35" sinceVersion="2">
+    <field name="maxReportCount" id="1" type="int64"
+           description="0 restricts every session, and the largest int64 none"/>
+  </sbe:message>
+
   <!-- ===== Stored messages: all that is needed to encode a FIX application message. ===== -->
 
   <!-- A report computed by every replica. Prices are in units of 1e-8. -->
@@ -403,6 +438,10 @@
            description="A message from this matcher arrived recently"/>
     <field name="directoryVersion" id="4" type="int64"
            description="The highest SessionDefinition version held"/>
+    <field name="fenceTerm" id="5" type="int64" sinceVersion="2"
+           description="The gateway accepts no further commit of a lower term"/>
+    <field name="isRegistered" id="6" type="Flag" sinceVersion="2"
+           description="This process has seen its own registration committed, so its position covers all that its predecessors saw"/>
   </sbe:message>
 
   <!-- Streams the reports of a session from nextReportIndex on this link, from any replica. 0 ends the stream. -->
@@ -454,6 +493,8 @@
     <field name="sequenceLease" id="10" type="int64"/>
     <field name="activeVersion" id="11" type="int32" sinceVersion="2"
            description="The cluster version in force"/>
+    <field name="sessionWorkRate" id="12" type="int32" sinceVersion="2"
+           description="Reports per second that one session may cause before its gateway stops reading it. 0 means no limit"/>
   </sbe:message>
 
   <!-- Sent by the leader, in version order, for each session changed after the directoryVersion of the gateway. -->
@@ -525,6 +566,19 @@
            description="The orders are as the session's reports through this index left them. Absent in release 0.1.0"/>
     <data name="orders" id="5" type="Payload"
            description="Reports, each behind an int32 length"/>
+  </sbe:message>
+
+  <!-- Precedes the first message that may show the effect of entries up to this one. -->
+  <sbe:message name="CommitPosition" id="87" sinceVersion="2">
+    <field name="term" id="1" type="int64"/>
+    <field name="index" id="2" type="int64"/>
+  </sbe:message>
+
+  <!-- Sent by the leader every 100 ms while a session is restricted, and valid for 1 s. -->
+  <sbe:message name="BudgetState" id="88" sinceVersion="2">
+    <field name="exhausted" id="1" type="Flag"/>
+    <data name="restrictedSessions" id="2" type="Payload"
+           description="Bit n%8 of byte n/8 stands for session n"/>
   </sbe:message>
 
   <!-- ===== Operator links. OperatorCommand is also sent as it is, to the leader. ===== -->
@@ -648,11 +702,30 @@
     <field name="sessionId" id="3" type="int32"/>
   </sbe:message>
 
+  <!-- Asks for a ResultPage with one DefinitionCheck per row. -->
+  <sbe:message name="CheckDefinitions" id="114" sinceVersion="2">
+    <field name="commandId" id="1" type="int64"/>
+    <field name="addedInstrumentCount" id="2" type="int32"
+           description="By earlier rows of the change set"/>
+    <data name="rows" id="3" type="Payload"/>
+  </sbe:message>
+
+  <!-- Whether one row could be applied. -->
+  <sbe:message name="DefinitionCheck" id="115" sinceVersion="2">
+    <field name="conflict" id="1" type="DefinitionConflict"/>
+  </sbe:message>
+
   <!-- ===== Matcher to matcher, beside the messages of the replicated log. ===== -->
 
   <!-- The report checksum of the sender after the latest entry that starts with a VerifyChecksum. Repeated every second. -->
   <sbe:message name="ChecksumVote" id="140">
     <field name="logIndex" id="1" type="int64"/>
     <field name="checksum" id="2" type="int64"/>
+  </sbe:message>
+
+  <!-- The memory and the disk space that the sender can give to the replicated state. -->
+  <sbe:message name="MatcherBudget" id="141" sinceVersion="2">
+    <field name="memoryBytes" id="1" type="int64"/>
+    <field name="diskBytes" id="2" type="int64"/>
   </sbe:message>
 </sbe:messageSchema>

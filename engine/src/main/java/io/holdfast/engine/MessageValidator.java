@@ -9,6 +9,7 @@ import io.holdfast.protocol.sbe.ActivateVersionDecoder;
 import io.holdfast.protocol.sbe.CancelFirmOrdersDecoder;
 import io.holdfast.protocol.sbe.ClientLostDecoder;
 import io.holdfast.protocol.sbe.CloseDayDecoder;
+import io.holdfast.protocol.sbe.CommitDefinitionsDecoder;
 import io.holdfast.protocol.sbe.DefineInstrumentDecoder;
 import io.holdfast.protocol.sbe.DefineSessionDecoder;
 import io.holdfast.protocol.sbe.DefineVenueDecoder;
@@ -22,6 +23,8 @@ import io.holdfast.protocol.sbe.RegisterClientDecoder;
 import io.holdfast.protocol.sbe.RequestBatchDecoder;
 import io.holdfast.protocol.sbe.SequenceRecordDecoder;
 import io.holdfast.protocol.sbe.SetSequenceNumbersDecoder;
+import io.holdfast.protocol.sbe.SetStorageQuotaDecoder;
+import io.holdfast.protocol.sbe.StageDefinitionsDecoder;
 import io.holdfast.protocol.sbe.TickDecoder;
 import io.holdfast.protocol.sbe.VerifyChecksumDecoder;
 import org.agrona.DirectBuffer;
@@ -60,7 +63,8 @@ public final class MessageValidator {
                 TickDecoder.class,
                 OperatorCommandDecoder.class,
                 VerifyChecksumDecoder.class,
-                ActivateVersionDecoder.class);
+                ActivateVersionDecoder.class,
+                SetStorageQuotaDecoder.class);
         addLayouts(
                 Kind.ADMIN_COMMAND,
                 DefineSessionDecoder.class,
@@ -68,7 +72,9 @@ public final class MessageValidator {
                 DefineVenueDecoder.class,
                 CloseDayDecoder.class,
                 CancelFirmOrdersDecoder.class,
-                SetSequenceNumbersDecoder.class);
+                SetSequenceNumbersDecoder.class,
+                StageDefinitionsDecoder.class,
+                CommitDefinitionsDecoder.class);
     }
 
     private MessageValidator() {}

@@ -29,4 +29,7 @@ public interface Disk {
 
     /** Makes the creations, renames and deletions in {@code directory} durable. "" is the data directory itself. */
     void syncDirectory(String directory);
+
+    /** Returns the bytes that this process can still write to the file system. */
+    long getUsableBytes();
 }

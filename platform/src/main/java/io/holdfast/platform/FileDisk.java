@@ -133,6 +133,15 @@ public final class FileDisk implements Disk, AutoCloseable {
         }
     }
 
+    @Override
+    public long getUsableBytes() {
+        try {
+            return Files.getFileStore(root).getUsableSpace();
+        } catch (IOException e) {
+            throw describeFailure("get the free space of", root, e);
+        }
+    }
+
     /** Closes the files that are still open, and releases the lock. */
     @Override
     public void close() {

@@ -106,6 +106,10 @@ final class RejectCodes {
             case MASS_CANCEL -> "Cancelled by OrderMassCancelRequest";
             case DISCONNECT -> "Cancelled on disconnect";
             case OPERATOR -> "Cancelled by the venue operator";
+            case STORAGE_BUDGET -> "The venue is near its storage limit; cancels still work";
+            case ORDER_ID_MISMATCH -> "OrderID and OrigClOrdID name different orders";
+            case TIME_IN_FORCE_MISMATCH -> "A replace cannot change TimeInForce";
+            case MASS_STATUS_ABORTED -> "The mass status was aborted; request it again";
             case END_OF_DAY -> "Expired at the end of the trading day";
         };
     }
