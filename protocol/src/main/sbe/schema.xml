@@ -116,12 +116,14 @@
       <validValue name="CANCEL_RESTING">2</validValue>
       <validValue name="CANCEL_BOTH">3</validValue>
     </enum>
-    <!-- NONE: no Logon has this logonId. -->
+    <!-- NONE: no Logon has this logonId. REFUSED_INVALID: answered with a Logout numbered replySeqNum. HANDOVER_PENDING: the owner was asked to close first. -->
     <enum name="LogonOutcome" encodingType="uint8">
       <validValue name="NONE">0</validValue>
       <validValue name="ACCEPTED">1</validValue>
       <validValue name="REFUSED_DISABLED">2</validValue>
       <validValue name="REFUSED_STALE">3</validValue>
+      <validValue name="REFUSED_INVALID" sinceVersion="2">4</validValue>
+      <validValue name="HANDOVER_PENDING" sinceVersion="2">5</validValue>
     </enum>
     <!-- The state that holdfast status prints. -->
     <enum name="NodeState" encodingType="uint8">
@@ -201,6 +203,12 @@
     <field name="inboundSeqNum" id="3" type="int64"/>
     <field name="sendingTimeNs" id="4" type="int64"/>
     <field name="reset" id="5" type="Flag"/>
+    <field name="nextExpectedSeqNum" id="6" type="int64" sinceVersion="2"
+           description="NextExpectedMsgSeqNum(789), or 0"/>
+    <field name="invalid" id="7" type="Flag" sinceVersion="2"
+           description="The gateway found a problem, and needs only the number of its Logout"/>
+    <field name="awaitsHandover" id="8" type="Flag" sinceVersion="2"
+           description="Ask the owner to close the session instead of skipping its lease"/>
   </sbe:message>
 
   <!-- Numbers the reports through reportIndex, then one local message if seqNum is not 0. With seqNum 0 it is a watermark. A repeat changes nothing. -->
@@ -215,6 +223,8 @@
            description="Every report through this index was written to the socket of the broker"/>
     <field name="closesSession" id="7" type="Flag"
            description="The connection has ended and the owner will number nothing more in this epoch"/>
+    <field name="pendingStatus" id="9" type="char" sinceVersion="2"
+           description="Not 0: the report at reportIndex was sent with this OrdStatus(39)"/>
     <data name="body" id="8" type="Payload"
            description="Empty for a session message, else a PendingNotice or BusinessReject"/>
   </sbe:message>
@@ -228,12 +238,21 @@
   <sbe:message name="NoOperation" id="5">
   </sbe:message>
 
+  <!-- An OrderRequest that got a pending notice. It is applied once, whatever the session's epoch and whoever submits it. -->
+  <sbe:message name="HeldRequest" id="6" sinceVersion="2">
+    <field name="logonId" id="1" type="int64"
+           description="Of the connection that received the request"/>
+    <field name="firstSeqNum" id="2" type="int64"
+           description="No inbound number from this one up to the request's own was held"/>
+    <data name="request" id="3" type="Payload"/>
+  </sbe:message>
+
   <!-- ===== Commands: a log entry is a sequence of them, each behind an int32 length. ===== -->
 
   <!-- Request n is applied only if n is the last applied number plus 1. Numbers start at 1 in each client epoch. -->
   <sbe:message name="RequestBatch" id="20">
     <field name="clientId" id="1" type="int32"
-           description="The gateway index"/>
+           description="The gateway index, or -1 for HeldRequests that the leader proposes, which have no numbers"/>
     <field name="clientEpoch" id="2" type="int32"/>
     <field name="firstRequestNumber" id="3" type="int64"/>
     <data name="requests" id="4" type="Payload"
@@ -526,6 +545,12 @@
     <field name="deliveryUncertain" id="13" type="Flag"
            description="The previous connection ended without a closing record"/>
     <field name="nextInboundSeqNum" id="14" type="int64"/>
+    <field name="handoverRequired" id="15" type="Flag" sinceVersion="2"
+           description="A Logon at another gateway waits for the owner's closing record"/>
+    <field name="ownerReachable" id="16" type="Flag" sinceVersion="2"
+           description="The sender exchanges messages with the owner"/>
+    <field name="expiriesPending" id="17" type="Flag" sinceVersion="2"
+           description="Reports of the day's close are still to come, so a required Logout must wait"/>
   </sbe:message>
 
   <!-- One report of a subscription. -->
@@ -551,6 +576,8 @@
     <field name="reportIndex" id="2" type="int64"
            description="0 for a local message"/>
     <field name="possResend" id="3" type="Flag"/>
+    <field name="pendingStatus" id="5" type="char" sinceVersion="2"
+           description="Not 0: it replaces the report's ordStatus"/>
     <data name="message" id="4" type="Payload"
            description="A Report, PendingNotice or BusinessReject"/>
   </sbe:message>
@@ -727,5 +754,37 @@
   <sbe:message name="MatcherBudget" id="141" sinceVersion="2">
     <field name="memoryBytes" id="1" type="int64"/>
     <field name="diskBytes" id="2" type="int64"/>
+  </sbe:message>
+
+  <!-- ===== Copies of held requests, between any two nodes. ===== -->
+
+  <!-- Copies of a gateway's held requests, for a matcher or another gateway. Without requests it only reports progress. -->
+  <sbe:message name="HeldCopies" id="150" sinceVersion="2">
+    <field name="incarnation" id="1" type="int64"/>
+    <field name="endPosition" id="2" type="int64"
+           description="In the sender's record stream, after the last copy sent"/>
+    <field name="committedPosition" id="3" type="int64"/>
+    <field name="hasLeader" id="4" type="Flag"
+           description="The sender is submitting its held requests itself"/>
+    <data name="requests" id="5" type="Payload"
+           description="HeldRequests, each behind an int32 length"/>
+  </sbe:message>
+
+  <!-- Answers HeldCopies after the fsync. -->
+  <sbe:message name="HeldCopiesStored" id="151" sinceVersion="2">
+    <field name="endPosition" id="1" type="int64"/>
+  </sbe:message>
+
+  <!-- Asks the leader to commit copies whose gateway does not. -->
+  <sbe:message name="CommitHeldCopies" id="152" sinceVersion="2">
+    <field name="forwardId" id="1" type="int64"/>
+    <data name="requests" id="2" type="Payload"/>
+  </sbe:message>
+
+  <!-- Answers CommitHeldCopies. -->
+  <sbe:message name="HeldCopiesCommitted" id="153" sinceVersion="2">
+    <field name="forwardId" id="1" type="int64"/>
+    <field name="byteCount" id="2" type="int32"
+           description="The committed prefix of requests"/>
   </sbe:message>
 </sbe:messageSchema>

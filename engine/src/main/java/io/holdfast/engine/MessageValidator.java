@@ -13,6 +13,7 @@ import io.holdfast.protocol.sbe.CommitDefinitionsDecoder;
 import io.holdfast.protocol.sbe.DefineInstrumentDecoder;
 import io.holdfast.protocol.sbe.DefineSessionDecoder;
 import io.holdfast.protocol.sbe.DefineVenueDecoder;
+import io.holdfast.protocol.sbe.HeldRequestDecoder;
 import io.holdfast.protocol.sbe.JournalMarkDecoder;
 import io.holdfast.protocol.sbe.LogonDecoder;
 import io.holdfast.protocol.sbe.MessageHeaderDecoder;
@@ -54,7 +55,8 @@ public final class MessageValidator {
                 LogonDecoder.class,
                 SequenceRecordDecoder.class,
                 JournalMarkDecoder.class,
-                NoOperationDecoder.class);
+                NoOperationDecoder.class,
+                HeldRequestDecoder.class);
         addLayouts(
                 Kind.COMMAND,
                 RequestBatchDecoder.class,
@@ -127,6 +129,11 @@ public final class MessageValidator {
 
     private static boolean isValidItem(Kind kind, DirectBuffer buffer, int offset, int end) {
         int templateId = getValidTemplateId(buffer, offset + LENGTH_PREFIX_SIZE, getItemLength(buffer, offset, end));
+        if (templateId == HeldRequestDecoder.TEMPLATE_ID && kind == Kind.REQUEST) {
+            int payloadOffset = getPayloadOffset(buffer, offset + LENGTH_PREFIX_SIZE);
+            return getValidTemplateId(buffer, payloadOffset + LENGTH_PREFIX_SIZE, buffer.getInt(payloadOffset))
+                    == OrderRequestDecoder.TEMPLATE_ID;
+        }
         return templateId != MALFORMED && KINDS[templateId] == kind;
     }
 

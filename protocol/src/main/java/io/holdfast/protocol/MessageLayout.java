@@ -19,12 +19,20 @@ public final class MessageLayout {
     public static final int MALFORMED = -1;
 
     private static final Map<String, Integer> MAX_DATA_LENGTHS = Map.of(
-            "clOrdId", Messages.MAX_CL_ORD_ID_LENGTH,
-            "origClOrdId", Messages.MAX_CL_ORD_ID_LENGTH,
-            "symbol", Messages.MAX_SYMBOL_LENGTH,
-            "account", Messages.MAX_ACCOUNT_LENGTH,
-            "attributes", Messages.MAX_ATTRIBUTES_LENGTH,
-            "body", Messages.MAX_REQUEST_LENGTH);
+            "clOrdId",
+            Messages.MAX_CL_ORD_ID_LENGTH,
+            "origClOrdId",
+            Messages.MAX_CL_ORD_ID_LENGTH,
+            "symbol",
+            Messages.MAX_SYMBOL_LENGTH,
+            "account",
+            Messages.MAX_ACCOUNT_LENGTH,
+            "attributes",
+            Messages.MAX_ATTRIBUTES_LENGTH,
+            "request",
+            Messages.MAX_REQUEST_LENGTH,
+            "body",
+            Messages.MAX_REQUEST_LENGTH);
 
     private record DataField(int sinceVersion, int prefixSize, int maxLength) {}
 
