@@ -5,6 +5,7 @@ import io.holdfast.loadgen.broker.BrokerFleet;
 import io.holdfast.loadgen.broker.Phase;
 import io.holdfast.loadgen.broker.Progress;
 import io.holdfast.loadgen.history.Fault;
+import io.holdfast.loadgen.history.Recording;
 import io.holdfast.loadgen.history.RecordingFile;
 import io.holdfast.loadgen.options.LoadOptions;
 import io.holdfast.loadgen.report.LoadResult;
@@ -83,6 +84,11 @@ public final class LoadRun implements AutoCloseable {
         return true;
     }
 
+    /** Returns the time on the brokers' monotonic clock. */
+    public long getNowNs() {
+        return loops.getFirst().getClock().getNanoTime();
+    }
+
     /** Marks this instant as a fault. Call it just before the fault is injected. */
     public void markFault(String name) {
         markFault(name, Duration.ZERO);
@@ -90,7 +96,7 @@ public final class LoadRun implements AutoCloseable {
 
     /** Marks a fault that keeps a gateway from answering its connected brokers for up to {@code gatewayOutage}. */
     public void markFault(String name, Duration gatewayOutage) {
-        fleet.addFault(new Fault(name, loops.getFirst().getClock().getNanoTime(), gatewayOutage.toNanos()));
+        fleet.addFault(new Fault(name, getNowNs(), gatewayOutage.toNanos()));
     }
 
     /** Ends the load before its duration is over. The drain and the audit still run. */
@@ -103,6 +109,11 @@ public final class LoadRun implements AutoCloseable {
         waitUntilPhase(Phase.DONE, Duration.ofNanos(Long.MAX_VALUE));
         stopThreads();
         return LoadResult.analyzeRecordings(List.of(fleet.getRecording()), options.check());
+    }
+
+    /** Returns the record of a finished run, which is valid until {@link #close}. */
+    public Recording getRecording() {
+        return fleet.getRecording();
     }
 
     /** Saves the record of a finished run for {@code holdfast check}. */

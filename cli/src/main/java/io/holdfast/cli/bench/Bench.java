@@ -70,42 +70,12 @@ final class Bench implements AutoCloseable {
 
     /** Runs {@code steps} in the timed phase, and invalidates {@code figures} unless every session was undisturbed. */
     Measurement measureLoad(Figures figures, LoadOptions.Builder plan, Consumer<Steps> steps) {
-        Measurement measurement = runLoad(figures, plan, steps);
-        LoadResult result = measurement.result();
-        for (Counter counter : DISRUPTIONS) {
-            long count = result.check().getCount(counter);
-            if (count > 0) {
-                figures.markInvalid(count + " " + counter.name().toLowerCase(Locale.ROOT));
-            }
-        }
-        if (!result.isLoadOffered()) {
-            figures.markInvalid(String.format(
-                    Locale.ROOT,
-                    "the load was not offered: %.0f requests/s, generator lag p99 %.1f ms",
-                    result.sentRate(),
-                    result.generator().lagP99Ns() / 1e6));
-        }
-        return measurement;
+        return runLoad(figures, plan, steps, result -> checkUndisturbed(figures, result));
     }
 
     /** Runs {@code steps} in the timed phase, and invalidates {@code figures} only for a violation. */
     Measurement runLoad(Figures figures, LoadOptions.Builder plan, Consumer<Steps> steps) {
-        LoadOptions loadOptions = plan.build();
-        try (ActiveLoad load = new ActiveLoad(loadOptions)) {
-            load.waitUntilTimed();
-            hasRestingOrders |= loadOptions.restingOrderCount() > 0;
-            long startTerm = getTerm();
-            Steps recorder = new Steps(getCluster(), load);
-            steps.accept(recorder);
-            long endTerm = getTerm();
-            LoadResult result = load.finish();
-            figures.addVerdict("violations", result.check());
-            figures.addDiagnostic("sent_per_s", Math.rint(result.sentRate()));
-            saveFile(figures, "timeline.csv", () -> ResultFormatter.formatTimelineCsv(result));
-            saveFile(figures, "result.txt", () -> ResultFormatter.formatText(result));
-            return new Measurement(
-                    result, recorder.listImpacts(result), FailoverLogs.readLogs(getCluster(), startTerm, endTerm));
-        }
+        return runLoad(figures, plan, steps, _ -> {});
     }
 
     void saveFile(Figures figures, String name, Supplier<String> content) {
@@ -129,6 +99,44 @@ final class Bench implements AutoCloseable {
     @Override
     public void close() {
         removeCluster();
+    }
+
+    private Measurement runLoad(
+            Figures figures, LoadOptions.Builder plan, Consumer<Steps> steps, Consumer<LoadResult> validator) {
+        LoadOptions loadOptions = plan.build();
+        try (ActiveLoad load = new ActiveLoad(loadOptions)) {
+            load.waitUntilTimed();
+            hasRestingOrders |= loadOptions.restingOrderCount() > 0;
+            long startTerm = getTerm();
+            Steps recorder = new Steps(getCluster(), load);
+            steps.accept(recorder);
+            long endTerm = getTerm();
+            LoadResult result = load.finish();
+            figures.addVerdict("violations", result.check());
+            figures.addDiagnostic("sent_per_s", Math.rint(result.sentRate()));
+            validator.accept(result);
+            recorder.runAnalyses(result.check());
+            saveFile(figures, "timeline.csv", () -> ResultFormatter.formatTimelineCsv(result));
+            saveFile(figures, "result.txt", () -> ResultFormatter.formatText(result));
+            return new Measurement(
+                    result, recorder.listImpacts(result), FailoverLogs.readLogs(getCluster(), startTerm, endTerm));
+        }
+    }
+
+    private static void checkUndisturbed(Figures figures, LoadResult result) {
+        for (Counter counter : DISRUPTIONS) {
+            long count = result.check().getCount(counter);
+            if (count > 0) {
+                figures.markInvalid(count + " " + counter.name().toLowerCase(Locale.ROOT));
+            }
+        }
+        if (!result.isLoadOffered()) {
+            figures.markInvalid(String.format(
+                    Locale.ROOT,
+                    "the load was not offered: %.0f requests/s, generator lag p99 %.1f ms",
+                    result.sentRate(),
+                    result.generator().lagP99Ns() / 1e6));
+        }
     }
 
     private long getTerm() {

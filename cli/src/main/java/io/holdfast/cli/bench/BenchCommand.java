@@ -33,7 +33,9 @@ public final class BenchCommand implements Callable<Integer> {
         System.err.println("# " + options.testbed.describeSize());
         Report report = new Report(output);
         try (Bench bench = new Bench(options)) {
-            scenarios.forEach(scenario -> runScenario(scenario, bench, new Figures(report, scenario.toString())));
+            scenarios.stream()
+                    .flatMap(Scenario::streamParts)
+                    .forEach(scenario -> runScenario(scenario, bench, new Figures(report, scenario.toString())));
         }
         report.printJson();
         return report.hasProblems() ? CommandException.FAILED : 0;

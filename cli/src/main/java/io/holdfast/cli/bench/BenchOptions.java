@@ -2,6 +2,7 @@ package io.holdfast.cli.bench;
 
 import io.holdfast.cli.load.SecondsConverter;
 import io.holdfast.cli.testbed.TestbedOptions;
+import io.holdfast.loadgen.flood.Flood;
 import java.time.Duration;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -51,12 +52,27 @@ final class BenchOptions {
             description = "Orders of a mass operation, deep level or full resend.")
     int massOrderCount = 1_000_000;
 
+    @Option(
+            names = "--flood-time",
+            paramLabel = "TIME",
+            converter = SecondsConverter.class,
+            description = "Length of a flood. The usual latency is measured for half as long before it.")
+    Duration floodTime = Duration.ofMinutes(1);
+
+    @Option(names = "--book-depth", paramLabel = "N", description = "Resting orders of a flood's deep book.")
+    int bookDepth = 500_000;
+
     void checkRanges() {
         checkPositive("--rate", testbed.getRate());
         checkPositive("--duration in milliseconds", duration.toMillis());
         checkPositive("--faults", faultCount);
         checkPositive("--day-reports", dayReportCount);
         checkPositive("--mass-orders", massOrderCount);
+        checkPositive("--flood-time in milliseconds", floodTime.toMillis());
+        if (bookDepth < 1 || bookDepth > Flood.MAX_BOOK_DEPTH) {
+            throw new IllegalArgumentException(
+                    "--book-depth is " + bookDepth + "; expected 1 to " + Flood.MAX_BOOK_DEPTH);
+        }
     }
 
     /** Returns how long the load takes to send {@code requestCount} requests, each of which causes a report or more. */

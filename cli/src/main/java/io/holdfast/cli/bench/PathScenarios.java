@@ -36,7 +36,6 @@ final class PathScenarios {
         figures.addFigure("start_up_s", bench.getStartUpTime().toMillis() / 1e3);
         measureLogonStorm(bench, figures.createGroup("logon_storm"));
         double burstFactor = TrafficShape.DEFAULT.burstFactor();
-        measureTraffic(bench, figures.createGroup("busy_session"), new TrafficShape(burstFactor, BUSY_SHARE, 0));
         measureTraffic(bench, figures.createGroup("busy_symbol"), new TrafficShape(burstFactor, 0, BUSY_SHARE));
         measureSlowReaders(bench, figures.createGroup("slow_readers"));
     }

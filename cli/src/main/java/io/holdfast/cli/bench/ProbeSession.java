@@ -1,17 +1,9 @@
 package io.holdfast.cli.bench;
 
 import io.holdfast.cli.CommandException;
-import io.holdfast.cli.Polling;
-import io.holdfast.cli.operator.OperatorClient;
-import io.holdfast.cli.operator.Requests;
 import io.holdfast.cli.testbed.TemporaryCluster;
-import io.holdfast.config.InstrumentDefinition;
-import io.holdfast.config.PasswordHash;
 import io.holdfast.config.Secret;
-import io.holdfast.config.SessionDefinition;
 import io.holdfast.config.TlsSettings;
-import io.holdfast.config.file.ClusterGenerator;
-import io.holdfast.config.file.SessionsFile;
 import io.holdfast.fix.codec.FixMessage;
 import io.holdfast.fix.codec.FixWriter;
 import io.holdfast.fix.codec.MsgTypes;
@@ -19,10 +11,6 @@ import io.holdfast.fix.codec.SessionHeader;
 import io.holdfast.fix.codec.Tags;
 import io.holdfast.platform.NodeId;
 import io.holdfast.protocol.Messages;
-import java.security.SecureRandom;
-import java.time.Duration;
-import java.util.Map;
-import java.util.UUID;
 import javax.net.SocketFactory;
 import org.jspecify.annotations.Nullable;
 
@@ -42,13 +30,10 @@ final class ProbeSession implements AutoCloseable {
     private static final int HEARTBEAT_SECONDS = 120;
     private static final int ORDER_WINDOW = 256;
 
-    /** A gateway learns of a new session shortly after its commit. */
-    private static final Duration DIRECTORY_DELAY = Duration.ofMillis(500);
-
     private final TemporaryCluster cluster;
     private final NodeId gateway;
-    private final String name = "PROBE" + UUID.randomUUID().toString().substring(0, 8);
-    private final Secret password = PasswordHash.generatePassword();
+    private final String name;
+    private final Secret password;
     private final SessionHeader header;
     private final SocketFactory socketFactory;
     private @Nullable BlockingFixSocket socket;
@@ -62,25 +47,11 @@ final class ProbeSession implements AutoCloseable {
         TlsSettings tls = cluster.getNodes().getConfig().fixTls();
         socketFactory =
                 tls == null ? SocketFactory.getDefault() : tls.createContext().getSocketFactory();
-        SessionDefinition session = SessionsFile.parseRow(Map.of(
-                "sender_comp_id",
-                name,
-                "target_comp_id",
-                ClusterGenerator.VENUE_COMP_ID,
-                "firm",
-                name,
-                "username",
-                name,
-                "password_hash",
-                PasswordHash.hashPassword(password.text(), new SecureRandom()).toText(),
-                "cancel_on_disconnect",
-                "true"));
-        header = new SessionHeader(session.fixVersion(), name, session.targetCompId());
-        InstrumentDefinition instrument = new InstrumentDefinition(name, Messages.PRICE_SCALE, 1);
-        OperatorClient client = cluster.getNodes().getClient();
-        client.commitCommand(Requests.encodeDefinition(instrument::encodeCommand), "the symbol " + name);
-        client.commitCommand(Requests.encodeDefinition(session::encodeCommand), "the session " + name);
-        Polling.sleepFor(DIRECTORY_DELAY);
+        ExtraBroker identity = ExtraBroker.defineBroker(cluster, session -> session);
+        name = identity.getName();
+        password = identity.password();
+        header = new SessionHeader(
+                identity.session().fixVersion(), name, identity.session().targetCompId());
     }
 
     /** Connects and logs on with a sequence reset. */

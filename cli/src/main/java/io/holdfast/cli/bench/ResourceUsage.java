@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
 import java.util.stream.DoubleStream;
+import org.jspecify.annotations.Nullable;
 
 /** Reads what the nodes use of the machine, from the operating system and from their metrics. */
 final class ResourceUsage {
@@ -74,8 +75,12 @@ final class ResourceUsage {
 
     /** Adds the highest peak resident size of each kind of node. The matchers' target grows with the day's size. */
     void addMemoryFigures(Figures figures, int dayFactor) {
-        figures.addMaximum("matcher_rss_mb", readPeakRssMb(cluster.listMatchers()), Target.atMost(3000.0 * dayFactor));
-        figures.addMaximum("gateway_rss_mb", readPeakRssMb(cluster.listGateways()), Target.atMost(512));
+        addMemoryFigures(figures, Target.atMost(3000.0 * dayFactor), Target.atMost(512));
+    }
+
+    void addMemoryFigures(Figures figures, @Nullable Target matcherTarget, @Nullable Target gatewayTarget) {
+        figures.addMaximum("matcher_rss_mb", readPeakRssMb(cluster.listMatchers()), matcherTarget);
+        figures.addMaximum("gateway_rss_mb", readPeakRssMb(cluster.listGateways()), gatewayTarget);
     }
 
     /** Adds the size of the leader's state. */

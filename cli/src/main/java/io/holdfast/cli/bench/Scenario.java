@@ -1,7 +1,10 @@
 package io.holdfast.cli.bench;
 
+import io.holdfast.loadgen.flood.Flood;
+import java.util.EnumSet;
 import java.util.Locale;
 import java.util.function.BiConsumer;
+import java.util.stream.Stream;
 
 /** The scenarios, by their names on the command line. Each gets a running cluster and leaves it running. */
 @SuppressWarnings("ImmutableEnumChecker")
@@ -21,12 +24,34 @@ enum Scenario {
     GATEWAY_TAKEOVER(GatewayScenarios::runGatewayTakeover),
     CLUSTER_RESTART(GatewayScenarios::runClusterRestart),
     MASS_OPERATIONS(PathScenarios::runMassOperations),
-    PATHS(PathScenarios::runPaths);
+    PATHS(PathScenarios::runPaths),
+    FOK_FLOOD(Flood.FOK_ORDERS),
+    MASS_STATUS_FLOOD(Flood.MASS_STATUS),
+    ORDER_FLOOD(Flood.NEW_ORDERS),
+    THROTTLED_FLOOD(Flood.THROTTLED_ORDERS),
+    SWEEP(Flood.SWEEP),
+    SELF_TRADE_SWEEP(Flood.SELF_TRADE_SWEEP),
+    MASS_CANCEL_FLOOD(Flood.MASS_CANCELS),
+    BUSY_SESSION(FloodScenarios::runBusySession),
+    REFUSED_CANCEL_FLOOD(Flood.REFUSED_CANCELS),
+    TEST_REQUEST_FLOOD(Flood.TEST_REQUESTS),
+    LOGON_FLOOD(Flood.LOGONS),
+    /** Stands for the scenarios that {@link #streamParts} returns. */
+    FLOODS((_, _) -> {});
 
     private final BiConsumer<Bench, Figures> steps;
 
     Scenario(BiConsumer<Bench, Figures> steps) {
         this.steps = steps;
+    }
+
+    Scenario(Flood flood) {
+        this((bench, figures) -> FloodScenarios.runFlood(bench, figures, flood));
+    }
+
+    /** Returns the scenarios to run for this name. */
+    Stream<Scenario> streamParts() {
+        return this == FLOODS ? EnumSet.range(FOK_FLOOD, BUSY_SESSION).stream() : Stream.of(this);
     }
 
     void runScenario(Bench bench, Figures figures) {

@@ -6,13 +6,17 @@ import io.holdfast.cli.local.Signal;
 import io.holdfast.cli.testbed.ActiveLoad;
 import io.holdfast.cli.testbed.TemporaryCluster;
 import io.holdfast.loadgen.broker.Phase;
+import io.holdfast.loadgen.check.CheckResult;
+import io.holdfast.loadgen.history.Recording;
 import io.holdfast.loadgen.report.FaultImpact;
+import io.holdfast.loadgen.report.LatencyWindow;
 import io.holdfast.loadgen.report.LoadResult;
 import io.holdfast.loadgen.report.TimelineBucket;
 import io.holdfast.platform.NodeId;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 
 /** Runs the steps of a scenario under load, one after another, and attributes each wait of a broker to its step. */
@@ -23,6 +27,7 @@ final class Steps {
     private final TemporaryCluster cluster;
     private final ActiveLoad load;
     private final List<Step> steps = new ArrayList<>();
+    private final List<BiConsumer<Recording, CheckResult>> analyses = new ArrayList<>();
     private long leaderTerm;
 
     private record Step(String kind, long term, long actionNs, long totalNs) {}
@@ -61,6 +66,25 @@ final class Steps {
             throw new CommandException(
                     "the load ended during step " + steps.size() + ", " + kind + "; raise --fault-time");
         }
+    }
+
+    /** Runs {@code action}, and returns the part of the load that it took. */
+    LatencyWindow timeWindow(Runnable action) {
+        long startNs = load.getRun().getNowNs();
+        action.run();
+        if (!load.isTimed()) {
+            throw new CommandException("the load ended during a timed window; raise --fault-time");
+        }
+        return new LatencyWindow(startNs, load.getRun().getNowNs());
+    }
+
+    /** Has {@code analysis} run once the load is checked, before its record is freed. */
+    void addAnalysis(BiConsumer<Recording, CheckResult> analysis) {
+        analyses.add(analysis);
+    }
+
+    void runAnalyses(CheckResult check) {
+        analyses.forEach(analysis -> analysis.accept(load.getRun().getRecording(), check));
     }
 
     /** Sends {@code signal} to the leader as one step, and returns that matcher. */

@@ -1,5 +1,6 @@
 package io.holdfast.loadgen.history;
 
+import java.util.Comparator;
 import java.util.List;
 
 /**
@@ -12,4 +13,11 @@ public record Recording(
         RunTimes times,
         GeneratorStatistics generator,
         List<Fault> faults,
-        List<SessionHistory> sessions) {}
+        List<SessionHistory> sessions) {
+    /** Returns the sessions, the one with the most events first. */
+    public List<SessionHistory> listSessionsByActivity() {
+        return sessions.stream()
+                .sorted(Comparator.comparingInt(SessionHistory::getEventCount).reversed())
+                .toList();
+    }
+}

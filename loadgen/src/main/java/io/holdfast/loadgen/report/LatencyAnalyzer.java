@@ -22,7 +22,7 @@ final class LatencyAnalyzer {
     private final long originEpochNs;
     private final LatencyTimeline timeline;
     private final List<FaultWindow> faultWindows = new ArrayList<>();
-    private final Histogram latenciesUs = new Histogram(SIGNIFICANT_DIGITS);
+    private final Histogram latenciesUs = createHistogram();
     private final LongAdder sentCount = new LongAdder();
     private double sentRate;
 
@@ -79,7 +79,7 @@ final class LatencyAnalyzer {
         RunTimes times = recording.times();
         latenciesUs.add(recording.sessions().parallelStream()
                 .collect(
-                        () -> new Histogram(SIGNIFICANT_DIGITS),
+                        LatencyAnalyzer::createHistogram,
                         (histogram, session) -> analyzeSession(session, times, histogram),
                         Histogram::add));
         sentRate += sentCount.sumThenReset() * 1e9 / Math.max(1, times.timedEndNs() - times.timedStartNs());
@@ -131,11 +131,15 @@ final class LatencyAnalyzer {
         }
     }
 
-    private static boolean hasDefinitiveAnswer(Event request) {
+    static Histogram createHistogram() {
+        return new Histogram(SIGNIFICANT_DIGITS);
+    }
+
+    static boolean hasDefinitiveAnswer(Event request) {
         return request.getOutcome() == Outcome.ACCEPTED || request.getOutcome() == Outcome.REJECTED;
     }
 
-    private static long getWaitUs(Event request) {
+    static long getWaitUs(Event request) {
         return (request.getAnsweredNs() - request.getTimeNs()) / 1000;
     }
 }

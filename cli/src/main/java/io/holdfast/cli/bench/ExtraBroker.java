@@ -1,0 +1,62 @@
+package io.holdfast.cli.bench;
+
+import io.holdfast.cli.Polling;
+import io.holdfast.cli.operator.OperatorClient;
+import io.holdfast.cli.operator.Requests;
+import io.holdfast.cli.testbed.TemporaryCluster;
+import io.holdfast.config.InstrumentDefinition;
+import io.holdfast.config.PasswordHash;
+import io.holdfast.config.Secret;
+import io.holdfast.config.SessionDefinition;
+import io.holdfast.config.file.ClusterGenerator;
+import io.holdfast.config.file.SessionsFile;
+import io.holdfast.protocol.Messages;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.Map;
+import java.util.UUID;
+import java.util.function.UnaryOperator;
+
+/** A session beside those of the load. Its CompID is also the name of its firm, its user and a symbol of its own. */
+record ExtraBroker(SessionDefinition session, Secret password) {
+    /** A gateway learns of a new session shortly after its commit. */
+    private static final Duration DIRECTORY_DELAY = Duration.ofMillis(500);
+
+    /** Defines the symbol, and the session that {@code policy} makes of one with cancel-on-disconnect. */
+    static ExtraBroker defineBroker(TemporaryCluster cluster, UnaryOperator<SessionDefinition> policy) {
+        String name = "PROBE" + UUID.randomUUID().toString().substring(0, 8);
+        Secret password = PasswordHash.generatePassword();
+        SessionDefinition session = policy.apply(SessionsFile.parseRow(Map.of(
+                "sender_comp_id",
+                name,
+                "target_comp_id",
+                ClusterGenerator.VENUE_COMP_ID,
+                "firm",
+                name,
+                "username",
+                name,
+                "password_hash",
+                PasswordHash.hashPassword(password.text(), new SecureRandom()).toText(),
+                "cancel_on_disconnect",
+                "true")));
+        InstrumentDefinition instrument = new InstrumentDefinition(name, Messages.PRICE_SCALE, 1);
+        OperatorClient client = cluster.getNodes().getClient();
+        client.commitCommand(Requests.encodeDefinition(instrument::encodeCommand), "the symbol " + name);
+        commitSession(client, session);
+        Polling.sleepFor(DIRECTORY_DELAY);
+        return new ExtraBroker(session, password);
+    }
+
+    String getName() {
+        return session.senderCompId();
+    }
+
+    void disableSession(OperatorClient client) {
+        commitSession(client, session.withAccess(false, session.passwordHash()));
+    }
+
+    private static void commitSession(OperatorClient client, SessionDefinition session) {
+        client.commitCommand(
+                Requests.encodeDefinition(session::encodeCommand), "the session " + session.senderCompId());
+    }
+}

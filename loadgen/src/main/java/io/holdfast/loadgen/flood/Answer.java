@@ -1,0 +1,45 @@
+package io.holdfast.loadgen.flood;
+
+import io.holdfast.fix.codec.FixMessage;
+import io.holdfast.fix.codec.MsgTypes;
+import io.holdfast.fix.codec.Tags;
+
+/** The kinds of message that a {@link FloodBroker} counts. */
+public enum Answer {
+    ACCEPTED,
+    FILL,
+    CANCELED,
+    STATUS,
+    /** A refusal that the matchers have stored: 150=8, or an OrderCancelReject. */
+    REFUSAL,
+    PENDING_NOTICE,
+    BUSINESS_REJECT,
+    HEARTBEAT,
+    LOGON,
+    LOGOUT,
+    OTHER;
+
+    static Answer classifyMessage(FixMessage message) {
+        return switch (message.getMsgType()) {
+            case MsgTypes.EXECUTION_REPORT -> classifyReport(message.getChar(Tags.EXEC_TYPE));
+            case MsgTypes.ORDER_CANCEL_REJECT -> REFUSAL;
+            case MsgTypes.BUSINESS_MESSAGE_REJECT -> BUSINESS_REJECT;
+            case MsgTypes.HEARTBEAT -> HEARTBEAT;
+            case MsgTypes.LOGON -> LOGON;
+            case MsgTypes.LOGOUT -> LOGOUT;
+            default -> OTHER;
+        };
+    }
+
+    private static Answer classifyReport(int execType) {
+        return switch (execType) {
+            case '0' -> ACCEPTED;
+            case 'F' -> FILL;
+            case '4' -> CANCELED;
+            case 'I' -> STATUS;
+            case '8' -> REFUSAL;
+            case 'A', '6', 'E' -> PENDING_NOTICE;
+            default -> OTHER;
+        };
+    }
+}

@@ -1,0 +1,80 @@
+package io.holdfast.loadgen.flood;
+
+import io.holdfast.fix.codec.FixWriter;
+import io.holdfast.fix.codec.MsgTypes;
+import io.holdfast.fix.codec.Tags;
+import io.holdfast.protocol.Messages;
+
+/** The messages of a flood. Resting orders sell, and every buy order crosses all of them and exceeds their quantity. */
+enum Request {
+    RESTING_SELL(MsgTypes.NEW_ORDER_SINGLE),
+    FOK_BUY(MsgTypes.NEW_ORDER_SINGLE),
+    IOC_BUY(MsgTypes.NEW_ORDER_SINGLE),
+    CANCEL_OF_UNKNOWN_ORDER(MsgTypes.ORDER_CANCEL_REQUEST),
+    MASS_CANCEL(MsgTypes.ORDER_MASS_CANCEL_REQUEST),
+    MASS_STATUS(MsgTypes.ORDER_MASS_STATUS_REQUEST),
+    TEST_REQUEST(MsgTypes.TEST_REQUEST),
+    LOGOUT(MsgTypes.LOGOUT);
+
+    static final int BUY_QUANTITY = 1_000_000;
+
+    private static final int LEVEL_COUNT = 100_000;
+    private static final int ORDERS_PER_LEVEL = 5;
+    private static final char BUY = '1';
+    private static final char SELL = '2';
+    private static final char LIMIT = '2';
+    private static final char DAY = '0';
+    private static final char IMMEDIATE_OR_CANCEL = '3';
+    private static final char FILL_OR_KILL = '4';
+    private static final char ALL_ORDERS = '7';
+
+    final int msgType;
+
+    Request(int msgType) {
+        this.msgType = msgType;
+    }
+
+    /** Writes the body. {@code requestId} is unique in the session. */
+    void writeBody(FixWriter writer, long requestId, String symbol, long epochNs) {
+        switch (this) {
+            case RESTING_SELL -> {
+                writeOrderIdentity(writer, requestId, symbol, SELL, epochNs);
+                writeOrderTerms(writer, 1, 1 + requestId / ORDERS_PER_LEVEL % LEVEL_COUNT, DAY);
+            }
+            case FOK_BUY, IOC_BUY -> {
+                writeOrderIdentity(writer, requestId, symbol, BUY, epochNs);
+                writeOrderTerms(
+                        writer, BUY_QUANTITY, LEVEL_COUNT, this == FOK_BUY ? FILL_OR_KILL : IMMEDIATE_OR_CANCEL);
+            }
+            case CANCEL_OF_UNKNOWN_ORDER -> {
+                writeOrderIdentity(writer, requestId, symbol, SELL, epochNs);
+                writer.putText(Tags.ORIG_CL_ORD_ID, "UNKNOWN");
+            }
+            case MASS_CANCEL -> {
+                writer.putLong(Tags.CL_ORD_ID, requestId);
+                writer.putChar(Tags.MASS_CANCEL_REQUEST_TYPE, ALL_ORDERS);
+                writer.putTimestamp(Tags.TRANSACT_TIME, epochNs);
+            }
+            case MASS_STATUS -> {
+                writer.putLong(Tags.MASS_STATUS_REQ_ID, requestId);
+                writer.putChar(Tags.MASS_STATUS_REQ_TYPE, ALL_ORDERS);
+            }
+            case TEST_REQUEST -> writer.putLong(Tags.TEST_REQ_ID, requestId);
+            case LOGOUT -> {}
+        }
+    }
+
+    private static void writeOrderIdentity(FixWriter writer, long clOrdId, String symbol, char side, long epochNs) {
+        writer.putLong(Tags.CL_ORD_ID, clOrdId);
+        writer.putText(Tags.SYMBOL, symbol);
+        writer.putChar(Tags.SIDE, side);
+        writer.putTimestamp(Tags.TRANSACT_TIME, epochNs);
+    }
+
+    private static void writeOrderTerms(FixWriter writer, int quantity, long wholePrice, char timeInForce) {
+        writer.putLong(Tags.ORDER_QTY, quantity);
+        writer.putChar(Tags.ORD_TYPE, LIMIT);
+        writer.putPrice(Tags.PRICE, wholePrice * Messages.PRICE_SCALE);
+        writer.putChar(Tags.TIME_IN_FORCE, timeInForce);
+    }
+}
