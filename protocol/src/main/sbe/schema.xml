@@ -108,6 +108,7 @@
       <validValue name="CLUSTER_UNAVAILABLE">0</validValue>
       <validValue name="UNSUPPORTED_MESSAGE_TYPE">1</validValue>
       <validValue name="THROTTLED">2</validValue>
+      <validValue name="STORAGE_BUDGET" sinceVersion="2">3</validValue>
     </enum>
     <!-- What happens when an incoming order would trade with its own firm. -->
     <enum name="SelfTradePolicy" encodingType="uint8">
@@ -319,6 +320,8 @@
            description="How many local messages an owner may send without a commit"/>
     <field name="scheduleFingerprint" id="2" type="int64"
            description="Identifies the daily close, 0 for none. A change voids the scheduled closes before it"/>
+    <field name="reportRetentionNs" id="3" type="int64" sinceVersion="2"
+           description="How long after its close a trading day can be resent at least"/>
   </sbe:message>
 
   <!-- Ends the trading day. A scheduled close at or before the last one changes nothing. -->
@@ -754,6 +757,27 @@
   <sbe:message name="MatcherBudget" id="141" sinceVersion="2">
     <field name="memoryBytes" id="1" type="int64"/>
     <field name="diskBytes" id="2" type="int64"/>
+  </sbe:message>
+
+  <!-- Asks for the intact records of the report store that overlap a range. -->
+  <sbe:message name="FetchRecords" id="142" sinceVersion="2">
+    <field name="position" id="1" type="int64"/>
+    <field name="endPosition" id="2" type="int64"/>
+    <field name="reclaimPass" id="3" type="int64"/>
+  </sbe:message>
+
+  <!-- Answers FetchRecords with at most 64 KiB. -->
+  <sbe:message name="StoredRecords" id="143" sinceVersion="2">
+    <field name="position" id="1" type="int64"
+           description="Of the request"/>
+    <field name="isFinal" id="2" type="Flag"
+           description="A record that is absent here is lost on the sender"/>
+    <data name="records" id="3" type="Payload"/>
+  </sbe:message>
+
+  <!-- No member has an intact copy of the record. -->
+  <sbe:message name="RecordLost" id="144" sinceVersion="2">
+    <field name="position" id="1" type="int64"/>
   </sbe:message>
 
   <!-- ===== Copies of held requests, between any two nodes. ===== -->

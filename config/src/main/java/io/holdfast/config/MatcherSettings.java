@@ -17,7 +17,28 @@ public record MatcherSettings(
         Duration gatewayLostTimeout,
         Duration minFailureTimeout,
         long snapshotThresholdBytes,
-        @Nullable TradingDay tradingDay) {
+        @Nullable TradingDay tradingDay,
+        StorageSettings storage) {
     public static final MatcherSettings DEFAULT =
             new MatcherSettings(4_194_304, Duration.ofSeconds(3), Duration.ofMillis(10), 1024L * 1024 * 1024, null);
+
+    public MatcherSettings(
+            long sequenceLease,
+            Duration gatewayLostTimeout,
+            Duration minFailureTimeout,
+            long snapshotThresholdBytes,
+            @Nullable TradingDay tradingDay) {
+        this(
+                sequenceLease,
+                gatewayLostTimeout,
+                minFailureTimeout,
+                snapshotThresholdBytes,
+                tradingDay,
+                StorageSettings.DEFAULT);
+    }
+
+    public MatcherSettings withStorage(StorageSettings newStorage) {
+        return new MatcherSettings(
+                sequenceLease, gatewayLostTimeout, minFailureTimeout, snapshotThresholdBytes, tradingDay, newStorage);
+    }
 }

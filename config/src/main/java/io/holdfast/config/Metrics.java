@@ -14,6 +14,7 @@ import java.util.concurrent.atomic.AtomicLongArray;
 public final class Metrics {
     private final List<Metric> metrics = new CopyOnWriteArrayList<>();
     private volatile NodeState nodeState = NodeState.RECOVERING;
+    private volatile boolean isServing = true;
 
     public Counter addCounter(String name, String help) {
         return addMetric(new Counter(new Descriptor(name, help, Map.of())));
@@ -26,6 +27,11 @@ public final class Metrics {
 
     public Gauge addGauge(String name, String help) {
         return addMetric(new Gauge(new Descriptor(name, help, Map.of())));
+    }
+
+    /** Adds one series of the gauge {@code name}. */
+    public Gauge addGauge(String name, String help, String labelName, String labelValue) {
+        return addMetric(new Gauge(new Descriptor(name, help, Map.of(labelName, labelValue))));
     }
 
     /** Adds a histogram of durations, which is exported in seconds, so {@code name} ends in {@code _seconds}. */
@@ -44,6 +50,15 @@ public final class Metrics {
     /** Publishes the state on which the readiness endpoint decides. */
     public void setNodeState(NodeState state) {
         nodeState = state;
+    }
+
+    public boolean isServing() {
+        return isServing;
+    }
+
+    /** False fails the readiness endpoint in any state: the node is drained, or makes no progress. */
+    public void setServing(boolean isServing) {
+        this.isServing = isServing;
     }
 
     private <M extends Metric> M addMetric(M metric) {

@@ -14,6 +14,11 @@ public interface Environment {
     /** Returns a generator that is cryptographically strong in production and seeded in the simulator. */
     RandomGenerator getRandom();
 
+    /** Returns the limit of the node's heap. The default is the same on every machine, as a simulation needs. */
+    default long getMaxHeapBytes() {
+        return 1000L * 1024 * 1024;
+    }
+
     /** Starts a background thread for blocking work. */
     Worker createWorker(String name);
 

@@ -145,6 +145,11 @@ public final class EventLoop implements Environment, Executor, AutoCloseable {
     }
 
     @Override
+    public long getMaxHeapBytes() {
+        return Runtime.getRuntime().maxMemory();
+    }
+
+    @Override
     public Worker createWorker(String name) {
         WorkerThread worker = new WorkerThread(name, this, options.workerSpinNs());
         workers.add(worker);

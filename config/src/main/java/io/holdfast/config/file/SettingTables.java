@@ -2,6 +2,7 @@ package io.holdfast.config.file;
 
 import io.holdfast.config.GatewaySettings;
 import io.holdfast.config.MatcherSettings;
+import io.holdfast.config.StorageSettings;
 import io.holdfast.config.TlsSettings;
 import io.holdfast.config.TradingDay;
 import java.time.Duration;
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 /** Reads the optional tables of cluster.toml. */
 final class SettingTables {
     private static final long MAX_TIMEOUT_MS = Duration.ofDays(1).toMillis();
+    private static final long MAX_RETENTION_HOURS = Duration.ofDays(366).toHours();
     private static final long MIB = 1024 * 1024;
 
     private SettingTables() {}
@@ -31,7 +33,8 @@ final class SettingTables {
                 getTimeout(table, "gateway_lost_timeout_ms", defaults.gatewayLostTimeout()),
                 getTimeout(table, "min_failure_timeout_ms", defaultFailureTimeout),
                 MIB * table.getLong("snapshot_threshold_mib", 1, MIB, defaults.snapshotThresholdBytes() / MIB),
-                readTradingDay(document));
+                readTradingDay(document),
+                readStorageSettings(document));
     }
 
     static GatewaySettings readGatewaySettings(TomlDocument document) {
@@ -61,6 +64,22 @@ final class SettingTables {
                 table.getPath("key_store"),
                 table.hasValue("trust_store") ? table.getPath("trust_store") : null,
                 TextFiles.readSecret(table.getPath("password_file")));
+    }
+
+    private static StorageSettings readStorageSettings(TomlDocument document) {
+        Fields table = document.getTable(
+                "storage",
+                List.of("report_retention_hours", "stop_on_lost_report", "memory_budget_mib", "disk_budget_mib"));
+        StorageSettings defaults = StorageSettings.DEFAULT;
+        return new StorageSettings(
+                Duration.ofHours(table.getLong(
+                        "report_retention_hours",
+                        0,
+                        MAX_RETENTION_HOURS,
+                        defaults.reportRetention().toHours())),
+                table.getBoolean("stop_on_lost_report", defaults.stopsOnLostReport()),
+                MIB * table.getInt("memory_budget_mib", 0, 0),
+                MIB * table.getInt("disk_budget_mib", 0, 0));
     }
 
     private static @Nullable TradingDay readTradingDay(TomlDocument document) {

@@ -58,7 +58,7 @@ final class RejectCodes {
     /** Returns BusinessRejectReason(380). No stock dictionary defines a code for a throttle, so that is 0, "other". */
     static int getBusinessRejectReason(BusinessRejectReason reason) {
         return switch (reason) {
-            case THROTTLED -> 0;
+            case THROTTLED, STORAGE_BUDGET -> 0;
             case UNSUPPORTED_MESSAGE_TYPE -> 3;
             default -> 4;
         };
@@ -67,6 +67,7 @@ final class RejectCodes {
     static String getText(BusinessRejectReason reason) {
         return switch (reason) {
             case THROTTLED -> getText(Reason.THROTTLED);
+            case STORAGE_BUDGET -> getText(Reason.STORAGE_BUDGET);
             case UNSUPPORTED_MESSAGE_TYPE -> "Unsupported Message Type";
             default -> "Matching engine unavailable; the request was not executed";
         };

@@ -47,7 +47,9 @@ final class DefinitionImport implements LeaderTask {
             defineVenue
                     .wrapAndApplyHeader(writer.buffer, 0, writer.header)
                     .sequenceLease(config.matcherSettings().sequenceLease())
-                    .scheduleFingerprint(scheduleFingerprint);
+                    .scheduleFingerprint(scheduleFingerprint)
+                    .reportRetentionNs(
+                            config.matcherSettings().storage().reportRetention().toNanos());
             writer.submitFixedCommand(DefineVenueEncoder.BLOCK_LENGTH);
         }
     }
