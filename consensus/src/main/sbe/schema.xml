@@ -1,6 +1,7 @@
 <?xml version="1.0" encoding="UTF-8"?>
-<sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" package="io.holdfast.consensus.sbe" id="2" version="1"
+<sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" package="io.holdfast.consensus.sbe" id="2" version="2"
                    byteOrder="littleEndian">
+  <!-- A later version may append fields to a message's block, and add messages. A receiver skips what it does not know. -->
   <types>
     <composite name="messageHeader">
       <type name="blockLength" primitiveType="uint16"/>
@@ -53,7 +54,7 @@
     </composite>
     <set name="StatusFlags" encodingType="uint8">
       <choice name="isGated">0</choice>
-      <!-- Started on an empty disk and has not caught up since. -->
+      <!-- Has lost log data of unknown extent, or its whole disk, and has not caught up since. -->
       <choice name="isReplacement">1</choice>
       <!-- Has no leader, and would vote for a log that covers requiredTerm and requiredIndex: a pre-vote. -->
       <choice name="offersVote">2</choice>
@@ -61,6 +62,8 @@
       <choice name="isFitToLead">3</choice>
       <choice name="isSnapshotDue">4</choice>
       <choice name="isWritingSnapshot">5</choice>
+      <!-- Its log has waited too long for a write, so it can neither vote nor lead. -->
+      <choice name="isDiskStalled">6</choice>
     </set>
   </types>
 
@@ -77,6 +80,10 @@
     <field name="heardMembers" id="9" type="uint8" description="One bit per member whose Status arrived recently"/>
     <field name="flags" id="10" type="StatusFlags"/>
     <field name="linkEpoch" id="11" type="int32" description="Rises whenever the sender opens a link to a member"/>
+    <field name="durableTerm" id="12" type="int64" sinceVersion="2"/>
+    <field name="durableIndex" id="13" type="int64" sinceVersion="2" description="It has acknowledged no later entry"/>
+    <field name="clockTimeNs" id="14" type="int64" sinceVersion="2" description="The sender's wall clock"/>
+    <field name="agreedTimeNs" id="15" type="int64" sinceVersion="2" description="0 if the sender hears no majority"/>
   </sbe:message>
 
   <!-- Entries fill the rest of the message. Without any it is a heartbeat. -->

@@ -3,6 +3,7 @@ package io.holdfast.consensus;
 import io.holdfast.platform.Agent;
 import io.holdfast.platform.link.LinkHandler;
 import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A log that commits an entry once a majority has fsynced it. Every method runs on the matcher's event loop. The log
@@ -11,10 +12,11 @@ import org.agrona.DirectBuffer;
 public interface ReplicatedLog extends Agent, LinkHandler {
     int MAX_ENTRY_LENGTH = 256 * 1024;
     int NO_NODE = -1;
+    long NO_TIME = 0;
 
     /**
-     * Appends one entry, stamped with the leader's wall clock, which never decreases along the log. Returns false if
-     * this replica is not the leader, is handing over, or has too many uncommitted bytes.
+     * Appends one entry, stamped with the {@linkplain #getAgreedTimeNs agreed time}. Returns false if this replica is
+     * not the leader, is handing over, or has too many uncommitted bytes.
      */
     boolean propose(DirectBuffer buffer, int offset, int length);
 
@@ -27,7 +29,26 @@ public interface ReplicatedLog extends Agent, LinkHandler {
 
     long getCommitIndex();
 
+    /** Returns the term of the entry at {@link #getCommitIndex}. */
+    long getCommitTerm();
+
     long getAppliedIndex();
+
+    /** Returns the last entry that this replica has fsynced. */
+    long getDurableIndex();
+
+    /** Returns for how long this replica's oldest unfinished log write has waited, or 0 if there is none. */
+    long getWriteAgeNs();
+
+    /** Returns the latest epoch time that a majority's clocks have reached, or {@link #NO_TIME} without a majority. */
+    long getAgreedTimeNs();
+
+    /** Returns how far this replica's wall clock is ahead of the agreed time, or 0 without a majority. */
+    long getClockSkewNs();
+
+    /** Returns a sentence that names the nodes or the command without which this replica cannot serve, or null. */
+    @Nullable
+    String findWaitReason();
 
     /** Hands leadership to {@code targetIndex}, or for {@link #NO_NODE} to the most current follower. */
     boolean transferLeadership(int targetIndex);
@@ -35,8 +56,18 @@ public interface ReplicatedLog extends Agent, LinkHandler {
     /** Reports how many gateways this replica reaches both ways. A leader yields to a follower that reaches more. */
     void setReachableClientCount(int clientCount);
 
-    /** Reports the highest committed entry that a running gateway has seen, for the recovery gate. */
-    void onClientWitness(int clientIndex, long term, long index);
+    /**
+     * Reports the highest committed entry that a gateway has seen, for the recovery gate.
+     *
+     * @param fenceTerm the gateway accepts no further commit of a lower term
+     * @param isRegistered whether the entry is at or after the registration of the gateway's current process
+     */
+    void onClientWitness(int clientIndex, long term, long index, long fenceTerm, boolean isRegistered);
+
+    /** For a gateway that does not fence. */
+    default void onClientWitness(int clientIndex, long term, long index) {
+        onClientWitness(clientIndex, term, index, getTerm(), term > 0);
+    }
 
     /** Opens the recovery gate on an operator's command, which accepts the loss of entries that only absent disks hold. */
     void forceRecovery();

@@ -1,5 +1,6 @@
 package io.holdfast.consensus.raft;
 
+import io.holdfast.consensus.Membership;
 import io.holdfast.consensus.ReplicatedLog;
 import io.holdfast.consensus.sbe.VoteRequestDecoder;
 import io.holdfast.consensus.snapshot.Applier;
@@ -17,9 +18,6 @@ final class Election {
     private static final Logger LOG = LoggerFactory.getLogger(Election.class);
     private static final long NEVER = Long.MIN_VALUE;
     private static final int MAX_FIT_APPLY_LAG = 1000;
-
-    /** Skips the terms that an absent member may have won with a vote that an old disk has forgotten. */
-    private static final int RECOVERY_TERM_STEP = 16;
 
     private final Replica replica;
     private final RaftConfig config;
@@ -63,7 +61,7 @@ final class Election {
 
     boolean isFitToLead(long nowNs) {
         return log.getCommitIndex() - applier.getAppliedIndex() <= MAX_FIT_APPLY_LAG
-                && log.getWriteAgeNs(nowNs) < detector.getTimeoutNs();
+                && replica.writeMonitor.getWriteAgeNs(nowNs) < detector.getTimeoutNs();
     }
 
     void onStatus(Peer peer, long nowNs) {
@@ -98,13 +96,13 @@ final class Election {
 
     void onVoteGranted(int member, long term) {
         if (term == campaignTerm) {
-            grantedMembers |= 1 << member;
+            grantedMembers |= Membership.toSet(member);
         }
     }
 
     /** The member may come back without its disk, and so without its vote. */
     void onLinkReset(int member) {
-        grantedMembers &= ~(1 << member);
+        grantedMembers &= ~Membership.toSet(member);
     }
 
     void onHandover(long term, long lastIndex) {
@@ -165,7 +163,7 @@ final class Election {
             pendingVoteTerm = 0;
             replica.outbox.sendVoteGranted(log.getHardState().votedFor(), term);
         } else if (campaignTerm == term
-                && 1 + Integer.bitCount(grantedMembers) >= config.getMajority()
+                && replica.membership.isQuorum(grantedMembers | replica.selfSet)
                 && leader.tryStartTerm(nowNs)) {
             campaignTerm = 0;
             electedNs = nowNs;
@@ -213,13 +211,13 @@ final class Election {
 
     private boolean hasMajorityOffer(long nowNs) {
         LogPosition last = replica.getLastPosition();
-        int offerCount = 1;
+        int offeringSet = replica.selfSet;
         for (Peer peer : replica.peers) {
             if (isOffering(peer, nowNs) && peer.hearsThisReplica && last.covers(peer.required)) {
-                offerCount++;
+                offeringSet |= Membership.toSet(peer.index);
             }
         }
-        return offerCount >= config.getMajority() && last.covers(gate.getRequiredPosition());
+        return replica.membership.isQuorum(offeringSet) && last.covers(gate.getRequiredPosition());
     }
 
     /** The best-ranked member campaigns at once. Any other that can win does so after a random delay. */
@@ -230,30 +228,27 @@ final class Election {
         }
         boolean isBest = isFitToLead(nowNs);
         boolean isReportMissing = false;
-        int heardCount = 1;
-        int recoveredCount = gate.isClosed() ? 0 : 1;
         for (Peer peer : replica.peers) {
             if (peer.isHeard(nowNs)) {
                 isBest &= !(isOffering(peer, nowNs) && outranksThisReplica(peer));
-                isReportMissing |= !peer.offersVote && !peer.isGated && peer.leaderIndex != peer.index;
-                heardCount++;
-                recoveredCount += peer.isGated ? 0 : 1;
+                isReportMissing |=
+                        !peer.offersVote && !peer.isGated && !peer.isDiskStalled && peer.leaderIndex != peer.index;
             }
         }
         long rankDelayNs = isReportMissing ? config.timing().heartbeatIntervalNs() : 0;
         if (nowNs - majoritySinceNs >= (isBest ? rankDelayNs : fallbackDelayNs)) {
-            boolean mayReuseTerm = recoveredCount < config.getMajority()
-                    && heardCount < config.getMemberCount()
-                    && log.getLastIndex() > 0;
-            startCampaign(replica.getTerm() + (mayReuseTerm ? RECOVERY_TERM_STEP : 1), nowNs);
+            startCampaign(replica.getTerm() + 1, nowNs);
         }
     }
 
+    /** The rank is by log, then by having recovered, then by index. */
     private boolean outranksThisReplica(Peer peer) {
         LogPosition last = replica.getLastPosition();
+        boolean winsTie = peer.isGated == gate.isClosed() ? peer.index < config.selfIndex() : gate.isClosed();
         return peer.isFitToLead
+                && peer.last.covers(peer.required)
                 && peer.last.covers(last)
-                && (!last.covers(peer.last) || peer.index < config.selfIndex());
+                && (!last.covers(peer.last) || winsTie);
     }
 
     private void startCampaign(long term, long nowNs) {

@@ -1,5 +1,6 @@
 package io.holdfast.consensus.raft;
 
+import io.holdfast.consensus.Membership;
 import io.holdfast.consensus.ReplicatedLog;
 import io.holdfast.consensus.sbe.AppendAcceptedDecoder;
 import io.holdfast.consensus.sbe.AppendRejectedDecoder;
@@ -24,30 +25,38 @@ final class Leader {
     private final LogStore log;
     private final Applier applier;
     private final Clock clock;
+    private final LogClock logClock;
     private final ReplicationStream[] streams;
+    private final long[] durableIndexes;
 
     private final HandoverPolicy handoverPolicy;
     private final DurationSampler replicationSampler;
     private long termStartIndex;
     private long majorityContactNs;
+    private long diskUsableNs;
     private @Nullable ReplicationStream successor;
     private long handoverDeadlineNs;
     private boolean isHandoverSent;
 
-    Leader(Replica replica, Applier applier, Clock clock, int maxMessageBytes, DurationSampler replicationSampler) {
+    Leader(
+            Replica replica,
+            Applier applier,
+            Clock clock,
+            LogClock logClock,
+            int maxMessageBytes,
+            DurationSampler replicationSampler) {
         this.replicationSampler = replicationSampler;
         this.replica = replica;
         this.applier = applier;
         this.clock = clock;
+        this.logClock = logClock;
         config = replica.config;
         log = replica.log;
         streams = Arrays.stream(replica.peers)
                 .map(peer -> new ReplicationStream(replica, peer, maxMessageBytes))
                 .toArray(ReplicationStream[]::new);
-
+        durableIndexes = new long[replica.membership.memberCount()];
         handoverPolicy = new HandoverPolicy(replica, applier, streams);
-        // The first call loads classes, which would otherwise happen in the middle of an election.
-        clock.getEpochNanos();
     }
 
     /** Tells whether this replica leads and has applied an entry of its own term. */
@@ -57,11 +66,12 @@ final class Leader {
 
     /** Appends the term's first entry and starts to lead, unless the log has no room yet. */
     boolean tryStartTerm(long nowNs) {
-        if (!appendEntry(EMPTY_PAYLOAD, 0, 0)) {
+        if (!appendEntry(EMPTY_PAYLOAD, 0, 0, nowNs)) {
             return false;
         }
         termStartIndex = log.getLastIndex();
         majorityContactNs = getRunningTimeNs(nowNs);
+        diskUsableNs = majorityContactNs;
         successor = null;
         replicationSampler.discardSample();
         handoverPolicy.reset(nowNs);
@@ -78,10 +88,12 @@ final class Leader {
     }
 
     boolean propose(DirectBuffer buffer, int offset, int length) {
-        if (successor != null || !log.isNearEnd(applier.getAppliedIndex()) || !appendEntry(buffer, offset, length)) {
+        long nowNs = clock.getNanoTime();
+        if (successor != null
+                || !log.isNearEnd(applier.getAppliedIndex())
+                || !appendEntry(buffer, offset, length, nowNs)) {
             return false;
         }
-        long nowNs = clock.getNanoTime();
         replicationSampler.onStarted(log.getLastIndex(), nowNs);
         replicateEntries(nowNs);
         return true;
@@ -143,9 +155,15 @@ final class Leader {
 
     /** Commits what any majority has made durable, with or without this replica. */
     void advanceCommitIndex() {
-        commitIfOnMajority(log.getDurableIndex());
+        durableIndexes[config.selfIndex()] = log.getDurableIndex();
         for (ReplicationStream stream : streams) {
-            commitIfOnMajority(stream.getMatchIndex());
+            durableIndexes[stream.peer.index] = stream.getMatchIndex();
+        }
+        long index = replica.membership.getQuorumValue(durableIndexes);
+        // An entry of an earlier term commits only together with one of this term.
+        if (index >= termStartIndex && index > log.getCommitIndex()) {
+            log.advanceCommitIndex(index);
+            replicationSampler.onCompletedThrough(index, clock.getNanoTime());
         }
     }
 
@@ -161,7 +179,7 @@ final class Leader {
         if (successor != null) {
             continueHandover(successor, nowNs);
         }
-        checkMajorityContact(nowNs);
+        checkStepDown(nowNs);
         return workCount;
     }
 
@@ -174,24 +192,8 @@ final class Leader {
         }
     }
 
-    /** An entry of an earlier term commits only together with one of this term. */
-    private void commitIfOnMajority(long index) {
-        if (index < termStartIndex || index <= log.getCommitIndex()) {
-            return;
-        }
-        int copyCount = log.getDurableIndex() >= index ? 1 : 0;
-        for (ReplicationStream stream : streams) {
-            copyCount += stream.getMatchIndex() >= index ? 1 : 0;
-        }
-        if (copyCount >= config.getMajority()) {
-            log.advanceCommitIndex(index);
-            replicationSampler.onCompletedThrough(index, clock.getNanoTime());
-        }
-    }
-
-    private boolean appendEntry(DirectBuffer buffer, int offset, int length) {
-        long timestampNs = Math.max(clock.getEpochNanos(), log.getLastTimestampNs());
-        return log.append(replica.getTerm(), timestampNs, buffer, offset, length);
+    private boolean appendEntry(DirectBuffer buffer, int offset, int length, long nowNs) {
+        return log.append(replica.getTerm(), logClock.getNextTimestampNs(nowNs), buffer, offset, length);
     }
 
     /** Sends before it writes, because a follower's copy has the longer way. */
@@ -215,19 +217,27 @@ final class Leader {
         }
     }
 
-    private void checkMajorityContact(long nowNs) {
-        int followerCount = 0;
+    private void checkStepDown(long nowNs) {
+        int followerSet = 0;
         for (Peer peer : replica.peers) {
             if (peer.isHeard(nowNs) && peer.leaderIndex == config.selfIndex()) {
-                followerCount++;
+                followerSet |= Membership.toSet(peer.index);
             }
         }
-        // A status stays valid for the contact timeout. The extra wait lets a new or a stalled leader hear again.
         long runningTimeNs = getRunningTimeNs(nowNs);
-        if (1 + followerCount >= config.getMajority()) {
+        if (replica.membership.isQuorum(followerSet | replica.selfSet)) {
             majorityContactNs = runningTimeNs;
-        } else if (runningTimeNs - majorityContactNs > 4 * replica.detector.getTimeoutNs()) {
+        }
+        if (!replica.writeMonitor.isStalled(nowNs)
+                || !replica.membership.isQuorum(followerSet & replica.getWritingSet(nowNs))) {
+            diskUsableNs = runningTimeNs;
+        }
+        // A status stays valid for the contact timeout. The extra wait lets a new or a stalled leader hear again.
+        if (runningTimeNs - majorityContactNs > 4 * replica.detector.getTimeoutNs()) {
             replica.suspectLeader("no majority follows it");
+        } else if (runningTimeNs - diskUsableNs > config.timing().getYieldTimeoutNs()) {
+            // A handover comes earlier, unless no follower qualifies or nothing commits without this disk.
+            replica.suspectLeader("its disk has stalled, and a majority's have not");
         }
     }
 

@@ -22,8 +22,11 @@ import org.agrona.concurrent.UnsafeBuffer;
 /** Checks the framing of a member's message, decodes it and passes it to the part of the protocol that owns it. */
 final class MessageDispatcher {
     private static final int BODY_OFFSET = MessageHeaderDecoder.ENCODED_LENGTH;
+    private static final int MIN_VERSION = 2;
+    private static final int UNKNOWN_TEMPLATE = -1;
 
     private final Replica replica;
+    private final LogClock logClock;
     private final Election election;
     private final Leader leader;
     private final Follower follower;
@@ -46,12 +49,14 @@ final class MessageDispatcher {
 
     MessageDispatcher(
             Replica replica,
+            LogClock logClock,
             Election election,
             Leader leader,
             Follower follower,
             SnapshotServer server,
             SnapshotInstaller installer) {
         this.replica = replica;
+        this.logClock = logClock;
         this.election = election;
         this.leader = leader;
         this.follower = follower;
@@ -66,15 +71,8 @@ final class MessageDispatcher {
         }
         message.wrap(buffer, offset, length);
         header.wrap(message, 0);
-        if (header.schemaId() != MessageHeaderDecoder.SCHEMA_ID
-                || header.version() != MessageHeaderDecoder.SCHEMA_VERSION) {
-            throw new MalformedMessageException(
-                    "a message has schema " + header.schemaId() + " version " + header.version() + ", expected schema "
-                            + MessageHeaderDecoder.SCHEMA_ID + " version " + MessageHeaderDecoder.SCHEMA_VERSION);
-        }
-        int blockLength = getBlockLength(header.templateId());
-        if (header.blockLength() != blockLength || length < BODY_OFFSET + blockLength) {
-            throw new MalformedMessageException("a message of template " + header.templateId() + " has a wrong length");
+        if (!checkHeader(length)) {
+            return true;
         }
         switch (header.templateId()) {
             case AppendDecoder.TEMPLATE_ID -> {
@@ -88,6 +86,7 @@ final class MessageDispatcher {
             case StatusDecoder.TEMPLATE_ID -> {
                 Peer peer = replica.getPeer(member);
                 peer.onStatus(status.wrapAndApplyHeader(message, 0, header), replica.config.selfIndex(), nowNs);
+                logClock.onStatus(nowNs);
                 election.onStatus(peer, nowNs);
             }
             case VoteRequestDecoder.TEMPLATE_ID ->
@@ -102,6 +101,23 @@ final class MessageDispatcher {
             default -> dispatchSnapshotMessage(member, nowNs);
         }
         return true;
+    }
+
+    /** Returns false for a message that only a later version knows. Its further fields are skipped by the decoders. */
+    private boolean checkHeader(int length) {
+        if (header.schemaId() != MessageHeaderDecoder.SCHEMA_ID || header.version() < MIN_VERSION) {
+            throw new MalformedMessageException("a message has schema " + header.schemaId() + " version "
+                    + header.version() + ", expected schema " + MessageHeaderDecoder.SCHEMA_ID + " version "
+                    + MIN_VERSION + " or later");
+        }
+        int minBlockLength = getBlockLength(header.templateId());
+        if (minBlockLength == UNKNOWN_TEMPLATE && header.version() <= MessageHeaderDecoder.SCHEMA_VERSION) {
+            throw new MalformedMessageException("a message has the unknown template " + header.templateId());
+        }
+        if (header.blockLength() < minBlockLength || length < BODY_OFFSET + header.blockLength()) {
+            throw new MalformedMessageException("a message of template " + header.templateId() + " has a wrong length");
+        }
+        return minBlockLength != UNKNOWN_TEMPLATE;
     }
 
     private void dispatchSnapshotMessage(int member, long nowNs) {
@@ -130,6 +146,7 @@ final class MessageDispatcher {
         }
     }
 
+    /** Returns the block length in {@link #MIN_VERSION}, which must not grow when a message gains a field. */
     private static int getBlockLength(int templateId) {
         return switch (templateId) {
             case StatusDecoder.TEMPLATE_ID -> StatusDecoder.BLOCK_LENGTH;
@@ -144,7 +161,7 @@ final class MessageDispatcher {
             case SnapshotRefusalDecoder.TEMPLATE_ID -> SnapshotRefusalDecoder.BLOCK_LENGTH;
             case ChunkRequestDecoder.TEMPLATE_ID -> ChunkRequestDecoder.BLOCK_LENGTH;
             case ChunkDecoder.TEMPLATE_ID -> ChunkDecoder.BLOCK_LENGTH;
-            default -> throw new MalformedMessageException("a message has the unknown template " + templateId);
+            default -> UNKNOWN_TEMPLATE;
         };
     }
 }

@@ -1,5 +1,6 @@
 package io.holdfast.consensus.raft;
 
+import io.holdfast.consensus.Membership;
 import io.holdfast.consensus.ReplicatedLog;
 import io.holdfast.consensus.sbe.StatusDecoder;
 
@@ -7,6 +8,7 @@ import io.holdfast.consensus.sbe.StatusDecoder;
 final class Peer {
     final int index;
     final LogPosition last = new LogPosition();
+    final LogPosition durable = new LogPosition();
     final LogPosition required = new LogPosition();
     long term;
     long appliedIndex;
@@ -20,6 +22,13 @@ final class Peer {
     boolean isFitToLead;
     boolean isSnapshotDue;
     boolean isWritingSnapshot;
+    boolean isDiskStalled;
+
+    /** The member's wall clock minus this replica's monotonic clock. The message's delay makes it too low. */
+    long clockOffsetNs;
+
+    /** The same for the member's agreed time, or the minimum if it has none. */
+    long agreedOffsetNs;
 
     private final long contactTimeoutNs;
     private boolean hasStatus;
@@ -33,18 +42,23 @@ final class Peer {
     void onStatus(StatusDecoder status, int selfIndex, long nowNs) {
         term = status.term();
         last.set(status.lastTerm(), status.lastIndex());
+        durable.set(status.durableTerm(), status.durableIndex());
         required.set(status.requiredTerm(), status.requiredIndex());
         appliedIndex = status.appliedIndex();
         clientCount = status.clientCount();
         linkEpoch = status.linkEpoch();
         leaderIndex = status.leaderIndex();
-        hearsThisReplica = (status.heardMembers() & (1 << selfIndex)) != 0;
+        hearsThisReplica = (status.heardMembers() & Membership.toSet(selfIndex)) != 0;
         isGated = status.flags().isGated();
         isReplacement = status.flags().isReplacement();
         offersVote = status.flags().offersVote();
         isFitToLead = status.flags().isFitToLead();
         isSnapshotDue = status.flags().isSnapshotDue();
         isWritingSnapshot = status.flags().isWritingSnapshot();
+        isDiskStalled = status.flags().isDiskStalled();
+        clockOffsetNs = status.clockTimeNs() - nowNs;
+        agreedOffsetNs =
+                status.agreedTimeNs() == ReplicatedLog.NO_TIME ? Long.MIN_VALUE : status.agreedTimeNs() - nowNs;
         hasStatus = true;
         receivedNs = nowNs;
     }

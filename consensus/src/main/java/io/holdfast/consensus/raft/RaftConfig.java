@@ -1,5 +1,6 @@
 package io.holdfast.consensus.raft;
 
+import io.holdfast.consensus.Membership;
 import io.holdfast.consensus.ReplicatedLog;
 import java.net.InetSocketAddress;
 import java.util.List;
@@ -23,20 +24,13 @@ public record RaftConfig(
     public RaftConfig {
         matcherAddresses = List.copyOf(matcherAddresses);
         int memberCount = matcherAddresses.size();
-        if (memberCount % 2 == 0 || memberCount > 7) {
-            throw new IllegalArgumentException("matcherAddresses has " + memberCount + " members, not 1, 3, 5 or 7");
-        }
-        if (selfIndex < 0 || selfIndex >= memberCount) {
+        if (!new Membership(memberCount).isMember(selfIndex)) {
             throw new IllegalArgumentException("selfIndex " + selfIndex + " is outside 0.." + (memberCount - 1));
         }
     }
 
-    public int getMemberCount() {
-        return matcherAddresses.size();
-    }
-
-    public int getMajority() {
-        return getMemberCount() / 2 + 1;
+    public Membership getMembership() {
+        return new Membership(matcherAddresses.size());
     }
 
     /**
@@ -70,7 +64,7 @@ public record RaftConfig(
             return 12 * minTimeoutNs;
         }
 
-        /** Returns how long a follower must do better than the leader before the leader yields. */
+        /** Returns how long a follower must do better than the leader before it yields, and when a write has stalled. */
         long getYieldTimeoutNs() {
             return 20 * minTimeoutNs;
         }

@@ -1,6 +1,7 @@
 package io.holdfast.consensus.raft;
 
 import io.holdfast.consensus.LogTimers;
+import io.holdfast.consensus.Membership;
 import io.holdfast.consensus.ReplicatedLog;
 import io.holdfast.consensus.Role;
 import io.holdfast.consensus.StateMachine;
@@ -21,6 +22,7 @@ import io.holdfast.platform.link.Link;
 import io.holdfast.platform.link.MalformedMessageException;
 import io.holdfast.platform.link.Transport;
 import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -41,7 +43,10 @@ public final class RaftLog implements ReplicatedLog {
     private final SnapshotTurns snapshotTurns;
     private final SnapshotServer server;
     private final SnapshotInstaller installer;
+    private final ClientWitnesses witnesses;
     private final RecoveryGate gate;
+    private final LogClock logClock;
+    private final ConsensusInvariants invariants;
     private final Leader leader;
     private final Follower follower;
     private final Election election;
@@ -65,9 +70,9 @@ public final class RaftLog implements ReplicatedLog {
         clock = environment.getClock();
         RaftConfig.Sizes sizes = config.sizes();
         StorageLimits limits = new StorageLimits(sizes.maxEntryLength(), sizes.cacheBytes(), sizes.segmentBytes());
-        int memberCount = config.getMemberCount();
+        int memberCount = config.getMembership().memberCount();
         log = new LogStore(environment, limits, config.isNewCluster(), memberCount > 1);
-        log.setWriteListener(durationNs -> timers.write().accept(durationNs));
+        log.setWriteListener(this::onWriteCompleted);
         outbox = new Outbox(memberCount);
         applier = new Applier(log, stateMachine, clock);
 
@@ -82,18 +87,22 @@ public final class RaftLog implements ReplicatedLog {
         detector = new FailureDetector(
                 config.timing(), nowNs, gapNs -> timers.leaderSilence().accept(gapNs));
         replica = new Replica(config, log, outbox, detector);
-        gate = new RecoveryGate(replica, nowNs);
+        witnesses = new ClientWitnesses(config.gatewayCount());
+        gate = new RecoveryGate(replica, witnesses, nowNs);
+        logClock = new LogClock(replica, clock);
+        invariants = new ConsensusInvariants(log, config.selfIndex());
         leader = new Leader(
                 replica,
                 applier,
                 clock,
+                logClock,
                 limits.getChunkBytes(),
                 new DurationSampler(durationNs -> timers.replication().accept(durationNs)));
         follower = new Follower(replica, gate, installer, environment::stopNode);
         election = new Election(replica, gate, leader, applier, environment.getRandom(), nowNs);
-        broadcaster = new StatusBroadcaster(replica, gate, election, applier, snapshots);
+        broadcaster = new StatusBroadcaster(replica, gate, election, applier, snapshots, logClock);
         snapshotTurns = new SnapshotTurns(replica, snapshots);
-        dispatcher = new MessageDispatcher(replica, election, leader, follower, server, installer);
+        dispatcher = new MessageDispatcher(replica, logClock, election, leader, follower, server, installer);
         for (int member = 0; member < config.selfIndex(); member++) {
             transport.dial(NodeId.ofMatcher(member), config.matcherAddresses().get(member), this);
         }
@@ -148,8 +157,43 @@ public final class RaftLog implements ReplicatedLog {
     }
 
     @Override
+    public long getCommitTerm() {
+        return log.getEntryTerm(log.getCommitIndex());
+    }
+
+    @Override
     public long getAppliedIndex() {
         return applier.getAppliedIndex();
+    }
+
+    @Override
+    public long getDurableIndex() {
+        return log.getDurableIndex();
+    }
+
+    @Override
+    public long getWriteAgeNs() {
+        return replica.writeMonitor.getWriteAgeNs(clock.getNanoTime());
+    }
+
+    @Override
+    public long getAgreedTimeNs() {
+        return logClock.getAgreedTimeNs(clock.getNanoTime());
+    }
+
+    @Override
+    public long getClockSkewNs() {
+        return logClock.getSkewNs(clock.getNanoTime());
+    }
+
+    @Override
+    public @Nullable String findWaitReason() {
+        int writingSet = replica.getWritingSet(clock.getNanoTime());
+        if (replica.membership.isQuorum(writingSet)) {
+            return gate.findWaitReason();
+        }
+        return "No majority is reachable and able to write: start or repair "
+                + Membership.formatSet(replica.membership.getComplement(writingSet)) + ".";
     }
 
     @Override
@@ -166,8 +210,11 @@ public final class RaftLog implements ReplicatedLog {
     }
 
     @Override
-    public void onClientWitness(int clientIndex, long term, long index) {
-        gate.onWitness(clientIndex, term, index);
+    public void onClientWitness(int clientIndex, long term, long index, long fenceTerm, boolean isRegistered) {
+        witnesses.onReport(clientIndex, term, index, fenceTerm, isRegistered);
+        // That gateway ignores a leader of a lower term, even if the member that raised the term is gone.
+        replica.observeTerm(Math.max(term, fenceTerm), clock.getNanoTime());
+        publishRole();
     }
 
     @Override
@@ -195,6 +242,7 @@ public final class RaftLog implements ReplicatedLog {
             discardData(corruption);
         }
         log.doWork(nowNs);
+        replica.writeMonitor.doWork(nowNs);
         follower.acknowledgeEntries();
         gate.doWork(nowNs);
         election.doWork(nowNs);
@@ -203,6 +251,7 @@ public final class RaftLog implements ReplicatedLog {
             leader.advanceCommitIndex();
             workCount += leader.doWork(clientCount, snapshots.isWritingSnapshot(), nowNs);
         }
+        invariants.checkState(replica.isLeading(), applier.getAppliedIndex());
         publishRole();
         workCount += applier.doWork();
         long matchIndex = replica.isLeading() ? log.getDurableIndex() : follower.getDurableMatchIndex();
@@ -219,8 +268,7 @@ public final class RaftLog implements ReplicatedLog {
     public void onLinkOpened(Link link) {
         NodeId peer = link.getPeer();
         if (peer.kind() != NodeId.Kind.MATCHER
-                || peer.index() < 0
-                || peer.index() >= config.getMemberCount()
+                || !replica.membership.isMember(peer.index())
                 || peer.index() == config.selfIndex()) {
             link.close(peer + " is not another member of this cluster");
             return;
@@ -271,7 +319,7 @@ public final class RaftLog implements ReplicatedLog {
 
     /** Continues as if restarted on an empty disk. Closing the links makes the peers forget this replica's promises. */
     private void discardData(String corruption) {
-        if (config.getMemberCount() == 1) {
+        if (replica.membership.memberCount() == 1) {
             environment.stopNode(corruption + ", and there is no other replica");
             return;
         }
@@ -284,6 +332,11 @@ public final class RaftLog implements ReplicatedLog {
         election.abandonCampaign();
         gate.close();
         snapshots.replaceState(Snapshot.EMPTY, 0);
+    }
+
+    private void onWriteCompleted(long durationNs) {
+        replica.writeMonitor.onWriteCompleted();
+        timers.write().accept(durationNs);
     }
 
     private void publishRole() {

@@ -1,12 +1,13 @@
 package io.holdfast.consensus.raft;
 
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps a restarted replica, whose disk may be old or empty, from breaking a promise that it has forgotten. It may
- * acknowledge entries once it knows the highest term, and votes freely once it has caught up with a leader of that
- * term. Before that it votes only on evidence of what was committed. See journal/recovery-gate.md.
+ * Keeps a restarted replica, whose disk may be old, damaged or empty, from breaking a promise that it has forgotten. It
+ * neither acknowledges nor votes until it has {@link RecoveryEvidence}, and then votes as if its log reached that far.
+ * The gate opens once it has caught up with a leader.
  */
 final class RecoveryGate {
     private static final Logger LOG = LoggerFactory.getLogger(RecoveryGate.class);
@@ -15,28 +16,22 @@ final class RecoveryGate {
     private static final int MAX_RECOVERED_LAG = 1000;
 
     private final Replica replica;
-    private final RaftConfig config;
+    private final ClientWitnesses witnesses;
+    private final RecoveryEvidence evidence;
+    private final LogPosition proven = new LogPosition();
     private final LogPosition required = new LogPosition();
-    private final LogPosition witnessed = new LogPosition();
-    private final LogPosition report = new LogPosition();
-    private final boolean[] hasWitnessed;
-    private int witnessCount;
 
     private boolean isClosed = true;
-    private boolean isTermKnown;
+    private boolean hasEvidence;
     private boolean isForced;
-    private boolean isFirstElection;
-    private boolean hasVoteEvidence;
     private long learnedTerm;
-    private long minorityHeardNs;
     private long targetTerm;
     private long targetIndex;
 
-    RecoveryGate(Replica replica, long nowNs) {
+    RecoveryGate(Replica replica, ClientWitnesses witnesses, long nowNs) {
         this.replica = replica;
-        config = replica.config;
-        hasWitnessed = new boolean[config.gatewayCount()];
-        minorityHeardNs = nowNs;
+        this.witnesses = witnesses;
+        evidence = new RecoveryEvidence(replica, witnesses, nowNs);
     }
 
     boolean isClosed() {
@@ -48,20 +43,23 @@ final class RecoveryGate {
     }
 
     boolean canAcknowledge() {
-        return isTermKnown;
+        return hasEvidence;
     }
 
     /** Tells whether this replica may vote in {@code term}, for a log that covers {@link #getRequiredPosition}. */
     boolean canVote(long term) {
         // It may have voted in any term up to the one that it learned.
-        return term > learnedTerm && (!isClosed || hasVoteEvidence);
+        return hasEvidence && term > learnedTerm;
     }
 
     LogPosition getRequiredPosition() {
         if (!isClosed) {
             return replica.getLastPosition();
         }
-        required.raiseTo(replica.getLastPosition());
+        required.set(proven.getTerm(), proven.getIndex()).raiseTo(replica.getLastPosition());
+        if (!isForced) {
+            required.raiseTo(witnesses.getPosition());
+        }
         return required;
     }
 
@@ -69,18 +67,6 @@ final class RecoveryGate {
         if (isClosed) {
             LOG.warn("Recovery is forced: entries that only absent or replaced disks hold are lost");
             isForced = true;
-        }
-    }
-
-    /** A gateway that has seen no commit may have restarted, and cannot tell what its predecessor saw. */
-    void onWitness(int gatewayIndex, long term, long index) {
-        if (gatewayIndex < 0 || gatewayIndex >= hasWitnessed.length) {
-            return;
-        }
-        witnessed.raiseTo(report.set(term, index));
-        if (hasWitnessed[gatewayIndex] != (term > 0)) {
-            hasWitnessed[gatewayIndex] = term > 0;
-            witnessCount += term > 0 ? 1 : -1;
         }
     }
 
@@ -98,7 +84,7 @@ final class RecoveryGate {
             replica.log.setReplacement(false);
             LOG.info(
                     "matcher-{} has recovered up to entry {} in term {}",
-                    config.selfIndex(),
+                    replica.config.selfIndex(),
                     confirmedIndex,
                     targetTerm);
         }
@@ -107,64 +93,30 @@ final class RecoveryGate {
     /** Starts over as a replacement, after the replica has lost its data. */
     void close() {
         isClosed = true;
-        isTermKnown = false;
+        hasEvidence = false;
         isForced = false;
-        isFirstElection = false;
-        hasVoteEvidence = false;
         targetTerm = 0;
         replica.log.setReplacement(true);
     }
 
+    /** Evidence stays valid when its members leave. Later evidence replaces it, since it may require less. */
     void doWork(long nowNs) {
-        if (!isClosed) {
+        LogPosition position = isClosed ? evidence.findPosition(isReplacement(), isForced, nowNs) : null;
+        if (position == null) {
             return;
         }
-        int heardCount = 1;
-        int formattedCount = isReplacement() ? 0 : 1;
-        int recoveredCount = 0;
-        required.set(replica.log.getLastTerm(), replica.log.getLastIndex());
-        for (Peer peer : replica.peers) {
-            if (peer.isHeard(nowNs)) {
-                heardCount++;
-                recoveredCount += peer.isGated ? 0 : 1;
-                if (!peer.isReplacement) {
-                    formattedCount++;
-                    required.raiseTo(peer.last);
-                }
-            }
-        }
-        if (!isForced) {
-            required.raiseTo(witnessed);
-        }
-        boolean hasRecoveredMajority = recoveredCount >= config.getMajority();
-        boolean hasEvidence = hasPartialEvidence(formattedCount, recoveredCount, nowNs)
-                || isForced
-                || heardCount == config.getMemberCount();
-        hasVoteEvidence = hasEvidence && !hasRecoveredMajority && !isReplacement();
-        if (!isTermKnown && (hasEvidence || hasRecoveredMajority)) {
-            replica.observeTerm(witnessed.getTerm(), nowNs);
+        proven.set(position.getTerm(), position.getIndex());
+        if (!hasEvidence) {
+            hasEvidence = true;
             learnedTerm = replica.getTerm();
-            isTermKnown = true;
         }
     }
 
-    /** Decides whether a majority of formatted disks may proceed although members are absent. */
-    private boolean hasPartialEvidence(int formattedCount, int recoveredCount, long nowNs) {
-        if (isReplacement() || formattedCount < config.getMajority()) {
-            minorityHeardNs = nowNs;
-            return false;
-        }
-        if (witnessCount > 0 && witnessCount == hasWitnessed.length) {
-            return true;
-        }
-        if (nowNs - minorityHeardNs < config.timing().getAbsenceTimeoutNs()) {
-            return false;
-        }
-        isFirstElection |= required.getIndex() == 0;
-        // With three members, this disk and the absent one may be the only copies. That risk is accepted only if the
-        // other member has restarted too, so that a majority has failed.
-        boolean survivesOldDisk = formattedCount > config.getMajority();
-        return isFirstElection
-                || (formattedCount >= config.getMemberCount() - 1 && (survivesOldDisk || recoveredCount == 0));
+    /** Returns what keeps this replica from voting for any member present, or null. */
+    @Nullable
+    String findWaitReason() {
+        return !isClosed || (hasEvidence && evidence.hasLogCovering(getRequiredPosition()))
+                ? null
+                : evidence.describeMissingEvidence();
     }
 }

@@ -1,5 +1,6 @@
 package io.holdfast.consensus.raft;
 
+import io.holdfast.consensus.Membership;
 import io.holdfast.consensus.ReplicatedLog;
 import io.holdfast.consensus.storage.LogStore;
 import io.holdfast.consensus.wire.Outbox;
@@ -22,7 +23,13 @@ final class Replica {
     }
 
     final RaftConfig config;
+    final Membership membership;
+
+    /** The member set of this replica alone. */
+    final int selfSet;
+
     final LogStore log;
+    final WriteMonitor writeMonitor;
     final Outbox outbox;
     final FailureDetector detector;
 
@@ -39,7 +46,10 @@ final class Replica {
         this.log = log;
         this.outbox = outbox;
         this.detector = detector;
-        peers = IntStream.range(0, config.getMemberCount())
+        membership = config.getMembership();
+        selfSet = Membership.toSet(config.selfIndex());
+        writeMonitor = new WriteMonitor(log, config.timing().getYieldTimeoutNs());
+        peers = IntStream.range(0, membership.memberCount())
                 .filter(member -> member != config.selfIndex())
                 .mapToObj(member -> new Peer(member, config.timing().getContactTimeoutNs()))
                 .toArray(Peer[]::new);
@@ -52,6 +62,24 @@ final class Replica {
 
     Peer getPeer(int member) {
         return peers[toPeerSlot(member)];
+    }
+
+    /** Returns this replica and the members whose Status is recent. */
+    int getHeardSet(long nowNs) {
+        int heardSet = selfSet;
+        for (Peer peer : peers) {
+            heardSet |= peer.isHeard(nowNs) ? Membership.toSet(peer.index) : 0;
+        }
+        return heardSet;
+    }
+
+    /** Returns the members of {@link #getHeardSet} whose disks have not stalled. */
+    int getWritingSet(long nowNs) {
+        int writingSet = writeMonitor.isStalled(nowNs) ? 0 : selfSet;
+        for (Peer peer : peers) {
+            writingSet |= peer.isHeard(nowNs) && !peer.isDiskStalled ? Membership.toSet(peer.index) : 0;
+        }
+        return writingSet;
     }
 
     State getState() {

@@ -36,7 +36,9 @@ final class SnapshotTurns {
 
     private boolean hasPrecedingPeer(long nowNs) {
         for (Peer peer : replica.peers) {
-            if (peer.isHeard(nowNs) && (peer.isWritingSnapshot || (peer.isSnapshotDue && precedesThisReplica(peer)))) {
+            if (peer.isHeard(nowNs)
+                    && !peer.isDiskStalled
+                    && (peer.isWritingSnapshot || (peer.isSnapshotDue && precedesThisReplica(peer)))) {
                 return true;
             }
         }

@@ -11,13 +11,20 @@ final class StatusBroadcaster {
     private final Election election;
     private final Applier applier;
     private final SnapshotManager snapshots;
+    private final LogClock logClock;
     private long sentNs;
     private long sentTerm;
     private int sentSummary;
     private boolean isDue = true;
 
     StatusBroadcaster(
-            Replica replica, RecoveryGate gate, Election election, Applier applier, SnapshotManager snapshots) {
+            Replica replica,
+            RecoveryGate gate,
+            Election election,
+            Applier applier,
+            SnapshotManager snapshots,
+            LogClock logClock) {
+        this.logClock = logClock;
         this.snapshots = snapshots;
         this.replica = replica;
         this.gate = gate;
@@ -30,12 +37,10 @@ final class StatusBroadcaster {
     }
 
     void doWork(int clientCount, long nowNs) {
-        int heardMembers = 0;
-        for (Peer peer : replica.peers) {
-            heardMembers |= peer.isHeard(nowNs) ? 1 << peer.index : 0;
-        }
+        int heardMembers = replica.getHeardSet(nowNs);
         int summary = (heardMembers << 16)
                 | ((getSupportedLeader() + 1) << 8)
+                | (replica.writeMonitor.isStalled(nowNs) ? 16 : 0)
                 | (snapshots.isWritingSnapshot() ? 8 : 0)
                 | (snapshots.isSnapshotDue() ? 4 : 0)
                 | (gate.isClosed() ? 2 : 0)
@@ -59,6 +64,7 @@ final class StatusBroadcaster {
 
     private void broadcastStatus(int heardMembers, int clientCount, long nowNs) {
         LogPosition required = gate.getRequiredPosition();
+        long durableIndex = replica.log.getDurableIndex();
         replica.outbox
                 .startStatus()
                 .term(replica.getTerm())
@@ -71,12 +77,17 @@ final class StatusBroadcaster {
                 .linkEpoch(replica.getLinkEpoch())
                 .leaderIndex((byte) getSupportedLeader())
                 .heardMembers((short) heardMembers)
+                .durableTerm(replica.log.getEntryTerm(durableIndex))
+                .durableIndex(durableIndex)
+                .clockTimeNs(logClock.getOwnTimeNs())
+                .agreedTimeNs(logClock.getAgreedTimeNs(nowNs))
                 .flags()
                 .clear()
                 .isGated(gate.isClosed())
                 .isReplacement(gate.isReplacement())
                 .isSnapshotDue(snapshots.isSnapshotDue())
                 .isWritingSnapshot(snapshots.isWritingSnapshot())
+                .isDiskStalled(replica.writeMonitor.isStalled(nowNs))
                 .offersVote(election.offersVote())
                 .isFitToLead(election.isFitToLead(nowNs));
         replica.outbox.broadcastStatus();

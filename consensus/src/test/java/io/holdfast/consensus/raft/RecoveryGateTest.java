@@ -44,11 +44,13 @@ class RecoveryGateTest {
     void restartsMajorityOnceAllGatewaysReport() {
         SimulatedCluster cluster = startAndPowerOff();
         startMembers(cluster, 0, 1, 2);
-        cluster.reportWitnesses(SimulatedCluster.GATEWAY_COUNT - 1);
-        IntStream.range(0, 3).forEach(member -> cluster.getLog(member).onClientWitness(1, 0, 0));
+        cluster.gateways.setCounts(2, 1);
         assertNoLeader(cluster);
+        assertThat(cluster.getLog(0).findWaitReason())
+                .contains("gateway-1)", "matcher-3, matcher-4", "force-recovery")
+                .doesNotContain("gateway-0");
 
-        cluster.reportWitnesses(SimulatedCluster.GATEWAY_COUNT);
+        cluster.gateways.startAll();
 
         cluster.waitForConvergence();
     }
@@ -63,7 +65,7 @@ class RecoveryGateTest {
         cluster.runFor(1000 * MS);
 
         startMembers(cluster, restarted);
-        cluster.reportWitnesses(SimulatedCluster.GATEWAY_COUNT);
+        cluster.gateways.startAll();
 
         assertThat(cluster.waitForLeaderOtherThan(ReplicatedLog.NO_NODE)).isLessThan(150 * MS);
     }
@@ -91,7 +93,7 @@ class RecoveryGateTest {
         }
 
         startMembers(cluster, followers[0]);
-        cluster.reportWitnesses(SimulatedCluster.GATEWAY_COUNT);
+        cluster.gateways.startAll();
         assertNoLeader(cluster);
 
         startMembers(cluster, followers[1], leader);
@@ -128,13 +130,58 @@ class RecoveryGateTest {
     }
 
     @Test
-    void restartsTwoOfThreeMembersWithoutGateways() {
+    void waitsForThirdMemberWhenTwoHaveRestartedWithoutGateways() {
         SimulatedCluster cluster = SimulatedCluster.startLoaded(1, 3);
-        cluster.simulator.getNodes().forEach(SimulatedNode::powerOff);
+        int leader = cluster.findLeader();
+        int restored = cluster.findFollower(1);
+        int lagging = cluster.findFollower(2);
+        SimulatedDisk.Image backup = cluster.getNode(restored).getDisk().captureImage();
+        cluster.getNode(lagging).powerOff();
+        cluster.runFor(50 * MS);
 
-        startMembers(cluster, 0, 2);
+        cluster.getNode(leader).powerOff();
+        restartOnImage(cluster.getNode(restored), backup);
+        startMembers(cluster, lagging);
+        assertNoLeader(cluster);
+        assertThat(cluster.getLog(lagging).findWaitReason()).contains("start or repair matcher-" + leader);
+
+        startMembers(cluster, leader);
+        cluster.waitForConvergence();
+        assertThat(cluster.getLog(lagging).findWaitReason()).isNull();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, 5, 7})
+    void restartsBareMajorityOnlyAfterGatewaysHaveFenced(int memberCount) {
+        SimulatedCluster cluster = SimulatedCluster.startLoaded(1, memberCount);
+        cluster.setLoadIntervalNs(0);
+        cluster.runFor(20 * MS);
+        cluster.simulator.getNodes().forEach(SimulatedNode::powerOff);
+        cluster.gateways.startAll();
+        cluster.gateways.setFencing(false);
+        startMembers(cluster, IntStream.rangeClosed(0, memberCount / 2).toArray());
+        assertNoLeader(cluster);
+
+        cluster.gateways.setFencing(true);
 
         cluster.waitForConvergence();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, 5, 7})
+    void keepsTermWhileFollowersRestartInTurn(int memberCount) {
+        SimulatedCluster cluster = SimulatedCluster.startLoaded(1, memberCount);
+        cluster.gateways.startAll();
+        long term = cluster.getLog(0).getTerm();
+
+        for (int distance = 1; distance < memberCount; distance++) {
+            int follower = cluster.findFollower(distance);
+            cluster.getNode(follower).kill();
+            startMembers(cluster, follower);
+            cluster.waitForConvergence();
+        }
+
+        assertThat(cluster.getLog(0).getTerm()).isEqualTo(term);
     }
 
     @Test
@@ -213,7 +260,7 @@ class RecoveryGateTest {
         restartOnImage(restored, backup);
         cluster.runFor(20 * MS);
         network.partition(restored, lateFollower);
-        cluster.reportWitnesses(SimulatedCluster.GATEWAY_COUNT);
+        cluster.gateways.startAll();
         cluster.waitForLeaderOtherThan(leaderIndex);
         long commitIndex = cluster.getLog(leaderIndex).getCommitIndex();
         network.heal(leader, lateFollower);
@@ -230,6 +277,7 @@ class RecoveryGateTest {
         IntStream.of(0, 1, 2).forEach(cluster::wipeDisk);
         startMembers(cluster, 0, 1, 2, 3, 4);
         assertNoLeader(cluster);
+        assertThat(cluster.getLog(4).findWaitReason()).contains("(matcher-0, matcher-1, matcher-2)", "force-recovery");
 
         IntStream.range(0, 5).forEach(member -> cluster.getLog(member).forceRecovery());
 

@@ -16,10 +16,10 @@ import org.agrona.concurrent.UnsafeBuffer;
 /** Replicas on the simulator, with a load generator and a {@link CommitHistory} that checks every applied entry. */
 final class SimulatedCluster {
     static final long MS = 1_000_000;
-    static final int GATEWAY_COUNT = 2;
 
     final Simulator simulator;
     final CommitHistory history = new CommitHistory();
+    final SimulatedGateways gateways = new SimulatedGateways(this);
     final int size;
 
     private final List<InetSocketAddress> addresses;
@@ -132,15 +132,6 @@ final class SimulatedCluster {
                                         && log.getLeaderIndex() == findLeader()));
     }
 
-    /** Reports the last applied entry to every running member, as {@code gatewayCount} gateways would. */
-    void reportWitnesses(int gatewayCount) {
-        for (int member = 0; member < size; member++) {
-            for (int gateway = 0; gateway < gatewayCount && isActive(member); gateway++) {
-                getLog(member).onClientWitness(gateway, history.getLastTerm(), history.getLastIndex());
-            }
-        }
-    }
-
     private String describeMembers() {
         StringBuilder text = new StringBuilder();
         for (int member = 0; member < size; member++) {
@@ -150,7 +141,7 @@ final class SimulatedCluster {
                     .append(getNode(member).getStopReason().orElse(""));
             if (getNode(member).isRunning()) {
                 RaftLog log = getLog(member);
-                text.append("%s term %d leader %d last %d commit %d applied %d snapshot %d"
+                text.append("%s term %d leader %d last %d commit %d applied %d snapshot %d: %s"
                         .formatted(
                                 log.getRole(),
                                 log.getTerm(),
@@ -158,7 +149,8 @@ final class SimulatedCluster {
                                 log.getLastIndex(),
                                 log.getCommitIndex(),
                                 log.getAppliedIndex(),
-                                log.getSnapshotIndex()));
+                                log.getSnapshotIndex(),
+                                log.findWaitReason()));
             }
         }
         return text.toString();
@@ -168,7 +160,7 @@ final class SimulatedCluster {
         RaftConfig config = new RaftConfig(
                 member,
                 addresses,
-                GATEWAY_COUNT,
+                SimulatedGateways.COUNT,
                 isFormatted[member],
                 RaftConfig.Timing.DEFAULT,
                 RaftConfig.Sizes.SMALL);

@@ -135,7 +135,38 @@ public final class JRaftLog implements ReplicatedLog {
 
     /** JRaft has no recovery gate. */
     @Override
-    public void onClientWitness(int clientIndex, long witnessedTerm, long witnessedIndex) {}
+    public void onClientWitness(
+            int clientIndex, long witnessedTerm, long witnessedIndex, long fenceTerm, boolean isRegistered) {}
+
+    @Override
+    public String findWaitReason() {
+        throw new UnsupportedOperationException("JRaftLog has no recovery gate");
+    }
+
+    @Override
+    public long getCommitTerm() {
+        throw new UnsupportedOperationException("JRaft does not expose the terms of its entries");
+    }
+
+    @Override
+    public long getDurableIndex() {
+        throw new UnsupportedOperationException("JRaft does not expose its writes");
+    }
+
+    @Override
+    public long getWriteAgeNs() {
+        throw new UnsupportedOperationException("JRaft does not expose its writes");
+    }
+
+    @Override
+    public long getAgreedTimeNs() {
+        throw new UnsupportedOperationException("JRaftLog compares no clocks");
+    }
+
+    @Override
+    public long getClockSkewNs() {
+        throw new UnsupportedOperationException("JRaftLog compares no clocks");
+    }
 
     @Override
     public void forceRecovery() {
