@@ -20,7 +20,12 @@ public final class Frames {
 
     /** Adds BeginString, BodyLength and CheckSum. */
     public static String createFrame(String body) {
-        String text = "8=FIX.4.4|9=" + body.length() + "|" + body;
+        return createFrame(FixVersion.FIX_4_4, body);
+    }
+
+    public static String createFrame(FixVersion version, String body) {
+        String text = "8=" + new String(SessionHeader.getBeginString(version), ISO_8859_1) + "|9=" + body.length() + "|"
+                + body;
         int checksum = text.replace('|', '\u0001').chars().sum() % 256;
         return text + String.format(Locale.ROOT, "10=%03d|", checksum);
     }
