@@ -8,6 +8,7 @@ public enum DisconnectReason {
     PROTOCOL_ERROR,
     HEARTBEAT_TIMEOUT,
     SLOW_READER,
+    FLOODING,
     TAKEN_OVER,
     LEASE_EXHAUSTED,
     INVALID_LOGON,
