@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Properties;
+import java.util.TreeSet;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -20,7 +21,8 @@ final class Dictionary {
     static final int MAX_TAG = 1617;
 
     static final int FIRST_USER_DEFINED_TAG = 5000;
-    static final Dictionary INSTANCE = new Dictionary(loadProperties());
+    static final Dictionary INSTANCE =
+            new Dictionary(loadProperties("dictionary.properties"), loadProperties("enumerations.properties"));
 
     /** Also the limit for FIX 4.2 sessions, which need tags of FIX 4.4 such as Password(554). */
     private static final int MAX_FIX_4_4_TAG = 956;
@@ -55,9 +57,10 @@ final class Dictionary {
     private final @Nullable Group[] groupsByCountTag = new Group[MAX_TAG + 1];
     private final Int2ObjectHashMap<Layout> layoutsByMsgType = new Int2ObjectHashMap<>();
     private final Map<FixVersion, BitSet> msgTypesByVersion = new EnumMap<>(FixVersion.class);
+    private final Map<FixVersion, @Nullable Enumeration[]> enumerationsByVersion = new EnumMap<>(FixVersion.class);
     private final Layout headerLayout;
 
-    private Dictionary(Properties properties) {
+    private Dictionary(Properties properties, Properties enumerations) {
         Arrays.fill(typesByTag, FieldType.STRING);
         headerLayout = createLayout(properties, "", "");
         for (String key : properties.stringPropertyNames()) {
@@ -65,6 +68,9 @@ final class Dictionary {
             if (separatorIndex > 0) {
                 addEntry(properties, key.substring(0, separatorIndex), key.substring(separatorIndex + 1));
             }
+        }
+        for (FixVersion version : msgTypesByVersion.keySet()) {
+            enumerationsByVersion.put(version, createEnumerations(enumerations, version));
         }
     }
 
@@ -103,6 +109,26 @@ final class Dictionary {
 
     boolean hasMsgType(int msgType, FixVersion version) {
         return Objects.requireNonNull(msgTypesByVersion.get(version)).get(msgType);
+    }
+
+    /** Returns a table by tag, with null for a field that takes any value. */
+    @Nullable
+    Enumeration[] getEnumerations(FixVersion version) {
+        return Objects.requireNonNull(enumerationsByVersion.get(version));
+    }
+
+    private @Nullable Enumeration[] createEnumerations(Properties properties, FixVersion version) {
+        @Nullable Enumeration[] enumerationsByTag = new Enumeration[MAX_TAG + 1];
+        // A key with versions sorts after its bare tag, and so overrides it.
+        for (String key : new TreeSet<>(properties.stringPropertyNames())) {
+            List<String> parts = List.of(key.split("\\."));
+            if (parts.size() == 1 || parts.contains(version.name())) {
+                int tag = Integer.parseInt(parts.getFirst());
+                List<String> values = splitList(properties.getProperty(key));
+                enumerationsByTag[tag] = values.isEmpty() ? null : new Enumeration(getType(tag), values);
+            }
+        }
+        return enumerationsByTag;
     }
 
     private void addEntry(Properties properties, String kind, String name) {
@@ -147,13 +173,13 @@ final class Dictionary {
         return list.isBlank() ? List.of() : List.of(list.strip().split(" +"));
     }
 
-    private static Properties loadProperties() {
-        try (InputStream input = Dictionary.class.getResourceAsStream("dictionary.properties")) {
+    private static Properties loadProperties(String resourceName) {
+        try (InputStream input = Dictionary.class.getResourceAsStream(resourceName)) {
             Properties properties = new Properties();
             properties.load(input);
             return properties;
         } catch (IOException exception) {
-            throw new UncheckedIOException("cannot read the resource dictionary.properties", exception);
+            throw new UncheckedIOException("cannot read the resource " + resourceName, exception);
         }
     }
 }

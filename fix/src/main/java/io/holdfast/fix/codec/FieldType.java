@@ -3,6 +3,8 @@ package io.holdfast.fix.codec;
 /** The value formats that validation distinguishes. */
 enum FieldType {
     STRING,
+    /** Strings that single spaces separate. */
+    MULTIPLE_VALUES,
     INTEGER,
     DECIMAL,
     CHARACTER,

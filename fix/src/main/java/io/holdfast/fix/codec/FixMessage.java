@@ -17,7 +17,7 @@ public final class FixMessage {
     /** The index of an empty entry before the first field, so that getters need no test for absence. */
     private static final int ABSENT = 0;
 
-    static final int FIRST_FIELD_INDEX = 1;
+    public static final int FIRST_FIELD_INDEX = 1;
 
     private static final int INITIAL_FIELD_CAPACITY = 64;
     private static final int MAX_TAG_DIGITS = 9;
@@ -128,7 +128,7 @@ public final class FixMessage {
     }
 
     /** Returns the index after the last field. */
-    int getFieldLimit() {
+    public int getFieldLimit() {
         return fieldLimit;
     }
 
@@ -144,7 +144,7 @@ public final class FixMessage {
         return ABSENT;
     }
 
-    int getTagAt(int field) {
+    public int getTagAt(int field) {
         return tags[field];
     }
 
@@ -158,7 +158,7 @@ public final class FixMessage {
 
     boolean hasFormatAt(int field, FieldType type) {
         return switch (type) {
-            case STRING -> true;
+            case STRING, MULTIPLE_VALUES -> true;
             case INTEGER -> getLongAt(field) != INVALID;
             case DECIMAL -> Numbers.isDecimal(bytes, valueOffsets[field], valueLimits[field]);
             case CHARACTER -> getLengthAt(field) == 1;
@@ -166,6 +166,10 @@ public final class FixMessage {
             case TIMESTAMP -> getTimestampNsAt(field) != INVALID;
             case DATA -> getDeclaredLength(tags[field], field - 1) == getLengthAt(field);
         };
+    }
+
+    boolean hasDefinedValueAt(int field, Enumeration enumeration) {
+        return enumeration.acceptsField(bytes, valueOffsets[field], valueLimits[field]);
     }
 
     private char getCharAt(int field) {
@@ -248,7 +252,11 @@ public final class FixMessage {
     private int parseMsgType() {
         int offset = valueOffsets[findField(Tags.MSG_TYPE)];
         int first = bytes[offset] & 0xFF;
-        return switch (getLength(Tags.MSG_TYPE)) {
+        int length = getLength(Tags.MSG_TYPE);
+        if (first == MsgTypes.USER_DEFINED && length <= MsgTypes.MAX_USER_DEFINED_LENGTH) {
+            return MsgTypes.USER_DEFINED;
+        }
+        return switch (length) {
             case 1 -> first;
             case 2 -> first == 0 ? MsgTypes.INVALID : first << Byte.SIZE | (bytes[offset + 1] & 0xFF);
             default -> MsgTypes.INVALID;

@@ -7,8 +7,8 @@ import io.holdfast.protocol.sbe.FixVersion;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Checks the structure and value formats of an inbound message, and reports the first fault in wire order. Of a valid
- * but unsupported message type it checks only the header. Enumerated values are left to the application.
+ * Checks the structure, value formats and enumerated values of an inbound message, and reports the first fault in wire
+ * order. Of a valid but unsupported message type it checks only the header.
  */
 public final class FixValidator {
     private final Dictionary dictionary = Dictionary.INSTANCE;
@@ -17,6 +17,7 @@ public final class FixValidator {
     private final long[] entryNumbersByTag = new long[Dictionary.MAX_TAG + 1];
 
     private long lastEntryNumber;
+    private @Nullable Enumeration[] enumerationsByTag = {};
     private int maxTag;
     private boolean acceptsUserDefinedTags;
     private int nextField;
@@ -24,7 +25,7 @@ public final class FixValidator {
 
     /** Returns whether {@code version} defines {@code msgType}, whether or not the venue supports it. */
     public static boolean isKnownMsgType(int msgType, FixVersion version) {
-        return Dictionary.INSTANCE.hasMsgType(msgType, version);
+        return msgType == MsgTypes.USER_DEFINED || Dictionary.INSTANCE.hasMsgType(msgType, version);
     }
 
     /** Returns null if the parsed message is valid. Otherwise {@link #getRefTag()} names the field at fault. */
@@ -34,6 +35,7 @@ public final class FixValidator {
             return rejectTag(Tags.MSG_TYPE, SessionRejectReason.INVALID_MSG_TYPE);
         }
         maxTag = Dictionary.getMaxTag(version);
+        enumerationsByTag = dictionary.getEnumerations(version);
         acceptsUserDefinedTags = msgType == MsgTypes.LOGON || !MsgTypes.isSessionMessage(msgType);
         Layout supportedLayout = dictionary.getLayout(msgType);
         Layout layout = supportedLayout != null ? supportedLayout : dictionary.getHeaderLayout();
@@ -84,6 +86,10 @@ public final class FixValidator {
         }
         if (!message.hasFormatAt(field, dictionary.getType(tag))) {
             return rejectTag(tag, SessionRejectReason.INCORRECT_DATA_FORMAT);
+        }
+        Enumeration enumeration = enumerationsByTag[tag];
+        if (enumeration != null && !message.hasDefinedValueAt(field, enumeration)) {
+            return rejectTag(tag, SessionRejectReason.VALUE_IS_INCORRECT);
         }
         Group group = dictionary.getGroup(tag);
         return group == null ? null : consumeGroup(message, group, tag, message.getLongAt(field));

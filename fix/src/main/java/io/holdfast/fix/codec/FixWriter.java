@@ -18,6 +18,9 @@ public final class FixWriter {
     /** {@link #putText} truncates at this length. */
     public static final int MAX_TEXT_LENGTH = 512;
 
+    /** The limit of Text(58). Philadelphia's default field of 64 bytes also holds the SOH. */
+    public static final int MAX_TEXT_FIELD_LENGTH = 63;
+
     /** The body is staged here. {@link #finish} puts the first two fields before it, once their length is known. */
     private static final int BODY_OFFSET = 32;
 

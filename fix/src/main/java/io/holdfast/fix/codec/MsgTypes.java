@@ -2,7 +2,7 @@ package io.holdfast.fix.codec;
 
 /** MsgType(35) values as ints: one character is its own value, and two are packed with the first in the high byte. */
 public final class MsgTypes {
-    /** A value that is empty or longer than two characters. */
+    /** A value that is empty, or longer than two characters and not user-defined. */
     public static final int INVALID = 0;
 
     public static final int HEARTBEAT = '0';
@@ -22,6 +22,12 @@ public final class MsgTypes {
     public static final int ORDER_MASS_CANCEL_REQUEST = 'q';
     public static final int ORDER_MASS_CANCEL_REPORT = 'r';
     public static final int ORDER_MASS_STATUS_REQUEST = 'A' << Byte.SIZE | 'F';
+
+    /** Every value that starts with U, which the standard leaves to bilateral agreement. */
+    public static final int USER_DEFINED = 'U';
+
+    /** Bounds what a BusinessMessageReject stores as RefMsgType(372). */
+    static final int MAX_USER_DEFINED_LENGTH = 32;
 
     private MsgTypes() {}
 

@@ -24,10 +24,12 @@ public final class FixSession {
     private final SessionMessages messages;
     private final InboundSequence inbound;
     private final HeartbeatTimer timer;
+    private final OutstandingResendRequest resendRequest = new OutstandingResendRequest();
     private State state = State.ACTIVE;
     private DisconnectReason endReason = DisconnectReason.LOGOUT_BY_BROKER;
     private @Nullable String logoutText;
     private @Nullable LogonRequest resetLogon;
+    private boolean isHandlingGapFilledMessage;
     private long logoutSentNs;
     private long nowNs;
 
@@ -69,15 +71,19 @@ public final class FixSession {
         return state == State.ACTIVE || state == State.ENDING;
     }
 
-    /** Tells whether {@code message} is a resend that fills the gap before this connection's Logon. */
+    /**
+     * Tells whether the broker may have given up on {@code message}: it is a resend that fills the gap before this
+     * connection's Logon, or it waited behind a gap and the broker has gap-filled it.
+     */
     public boolean isResentFromEarlierConnection(FixMessage message) {
-        return message.getFlag(Tags.POSS_DUP_FLAG) && message.getLong(Tags.MSG_SEQ_NUM) < logon.seqNum();
+        return isHandlingGapFilledMessage
+                || (message.getFlag(Tags.POSS_DUP_FLAG) && message.getLong(Tags.MSG_SEQ_NUM) < logon.seqNum());
     }
 
     /** Answers the Logon, with a Logout if it cannot be accepted, and starts the recovery of both directions. */
     public void answerLogon() {
         long replySeqNum = host.getNextOutboundSeqNum();
-        String problem = findLogonProblem(replySeqNum);
+        String problem = logon.findProblem(inbound.getNextSeqNum(), replySeqNum);
         if (problem != null) {
             endReason = DisconnectReason.INVALID_LOGON;
             messages.sendLogout(problem);
@@ -96,8 +102,10 @@ public final class FixSession {
             inbound.queueHandled(logon.seqNum());
             inbound.startRecovery(logon.seqNum(), nowNs);
             // Tag 789 in the reply is itself the request for a resend.
-            if (!messages.repliesWithNextExpectedSeqNum(logon)) {
-                messages.sendResendRequest(inbound.getNextSeqNum());
+            if (messages.repliesWithNextExpectedSeqNum(logon)) {
+                resendRequest.onSent(replySeqNum, inbound.getNextSeqNum());
+            } else {
+                sendResendRequest();
             }
         }
     }
@@ -136,10 +144,7 @@ public final class FixSession {
         if (inputSuspended) {
             timer.onReceived(nowNs);
         }
-        if (inbound.hasRecoveryTimedOut(nowNs, inputSuspended)) {
-            logOut(
-                    "Timed out waiting for the resend of MsgSeqNum " + inbound.getNextSeqNum(),
-                    DisconnectReason.PROTOCOL_ERROR);
+        if (!continueRecovery(inputSuspended)) {
             return;
         }
         switch (timer.pollAction(nowNs)) {
@@ -183,18 +188,19 @@ public final class FixSession {
         messages.sendReject(message, reason, refTag);
     }
 
-    private @Nullable String findLogonProblem(long replySeqNum) {
-        if (logon.problem() != null) {
-            return logon.problem();
+    /** Returns false if the session ends because the broker does not fill its gap. */
+    private boolean continueRecovery(boolean inputSuspended) {
+        long nextSeqNum = inbound.getNextSeqNum();
+        // A broker that discards messages above its gap can see no request until the venue's resend has ended.
+        boolean isSuspended = inputSuspended || (resendRequest.mayBeLost(nextSeqNum) && host.isResending());
+        if (inbound.hasRecoveryTimedOut(nowNs, isSuspended)) {
+            logOut("Timed out waiting for the resend of MsgSeqNum " + nextSeqNum, DisconnectReason.PROTOCOL_ERROR);
+            return false;
         }
-        if (logon.seqNum() < inbound.getNextSeqNum()) {
-            return describeLowSeqNum(logon.seqNum());
+        if (resendRequest.isRetryDue(nextSeqNum, nowNs, isSuspended)) {
+            sendResendRequest();
         }
-        if (logon.nextExpectedSeqNum() > replySeqNum) {
-            return "NextExpectedMsgSeqNum too high, expecting at most " + replySeqNum + " but received "
-                    + logon.nextExpectedSeqNum();
-        }
-        return null;
+        return true;
     }
 
     private void onMessageAfterLogout(FixMessage message) {
@@ -210,7 +216,7 @@ public final class FixSession {
         if (!message.hasBeginString(identity.getVersion())) {
             logOut("Incorrect BeginString", DisconnectReason.PROTOCOL_ERROR);
         } else if (seqNum < 0 || seqNum > InboundSequence.MAX_SEQ_NUM) {
-            logOut("Received message without a valid MsgSeqNum", DisconnectReason.PROTOCOL_ERROR);
+            logOut(InboundSequence.OUT_OF_RANGE_TEXT, DisconnectReason.PROTOCOL_ERROR);
         } else if (!identity.matchesCompIds(message) && hasCompIds(message)) {
             rejectAndLogOut(message, COMP_ID_PROBLEM, SessionMessages.NO_TAG);
         } else if (rules.isInaccurate(message.getTimestampNs(Tags.SENDING_TIME), epochNs)) {
@@ -227,8 +233,7 @@ public final class FixSession {
         int msgType = message.getMsgType();
         long seqNum = message.getLong(Tags.MSG_SEQ_NUM);
         if (msgType == MsgTypes.LOGON && message.getFlag(Tags.RESET_SEQ_NUM_FLAG)) {
-            resetLogon = LogonRequest.decodeLogon(message, identity.getVersion(), rules, epochNs);
-            state = State.ENDING;
+            onResetLogon(LogonRequest.decodeLogon(message, identity.getVersion(), rules, epochNs));
         } else if (msgType == MsgTypes.SEQUENCE_RESET && !message.getFlag(Tags.GAP_FILL_FLAG)) {
             if (validateMessage(message)) {
                 applySequenceReset(message);
@@ -242,7 +247,16 @@ public final class FixSession {
         } else if (message.getFlag(Tags.POSS_DUP_FLAG)) {
             checkOrigSendingTime(message);
         } else {
-            logOut(describeLowSeqNum(seqNum), DisconnectReason.PROTOCOL_ERROR);
+            logOut(InboundSequence.describeLowSeqNum(seqNum, inbound.getNextSeqNum()), DisconnectReason.PROTOCOL_ERROR);
+        }
+    }
+
+    private void onResetLogon(LogonRequest request) {
+        if (request.problem() != null) {
+            logOut(request.problem(), DisconnectReason.INVALID_LOGON);
+        } else {
+            resetLogon = request;
+            state = State.ENDING;
         }
     }
 
@@ -263,8 +277,13 @@ public final class FixSession {
     private void requestResend(long receivedSeqNum) {
         if (!inbound.isRecovering()) {
             inbound.startRecovery(receivedSeqNum, nowNs);
-            messages.sendResendRequest(inbound.getNextSeqNum());
+            sendResendRequest();
         }
+    }
+
+    private void sendResendRequest() {
+        resendRequest.onSent(host.getNextOutboundSeqNum(), inbound.getNextSeqNum());
+        messages.sendResendRequest(inbound.getNextSeqNum());
     }
 
     private void processQueuedMessages() {
@@ -276,12 +295,16 @@ public final class FixSession {
                 }
                 return;
             }
-            if (queued.length > 0 && rules.queuedMessage().parse(new UnsafeBuffer(queued), 0, queued.length)) {
+            if (parseQueuedMessage(queued)) {
                 processMessage(rules.queuedMessage());
             } else {
                 inbound.advanceTo(inbound.getNextSeqNum() + 1);
             }
         }
+    }
+
+    private boolean parseQueuedMessage(byte[] queued) {
+        return queued.length > 0 && rules.queuedMessage().parse(new UnsafeBuffer(queued), 0, queued.length);
     }
 
     private void processMessage(FixMessage message) {
@@ -325,11 +348,31 @@ public final class FixSession {
 
     private void applySequenceReset(FixMessage message) {
         long newSeqNum = message.getLong(Tags.NEW_SEQ_NO);
-        if (newSeqNum < inbound.getNextSeqNum() || newSeqNum > InboundSequence.MAX_SEQ_NUM) {
+        if (newSeqNum < inbound.getNextSeqNum()) {
             messages.sendReject(message, VALUE_IS_INCORRECT, Tags.NEW_SEQ_NO);
+        } else if (newSeqNum > InboundSequence.MAX_SEQ_NUM) {
+            logOut(InboundSequence.OUT_OF_RANGE_TEXT, DisconnectReason.PROTOCOL_ERROR);
         } else {
-            inbound.advanceTo(newSeqNum);
+            skipTo(newSeqNum);
         }
+    }
+
+    /** A request that has arrived gets an answer, even if the broker's engine gap-fills it with the lost ones. */
+    private void skipTo(long newSeqNum) {
+        while (state == State.ACTIVE
+                && inbound.getFirstQueuedSeqNum() != 0
+                && inbound.getFirstQueuedSeqNum() < newSeqNum) {
+            inbound.advanceTo(inbound.getFirstQueuedSeqNum());
+            byte[] queued = inbound.pollExpected();
+            if (queued != null
+                    && parseQueuedMessage(queued)
+                    && !MsgTypes.isSessionMessage(rules.queuedMessage().getMsgType())) {
+                isHandlingGapFilledMessage = true;
+                processMessage(rules.queuedMessage());
+                isHandlingGapFilledMessage = false;
+            }
+        }
+        inbound.advanceTo(newSeqNum);
     }
 
     private void serveResendRequest(FixMessage message) {
@@ -341,7 +384,9 @@ public final class FixSession {
         } else if (endSeqNum != 0 && endSeqNum < beginSeqNum) {
             messages.sendReject(message, VALUE_IS_INCORRECT, Tags.END_SEQ_NO);
         } else {
-            host.resendMessages(beginSeqNum, endSeqNum == 0 ? lastSeqNum : Math.min(endSeqNum, lastSeqNum));
+            long lastResentSeqNum = endSeqNum == 0 ? lastSeqNum : Math.min(endSeqNum, lastSeqNum);
+            resendRequest.onResendRequested(beginSeqNum, lastResentSeqNum, nowNs);
+            host.resendMessages(beginSeqNum, lastResentSeqNum);
         }
     }
 
@@ -355,10 +400,6 @@ public final class FixSession {
         if (message.getLong(Tags.MSG_SEQ_NUM) == inbound.getNextSeqNum()) {
             inbound.advanceTo(inbound.getNextSeqNum() + 1);
         }
-    }
-
-    private String describeLowSeqNum(long seqNum) {
-        return "MsgSeqNum too low, expecting " + inbound.getNextSeqNum() + " but received " + seqNum;
     }
 
     private void endSession() {

@@ -1,5 +1,6 @@
 package io.holdfast.fix.session;
 
+import io.holdfast.fix.codec.FixWriter;
 import java.util.Map;
 import java.util.TreeMap;
 import org.agrona.DirectBuffer;
@@ -7,8 +8,10 @@ import org.jspecify.annotations.Nullable;
 
 /** The next expected inbound number, and the messages that arrived ahead of a gap. */
 final class InboundSequence {
-    /** Leaves room for increments, so that no sequence arithmetic overflows. */
-    static final long MAX_SEQ_NUM = 999_999_999_999_999L;
+    /** The highest number that the matchers apply. */
+    static final long MAX_SEQ_NUM = 1L << 48;
+
+    static final String OUT_OF_RANGE_TEXT = "MsgSeqNum must be from 1 to " + MAX_SEQ_NUM;
 
     private static final int MAX_QUEUED_BYTES = 256 * 1024;
     private static final int QUEUE_ENTRY_OVERHEAD = 80;
@@ -23,6 +26,18 @@ final class InboundSequence {
 
     InboundSequence(long nextSeqNum) {
         this.nextSeqNum = nextSeqNum;
+    }
+
+    static boolean isInRange(long seqNum) {
+        return seqNum >= 1 && seqNum <= MAX_SEQ_NUM;
+    }
+
+    /** Brokers parse the conventional text, so the short one is only for numbers that it cannot hold. */
+    static String describeLowSeqNum(long seqNum, long expectedSeqNum) {
+        String text = "MsgSeqNum too low, expecting " + expectedSeqNum + " but received " + seqNum;
+        return text.length() <= FixWriter.MAX_TEXT_FIELD_LENGTH
+                ? text
+                : "MsgSeqNum too low: " + seqNum + " < " + expectedSeqNum;
     }
 
     long getNextSeqNum() {

@@ -20,10 +20,12 @@ public record LogonRequest(
         boolean reset,
         long nextExpectedSeqNum,
         @Nullable String problem) {
+    static final char APPL_VER_ID_FIX_5_0_SP2 = '9';
+
     private static final int MAX_HEARTBEAT_SECONDS = 120;
 
     public static LogonRequest decodeLogon(FixMessage message, FixVersion version, SessionRules rules, long epochNs) {
-        String problem = findProblem(message, version, rules, epochNs);
+        String problem = findFieldProblem(message, version, rules, epochNs);
         long seqNum = Math.max(0, message.getLong(Tags.MSG_SEQ_NUM));
         if (problem != null) {
             return new LogonRequest(seqNum, 0, MAX_HEARTBEAT_SECONDS, false, 0, problem);
@@ -37,24 +39,60 @@ public record LogonRequest(
                 null);
     }
 
-    private static @Nullable String findProblem(
+    /** Returns why the reply must be a Logout, given the session's numbers, or null. */
+    public @Nullable String findProblem(long nextInboundSeqNum, long replySeqNum) {
+        if (problem != null) {
+            return problem;
+        }
+        if (seqNum < nextInboundSeqNum) {
+            return InboundSequence.describeLowSeqNum(seqNum, nextInboundSeqNum);
+        }
+        return nextExpectedSeqNum > replySeqNum ? "NextExpectedMsgSeqNum too high, at most " + replySeqNum : null;
+    }
+
+    private static @Nullable String findFieldProblem(
             FixMessage message, FixVersion version, SessionRules rules, long epochNs) {
+        if (!InboundSequence.isInRange(message.getLong(Tags.MSG_SEQ_NUM))) {
+            return InboundSequence.OUT_OF_RANGE_TEXT;
+        }
         SessionRejectReason reason = rules.validator().validate(message, version);
         if (reason != null) {
-            return "Invalid Logon message: " + reason.getText() + ", field="
-                    + rules.validator().getRefTag();
-        }
-        long seqNum = message.getLong(Tags.MSG_SEQ_NUM);
-        if (seqNum < 1 || seqNum > InboundSequence.MAX_SEQ_NUM) {
-            return "MsgSeqNum must be from 1 to " + InboundSequence.MAX_SEQ_NUM;
+            return describeInvalidField(rules.validator().getRefTag(), reason);
         }
         if (rules.isInaccurate(message.getTimestampNs(Tags.SENDING_TIME), epochNs)) {
-            return "Invalid Logon message: SendingTime accuracy problem, field=" + Tags.SENDING_TIME;
+            return describeInvalidField(Tags.SENDING_TIME, SessionRejectReason.SENDING_TIME_ACCURACY_PROBLEM);
         }
         long heartbeatSeconds = message.getLong(Tags.HEART_BT_INT);
         if (heartbeatSeconds < 1 || heartbeatSeconds > MAX_HEARTBEAT_SECONDS) {
             return "HeartBtInt must be from 1 to " + MAX_HEARTBEAT_SECONDS;
         }
-        return message.getLong(Tags.ENCRYPT_METHOD) == 0 ? null : "EncryptMethod must be 0";
+        if (message.getLong(Tags.ENCRYPT_METHOD) != 0) {
+            return "EncryptMethod must be 0";
+        }
+        if (version == FixVersion.FIX_5_0_SP2 && message.getChar(Tags.DEFAULT_APPL_VER_ID) != APPL_VER_ID_FIX_5_0_SP2) {
+            return "DefaultApplVerID(1137) must be " + APPL_VER_ID_FIX_5_0_SP2;
+        }
+        if (message.hasField(Tags.NEXT_EXPECTED_MSG_SEQ_NUM)
+                && !InboundSequence.isInRange(message.getLong(Tags.NEXT_EXPECTED_MSG_SEQ_NUM))) {
+            return "NextExpectedMsgSeqNum must be from 1 to " + InboundSequence.MAX_SEQ_NUM;
+        }
+        return message.getFlag(Tags.RESET_SEQ_NUM_FLAG) ? findResetContradiction(message) : null;
+    }
+
+    /** A reset cannot be undone, so no other field may say that the broker means to continue its numbers. */
+    private static @Nullable String findResetContradiction(FixMessage message) {
+        if (message.getLong(Tags.MSG_SEQ_NUM) != 1) {
+            return "ResetSeqNumFlag=Y requires MsgSeqNum=1";
+        }
+        if (message.getLong(Tags.NEXT_EXPECTED_MSG_SEQ_NUM) > 1) {
+            return "ResetSeqNumFlag=Y requires NextExpectedMsgSeqNum=1";
+        }
+        return message.getFlag(Tags.POSS_DUP_FLAG) || message.getFlag(Tags.POSS_RESEND)
+                ? "ResetSeqNumFlag=Y contradicts PossDupFlag=Y and PossResend=Y"
+                : null;
+    }
+
+    private static String describeInvalidField(int tag, SessionRejectReason reason) {
+        return "Tag " + tag + ": " + reason.getText();
     }
 }

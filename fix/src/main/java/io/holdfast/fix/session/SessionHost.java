@@ -18,6 +18,11 @@ public interface SessionHost {
     /** Resends numbers that were all assigned, after the output that precedes this call. */
     void resendMessages(long beginSeqNum, long endSeqNum);
 
+    /** Tells whether a range given to {@link #resendMessages} is unfinished. */
+    default boolean isResending() {
+        return false;
+    }
+
     /** Tells whether a request still waits for its first response. */
     boolean hasUnansweredRequests();
 

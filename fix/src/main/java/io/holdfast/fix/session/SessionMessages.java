@@ -3,6 +3,7 @@ package io.holdfast.fix.session;
 import io.holdfast.fix.codec.FixMessage;
 import io.holdfast.fix.codec.FixWriter;
 import io.holdfast.fix.codec.MsgTypes;
+import io.holdfast.fix.codec.RoutingTags;
 import io.holdfast.fix.codec.SessionRejectReason;
 import io.holdfast.fix.codec.Tags;
 import io.holdfast.protocol.sbe.FixVersion;
@@ -12,15 +13,6 @@ import org.jspecify.annotations.Nullable;
 final class SessionMessages {
     /** For a Reject that blames no single field. */
     static final int NO_TAG = Integer.MIN_VALUE;
-
-    private static final char APPL_VER_ID_FIX_5_0_SP2 = '9';
-
-    /** Pairs of routing tags that swap places in a Reject. */
-    private static final int[] ROUTING_TAGS = {
-        Tags.ON_BEHALF_OF_COMP_ID, Tags.DELIVER_TO_COMP_ID,
-        Tags.ON_BEHALF_OF_SUB_ID, Tags.DELIVER_TO_SUB_ID,
-        Tags.ON_BEHALF_OF_LOCATION_ID, Tags.DELIVER_TO_LOCATION_ID
-    };
 
     private final SessionHost host;
     private final FixVersion version;
@@ -46,7 +38,7 @@ final class SessionMessages {
             writer.putLong(Tags.NEXT_EXPECTED_MSG_SEQ_NUM, nextInboundSeqNum);
         }
         if (version == FixVersion.FIX_5_0_SP2) {
-            writer.putChar(Tags.DEFAULT_APPL_VER_ID, APPL_VER_ID_FIX_5_0_SP2);
+            writer.putChar(Tags.DEFAULT_APPL_VER_ID, LogonRequest.APPL_VER_ID_FIX_5_0_SP2);
         }
         host.sendMessage();
     }
@@ -83,8 +75,9 @@ final class SessionMessages {
 
     void sendReject(FixMessage rejected, SessionRejectReason reason, int refTag) {
         FixWriter writer = host.beginMessage(MsgTypes.REJECT);
-        for (int index = 0; index < ROUTING_TAGS.length; index++) {
-            copyField(rejected, ROUTING_TAGS[index], writer, ROUTING_TAGS[index ^ 1]);
+        for (int index = 0; index < RoutingTags.COUNT; index++) {
+            int tag = RoutingTags.getTag(index);
+            copyField(rejected, tag, writer, RoutingTags.reverseTag(tag));
         }
         writer.putLong(Tags.REF_SEQ_NUM, rejected.getLong(Tags.MSG_SEQ_NUM));
         if (refTag != NO_TAG) {

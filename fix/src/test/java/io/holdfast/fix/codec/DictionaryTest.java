@@ -79,15 +79,19 @@ class DictionaryTest {
             } else if (!FRAME_FIELDS.contains(name)) {
                 Element field = fieldsByName.get(name);
                 text.append(field.getAttribute("number")).append('=');
-                text.append(getSampleValue(field.getAttribute("type"))).append('|');
+                text.append(getSampleValue(field)).append('|');
                 text.append(encodeFields(getChildren(element)));
             }
         }
         return text.toString();
     }
 
-    private static String getSampleValue(String type) {
-        return switch (type) {
+    private static String getSampleValue(Element field) {
+        List<Element> values = getChildren(field);
+        if (!values.isEmpty() && !field.getAttribute("type").equals("NUMINGROUP")) {
+            return values.getLast().getAttribute("enum");
+        }
+        return switch (field.getAttribute("type")) {
             case "INT", "LENGTH", "SEQNUM", "NUMINGROUP", "DAYOFMONTH" -> "1";
             case "FLOAT", "QTY", "PRICE", "PRICEOFFSET", "AMT", "PERCENTAGE" -> "-1.5";
             case "CHAR", "BOOLEAN" -> "Y";

@@ -64,4 +64,44 @@ class FixSessionInputTest {
                 .advanceClockMs(27_000)
                 .expectOutput("disconnect HEARTBEAT_TIMEOUT");
     }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "35=D|34=281474976710657|" + ORDER,
+                "35=0|34=99999999999999999999|",
+                "35=4|34=2|36=281474976710657|",
+                "35=4|34=2|" + POSS_DUP + "123=Y|36=281474976710657|"
+            })
+    void logsOutForNumberAboveLimit(String fields) {
+        Transcript.startLoggedOn()
+                .receiveMessage(fields)
+                .expectOutput("35=5|34=2|58=MsgSeqNum must be from 1 to 281474976710656|");
+    }
+
+    @Test
+    void acceptsHighestNumberAndLogsOutForNext() {
+        Transcript.startLoggedOn()
+                .receiveGapFill(2, 1L << 48)
+                .receiveOrder(1L << 48, "")
+                .receiveOrder((1L << 48) + 1, "")
+                .expectOutput("request 281474976710656", "35=5|34=2|58=MsgSeqNum must be from 1 to 281474976710656|");
+    }
+
+    @Test
+    void reversesRoutingFieldsInReject() {
+        Transcript.startLoggedOn()
+                .receiveMessage(
+                        "35=D|34=2|50=a|57=b|142=c|143=d|115=e|128=f|116=g|129=h|144=i|145=j|" + ORDER + "21=4|")
+                .expectOutput("35=3|34=2|57=a|50=b|143=c|142=d|128=e|115=f|129=g|116=h|145=i|144=j|"
+                        + "45=2|371=21|372=D|373=5|58=Value is incorrect (out of range) for this tag|");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"U", "U1", "U100", "UCustom"})
+    void passesUserDefinedMessageTypeToApplication(String msgType) {
+        Transcript.startLoggedOn()
+                .receiveMessage("35=" + msgType + "|34=2|55=X|9000=1|")
+                .expectOutput("request 2");
+    }
 }

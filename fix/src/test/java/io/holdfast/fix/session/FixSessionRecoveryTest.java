@@ -94,6 +94,69 @@ class FixSessionRecoveryTest {
                 .expectOutput("request 11", "request 12", "request 13");
     }
 
+    @Test
+    void asksAgainAfterGapFillingItsOwnResendRequest() {
+        logOnWithGap()
+                .setResending(true)
+                .receiveMessage("35=2|34=11|7=5|16=0|")
+                .advanceClockMs(15_000)
+                .expectOutput("resend 5-21")
+                .setResending(false)
+                .advanceClockMs(200)
+                .expectOutput()
+                .advanceClockMs(100)
+                .expectOutput("35=2|34=22|7=2|16=0|")
+                .advanceClockMs(5000)
+                .receiveGapFill(2, 12)
+                .receiveOrder(12, "")
+                .expectOutput("request 12");
+    }
+
+    @Test
+    void asksAgainEachTimeItsResendRequestIsGapFilled() {
+        logOnWithGap()
+                .receiveMessage("35=2|34=11|7=5|16=20|")
+                .advanceClockMs(1000)
+                .expectOutput("resend 5-20")
+                .receiveMessage("35=2|34=12|7=21|16=0|")
+                .advanceClockMs(1000)
+                .expectOutput("resend 21-21", "35=2|34=22|7=2|16=0|")
+                .receiveMessage("35=2|34=13|7=22|16=0|")
+                .advanceClockMs(1000)
+                .expectOutput("resend 22-22", "35=2|34=23|7=2|16=0|");
+    }
+
+    @Test
+    void timesOutWhenBrokerAnswersEveryResendRequestWithItsOwn() {
+        Transcript transcript = logOnWithGap();
+        for (int seqNum = 11; seqNum < 40; seqNum++) {
+            transcript.receiveMessage("35=2|34=" + seqNum + "|7=5|16=0|").advanceClockMs(1000);
+        }
+        assertThat(transcript.takeOutput()).endsWith("disconnect PROTOCOL_ERROR");
+    }
+
+    @Test
+    void asksAgainAfterGapFillingLogonWithNextExpectedSeqNum() {
+        new Transcript(2, 20)
+                .logOn("34=10|98=0|108=30|789=5|")
+                .advanceClockMs(1000)
+                .expectOutput("35=A|34=20|98=0|108=30|789=2|", "resend 5-20")
+                .receiveMessage("35=2|34=11|7=5|16=0|")
+                .advanceClockMs(1000)
+                .expectOutput("resend 5-20", "35=2|34=21|7=2|16=0|");
+    }
+
+    @Test
+    void passesReceivedRequestsThatBrokerGapFillsAsStale() {
+        logOnWithGap()
+                .receiveOrder(11, "")
+                .receiveMessage("35=1|34=12|112=X|")
+                .receiveOrder(13, "")
+                .receiveOrder(14, "")
+                .receiveGapFill(2, 14)
+                .expectOutput("stale request 11", "stale request 13", "request 14");
+    }
+
     /** The venue expects 2 and the broker logs on at 10. */
     private static Transcript logOnWithGap() {
         return new Transcript(2, 20)

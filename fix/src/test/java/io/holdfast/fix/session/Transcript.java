@@ -24,7 +24,7 @@ final class Transcript implements SessionHost {
     private static final String SENDING_TIME = "52=20270107-14:30:00.000|";
     private static final long TIMER_INTERVAL_NS = 10_000_000;
 
-    private final SessionRules rules = new SessionRules(Duration.ofSeconds(120).toNanos());
+    private final SessionRules rules = new SessionRules(Duration.ofMinutes(2).toNanos());
     private final FixWriter writer = new FixWriter();
     private final FixMessage message = new FixMessage();
     private final UnsafeBuffer outputBuffer = new UnsafeBuffer(new byte[FixWriter.MAX_ENCODED_LENGTH]);
@@ -164,6 +164,7 @@ final class Transcript implements SessionHost {
         outputLines.add("resend " + beginSeqNum + "-" + endSeqNum);
     }
 
+    @Override
     public boolean isResending() {
         return isResending;
     }
