@@ -24,6 +24,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.agrona.IoUtil;
@@ -42,6 +43,7 @@ public final class LocalCluster implements AutoCloseable {
     private final Path directory;
     private final ClusterFile clusterFile;
     private final OperatorClient client;
+    private Function<NodeId, List<String>> extraOptions = _ -> List.of();
 
     public LocalCluster(Path directory) {
         this.clusterFile = ClusterFile.readFile(directory.resolve(ClusterFile.FILE_NAME));
@@ -92,6 +94,11 @@ public final class LocalCluster implements AutoCloseable {
 
     public ClusterStatus getStatus() {
         return client.getStatus(OperatorClient.STATUS_TIMEOUT);
+    }
+
+    /** Adds {@code extraOptions} to the command line of each node that starts from now on. */
+    public void setExtraOptions(Function<NodeId, List<String>> extraOptions) {
+        this.extraOptions = extraOptions;
     }
 
     /** Starts every node that is not running, and does not wait. The first call formats the data directories. */
@@ -155,8 +162,9 @@ public final class LocalCluster implements AutoCloseable {
         findProcess(node).ifPresent(process -> NodeProcess.awaitExit(process, Duration.ZERO));
     }
 
+    /** Sends SIGSTOP, and waits until it has taken effect. */
     public void pauseNode(NodeId node) {
-        findProcess(node).ifPresent(Signal.STOP::sendTo);
+        findProcess(node).ifPresent(NodeProcess::pauseProcess);
     }
 
     public void resumeNode(NodeId node) {
@@ -181,7 +189,7 @@ public final class LocalCluster implements AutoCloseable {
     private boolean startIfStopped(NodeId node) {
         boolean isStopped = findProcess(node).isEmpty();
         if (isStopped) {
-            getProcess(node).startProcess(node);
+            getProcess(node).startProcess(node, extraOptions.apply(node));
         }
         return isStopped;
     }

@@ -12,6 +12,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
@@ -24,7 +25,8 @@ import java.util.stream.Stream;
 record NodeProcess(Path directory, String name) {
     static final String PID_SUFFIX = ".pid";
 
-    private static final Duration EXIT_TIMEOUT = Duration.ofSeconds(10);
+    private static final Duration SIGNAL_TIMEOUT = Duration.ofSeconds(10);
+    private static final String STOPPED_STATE = "State:\tT";
     private static final Duration ARGUMENTS_TIMEOUT = Duration.ofSeconds(2);
 
     Path getDataDirectory() {
@@ -35,15 +37,17 @@ record NodeProcess(Path directory, String name) {
         return directory.resolve(name + ".log");
     }
 
-    void startProcess(NodeId node) {
-        ProcessBuilder builder = Launcher.createDetachedProcess(List.of(
-                        node.kind().name().toLowerCase(Locale.ROOT),
-                        "--config",
-                        directory.resolve(ClusterFile.FILE_NAME).toString(),
-                        "--id",
-                        String.valueOf(node.index()),
-                        "--data-dir",
-                        getDataDirectory().toString()))
+    void startProcess(NodeId node, List<String> extraOptions) {
+        List<String> arguments = new ArrayList<>(List.of(node.kind().name().toLowerCase(Locale.ROOT)));
+        arguments.addAll(extraOptions);
+        arguments.addAll(List.of(
+                "--config",
+                directory.resolve(ClusterFile.FILE_NAME).toString(),
+                "--id",
+                String.valueOf(node.index()),
+                "--data-dir",
+                getDataDirectory().toString()));
+        ProcessBuilder builder = Launcher.createDetachedProcess(arguments)
                 .redirectInput(new File("/dev/null"))
                 .redirectErrorStream(true)
                 .redirectOutput(ProcessBuilder.Redirect.appendTo(getLogFile().toFile()));
@@ -60,8 +64,16 @@ record NodeProcess(Path directory, String name) {
 
     boolean isRunningUnpaused() {
         return findProcess()
-                .filter(process -> !readStatus(process).contains("State:\tT"))
+                .filter(process -> !readStatus(process).contains(STOPPED_STATE))
                 .isPresent();
+    }
+
+    /** Sends SIGSTOP, which is asynchronous, and returns once every thread has stopped. */
+    static void pauseProcess(ProcessHandle process) {
+        Signal.STOP.sendTo(process);
+        if (!Polling.waitUntil(() -> hasExited(process) || areAllThreadsStopped(process), SIGNAL_TIMEOUT)) {
+            throw new CommandException("process " + process.pid() + " did not stop after SIGSTOP");
+        }
     }
 
     /** Asks the node to shut down, also if it is paused, and returns its process. */
@@ -76,7 +88,7 @@ record NodeProcess(Path directory, String name) {
     static void awaitExit(ProcessHandle process, Duration timeout) {
         if (!Polling.waitUntil(() -> hasExited(process), timeout)) {
             process.destroyForcibly();
-            if (!Polling.waitUntil(() -> hasExited(process), EXIT_TIMEOUT)) {
+            if (!Polling.waitUntil(() -> hasExited(process), SIGNAL_TIMEOUT)) {
                 throw new CommandException("process " + process.pid() + " did not exit after SIGKILL");
             }
         }
@@ -128,10 +140,24 @@ record NodeProcess(Path directory, String name) {
         return !process.isAlive() || (status.contains("State:\tZ") && status.contains("Threads:\t1\n"));
     }
 
-    /** Returns an empty string if the process is gone or the system has no /proc. */
+    /** Returns true also if the system has no /proc. */
+    private static boolean areAllThreadsStopped(ProcessHandle process) {
+        try (Stream<Path> threads = Files.list(Path.of("/proc/" + process.pid() + "/task"))) {
+            return threads.map(NodeProcess::readStatus)
+                    .allMatch(status -> status.isEmpty() || status.contains(STOPPED_STATE));
+        } catch (IOException e) {
+            return true;
+        }
+    }
+
     private static String readStatus(ProcessHandle process) {
+        return readStatus(Path.of("/proc/" + process.pid()));
+    }
+
+    /** Returns an empty string if the process or thread is gone, or the system has no /proc. */
+    private static String readStatus(Path procDirectory) {
         try {
-            return Files.readString(Path.of("/proc/" + process.pid() + "/status"), StandardCharsets.ISO_8859_1);
+            return Files.readString(procDirectory.resolve("status"), StandardCharsets.ISO_8859_1);
         } catch (IOException e) {
             return "";
         }
