@@ -18,7 +18,8 @@ import org.junit.jupiter.params.provider.EnumSource;
 class SeededBugTest {
     private static final Predicate<Message> ACKNOWLEDGEMENT = hasExecType("0").and(report -> report.has(59, "1"));
     private static final Predicate<Message> FILL = hasExecType("F").and(report -> report.has(59, "1"));
-    private static final Predicate<Message> STATUS = hasExecType("I").and(report -> report.has(39, "0"));
+    private static final Predicate<Message> STATUS =
+            hasExecType("I").and(report -> report.has(39, "0") && report.get(790) != null);
     private static final Predicate<Message> REQUESTED_CANCEL = hasExecType("4").and(report -> report.get(41) != null);
     private static final Predicate<Message> UNSOLICITED_CANCEL =
             hasExecType("4").and(report -> report.get(41) == null);

@@ -50,7 +50,8 @@ final class MessageRecorder {
         history.appendEvent(type, nowNs, event);
         event.setSeqNum(toInt(message.getLong(Tags.MSG_SEQ_NUM)));
         event.addFlag((message.getFlag(Tags.POSS_DUP_FLAG) ? Event.POSS_DUP : 0)
-                | (message.getFlag(Tags.POSS_RESEND) ? Event.POSS_RESEND : 0));
+                | (message.getFlag(Tags.POSS_RESEND) ? Event.POSS_RESEND : 0)
+                | (message.getLength(Tags.TEXT) > Codes.MAX_TEXT_LENGTH ? Event.LONG_TEXT : 0));
         if (type.isReceivedApplicationMessage()) {
             recordApplicationFields(type, message, history);
         } else {
@@ -97,6 +98,7 @@ final class MessageRecorder {
         event.setClOrdId(parseRequestIndex(message, clOrdIdTag, history));
         event.setOrigClOrdId(clOrdIdFormat.parseId(message, Tags.ORIG_CL_ORD_ID));
         event.setOrdStatus((byte) message.getChar(Tags.ORD_STATUS));
+        event.setOrderIdHash((int) hashField(message, Tags.ORDER_ID));
         event.setLink(Math.max(0, event.getClOrdId()));
         switch (type) {
             case EXECUTION_REPORT -> {
@@ -117,7 +119,6 @@ final class MessageRecorder {
         event.setSymbol(symbol);
         event.setSide((byte) message.getChar(Tags.SIDE));
         event.setExecId(parseIdentifier(message, Tags.EXEC_ID));
-        event.setOrderIdHash((int) hashField(message, Tags.ORDER_ID));
         event.setOrderQuantity(parseQuantity(message, Tags.ORDER_QTY));
         event.setCumulativeQuantity(parseQuantity(message, Tags.CUM_QTY));
         event.setLeavesQuantity(parseQuantity(message, Tags.LEAVES_QTY));
@@ -127,7 +128,10 @@ final class MessageRecorder {
             event.setPriceTicks(price % tickSize == 0 ? toInt(price / tickSize) : 0);
             event.setLastQuantity(parseQuantity(message, Tags.LAST_QTY));
             event.setTradeId(parseIdentifier(message, Tags.SECONDARY_EXEC_ID));
-        } else if (execType == Codes.REJECTED) {
+            return;
+        }
+        event.setTransactEpochNs(message.getTimestampNs(Tags.TRANSACT_TIME));
+        if (execType == Codes.REJECTED) {
             event.setCode((byte) message.getLong(Tags.ORD_REJ_REASON));
         }
     }
@@ -187,8 +191,10 @@ final class MessageRecorder {
         for (int tag : HEADER_TAGS) {
             bodyOffset = Math.max(bodyOffset, message.getOffset(tag) + message.getLength(tag));
         }
-        int bodyLength = message.getOffset(Tags.CHECK_SUM) - bodyOffset;
-        return (int) Identifiers.hashBytes(message.getBuffer(), bodyOffset, bodyLength);
+        int statusOffset = Math.max(bodyOffset, message.getOffset(Tags.ORD_STATUS));
+        int tailLength = message.getOffset(Tags.CHECK_SUM) - statusOffset - 1;
+        return (int) (Identifiers.hashBytes(message.getBuffer(), bodyOffset, statusOffset - bodyOffset)
+                + Identifiers.hashBytes(message.getBuffer(), statusOffset + 1, tailLength));
     }
 
     private static long hashField(FixMessage message, int tag) {

@@ -222,6 +222,8 @@ final class OrderChecker {
                 : report.getExecType() == Codes.REJECTED && report.getCode() == Codes.DUPLICATE_CL_ORD_ID;
         if (order != null && !(hasExpectedType && pendingRequests.hasValidStatus(report, order))) {
             findings.addViolation(ViolationKind.WRONG_DUPLICATE_HANDLING, report, order);
+        } else if (order != null && report.getExecType() == Codes.ORDER_STATUS) {
+            compareWithModel(report, order, ViolationKind.STATUS_MISMATCH);
         }
     }
 

@@ -89,8 +89,9 @@ final class RequestChecker {
             }
         } else if (type != EventType.MASS_CANCEL && type != EventType.MASS_STATUS) {
             // A mass request runs in steps, so later requests may overtake its answer.
-            // A gateway that was cut off submits its held cancels when it returns, although the session has moved on.
-            boolean mayBeHeld = type == EventType.CANCEL && request.hasFlag(Event.GAP_FILLED);
+            // A gateway that was cut off submits its held cancels and expiries late, after the session has moved.
+            boolean mayBeHeld =
+                    (type == EventType.CANCEL || outcome == Outcome.REJECTED) && request.hasFlag(Event.GAP_FILLED);
             if (request.getIndex() < lastAnsweredIndex && !mayBeHeld) {
                 findings.addViolation(
                         ViolationKind.REQUEST_OUT_OF_ORDER, response, "follows the answer to #" + lastAnsweredIndex);

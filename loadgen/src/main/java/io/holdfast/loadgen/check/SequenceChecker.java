@@ -1,5 +1,6 @@
 package io.holdfast.loadgen.check;
 
+import io.holdfast.loadgen.history.Codes;
 import io.holdfast.loadgen.history.Event;
 import io.holdfast.loadgen.history.EventType;
 import io.holdfast.loadgen.history.SessionHistory;
@@ -176,13 +177,17 @@ final class SequenceChecker {
 
     private void compareWithOriginal() {
         findings.incrementCounter(Counter.RESENT_MESSAGES_COMPARED);
-        if (event.hasFlag(Event.POSS_DUP) && !hasSameBody()) {
+        if (event.hasFlag(Event.POSS_DUP) && !hasSameBody(/* ignoresPendingStatus= */ false)) {
             findings.addViolation(ViolationKind.RESENT_BODY_DIFFERS, event, "the original is " + original);
         }
     }
 
-    private boolean hasSameBody() {
-        return event.getType() == original.getType() && event.getBodyHash() == original.getBodyHash();
+    /** A pending OrdStatus(39) belongs to the connection with the notice, so a repeat on another one may lack it. */
+    private boolean hasSameBody(boolean ignoresPendingStatus) {
+        boolean hasPendingStatus = Codes.isPending(event.getOrdStatus()) || Codes.isPending(original.getOrdStatus());
+        return (event.getOrdStatus() == original.getOrdStatus() || (ignoresPendingStatus && hasPendingStatus))
+                && event.getType() == original.getType()
+                && event.getBodyHash() == original.getBodyHash();
     }
 
     /** Drops the reports with PossResend=Y that were seen before. Those without an ExecID are known by their body. */
@@ -201,7 +206,7 @@ final class SequenceChecker {
             history.getEvent(firstIndex, original);
             if (!isAfterTakeover(event.getIndex())) {
                 findings.addViolation(ViolationKind.ILLEGAL_REPEAT, event, "no move, lost disk or reset came before");
-            } else if (!hasSameBody()) {
+            } else if (!hasSameBody(/* ignoresPendingStatus= */ true)) {
                 findings.addViolation(ViolationKind.ILLEGAL_REPEAT, event, "the body differs from " + original);
             }
         }

@@ -27,7 +27,8 @@ public final class Codes {
     public static final byte TRADE = 'F';
     public static final byte ORDER_STATUS = 'I';
 
-    /** CxlRejReason(102). */
+    // CxlRejReason(102).
+    public static final int CANCEL_TOO_LATE = 0;
     public static final int CANCEL_UNKNOWN_ORDER = 1;
 
     /** OrdRejReason(103) and CxlRejReason(102). */
@@ -35,6 +36,9 @@ public final class Codes {
 
     /** MassCancelResponse(531). */
     public static final int MASS_CANCEL_REJECTED = 0;
+
+    /** Some FIX engines limit every value to this length. */
+    public static final int MAX_TEXT_LENGTH = 64;
 
     private Codes() {}
 

@@ -29,6 +29,9 @@ public final class Event {
     /** The broker knows that this ClOrdID no longer names an open order. */
     public static final int CLOSED = 1 << 4;
 
+    /** The Text(58) of a received message is longer than {@link Codes#MAX_TEXT_LENGTH}. */
+    public static final int LONG_TEXT = 1 << 5;
+
     private static final EventType[] TYPES = EventType.values();
     private static final Outcome[] OUTCOMES = Outcome.values();
 
@@ -54,6 +57,9 @@ public final class Event {
     private static final int LEAVES_QUANTITY = 68;
     private static final int LAST_QUANTITY = 72;
     private static final int AVERAGE_PRICE = 76;
+
+    /** A fill has no space for it, and shares its time with the report of the request that caused it. */
+    private static final int TRANSACT_TIME = TRADE_ID;
 
     // Requests and session messages reuse the space of fields that only reports have.
     private static final int OUTCOME = CODE;
@@ -248,6 +254,15 @@ public final class Event {
         buffer.putLong(offset + TRADE_ID, value);
     }
 
+    /** Returns the TransactTime(60) of an ExecutionReport that is not a fill. */
+    public long getTransactEpochNs() {
+        return buffer.getLong(offset + TRANSACT_TIME);
+    }
+
+    public void setTransactEpochNs(long value) {
+        buffer.putLong(offset + TRANSACT_TIME, value);
+    }
+
     public int getOrderIdHash() {
         return buffer.getInt(offset + ORDER_ID);
     }
@@ -256,6 +271,7 @@ public final class Event {
         buffer.putInt(offset + ORDER_ID, value);
     }
 
+    /** Returns a hash of the body without the value of OrdStatus(39). */
     public int getBodyHash() {
         return buffer.getInt(offset + BODY_HASH);
     }
@@ -353,6 +369,11 @@ public final class Event {
         String common = "#%d %s 34=%d".formatted(index, getType(), getSeqNum());
         if (getType().isRequest()) {
             return common + " 11=#%d 41=#%d 38=%d".formatted(getClOrdId(), getOrigClOrdId(), getOrderQuantity());
+        }
+        if (getType() == EventType.CANCEL_REJECT) {
+            return common
+                    + " 11=#%d 41=#%d 39=%c 102=%d"
+                            .formatted(getClOrdId(), getOrigClOrdId(), (char) getOrdStatus(), getCode());
         }
         if (getType() != EventType.EXECUTION_REPORT) {
             return common;

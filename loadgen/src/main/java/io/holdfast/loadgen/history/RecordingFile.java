@@ -20,7 +20,7 @@ import java.util.zip.CheckedOutputStream;
 /** The file format of a {@link Recording}: magic, version, run data, sessions with their raw events, CRC-32C. */
 public final class RecordingFile {
     private static final int MAGIC = 0x48464C52; // "HFLR"
-    private static final int VERSION = 1;
+    private static final int VERSION = 2;
     private static final int BUFFER_LENGTH = 1 << 20;
 
     private RecordingFile() {}

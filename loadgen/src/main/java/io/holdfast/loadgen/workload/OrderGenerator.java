@@ -116,7 +116,7 @@ public final class OrderGenerator {
         byte execType = report.getExecType();
         boolean closesOrder = execType == Codes.CANCELED
                 || execType == Codes.EXPIRED
-                || (execType == Codes.TRADE && report.getOrdStatus() == Codes.FILLED);
+                || ((execType == Codes.TRADE || execType == Codes.REPLACED) && report.getOrdStatus() == Codes.FILLED);
         if (closesOrder
                 && !trader.history().getEvent(report.getClOrdId(), order).hasFlag(Event.CLOSED)) {
             order.addFlag(Event.CLOSED);

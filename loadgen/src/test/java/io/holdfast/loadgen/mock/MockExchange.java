@@ -1,6 +1,10 @@
 package io.holdfast.loadgen.mock;
 
+import io.holdfast.platform.Clock;
 import java.math.BigDecimal;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -10,6 +14,12 @@ import java.util.function.Predicate;
 
 /** A naive order book that gives correct reports, without price-time priority. Prices are in cents. */
 final class MockExchange {
+    /** Some replaces are refused, so that later requests name a refused ClOrdID. */
+    private static final int REFUSED_REPLACE_PERIOD = 5;
+
+    private static final DateTimeFormatter TIMESTAMP_FORMAT =
+            DateTimeFormatter.ofPattern("yyyyMMdd-HH:mm:ss.SSS").withZone(ZoneOffset.UTC);
+
     private static final class Order {
         MockSession session;
         Message terms;
@@ -33,9 +43,12 @@ final class MockExchange {
     private final BiConsumer<MockSession, Message> reportSink;
     private final Map<String, Order> ordersByClOrdId = new HashMap<>();
     private final List<Order> book = new ArrayList<>();
+    private final Clock clock;
     private long lastId;
+    private int replaceCount;
 
-    MockExchange(BiConsumer<MockSession, Message> reportSink) {
+    MockExchange(BiConsumer<MockSession, Message> reportSink, Clock clock) {
+        this.clock = clock;
         this.reportSink = reportSink;
     }
 
@@ -89,17 +102,27 @@ final class MockExchange {
 
     private void executeChange(MockSession session, Message request, Order order) {
         boolean isCancel = request.has(35, "F");
-        if (order == null
-                || order.getLeavesQuantity() == 0
-                || (!isCancel && request.getInt(38) <= order.filledQuantity)) {
-            Message reject = Message.ofType("9").set(11, request.get(11)).set(41, request.get(41));
+        Message reject = Message.ofType("9").set(11, request.get(11));
+        if (order == null) {
             reportSink.accept(
-                    session, reject.set(39, order == null ? "8" : order.status).set(102, order == null ? 1 : 0));
+                    session,
+                    reject.set(37, "NONE").set(41, request.get(41)).set(39, "8").set(102, 1));
             return;
         }
         ordersByClOrdId.put(session.name + request.get(11), order);
+        boolean isRefused = !isCancel && ++replaceCount % REFUSED_REPLACE_PERIOD == 0;
+        if (order.getLeavesQuantity() == 0 || isRefused) {
+            reject.set(37, order.orderId).set(41, order.terms.get(11)).set(39, order.status);
+            reportSink.accept(session, reject.set(102, isRefused ? 99 : 0));
+            return;
+        }
         order.terms = isCancel ? order.terms.set(11, request.get(11)) : request;
-        order.status = isCancel ? "4" : order.status;
+        if (isCancel) {
+            order.status = "4";
+        } else if (request.getInt(38) <= order.filledQuantity) {
+            order.terms.set(38, order.filledQuantity);
+            order.status = "2";
+        }
         reportSink.accept(session, createReport(order, isCancel ? "4" : "5").set(41, request.get(41)));
         matchOrder(order);
     }
@@ -150,7 +173,12 @@ final class MockExchange {
                         .set(11, request.get(11))
                         .set(17, ++lastId)
                         .set(150, "I")
+                        .set(60, formatTime())
                         .set(39, "8");
+    }
+
+    private String formatTime() {
+        return TIMESTAMP_FORMAT.format(Instant.EPOCH.plusNanos(clock.getEpochNanos()));
     }
 
     private Message createReport(Order order, String execType) {
@@ -158,6 +186,7 @@ final class MockExchange {
                 Message.ofType("8").set(37, order.orderId).set(17, ++lastId).set(150, execType);
         List.of(11, 55, 54, 38, 59).forEach(tag -> report.set(tag, order.terms.get(tag)));
         return report.set(39, order.status)
+                .set(60, formatTime())
                 .set(14, order.filledQuantity)
                 .set(151, order.getLeavesQuantity())
                 .set(6, BigDecimal.valueOf(order.notional * 10_000 / Math.max(1, order.filledQuantity), 6));

@@ -40,9 +40,10 @@ public final class MockVenue implements Agent {
     public int silentPort;
 
     private final Map<String, MockSession> sessions = new TreeMap<>();
-    private final MockExchange exchange = new MockExchange(this::publishReport);
+    private final MockExchange exchange;
 
     public MockVenue(Environment environment, int... ports) {
+        exchange = new MockExchange(this::publishReport, environment.getClock());
         for (int port : ports) {
             environment
                     .getNetwork()
