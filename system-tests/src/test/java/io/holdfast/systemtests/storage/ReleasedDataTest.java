@@ -1,0 +1,137 @@
+package io.holdfast.systemtests.storage;
+
+import static io.holdfast.systemtests.fixture.Orders.formatSell;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.holdfast.cli.Polling;
+import io.holdfast.cli.local.FreePorts;
+import io.holdfast.cli.local.LocalCluster;
+import io.holdfast.config.file.BrokersFile;
+import io.holdfast.platform.NodeId;
+import io.holdfast.systemtests.fixture.FixClient;
+import io.holdfast.systemtests.fixture.ReceivedMessage;
+import io.holdfast.systemtests.fixture.TestCluster;
+import io.holdfast.systemtests.fixture.TestSession;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.regex.Pattern;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipInputStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Opens data directories that earlier releases wrote. releases/record_release.py describes and makes the archives. */
+@Execution(ExecutionMode.SAME_THREAD)
+class ReleasedDataTest {
+    private static final int RECORDED_BASE_PORT = 6400;
+    private static final List<Integer> ORDER_STATE_TAGS = List.of(37, 39, 38, 44, 14, 151, 6);
+
+    private final Map<String, FixClient> brokers = new TreeMap<>();
+    private final Set<String> execIds = new HashSet<>();
+    private Path directory;
+    private LocalCluster nodes;
+
+    @AfterEach
+    void deleteCluster() {
+        brokers.values().forEach(FixClient::close);
+        nodes.killAll();
+        nodes.getConfig().listNodes().forEach(nodes::wipeNode);
+        nodes.close();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"e4be452-clean.zip", "e4be452-crash.zip"})
+    void resendsSameBodiesKeepsOrdersAndContinuesTrading(String archiveName) throws IOException {
+        extractArchive(archiveName);
+        nodes = new LocalCluster(directory);
+        nodes.startAll();
+        nodes.waitUntilReady(TestCluster.TIMEOUT);
+
+        for (var entry : BrokersFile.readBrokers(directory.resolve("brokers.csv"))) {
+            FixClient broker = new FixClient(TestSession.ofBroker(entry));
+            brokers.put(entry.senderCompId(), broker);
+            broker.setNextSeqNum(
+                    Long.parseLong(readExpectedLines(broker, "next").getFirst()));
+            broker.logOn(nodes.getConfig().gateways().getFirst().getFixAddress());
+            checkResend(broker);
+            checkOrderStates(broker);
+        }
+
+        // The resting order is from before the snapshot, and five closes of the day old.
+        ReceivedMessage accepted = brokers.get("F002S01").expectResponse(formatSell("NEW", "SYM0000", 1, "8"), "150=0");
+        ReceivedMessage fill = brokers.get("F001S01").expectMessage("150=F|11=GTC-LOWER0|31=8|32=1");
+        assertThat(execIds).hasSizeGreaterThan(300).doesNotContain(accepted.getValue(17), fill.getValue(17));
+        TestCluster.waitUntil("every node serves", () -> nodes.getStatus().isEveryNodeServing());
+        for (NodeId node : nodes.getConfig().listNodes()) {
+            assertThat(nodes.getLogFile(node)).content().doesNotContain("ERROR", "Downloading the snapshot");
+        }
+    }
+
+    private void checkResend(FixClient broker) throws IOException {
+        long logonSeqNum = broker.getLastReceivedSeqNum();
+        broker.sendMessage("35=2|7=1|16=" + logonSeqNum);
+        Map<Long, Map<Integer, String>> contentBySeqNum = new TreeMap<>();
+        for (long seqNum = 1; seqNum <= logonSeqNum; ) {
+            ReceivedMessage message = broker.expectMessage("43=Y|34=" + seqNum);
+            contentBySeqNum.put(seqNum, message.getContent());
+            execIds.add(message.getValue(17));
+            seqNum = message.hasFields("35=4") ? Long.parseLong(message.getValue(36)) : seqNum + 1;
+        }
+        for (String line : readExpectedLines(broker, "resend")) {
+            ReceivedMessage expected = ReceivedMessage.parseMessage(line);
+            assertThat(contentBySeqNum.get(expected.getSeqNum()))
+                    .as("the resend of %s", expected)
+                    .containsExactlyEntriesOf(expected.getContent());
+        }
+    }
+
+    private void checkOrderStates(FixClient broker) throws IOException {
+        for (String line : readExpectedLines(broker, "status")) {
+            ReceivedMessage expected = ReceivedMessage.parseMessage(line);
+            String request = "35=H|11=%s|55=%s|54=%s"
+                    .formatted(expected.getValue(11), expected.getValue(55), expected.getValue(54));
+            // One session has a rate limit, above which it gets a BusinessMessageReject.
+            ReceivedMessage actual = Polling.pollUntil(
+                    () -> broker.expectResponse(request, "43="),
+                    answer -> answer.hasFields("35=8"),
+                    TestCluster.TIMEOUT);
+            for (int tag : ORDER_STATE_TAGS) {
+                actual.assertFields("150=I|" + tag + "=" + expected.getValue(tag));
+            }
+        }
+    }
+
+    private List<String> readExpectedLines(FixClient broker, String suffix) throws IOException {
+        return Files.readAllLines(
+                directory.resolve("expected", broker.getSession().senderCompId() + "." + suffix));
+    }
+
+    private void extractArchive(String archiveName) throws IOException {
+        directory = Files.createTempDirectory(Files.createDirectories(Path.of("target", "clusters")), "release-");
+        try (ZipInputStream archive = new ZipInputStream(getClass().getResourceAsStream("/releases/" + archiveName))) {
+            for (ZipEntry entry = archive.getNextEntry(); entry != null; entry = archive.getNextEntry()) {
+                Path file = directory.resolve(entry.getName());
+                Files.createDirectories(file.getParent());
+                Files.copy(archive, file);
+                Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("rw-------"));
+            }
+        }
+        int portShift = FreePorts.findBasePort() - RECORDED_BASE_PORT;
+        Path configPath = directory.resolve("cluster.toml");
+        Files.writeString(
+                configPath,
+                Pattern.compile("(?<=port = )\\d+")
+                        .matcher(Files.readString(configPath))
+                        .replaceAll(port -> Integer.toString(Integer.parseInt(port.group()) + portShift)));
+    }
+}
