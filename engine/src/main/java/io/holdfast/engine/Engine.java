@@ -199,7 +199,7 @@ public final class Engine implements Agent {
     }
 
     /**
-     * Reads up to 64 KiB of reports in the background; {@code consumer} and then {@code onDone} run after this call.
+     * Reads a bounded number of reports in the background; {@code consumer} and then {@code onDone} run after this call.
      * Returns false, and does nothing, while all readers are busy.
      */
     public boolean readStoredReports(int sessionId, long fromIndex, ReportConsumer consumer, Runnable onDone) {
@@ -230,6 +230,10 @@ public final class Engine implements Agent {
         return getState().venue.getSequenceLease();
     }
 
+    public long getReportRetentionNs() {
+        return getState().reclaimer.getRetention().getRetentionNs();
+    }
+
     public long getScheduleFingerprint() {
         return getState().venue.getScheduleFingerprint();
     }
@@ -252,6 +256,10 @@ public final class Engine implements Agent {
     /** Returns the running checksum of the reports through {@link #getAppliedIndex}. */
     public long getChecksum() {
         return getState().venue.findChecksum(getAppliedIndex()).orElseThrow();
+    }
+
+    public long getUsedStateBytes() {
+        return getState().memory.getUsedBytes();
     }
 
     public EngineCounters getCounters() {

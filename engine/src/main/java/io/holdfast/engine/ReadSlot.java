@@ -18,12 +18,16 @@ import org.jspecify.annotations.Nullable;
 
 /** One read of the report store at a time: a part of a session's stream, or the answer to a FetchResend. */
 final class ReadSlot implements Worker.Task {
+    private static final int MAX_ITEM_LENGTH =
+            2 * LENGTH_PREFIX_SIZE + HEADER_LENGTH + ResendItemEncoder.BLOCK_LENGTH + Messages.MAX_REQUEST_LENGTH;
+
     private final MessageBatch messages;
     private final Worker worker;
     private final EngineListener listener;
     private final long[] seqNums;
     private final long[] reportIndexes;
     private final boolean[] possResendFlags;
+    private final byte[] pendingStatuses;
     private final MutableDirectBuffer items = new ExpandableArrayBuffer();
     private final MutableDirectBuffer reply = new ExpandableArrayBuffer();
     private final MessageHeaderEncoder header = new MessageHeaderEncoder();
@@ -38,6 +42,7 @@ final class ReadSlot implements Worker.Task {
         this.seqNums = new long[maxMessageCount];
         this.reportIndexes = new long[maxMessageCount];
         this.possResendFlags = new boolean[maxMessageCount];
+        this.pendingStatuses = new byte[maxMessageCount];
     }
 
     boolean isIdle() {
@@ -69,7 +74,7 @@ final class ReadSlot implements Worker.Task {
         long nextSeqNum = status == FetchStatus.OK ? resolveResend(state, request) : fromSeqNum;
         onLoaded = () -> {
             int length = messages.getCorruption() == null
-                    ? encodeResendBatch(fetchId, sessionId, status, nextSeqNum, encodeItems())
+                    ? encodeResendBatch(fetchId, sessionId, status, nextSeqNum, messages.getMessageCount())
                     : encodeResendBatch(fetchId, sessionId, FetchStatus.NOT_YET, fromSeqNum, 0);
             consumer.onMessage(reply, 0, length);
             onLoaded = null;
@@ -113,7 +118,8 @@ final class ReadSlot implements Worker.Task {
                 request.fromSeqNum(),
                 Math.max(request.fromSeqNum(), lastSeqNum + 1),
                 seqNums.length,
-                (seqNum, reportIndex, isPossResend, locator) -> {
+                (seqNum, reportIndex, isPossResend, pendingStatus, locator) -> {
+                    pendingStatuses[messages.getMessageCount()] = pendingStatus;
                     seqNums[messages.getMessageCount()] = seqNum;
                     reportIndexes[messages.getMessageCount()] = reportIndex;
                     possResendFlags[messages.getMessageCount()] = isPossResend;
@@ -129,27 +135,26 @@ final class ReadSlot implements Worker.Task {
         }
     }
 
-    private int encodeItems() {
+    /** Leaves the messages that do not fit to the next fetch. */
+    private int encodeResendBatch(long fetchId, int sessionId, FetchStatus status, long nextSeqNum, int messageCount) {
         int length = 0;
-        for (int i = 0; i < messages.getMessageCount(); i++) {
+        int i = 0;
+        for (; i < messageCount && length + MAX_ITEM_LENGTH <= ReportReader.MAX_PAGE_LENGTH; i++) {
             item.wrapAndApplyHeader(items, length + LENGTH_PREFIX_SIZE, header)
                     .seqNum(seqNums[i])
                     .reportIndex(reportIndexes[i])
                     .possResend(Messages.toFlag(possResendFlags[i]))
+                    .pendingStatus(pendingStatuses[i])
                     .putMessage(messages.getBuffer(), messages.getOffset(i), messages.getLength(i));
             items.putInt(length, HEADER_LENGTH + item.encodedLength());
             length = item.limit();
         }
-        return length;
-    }
-
-    private int encodeResendBatch(long fetchId, int sessionId, FetchStatus status, long nextSeqNum, int itemsLength) {
         batch.wrapAndApplyHeader(reply, 0, header)
                 .fetchId(fetchId)
                 .sessionId(sessionId)
                 .status(status)
-                .nextSeqNum(nextSeqNum)
-                .putItems(items, 0, itemsLength);
+                .nextSeqNum(i < messageCount ? seqNums[i] : nextSeqNum)
+                .putItems(items, 0, length);
         return batch.limit();
     }
 }

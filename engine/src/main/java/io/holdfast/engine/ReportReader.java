@@ -20,7 +20,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Serves reads of reports and open orders in constant memory. It changes no replicated state. */
 final class ReportReader {
-    private static final int MAX_SCANS_PER_PAGE = 6;
+    /** The items of one response, which with its other fields stays within 64 KiB. */
+    static final int MAX_PAGE_LENGTH = 63 * 1024;
+
+    private static final int MAX_SCANS_PER_PAGE = 8;
     private static final int MAX_ITEM_LENGTH = Messages.LENGTH_PREFIX_SIZE + Messages.MAX_REQUEST_LENGTH;
 
     private final int maxMessagesPerRead;
@@ -100,11 +103,12 @@ final class ReportReader {
     private long scanOpenOrders(EngineState state, int sessionId, long firstCursor, long timestampNs) {
         long cursor = firstCursor;
         int scanCount = 0;
+        int maxItemCount = Math.min(maxMessagesPerRead, MAX_PAGE_LENGTH / MAX_ITEM_LENGTH);
         do {
             cursor = state.matching.scanOpenOrders(
                     sessionId,
                     cursor,
-                    maxMessagesPerRead - Math.ceilDiv(openOrdersLength, MAX_ITEM_LENGTH),
+                    maxItemCount - Math.ceilDiv(openOrdersLength, MAX_ITEM_LENGTH),
                     timestampNs,
                     (_, source, sourceOffset, length) -> addOpenOrder(source, sourceOffset, length));
         } while (cursor != 0 && ++scanCount < MAX_SCANS_PER_PAGE);

@@ -28,6 +28,7 @@ public final class LongListPool {
         this.lists = new LongTable(memory, name + ".lists", COLUMN_COUNT);
         this.nodes = new RegionView(memory, name + ".nodes");
         this.freeNodes = new RegionView(memory, name + ".free-nodes");
+        memory.addFreeByteSource(() -> nodes.getLong(FREE_COUNT_ADDRESS) * NODE_SIZE);
     }
 
     public long getStartIndex(int listId) {

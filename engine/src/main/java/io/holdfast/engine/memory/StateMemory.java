@@ -1,8 +1,11 @@
 package io.holdfast.engine.memory;
 
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The named regions that hold all replicated state. A restore fills a new instance and then constructs the state's
@@ -12,6 +15,8 @@ public final class StateMemory {
     private final ChunkAllocator allocator;
 
     private final Map<String, PagedRegion> regionsByName = new LinkedHashMap<>();
+    private final List<LongSupplier> freeByteSources = new ArrayList<>();
+    private @Nullable StateMemory cacheMemory;
 
     public StateMemory(ChunkAllocator allocator) {
         this.allocator = allocator;
@@ -32,10 +37,28 @@ public final class StateMemory {
         return List.copyOf(regionsByName.keySet());
     }
 
+    /** Returns the memory for data that its owner recomputes after a restore. No snapshot holds it. */
+    public StateMemory getCacheMemory() {
+        if (cacheMemory == null) {
+            cacheMemory = new StateMemory(allocator);
+        }
+        return cacheMemory;
+    }
+
+    /** Registers a pool's count of allocated bytes that it can reuse. */
+    public void addFreeByteSource(LongSupplier source) {
+        freeByteSources.add(source);
+    }
+
     public long getAllocatedBytes() {
-        return regionsByName.values().stream()
-                .mapToLong(PagedRegion::getAllocatedBytes)
-                .sum();
+        return getRegionBytes() + (cacheMemory == null ? 0 : cacheMemory.getAllocatedBytes());
+    }
+
+    /** Returns the allocated bytes that no pool can reuse. */
+    public long getUsedBytes() {
+        long freeBytes =
+                freeByteSources.stream().mapToLong(LongSupplier::getAsLong).sum();
+        return getRegionBytes() - freeBytes + (cacheMemory == null ? 0 : cacheMemory.getUsedBytes());
     }
 
     /** Starts a capture without copying a page. The previous one must be complete or aborted. */
@@ -46,5 +69,14 @@ public final class StateMemory {
     /** Frees every region. The regions must not be used afterwards. */
     public void free() {
         regionsByName.values().forEach(PagedRegion::clear);
+        if (cacheMemory != null) {
+            cacheMemory.free();
+        }
+    }
+
+    private long getRegionBytes() {
+        return regionsByName.values().stream()
+                .mapToLong(PagedRegion::getAllocatedBytes)
+                .sum();
     }
 }

@@ -28,6 +28,7 @@ public final class DayReclaimer {
     private final ReportStreams streams;
     private final SequenceRuns runs;
     private final SegmentTable segments;
+    private final ReportRetention retention;
 
     public DayReclaimer(
             StateMemory memory,
@@ -42,6 +43,11 @@ public final class DayReclaimer {
         this.streams = streams;
         this.runs = runs;
         this.segments = segments;
+        this.retention = new ReportRetention(memory, segments);
+    }
+
+    public ReportRetention getRetention() {
+        return retention;
     }
 
     public boolean isRunning() {
@@ -49,7 +55,12 @@ public final class DayReclaimer {
     }
 
     public void startPass() {
-        segments.startReclaimPass();
+        segments.startReclaimPass(segments.getDayStartPosition());
+        moveToSession(0);
+    }
+
+    public void startPass(long timestampNs) {
+        segments.startReclaimPass(retention.closeDay(timestampNs));
         moveToSession(0);
     }
 

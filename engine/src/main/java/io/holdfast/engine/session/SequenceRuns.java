@@ -11,9 +11,11 @@ public final class SequenceRuns {
     private static final int FIRST_SEQ_NUM = 0;
     /** The first report index, or the locator of a local message. */
     private static final int TARGET = 1;
-    /** The report count times two, plus one for PossResend. Zero marks a local message. */
+    /** From the top: the pending status byte, the report count and one bit for PossResend. Zero marks a local message. */
     private static final int COUNT_AND_FLAG = 2;
 
+    private static final int PENDING_STATUS_SHIFT = Long.SIZE - Byte.SIZE;
+    private static final long COUNT_MASK = (1L << PENDING_STATUS_SHIFT) - 2;
     private static final int RUN_SIZE = 3;
 
     private final LongListPool elements;
@@ -25,7 +27,7 @@ public final class SequenceRuns {
 
     /** Receives the resendable messages of a range. {@code reportIndex} is 0 for a local message. */
     public interface ItemHandler {
-        void onItem(long seqNum, long reportIndex, boolean isPossResend, long locator);
+        void onItem(long seqNum, long reportIndex, boolean isPossResend, byte pendingStatus, long locator);
     }
 
     public SequenceRuns(StateMemory memory, ReportStreams streams, SegmentTable segments) {
@@ -59,21 +61,37 @@ public final class SequenceRuns {
                 }
                 long reportIndex = countAndFlag == 0 ? 0 : target + seqNum - firstSeqNum;
                 long locator = reportIndex == 0 ? target : streams.getLocator(sessionId, reportIndex);
-                handler.onItem(seqNum, reportIndex, (countAndFlag & 1) != 0, locator);
+                handler.onItem(
+                        seqNum,
+                        reportIndex,
+                        (countAndFlag & 1) != 0,
+                        (byte) (countAndFlag >> PENDING_STATUS_SHIFT),
+                        locator);
             }
         }
         return endSeqNum;
     }
 
     void addReports(int sessionId, long firstSeqNum, long firstReportIndex, long count, boolean isPossResend) {
-        long flag = isPossResend ? 1 : 0;
+        addReports(sessionId, firstSeqNum, firstReportIndex, count, isPossResend, (byte) 0);
+    }
+
+    /** {@code pendingStatus} is the OrdStatus that replaced the reports' own when they were sent, or 0. */
+    void addReports(
+            int sessionId,
+            long firstSeqNum,
+            long firstReportIndex,
+            long count,
+            boolean isPossResend,
+            byte pendingStatus) {
+        long flag = (long) pendingStatus << PENDING_STATUS_SHIFT | (isPossResend ? 1 : 0);
         long last = getEndRun(sessionId) - 1;
         if (last >= getFirstRun(sessionId)) {
             long countAndFlag = getField(sessionId, last, COUNT_AND_FLAG);
             if (countAndFlag != 0
-                    && (countAndFlag & 1) == flag
+                    && (countAndFlag & ~COUNT_MASK) == flag
                     && getEndSeqNum(sessionId, last) == firstSeqNum
-                    && getField(sessionId, last, TARGET) + (countAndFlag >> 1) == firstReportIndex) {
+                    && getField(sessionId, last, TARGET) + getLength(sessionId, last) == firstReportIndex) {
                 elements.setElement(sessionId, last * RUN_SIZE + COUNT_AND_FLAG, countAndFlag + (count << 1));
                 return;
             }
@@ -133,7 +151,7 @@ public final class SequenceRuns {
     }
 
     private long getLength(int sessionId, long run) {
-        return Math.max(1, getField(sessionId, run, COUNT_AND_FLAG) >> 1);
+        return Math.max(1, (getField(sessionId, run, COUNT_AND_FLAG) & COUNT_MASK) >> 1);
     }
 
     private long getEndSeqNum(int sessionId, long run) {

@@ -36,13 +36,18 @@ public final class SegmentTable {
         return header.getValue(0, STARTED_PASS) != header.getValue(0, FINISHED_PASS);
     }
 
-    /**
-     * Ends a day, and starts a pass over the days before it, which supersedes an unfinished one. The day itself stays:
-     * a report that was written to a socket may never have been read, and its broker asks for it at the next Logon.
-     */
-    public void startReclaimPass() {
+    public long getDayStartPosition() {
+        return header.getValue(0, DAY_START_POSITION);
+    }
+
+    /** Ends a day, and starts a pass over the records below {@code reclaimPosition}, which supersedes an unfinished one. */
+    public void startReclaimPass(long reclaimPosition) {
+        if (reclaimPosition > getDayStartPosition()) {
+            throw new IllegalStateException("reclaimPosition=" + reclaimPosition
+                    + " lies in the closing day, which starts at " + getDayStartPosition());
+        }
         header.addValue(0, STARTED_PASS, 1);
-        header.setValue(0, RECLAIM_POSITION, header.getValue(0, DAY_START_POSITION));
+        header.raiseValue(0, RECLAIM_POSITION, reclaimPosition);
         header.setValue(0, DAY_START_POSITION, getEndPosition());
     }
 
@@ -71,7 +76,7 @@ public final class SegmentTable {
         return header.getValue(0, SWEPT_SEGMENT_COUNT);
     }
 
-    long getEndPosition() {
+    public long getEndPosition() {
         return header.getValue(0, END_POSITION);
     }
 

@@ -1,0 +1,67 @@
+package io.holdfast.engine.session;
+
+import io.holdfast.engine.memory.LongTable;
+import io.holdfast.engine.memory.StateMemory;
+import io.holdfast.engine.store.SegmentTable;
+import io.holdfast.engine.version.ActiveVersion;
+import io.holdfast.protocol.ClusterVersion;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Decides which closed days a close reclaims: those that ended at least the retention time ago. The closing day always
+ * stays, because a report that was written to a socket may never have been read.
+ */
+public final class ReportRetention {
+    /** Applies until the log sets a value, so changing it needs a new cluster version. */
+    private static final long INITIAL_RETENTION_NS = TimeUnit.DAYS.toNanos(4);
+
+    private static final int IS_RETENTION_SET = 0;
+    private static final int RETENTION_NS = 1;
+    private static final int FIRST_RETAINED_DAY = 2;
+    private static final int CLOSED_DAY_COUNT = 3;
+    private static final int COLUMN_COUNT = 4;
+
+    private static final int DAY_CLOSE_TIME_NS = 0;
+    private static final int DAY_END_POSITION = 1;
+    private static final int DAY_COLUMN_COUNT = 2;
+
+    private final ActiveVersion version;
+    private final LongTable header;
+    private final LongTable closedDays;
+    private final SegmentTable segments;
+
+    ReportRetention(StateMemory memory, SegmentTable segments) {
+        this.version = new ActiveVersion(memory);
+        this.header = new LongTable(memory, "retention", COLUMN_COUNT);
+        this.closedDays = new LongTable(memory, "retention.closed-days", DAY_COLUMN_COUNT);
+        this.segments = segments;
+    }
+
+    public long getRetentionNs() {
+        return header.getFlag(0, IS_RETENTION_SET) ? header.getValue(0, RETENTION_NS) : INITIAL_RETENTION_NS;
+    }
+
+    /** Takes effect at the next close. A negative value, as a version 1 command decodes to, changes nothing. */
+    public void setRetentionNs(long retentionNs) {
+        if (retentionNs >= 0) {
+            header.setFlag(0, IS_RETENTION_SET, true);
+            header.setValue(0, RETENTION_NS, retentionNs);
+        }
+    }
+
+    /** Records a close at {@code timestampNs}, and returns the store position below which reports have expired. */
+    long closeDay(long timestampNs) {
+        if (!version.isAtLeast(ClusterVersion.V2)) {
+            return segments.getDayStartPosition();
+        }
+        long closingDay = header.addValue(0, CLOSED_DAY_COUNT, 1) - 1;
+        closedDays.setValue(closingDay, DAY_CLOSE_TIME_NS, timestampNs);
+        closedDays.setValue(closingDay, DAY_END_POSITION, segments.getEndPosition());
+        long day = header.getValue(0, FIRST_RETAINED_DAY);
+        while (day < closingDay && timestampNs - closedDays.getValue(day, DAY_CLOSE_TIME_NS) >= getRetentionNs()) {
+            day++;
+        }
+        header.setValue(0, FIRST_RETAINED_DAY, day);
+        return day == 0 ? 0 : closedDays.getValue(day - 1, DAY_END_POSITION);
+    }
+}
