@@ -14,6 +14,9 @@ public final class CommandException extends RuntimeException {
     /** The cluster answered and refused. */
     public static final int REFUSED = 4;
 
+    /** A node stopped for a cause that a restart would meet again. */
+    public static final int NEEDS_OPERATOR = 5;
+
     private static final long serialVersionUID = 1;
 
     private final int exitCode;

@@ -17,6 +17,7 @@ import io.holdfast.cli.local.LocalCommand;
 import io.holdfast.cli.node.NodeCommands;
 import io.holdfast.config.ConfigException;
 import io.holdfast.platform.DataDirectoryException;
+import io.holdfast.platform.UnsupportedVersionException;
 import io.holdfast.platform.logging.Logging;
 import java.io.UncheckedIOException;
 import java.util.List;
@@ -113,8 +114,10 @@ public final class HoldfastCommand {
         LoggerFactory.getLogger(HoldfastCommand.class).debug("the command failed", exception);
         int exitCode = switch (exception) {
             case CommandException failure -> failure.getExitCode();
-            case ConfigException _, DataDirectoryException _, IllegalArgumentException _ ->
-                CommandException.INVALID_INPUT;
+            case ConfigException _,
+                    DataDirectoryException _,
+                    UnsupportedVersionException _,
+                    IllegalArgumentException _ -> CommandException.INVALID_INPUT;
             default -> CommandException.FAILED;
         };
         boolean isSelfExplanatory = exitCode != CommandException.FAILED

@@ -1,8 +1,10 @@
 package io.holdfast.config;
 
+import io.holdfast.platform.DataDirectory;
+import io.holdfast.platform.Disk;
 import io.holdfast.platform.NodeId;
 import io.holdfast.platform.link.ClusterCredentials;
-import io.holdfast.protocol.sbe.MessageHeaderEncoder;
+import io.holdfast.protocol.ClusterVersion;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
@@ -20,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param gatewaySpinTime the same for a gateway
  * @param fixTls TLS on the FIX ports, or null for plain TCP
  * @param linkTls TLS between nodes, or null for plain TCP
+ * @param maxClusterVersion {@link ClusterVersion#LATEST}, unless a fault test makes this node stand for another release
  */
 public record ClusterConfig(
         String clusterId,
@@ -34,7 +37,8 @@ public record ClusterConfig(
         MatcherSettings matcherSettings,
         GatewaySettings gatewaySettings,
         List<SessionDefinition> sessions,
-        List<InstrumentDefinition> instruments) {
+        List<InstrumentDefinition> instruments,
+        int maxClusterVersion) {
     public static final String LOOPBACK_HOST = "127.0.0.1";
 
     public ClusterConfig {
@@ -67,11 +71,21 @@ public record ClusterConfig(
                 matcherSettings,
                 gatewaySettings,
                 sessions,
-                instruments);
+                instruments,
+                ClusterVersion.LATEST);
     }
 
     public ClusterConfig withDefinitions(
             List<SessionDefinition> newSessions, List<InstrumentDefinition> newInstruments) {
+        return copyWith(newSessions, newInstruments, maxClusterVersion);
+    }
+
+    public ClusterConfig withMaxClusterVersion(int version) {
+        return copyWith(sessions, instruments, version);
+    }
+
+    private ClusterConfig copyWith(
+            List<SessionDefinition> newSessions, List<InstrumentDefinition> newInstruments, int newMaxClusterVersion) {
         return new ClusterConfig(
                 clusterId,
                 secret,
@@ -85,7 +99,8 @@ public record ClusterConfig(
                 matcherSettings,
                 gatewaySettings,
                 newSessions,
-                newInstruments);
+                newInstruments,
+                newMaxClusterVersion);
     }
 
     /** Returns the matchers, then the gateways. */
@@ -114,8 +129,14 @@ public record ClusterConfig(
         return new ClusterCredentials(
                 clusterId,
                 secret.toBytes(),
-                MessageHeaderEncoder.SCHEMA_VERSION,
+                matchers.size(),
+                ClusterVersion.MIN_SERVED,
+                maxClusterVersion,
                 linkTls == null ? null : linkTls.createContext());
+    }
+
+    public DataDirectory getDataDirectory(Disk disk, NodeId node) {
+        return new DataDirectory(disk, clusterId, matchers.size(), node);
     }
 
     public int getMetricsPort(NodeId node) {

@@ -13,7 +13,6 @@ import io.holdfast.gateway.session.SessionContext;
 import io.holdfast.gateway.session.SessionDirectory;
 import io.holdfast.gateway.session.SessionScheduler;
 import io.holdfast.platform.Agent;
-import io.holdfast.platform.DataDirectory;
 import io.holdfast.platform.Environment;
 import io.holdfast.platform.Network;
 import io.holdfast.platform.NodeId;
@@ -60,7 +59,7 @@ public final class GatewayNode implements Agent {
             ClusterConfig config, int index, Environment environment, int maxInFlightCount, int maxBatchLength) {
         this.environment = environment;
         NodeId nodeId = NodeId.ofGateway(index);
-        DataDirectory.open(environment.getDisk(), config.clusterId(), nodeId);
+        config.getDataDirectory(environment.getDisk(), nodeId).open(() -> {});
         int matcherCount = config.matchers().size();
         metrics = new GatewayMetrics(environment.getClock());
         records = new RecordStream(environment);

@@ -1,7 +1,9 @@
 package io.holdfast.matcher;
 
 import io.holdfast.config.ClusterConfig;
+import io.holdfast.platform.Clock;
 import io.holdfast.platform.NodeId;
+import io.holdfast.platform.RefusalLog;
 import io.holdfast.platform.link.Link;
 import io.holdfast.platform.link.LinkHandler;
 import io.holdfast.platform.link.MalformedMessageException;
@@ -19,8 +21,12 @@ final class LinkRouter implements LinkHandler {
     private final Map<NodeId.Kind, LinkHandler> handlers = new EnumMap<>(NodeId.Kind.class);
     private final ClusterConfig config;
     private final int selfIndex;
+    private final PeerVersions peerVersions;
+    private final RefusalLog refusalLog;
 
-    LinkRouter(ClusterConfig config, int selfIndex) {
+    LinkRouter(ClusterConfig config, int selfIndex, PeerVersions peerVersions, Clock clock) {
+        this.peerVersions = peerVersions;
+        this.refusalLog = new RefusalLog(clock);
         this.config = config;
         this.selfIndex = selfIndex;
     }
@@ -32,6 +38,7 @@ final class LinkRouter implements LinkHandler {
     @Override
     public void onLinkOpened(Link link) {
         if (isKnownPeer(link.getPeer())) {
+            peerVersions.onLinkOpened(link);
             getHandler(link).onLinkOpened(link);
         } else {
             refuseLink(link, "the configuration of this matcher has no such peer");
@@ -50,9 +57,11 @@ final class LinkRouter implements LinkHandler {
 
     @Override
     public void onLinkClosed(Link link, String reason) {
-        if (isKnownPeer(link.getPeer())) {
-            getHandler(link).onLinkClosed(link, reason);
+        if (!isKnownPeer(link.getPeer())) {
+            return;
         }
+        peerVersions.onLinkClosed(link);
+        getHandler(link).onLinkClosed(link, reason);
         if (link.getPeer().kind() == NodeId.Kind.GATEWAY) {
             LOG.info("the link to {} closed: {}", link.getPeer(), reason);
         }
@@ -71,8 +80,8 @@ final class LinkRouter implements LinkHandler {
         return Objects.requireNonNull(handlers.get(link.getPeer().kind()));
     }
 
-    private static void refuseLink(Link link, String reason) {
-        LOG.warn("closing the link to {}: {}", link.getPeer(), reason);
+    private void refuseLink(Link link, String reason) {
+        refusalLog.logRefusal(link.getPeer().toString(), reason);
         link.close(reason);
     }
 }

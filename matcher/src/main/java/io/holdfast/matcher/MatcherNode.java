@@ -6,6 +6,7 @@ import io.holdfast.config.Metrics;
 import io.holdfast.consensus.ReplicatedLog;
 import io.holdfast.consensus.raft.RaftConfig;
 import io.holdfast.consensus.raft.RaftLog;
+import io.holdfast.consensus.storage.LogDirectory;
 import io.holdfast.engine.Engine;
 import io.holdfast.engine.EngineListener;
 import io.holdfast.matcher.delivery.GatewayInput;
@@ -64,17 +65,21 @@ public final class MatcherNode implements Agent {
         int gatewayCount = config.gateways().size();
         RaftConfig logConfig = createLogConfig(config, nodeId, environment.getDisk(), options);
         transport = new LinkTransport(environment, nodeId, config.createCredentials(), options.linkOptions());
-        LinkRouter router = new LinkRouter(config, index);
+        PeerVersions peerVersions = new PeerVersions(config);
+        LinkRouter router = new LinkRouter(config, index, peerVersions, environment.getClock());
         LogTransport logTransport = new LogTransport(transport, router);
 
-        engine = new Engine(environment, options.engineConfig(), new EngineEvents());
+        engine = new Engine(
+                environment,
+                options.engineConfig().withMaxClusterVersion(config.maxClusterVersion()),
+                new EngineEvents());
         replica = new Replica(engine, new ReplicaEvents());
         log = logFactory.createLog(logConfig, environment, logTransport, replica);
         proposer = new Proposer(
                 log, options.logSizes().maxEntryLength(), engine::isVersionServed, environment.getClock(), metrics);
         liveness = new GatewayLiveness(gatewayCount, environment.getClock().getNanoTime());
         checksumGuard = new ChecksumGuard(index, matcherCount, environment::stopNode);
-        leaderTasks = new LeaderTasks(config, environment, engine, proposer, liveness);
+        leaderTasks = new LeaderTasks(config, environment, engine, proposer, liveness, peerVersions::getCommonVersion);
         gatewayOutput = new GatewayOutput(gatewayCount, options.deliveryLimits(), environment, engine, replica);
         NodeControl control = new NodeControl(index, matcherCount, replica, log, logTransport::setMatcherAddress);
         operators = new OperatorService(engine, replica, log, proposer, control, environment.getRandom());
@@ -85,6 +90,15 @@ public final class MatcherNode implements Agent {
         router.setHandler(NodeId.Kind.GATEWAY, new GatewayInput(gatewayOutput, replica, log, proposer, liveness));
         router.setHandler(NodeId.Kind.OPERATOR, operators);
         transport.listen(config.matchers().get(index).getBindAddress(), router);
+    }
+
+    /** Prepares the data directory of a brand-new cluster's node. Only a matcher's has content besides the identity. */
+    public static void formatDataDirectory(ClusterConfig config, NodeId node, Disk disk) {
+        config.getDataDirectory(disk, node).format(() -> {
+            if (node.kind() == NodeId.Kind.MATCHER) {
+                LogDirectory.format(disk);
+            }
+        });
     }
 
     public Metrics getMetrics() {
@@ -124,7 +138,8 @@ public final class MatcherNode implements Agent {
                 nodeId.index(),
                 config.matchers().stream().map(MatcherConfig::getAddress).toList(),
                 config.gateways().size(),
-                DataDirectory.open(disk, config.clusterId(), nodeId) == DataDirectory.Origin.FORMATTED,
+                config.getDataDirectory(disk, nodeId).open(() -> LogDirectory.migrateFormatted(disk))
+                        == DataDirectory.Origin.FORMATTED,
                 RaftConfig.Timing.ofMinTimeout(
                         config.matcherSettings().minFailureTimeout().toNanos()),
                 options.logSizes());

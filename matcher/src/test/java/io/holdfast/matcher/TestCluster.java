@@ -14,7 +14,6 @@ import io.holdfast.config.SessionDefinition;
 import io.holdfast.config.SessionLimits;
 import io.holdfast.config.TradingDay;
 import io.holdfast.consensus.raft.RaftLog;
-import io.holdfast.platform.DataDirectory;
 import io.holdfast.platform.NodeId;
 import io.holdfast.platform.simulation.SimulatedNode;
 import io.holdfast.platform.simulation.Simulator;
@@ -57,7 +56,7 @@ final class TestCluster {
                     "matcher-" + index,
                     environment -> matchers[matcherIndex] = new MatcherNode(
                             config, matcherIndex, environment, MatcherOptions.createForSimulation(), logFactory));
-            DataDirectory.format(node.getDisk(), config.clusterId(), NodeId.ofMatcher(index));
+            MatcherNode.formatDataDirectory(config, NodeId.ofMatcher(index), node.getDisk());
             node.start();
             nodes.add(node);
         }

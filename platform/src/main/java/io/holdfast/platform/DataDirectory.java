@@ -2,19 +2,19 @@ package io.holdfast.platform;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** The identity file, which ties a data directory to one cluster, one node and one format version. */
+/** Ties a data directory to one cluster, its size and one node, in an identity file that is kept twice. */
 public final class DataDirectory {
     public static final String IDENTITY_FILE = "identity";
+    public static final String IDENTITY_COPY_FILE = "identity.copy";
 
-    private static final int FORMAT_VERSION = 1;
+    private static final Logger LOG = LoggerFactory.getLogger(DataDirectory.class);
     private static final int MAX_IDENTITY_BYTES = 1024;
-    private static final Pattern VERSION_PATTERN = Pattern.compile("format_version=(\\d{1,9})\n");
-    private static final Pattern FIELDS_PATTERN =
-            Pattern.compile("cluster_id=(.+)\nnode=(.+)\norigin=(FORMATTED|REPLACEMENT)\n");
 
     /** How a data directory came to exist. It never changes afterwards. */
     public enum Origin {
@@ -24,51 +24,91 @@ public final class DataDirectory {
         REPLACEMENT
     }
 
-    private DataDirectory() {}
+    private final Disk disk;
+    private final String clusterId;
+    private final int matcherCount;
+    private final NodeId nodeId;
 
-    public static boolean hasIdentity(Disk disk) {
-        return disk.hasFile(IDENTITY_FILE);
+    /** The arguments after {@code disk} are what the node's configuration says. */
+    public DataDirectory(Disk disk, String clusterId, int matcherCount, NodeId nodeId) {
+        this.disk = disk;
+        this.clusterId = clusterId;
+        this.matcherCount = matcherCount;
+        this.nodeId = nodeId;
     }
 
     /**
-     * Prepares {@code disk} for a brand-new cluster.
+     * Prepares the directory for a brand-new cluster. The identity comes last, so it proves that {@code writeContent} ran.
      *
      * @throws DataDirectoryException if it already has an identity
      */
-    public static void format(Disk disk, String clusterId, NodeId nodeId) {
-        if (hasIdentity(disk)) {
+    public void format(Runnable writeContent) {
+        if (hasIdentity()) {
             throw new DataDirectoryException("the data directory of " + nodeId + " is already formatted");
         }
-        writeIdentity(disk, clusterId, nodeId, Origin.FORMATTED);
+        writeContent.run();
+        writeIdentity(Origin.FORMATTED);
     }
 
     /**
-     * Checks the identity of {@code disk} at start-up, and marks an unformatted one as a replacement.
+     * Checks and repairs the identity at start-up, and marks an unformatted directory as a replacement.
      *
-     * @throws DataDirectoryException if it belongs to another cluster or node, or has an unknown format version
+     * @param migrateFormatted adds what {@link #format} did not write in format version 1; a crash may repeat it
+     * @throws DataDirectoryException if the identity contradicts the configuration, or has no intact copy
+     * @throws UnsupportedVersionException if a later release wrote it
      */
-    public static Origin open(Disk disk, String clusterId, NodeId nodeId) {
-        if (!hasIdentity(disk)) {
-            writeIdentity(disk, clusterId, nodeId, Origin.REPLACEMENT);
-            return Origin.REPLACEMENT;
-        }
-        Matcher fields = parseIdentity(readIdentity(disk));
-        requireEqual("belongs to cluster", fields.group(1), clusterId);
-        requireEqual("belongs to node", fields.group(2), nodeId.toString());
-        return Origin.valueOf(fields.group(3));
-    }
-
-    private static Matcher parseIdentity(String text) {
-        Matcher version = VERSION_PATTERN.matcher(text);
-        if (version.lookingAt()) {
-            requireEqual("has format version", version.group(1), Integer.toString(FORMAT_VERSION));
-            Matcher fields = FIELDS_PATTERN.matcher(text.substring(version.end()));
-            if (fields.matches()) {
-                return fields;
+    public Origin open(Runnable migrateFormatted) {
+        disk.dropPageCache();
+        Origin origin = Origin.REPLACEMENT;
+        if (hasIdentity()) {
+            Identity identity = readIdentity();
+            requireEqual("belongs to cluster", identity.clusterId(), clusterId);
+            requireEqual("belongs to node", identity.nodeName(), nodeId.toString());
+            origin = identity.origin();
+            if (identity.matcherCount() != 0) {
+                requireMatcherCount(identity.matcherCount());
+            } else if (origin == Origin.FORMATTED) {
+                migrateFormatted.run();
             }
         }
-        throw new DataDirectoryException("the file '" + IDENTITY_FILE + "' in the data directory is corrupt; "
-                + "empty the directory to start the node as a replacement");
+        writeIdentity(origin);
+        return origin;
+    }
+
+    private boolean hasIdentity() {
+        return disk.hasFile(IDENTITY_FILE) || disk.hasFile(IDENTITY_COPY_FILE);
+    }
+
+    private Identity readIdentity() {
+        String text = readText(IDENTITY_FILE);
+        Identity identity = Identity.parseText(text);
+        if (identity != null) {
+            return identity;
+        }
+        String copyText = readText(IDENTITY_COPY_FILE);
+        Identity copy = Identity.parseText(copyText);
+        // If only the version's digit differs from the intact copy, the checksum shows that no release wrote it.
+        if (copy == null
+                || !text.replaceFirst("\\d", Integer.toString(Identity.VERSION)).equals(copyText)) {
+            Identity.findLaterVersion(text).ifPresent(version -> {
+                throw new UnsupportedVersionException(
+                        "the file " + IDENTITY_FILE, version, Identity.FIRST_VERSION, Identity.VERSION);
+            });
+        }
+        if (copy == null) {
+            throw new DataDirectoryException("the files " + IDENTITY_FILE + " and " + IDENTITY_COPY_FILE
+                    + " in the data directory are damaged or missing; remove both to start the node as a replacement");
+        }
+        LOG.warn("the file {} is damaged or missing, and is restored from {}", IDENTITY_FILE, IDENTITY_COPY_FILE);
+        return copy;
+    }
+
+    private void requireMatcherCount(int storedCount) {
+        if (storedCount != matcherCount) {
+            throw new DataDirectoryException("the data directory belongs to a cluster with a matcher count of "
+                    + storedCount + ", but cluster.toml lists " + matcherCount
+                    + "; the matchers of a cluster are fixed, so restore the list");
+        }
     }
 
     private static void requireEqual(String property, String actual, String expected) {
@@ -78,23 +118,35 @@ public final class DataDirectory {
         }
     }
 
-    private static String readIdentity(Disk disk) {
-        try (DiskFile file = disk.openFile(IDENTITY_FILE)) {
+    /** Returns no text for a missing or unreadable file. */
+    private String readText(String path) {
+        if (!disk.hasFile(path)) {
+            return "";
+        }
+        try (DiskFile file = disk.openFile(path)) {
             byte[] bytes = new byte[MAX_IDENTITY_BYTES];
             return new String(bytes, 0, file.read(ByteBuffer.wrap(bytes), 0), UTF_8);
+        } catch (UncheckedIOException e) {
+            LOG.warn("the file {} is unreadable: {}", path, e.getMessage());
+            return "";
         }
     }
 
-    private static void writeIdentity(Disk disk, String clusterId, NodeId nodeId, Origin origin) {
-        String text = "format_version=" + FORMAT_VERSION + "\ncluster_id=" + clusterId + "\nnode=" + nodeId
-                + "\norigin=" + origin + "\n";
-        String temporaryPath = IDENTITY_FILE + ".tmp";
-        try (DiskFile file = disk.openFile(temporaryPath)) {
-            file.truncate(0);
-            file.write(ByteBuffer.wrap(text.getBytes(UTF_8)), 0);
-            file.sync();
+    /** Replaces each copy that differs. */
+    private void writeIdentity(Origin origin) {
+        String text = new Identity(clusterId, nodeId.toString(), origin, matcherCount).formatText();
+        for (String path : List.of(IDENTITY_FILE, IDENTITY_COPY_FILE)) {
+            if (readText(path).equals(text)) {
+                continue;
+            }
+            String temporaryPath = path + ".tmp";
+            try (DiskFile file = disk.openFile(temporaryPath)) {
+                file.truncate(0);
+                file.write(ByteBuffer.wrap(text.getBytes(UTF_8)), 0);
+                file.sync();
+            }
+            disk.renameFile(temporaryPath, path);
+            disk.syncDirectory("");
         }
-        disk.renameFile(temporaryPath, IDENTITY_FILE);
-        disk.syncDirectory("");
     }
 }

@@ -32,4 +32,7 @@ public interface Disk {
 
     /** Returns the bytes that this process can still write to the file system. */
     long getUsableBytes();
+
+    /** Makes later reads come from the device. After a failed fsync, the page cache holds data that the device lacks. */
+    void dropPageCache();
 }

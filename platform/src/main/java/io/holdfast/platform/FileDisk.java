@@ -20,6 +20,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.agrona.CloseHelper;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -27,6 +28,7 @@ import org.slf4j.LoggerFactory;
 public final class FileDisk implements Disk, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(FileDisk.class);
     private static final String LOCK_FILE = ".lock";
+    private static final String PROBE_FILE = ".direct-io-probe";
     private static final int LOCK_ATTEMPT_COUNT = 100;
     private static final long LOCK_RETRY_DELAY_NS = 20_000_000;
     private static final FileAttribute<?> FILE_MODE =
@@ -34,10 +36,13 @@ public final class FileDisk implements Disk, AutoCloseable {
     private static final FileAttribute<?> DIRECTORY_MODE =
             PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------"));
 
+    private static final Set<OpenOption> BUFFERED_OPTIONS = Set.of(CREATE, READ, WRITE);
+
     private final Path root;
     private final FileChannel lockChannel;
     private final FileReclaimer reclaimer = new FileReclaimer();
     private final Set<ChannelFile> openFiles = ConcurrentHashMap.newKeySet();
+    private @Nullable Set<OpenOption> directOptions;
 
     /** Creates {@code dataDirectory} if it is missing, and locks it until {@link #close}. */
     public FileDisk(Path dataDirectory) {
@@ -58,7 +63,7 @@ public final class FileDisk implements Disk, AutoCloseable {
     public DiskFile openFile(String path) {
         Path file = resolvePath(path);
         try {
-            return openChannelFile(file, Set.of(CREATE, READ, WRITE), false);
+            return openChannelFile(file, BUFFERED_OPTIONS);
         } catch (IOException e) {
             throw describeFailure("open", file, e);
         }
@@ -68,14 +73,10 @@ public final class FileDisk implements Disk, AutoCloseable {
     public DiskFile openDirectFile(String path) {
         Path file = resolvePath(path);
         try {
-            // The JDK demands alignment to the file system's block size, which can exceed BLOCK_SIZE.
-            if (DiskFile.BLOCK_SIZE % Files.getFileStore(root).getBlockSize() == 0) {
-                return openChannelFile(file, Set.of(CREATE, READ, WRITE, findDirectOption()), true);
-            }
-        } catch (IOException | UnsupportedOperationException | ReflectiveOperationException e) {
-            LOG.debug("O_DIRECT is not available for {}: {}", file, e.toString());
+            return openChannelFile(file, getDirectOptions());
+        } catch (IOException e) {
+            throw describeFailure("open", file, e);
         }
-        return openFile(path);
     }
 
     @Override
@@ -142,6 +143,15 @@ public final class FileDisk implements Disk, AutoCloseable {
         }
     }
 
+    @Override
+    public void dropPageCache() {
+        try {
+            PageCache.dropDirectory(root);
+        } catch (IOException e) {
+            throw describeFailure("drop the page cache of", root, e);
+        }
+    }
+
     /** Closes the files that are still open, and releases the lock. */
     @Override
     public void close() {
@@ -167,6 +177,36 @@ public final class FileDisk implements Disk, AutoCloseable {
         } catch (OverlappingFileLockException e) {
             return false;
         }
+    }
+
+    /** Decides once, on a file of its own, so that no later error in opening a file can turn direct I/O off. */
+    private synchronized Set<OpenOption> getDirectOptions() throws IOException {
+        if (directOptions == null) {
+            Path probe = root.resolve(PROBE_FILE);
+            FileChannel.open(probe, BUFFERED_OPTIONS, FILE_MODE).close();
+            directOptions = probeDirectOptions(probe, Files.getFileStore(root).getBlockSize());
+            Files.delete(probe);
+        }
+        return directOptions;
+    }
+
+    private Set<OpenOption> probeDirectOptions(Path probe, long blockSize) {
+        String obstacle = "its block size is " + blockSize;
+        // The JDK demands alignment to the file system's block size, which can exceed BLOCK_SIZE.
+        if (DiskFile.BLOCK_SIZE % blockSize == 0) {
+            try {
+                Set<OpenOption> options = Set.of(CREATE, READ, WRITE, findDirectOption());
+                FileChannel.open(probe, options).close();
+                return options;
+            } catch (IOException | UnsupportedOperationException | ReflectiveOperationException e) {
+                obstacle = e.toString();
+            }
+        }
+        LOG.warn(
+                "the file system of {} has no direct I/O ({}), so writes are slower and a scrub may read the page cache",
+                root,
+                obstacle);
+        return BUFFERED_OPTIONS;
     }
 
     /** Uses reflection, because javac's warning for a reference to {@code jdk.unsupported} cannot be suppressed. */
@@ -199,7 +239,8 @@ public final class FileDisk implements Disk, AutoCloseable {
         }
     }
 
-    private DiskFile openChannelFile(Path file, Set<OpenOption> options, boolean isDirect) throws IOException {
+    private DiskFile openChannelFile(Path file, Set<OpenOption> options) throws IOException {
+        boolean isDirect = !options.equals(BUFFERED_OPTIONS);
         createParentDirectory(file);
         ChannelFile opened =
                 new ChannelFile(file, FileChannel.open(file, options, FILE_MODE), isDirect, openFiles::remove);

@@ -6,7 +6,7 @@ public final class UnsupportedVersionException extends RuntimeException {
 
     /** {@code subject} names the file, such as "the file state/snapshot-7.dat". */
     public UnsupportedVersionException(String subject, long version, int minVersion, int maxVersion) {
-        super(subject + " has version " + version + ", expected " + minVersion
+        super(subject + " has format version " + version + ", expected " + minVersion
                 + (minVersion == maxVersion ? "" : " to " + maxVersion)
                 + "; nothing was changed, so start the release that wrote it");
     }

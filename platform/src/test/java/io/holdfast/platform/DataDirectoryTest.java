@@ -7,54 +7,98 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.holdfast.platform.DataDirectory.Origin;
 import io.holdfast.platform.simulation.SimulatedDisk;
 import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
 final class DataDirectoryTest {
     private static final NodeId NODE = NodeId.ofMatcher(1);
 
     private final SimulatedDisk disk = new SimulatedDisk(1);
+    private final DataDirectory directory = new DataDirectory(disk, "venue", 3, NODE);
 
     @Test
     void formattingSurvivesAPowerLossAndHappensOnce() {
-        DataDirectory.format(disk, "venue", NODE);
+        directory.format(() -> {});
         disk.losePower();
-        assertThat(DataDirectory.open(disk, "venue", NODE)).isEqualTo(Origin.FORMATTED);
-        assertThatThrownBy(() -> DataDirectory.format(disk, "venue", NODE)).hasMessageContaining("already formatted");
+        assertThat(directory.open(() -> {})).isEqualTo(Origin.FORMATTED);
+        assertThatThrownBy(() -> directory.format(() -> {})).hasMessageContaining("already formatted");
     }
 
     @Test
     void anEmptyDirectoryStaysAReplacement() {
-        assertThat(DataDirectory.open(disk, "venue", NODE)).isEqualTo(Origin.REPLACEMENT);
-        assertThat(DataDirectory.open(disk, "venue", NODE)).isEqualTo(Origin.REPLACEMENT);
-        assertThatThrownBy(() -> DataDirectory.format(disk, "venue", NODE)).isInstanceOf(DataDirectoryException.class);
+        assertThat(directory.open(() -> {})).isEqualTo(Origin.REPLACEMENT);
+        assertThat(directory.open(() -> {})).isEqualTo(Origin.REPLACEMENT);
+        assertThatThrownBy(() -> directory.format(() -> {})).isInstanceOf(DataDirectoryException.class);
     }
 
     @Test
     void refusesAnotherClusterOrNode() {
-        DataDirectory.format(disk, "venue", NODE);
-        assertThatThrownBy(() -> DataDirectory.open(disk, "staging", NODE))
+        directory.format(() -> {});
+        assertThatThrownBy(() -> new DataDirectory(disk, "staging", 3, NODE).open(() -> {}))
                 .hasMessage("the data directory belongs to cluster venue, expected staging");
-        assertThatThrownBy(() -> DataDirectory.open(disk, "venue", NodeId.ofGateway(1)))
+        assertThatThrownBy(() -> new DataDirectory(disk, "venue", 3, NodeId.ofGateway(1)).open(() -> {}))
                 .hasMessage("the data directory belongs to node matcher-1, expected gateway-1");
     }
 
     @Test
-    void refusesAnUnknownVersion() {
-        disk.openFile(DataDirectory.IDENTITY_FILE).write(ByteBuffer.wrap("format_version=2\n".getBytes(UTF_8)), 0);
-        assertThatThrownBy(() -> DataDirectory.open(disk, "venue", NODE))
-                .hasMessage("the data directory has format version 2, expected 1");
+    void refusesAnotherMatcherCount() {
+        directory.format(() -> {});
+        assertThatThrownBy(() -> new DataDirectory(disk, "venue", 1, NODE).open(() -> {}))
+                .hasMessageContaining("matcher count of 3, but cluster.toml lists 1");
     }
 
     @Test
-    void refusesEveryCorruptByte() {
-        DataDirectory.format(disk, "venue", NODE);
+    void refusesAnUnknownVersionDespiteAnIntactCopy() {
+        directory.format(() -> {});
+        writeIdentity("format_version=3\nnew_field=1\n");
+        assertThatThrownBy(() -> directory.open(() -> {}))
+                .isInstanceOf(UnsupportedVersionException.class)
+                .hasMessageStartingWith("the file identity has format version 3, expected 1 to 2");
+    }
+
+    @Test
+    void migratesVersionOneOnceAndRecordsTheMatcherCount() {
+        writeIdentity("format_version=1\ncluster_id=venue\nnode=matcher-1\norigin=FORMATTED\n");
+        AtomicInteger migrationCount = new AtomicInteger();
+        assertThat(directory.open(migrationCount::incrementAndGet)).isEqualTo(Origin.FORMATTED);
+        assertThat(directory.open(migrationCount::incrementAndGet)).isEqualTo(Origin.FORMATTED);
+        assertThat(migrationCount).hasValue(1);
+        assertThatThrownBy(() -> new DataDirectory(disk, "venue", 5, NODE).open(() -> {}))
+                .isInstanceOf(DataDirectoryException.class);
+    }
+
+    @Test
+    void repairsEveryFlippedBitAndRefusesDamageToBothCopies() {
+        directory.format(() -> {});
         SimulatedDisk.Image image = disk.captureImage();
-        long size = disk.openFile(DataDirectory.IDENTITY_FILE).getSize();
-        for (long position = 0; position < size; position++) {
+        for (int bitOffset = 0; bitOffset < disk.getFileSize(DataDirectory.IDENTITY_FILE) * Byte.SIZE; bitOffset++) {
+            List<String> paths = List.of(DataDirectory.IDENTITY_FILE, DataDirectory.IDENTITY_COPY_FILE);
+            for (String path : paths) {
+                disk.flipBit(path, bitOffset / Byte.SIZE, bitOffset % Byte.SIZE);
+                assertThat(directory.open(() -> {})).isEqualTo(Origin.FORMATTED);
+            }
+            for (String path : paths) {
+                disk.flipBit(path, bitOffset / Byte.SIZE, bitOffset % Byte.SIZE);
+            }
+            assertThatThrownBy(() -> directory.open(() -> {})).hasMessageContaining(DataDirectory.IDENTITY_FILE);
             disk.restoreImage(image);
-            disk.corruptByte(DataDirectory.IDENTITY_FILE, position);
-            assertThatThrownBy(() -> DataDirectory.open(disk, "venue", NODE))
-                    .isInstanceOf(DataDirectoryException.class);
+        }
+    }
+
+    @Test
+    void restoresAMissingIdentity() {
+        directory.format(() -> {});
+        disk.deleteFile(DataDirectory.IDENTITY_FILE);
+        assertThat(directory.open(() -> {})).isEqualTo(Origin.FORMATTED);
+        assertThat(disk.hasFile(DataDirectory.IDENTITY_FILE)).isTrue();
+    }
+
+    private void writeIdentity(String text) {
+        try (DiskFile file = disk.openFile(DataDirectory.IDENTITY_FILE)) {
+            file.truncate(0);
+            file.write(ByteBuffer.wrap(text.getBytes(UTF_8)), 0);
+            file.sync();
         }
     }
 }

@@ -51,7 +51,9 @@ public final class RoundTripBenchmark {
         ClusterCredentials credentials = new ClusterCredentials(
                 "benchmark",
                 new byte[32],
-                ClusterCredentials.FIRST_SCHEMA_VERSION,
+                0,
+                1,
+                1,
                 scenario.usesTls() ? TestCertificates.createTrustedContext("TLSv1.3") : null);
         InetSocketAddress address = EventLoopTest.findFreeAddress();
         try (EventLoop serverLoop = new EventLoop(scenario.options());

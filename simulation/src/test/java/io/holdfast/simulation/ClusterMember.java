@@ -1,8 +1,8 @@
 package io.holdfast.simulation;
 
 import io.holdfast.config.Metrics;
+import io.holdfast.matcher.MatcherNode;
 import io.holdfast.platform.Agent;
-import io.holdfast.platform.DataDirectory;
 import io.holdfast.platform.Environment;
 import io.holdfast.platform.NodeId;
 import io.holdfast.platform.simulation.SimulatedNode;
@@ -27,7 +27,7 @@ abstract sealed class ClusterMember permits MatcherMember, GatewayMember {
         this.plan = plan;
         this.report = report;
         node = simulator.addNode(id.toString(), this::startProcess);
-        DataDirectory.format(node.getDisk(), plan.config().clusterId(), id);
+        MatcherNode.formatDataDirectory(plan.config(), id, node.getDisk());
     }
 
     /** Creates the production node and passes its metrics to {@link #addMetrics}. */

@@ -3,7 +3,6 @@ package io.holdfast.simulation;
 import static io.holdfast.simulation.Durations.SECOND_NS;
 
 import io.holdfast.consensus.ReplicatedLog;
-import io.holdfast.platform.DataDirectory;
 import io.holdfast.platform.DataDirectoryException;
 import io.holdfast.platform.DiskFile;
 import io.holdfast.platform.simulation.SimulatedDisk;
@@ -130,7 +129,7 @@ final class DiskDamage {
         disk.corruptByte(path, position);
         disk.setFull(false);
         try {
-            DataDirectory.open(disk, member.plan.config().clusterId(), member.id);
+            member.plan.config().getDataDirectory(disk, member.id).open(() -> {});
         } catch (DataDirectoryException e) {
             disk.wipe();
         }

@@ -10,7 +10,6 @@ import io.holdfast.fix.codec.FixMessage;
 import io.holdfast.gateway.GatewayNode;
 import io.holdfast.gateway.metrics.GatewayMetrics;
 import io.holdfast.matcher.MatcherNode;
-import io.holdfast.platform.DataDirectory;
 import io.holdfast.platform.Environment;
 import io.holdfast.platform.FileDisk;
 import io.holdfast.platform.NodeId;
@@ -29,7 +28,7 @@ public final class NodeCommands {
 
     public static void formatDirectory(ClusterConfig config, NodeId node, Path dataDirectory) {
         try (FileDisk disk = new FileDisk(dataDirectory)) {
-            DataDirectory.format(disk, config.clusterId(), node);
+            MatcherNode.formatDataDirectory(config, node, disk);
         }
     }
 

@@ -9,6 +9,7 @@ import io.holdfast.platform.EventLoop;
 import io.holdfast.platform.NodeId;
 import io.holdfast.platform.NodeStoppedException;
 import io.holdfast.platform.logging.Logging;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -50,6 +51,8 @@ final class NodeRunner {
             server.publishMetrics(node.metrics());
             Runtime.getRuntime().addShutdownHook(new Thread(() -> shutDown(loop, node, exitCode), "shutdown"));
             exitCode.complete(runLoop(loop, node.agent(), server));
+        } catch (UncheckedIOException e) {
+            throw new CommandException(RestartPolicy.selectExitCode(e, Duration.ZERO), String.valueOf(e.getMessage()));
         } finally {
             exitCode.complete(CommandException.FAILED);
         }
@@ -57,6 +60,7 @@ final class NodeRunner {
     }
 
     private static int runLoop(EventLoop loop, Agent agent, MonitoringServer server) {
+        long startNs = loop.getClock().getNanoTime();
         try {
             loop.run(nowNs -> {
                 server.recordIteration(nowNs);
@@ -64,12 +68,15 @@ final class NodeRunner {
             });
             LOG.info("stopped");
             return 0;
-        } catch (NodeStoppedException e) {
-            LOG.error("stopped: {}", e.getMessage(), e.getCause());
         } catch (RuntimeException e) {
-            LOG.error("stopped by an internal error", e);
+            if (e instanceof NodeStoppedException) {
+                LOG.error("stopped: {}", e.getMessage(), e.getCause());
+            } else {
+                LOG.error("stopped by an internal error", e);
+            }
+            return RestartPolicy.selectExitCode(
+                    e, Duration.ofNanos(loop.getClock().getNanoTime() - startNs));
         }
-        return CommandException.FAILED;
     }
 
     /** Halts, because the JVM would report a clean shutdown after a signal as exit code 143. */

@@ -14,7 +14,6 @@ import io.holdfast.engine.WarmUpRequestGenerator;
 import io.holdfast.matcher.MatcherNode;
 import io.holdfast.matcher.MatcherOptions;
 import io.holdfast.platform.Agent;
-import io.holdfast.platform.DataDirectory;
 import io.holdfast.platform.Environment;
 import io.holdfast.platform.NodeId;
 import io.holdfast.platform.simulation.SimulatedNode;
@@ -62,7 +61,7 @@ final class WarmUpCluster {
     /** Starts a node on a formatted disk. */
     SimulatedNode startNode(NodeId nodeId, Function<Environment, Agent> factory) {
         SimulatedNode node = simulator.addNode(nodeId.toString(), factory);
-        DataDirectory.format(node.getDisk(), config.clusterId(), nodeId);
+        MatcherNode.formatDataDirectory(config, nodeId, node.getDisk());
         node.start();
         return node;
     }

@@ -7,6 +7,7 @@ import io.holdfast.config.MachineProfile;
 import io.holdfast.config.MatcherConfig;
 import io.holdfast.config.Secret;
 import io.holdfast.platform.NodeId;
+import io.holdfast.protocol.ClusterVersion;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
@@ -65,7 +66,8 @@ public record ClusterFile(Path path, ClusterConfig config, Path sessionsPath, Pa
                 SettingTables.readMatcherSettings(document, profile.getMinFailureTimeout()),
                 SettingTables.readGatewaySettings(document),
                 List.of(),
-                List.of());
+                List.of(),
+                ClusterVersion.LATEST);
         return new ClusterFile(
                 path,
                 config,

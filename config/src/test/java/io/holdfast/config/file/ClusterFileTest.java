@@ -69,7 +69,7 @@ class ClusterFileTest {
 
     @Test
     void givesLinksTheVersionOfTheMessageSchema() throws IOException {
-        assertThat(readFile(TEXT).config().createCredentials().schemaVersion()).isEqualTo(ReportEncoder.SCHEMA_VERSION);
+        assertThat(readFile(TEXT).config().createCredentials().maxVersion()).isEqualTo(ReportEncoder.SCHEMA_VERSION);
     }
 
     @Test

@@ -7,9 +7,9 @@ import io.holdfast.engine.Engine;
 import io.holdfast.matcher.replica.GatewayLiveness;
 import io.holdfast.matcher.replica.Proposer;
 import io.holdfast.platform.Environment;
-import io.holdfast.protocol.ClusterVersion;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntSupplier;
 
 /** All the commands that a leader originates. */
 public final class LeaderTasks {
@@ -18,9 +18,14 @@ public final class LeaderTasks {
     private final VersionActivator activator;
 
     public LeaderTasks(
-            ClusterConfig config, Environment environment, Engine engine, Proposer proposer, GatewayLiveness liveness) {
+            ClusterConfig config,
+            Environment environment,
+            Engine engine,
+            Proposer proposer,
+            GatewayLiveness liveness,
+            IntSupplier commonVersion) {
         this.engine = engine;
-        activator = new VersionActivator(engine, proposer, () -> ClusterVersion.LATEST);
+        activator = new VersionActivator(engine, proposer, commonVersion);
         MatcherSettings settings = config.matcherSettings();
         // The publisher needs an empty entry, so it goes first.
         tasks.add(new ChecksumPublisher(engine, proposer));

@@ -17,28 +17,28 @@ import javax.crypto.spec.SecretKeySpec;
  * Encodes and checks the two handshake messages.
  *
  * <pre>
- * hello: magic (4) | wire version (2) | schema version minus 1 (2) | node kind (4) | node index (4)
- *        | cluster ID (64, zero-padded) | nonce (16)
+ * hello: magic (4) | wire version (2) | matcher count (2) | lowest cluster version (2) | highest cluster version (2)
+ *        | node kind (4) | node index (4) | cluster ID (64, zero-padded) | nonce (16)
  * proof: HMAC-SHA256(secret, sender's role | dialer's hello | acceptor's hello), or zeros to refuse the peer's proof
  * </pre>
- *
- * Release 0.1.0 reads both versions as one int32 and expects 1, so it too accepts only schema version 1.
  */
 final class Authenticator {
-    static final int WIRE_VERSION = 1;
+    static final int WIRE_VERSION = 2;
 
-    /** The magic number and the versions, which every future version keeps. */
+    /** Covers the magic number and the wire version, whose positions every future version keeps. */
     static final int PREAMBLE_LENGTH = 8;
 
-    static final int HELLO_LENGTH = 96;
+    static final int HELLO_LENGTH = 100;
     static final int PROOF_LENGTH = 32;
 
     private static final int MAGIC = 0x4B4C4648;
     private static final int VERSION_OFFSET = 4;
-    private static final int SCHEMA_VERSION_OFFSET = 6;
-    private static final int KIND_OFFSET = 8;
-    private static final int INDEX_OFFSET = 12;
-    private static final int CLUSTER_ID_OFFSET = 16;
+    private static final int MATCHER_COUNT_OFFSET = 6;
+    private static final int MIN_VERSION_OFFSET = 8;
+    private static final int MAX_VERSION_OFFSET = 10;
+    private static final int KIND_OFFSET = 12;
+    private static final int INDEX_OFFSET = 16;
+    private static final int CLUSTER_ID_OFFSET = 20;
     private static final int NONCE_OFFSET = CLUSTER_ID_OFFSET + ClusterCredentials.MAX_CLUSTER_ID_BYTES;
     private static final String ALGORITHM = "HmacSHA256";
 
@@ -58,7 +58,7 @@ final class Authenticator {
     private final NodeId localId;
     private final String clusterId;
     private final byte[] paddedClusterId;
-    private final int schemaVersion;
+    private final ClusterCredentials credentials;
     private final RandomGenerator random;
     private final Mac mac;
 
@@ -66,7 +66,7 @@ final class Authenticator {
         this.localId = localId;
         this.clusterId = credentials.clusterId();
         this.paddedClusterId = Arrays.copyOf(clusterId.getBytes(UTF_8), ClusterCredentials.MAX_CLUSTER_ID_BYTES);
-        this.schemaVersion = credentials.schemaVersion();
+        this.credentials = credentials;
         this.random = random;
         try {
             mac = Mac.getInstance(ALGORITHM);
@@ -83,7 +83,9 @@ final class Authenticator {
                 .order(LITTLE_ENDIAN)
                 .putInt(MAGIC)
                 .putShort((short) WIRE_VERSION)
-                .putShort((short) (schemaVersion - ClusterCredentials.FIRST_SCHEMA_VERSION))
+                .putShort((short) credentials.matcherCount())
+                .putShort((short) credentials.minVersion())
+                .putShort((short) credentials.maxVersion())
                 .putInt(KINDS.indexOf(localId.kind()))
                 .putInt(localId.index())
                 .put(paddedClusterId)
@@ -98,21 +100,15 @@ final class Authenticator {
         }
     }
 
-    void checkVersions(byte[] hello) throws RefusedException {
+    static void checkWireVersion(byte[] hello) throws RefusedException {
         int version = readUnsignedShort(hello, VERSION_OFFSET);
         if (version != WIRE_VERSION) {
             throw new RefusedException("the peer has wire format version " + version + ", expected " + WIRE_VERSION);
         }
-        int peerSchemaVersion =
-                readUnsignedShort(hello, SCHEMA_VERSION_OFFSET) + ClusterCredentials.FIRST_SCHEMA_VERSION;
-        if (peerSchemaVersion != schemaVersion) {
-            throw new RefusedException("the peer has message schema version " + peerSchemaVersion + ", expected "
-                    + schemaVersion + "; run the same release on both");
-        }
     }
 
     /** Returns the identity that {@code hello} claims. */
-    NodeId decodePeer(byte[] hello) throws RefusedException {
+    PeerHello decodePeer(byte[] hello) throws RefusedException {
         byte[] peerClusterId = Arrays.copyOfRange(hello, CLUSTER_ID_OFFSET, NONCE_OFFSET);
         if (!Arrays.equals(peerClusterId, paddedClusterId)) {
             String printableId = new String(peerClusterId, UTF_8).trim().replaceAll("\\P{Print}", "?");
@@ -127,7 +123,18 @@ final class Authenticator {
         if (peer.equals(localId)) {
             throw new RefusedException("the peer has this node's ID " + localId);
         }
-        return peer;
+        int matcherCount = readUnsignedShort(hello, MATCHER_COUNT_OFFSET);
+        if (matcherCount != credentials.matcherCount()) {
+            throw new RefusedException("the cluster.toml of " + peer + " has a matcher count of " + matcherCount
+                    + ", expected " + credentials.matcherCount());
+        }
+        int minVersion = readUnsignedShort(hello, MIN_VERSION_OFFSET);
+        int maxVersion = readUnsignedShort(hello, MAX_VERSION_OFFSET);
+        if (minVersion > credentials.maxVersion() || maxVersion < credentials.minVersion()) {
+            throw new RefusedException("the peer supports cluster versions " + minVersion + " to " + maxVersion
+                    + ", expected one of " + credentials.minVersion() + " to " + credentials.maxVersion());
+        }
+        return new PeerHello(peer, maxVersion);
     }
 
     /** The role is signed too, so that a proof cannot be reflected to its sender. */

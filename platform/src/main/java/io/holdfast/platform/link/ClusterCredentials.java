@@ -9,18 +9,22 @@ import org.jspecify.annotations.Nullable;
  * What a process needs to open links in one cluster.
  *
  * @param secret the HMAC key that all nodes and operators share
- * @param schemaVersion the version of the messages on the links, which both ends must share
+ * @param matcherCount the size of the cluster, which both ends must share
+ * @param minVersion the lowest cluster version that this process supports; the ranges of both ends must overlap
+ * @param maxVersion the highest one
  * @param sslContext if not null, links use TLS, and both ends must present a certificate that it trusts
  */
 @SuppressWarnings("ArrayRecordComponent") // The secret is never compared.
 public record ClusterCredentials(
         String clusterId,
         byte[] secret,
-        int schemaVersion,
+        int matcherCount,
+        int minVersion,
+        int maxVersion,
         @Nullable SSLContext sslContext) {
     static final int MAX_CLUSTER_ID_BYTES = 64;
-    public static final int FIRST_SCHEMA_VERSION = 1;
-    private static final int MAX_SCHEMA_VERSION = 0xFFFF;
+    static final int FIRST_VERSION = 1;
+    private static final int LAST_VERSION = 0xFFFF;
 
     public ClusterCredentials {
         int length = clusterId.getBytes(UTF_8).length;
@@ -31,15 +35,15 @@ public record ClusterCredentials(
         if (secret.length == 0) {
             throw new IllegalArgumentException("secret is empty");
         }
-        if (schemaVersion < FIRST_SCHEMA_VERSION || schemaVersion > MAX_SCHEMA_VERSION) {
-            throw new IllegalArgumentException("schemaVersion is " + schemaVersion + ", expected "
-                    + FIRST_SCHEMA_VERSION + " to " + MAX_SCHEMA_VERSION);
+        if (minVersion < FIRST_VERSION || minVersion > maxVersion || maxVersion > LAST_VERSION) {
+            throw new IllegalArgumentException("minVersion is " + minVersion + " and maxVersion is " + maxVersion
+                    + ", expected a range within " + FIRST_VERSION + " to " + LAST_VERSION);
         }
     }
 
-    /** Creates credentials for links without TLS, with the first schema version. */
+    /** Creates credentials for links without TLS, among processes of one version that have no cluster.toml. */
     public ClusterCredentials(String clusterId, byte[] secret) {
-        this(clusterId, secret, FIRST_SCHEMA_VERSION, null);
+        this(clusterId, secret, 0, FIRST_VERSION, FIRST_VERSION, null);
     }
 
     @Override

@@ -1,5 +1,8 @@
 package io.holdfast.platform.link;
 
+import static io.holdfast.platform.link.Frames.KEEP_ALIVE;
+import static io.holdfast.platform.link.Frames.OVERHEAD_LENGTH;
+import static io.holdfast.platform.link.Frames.PREFIX_LENGTH;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
 import io.holdfast.platform.Connection;
@@ -7,28 +10,34 @@ import io.holdfast.platform.ConnectionHandler;
 import io.holdfast.platform.Environment;
 import io.holdfast.platform.NodeId;
 import io.holdfast.platform.Worker;
+import java.util.zip.CRC32C;
 import org.agrona.BitUtil;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** An authenticated connection. A frame is a little-endian int32 length and the message; length -1 is a keep-alive. */
+/** An authenticated connection that carries {@link Frames}. It closes at the first damaged frame. */
 final class FramedLink implements Link, ConnectionHandler {
-    static final int PREFIX_LENGTH = Integer.BYTES;
 
-    private static final int KEEP_ALIVE = -1;
     private static final int KEEP_ALIVES_PER_TIMEOUT = 8;
 
     /** Bounds the messages that one link dispatches in one loop iteration. */
     private static final int MAX_READ_BYTES = 128 * 1024;
 
+    private static final Logger LOG = LoggerFactory.getLogger(FramedLink.class);
+
     private final Environment environment;
     private final Connection connection;
-    private final NodeId peer;
+    private final PeerHello peer;
     private final LinkHandler handler;
     private final long livenessTimeoutNs;
     private final SendQueue sendQueue;
     private final UnsafeBuffer input;
+    private final CRC32C crc = new CRC32C();
+    private int sentFrameCount;
+    private int receivedFrameCount;
     private int inputStart;
     private int inputEnd;
     private boolean isInputStalled;
@@ -42,7 +51,7 @@ final class FramedLink implements Link, ConnectionHandler {
     FramedLink(
             Environment environment,
             Connection connection,
-            NodeId peer,
+            PeerHello peer,
             LinkHandler handler,
             LinkTransport.Options options) {
         this.environment = environment;
@@ -58,7 +67,12 @@ final class FramedLink implements Link, ConnectionHandler {
 
     @Override
     public NodeId getPeer() {
-        return peer;
+        return peer.nodeId();
+    }
+
+    @Override
+    public int getPeerMaxVersion() {
+        return peer.maxVersion();
     }
 
     @Override
@@ -72,6 +86,7 @@ final class FramedLink implements Link, ConnectionHandler {
             return false;
         }
         sendQueue.appendBytes(buffer, offset, length);
+        finishFrame(length);
         return true;
     }
 
@@ -88,6 +103,7 @@ final class FramedLink implements Link, ConnectionHandler {
         }
         sendQueue.appendBytes(header, headerOffset, headerLength);
         sendQueue.appendBytes(body, bodyOffset, bodyLength);
+        finishFrame(headerLength + bodyLength);
         return true;
     }
 
@@ -149,7 +165,7 @@ final class FramedLink implements Link, ConnectionHandler {
 
     @Override
     public String toString() {
-        return "link to " + peer;
+        return "link to " + getPeer();
     }
 
     /** Offers an unconsumed message again, and returns the count of messages consumed. */
@@ -171,7 +187,7 @@ final class FramedLink implements Link, ConnectionHandler {
         if (nowNs >= nextKeepAliveNs) {
             nextKeepAliveNs = nowNs + livenessTimeoutNs / KEEP_ALIVES_PER_TIMEOUT;
             if (!hasOffered && sendQueue.getSize() == 0 && sendQueue.reserveBytes(PREFIX_LENGTH)) {
-                sendQueue.appendInt(KEEP_ALIVE);
+                sendQueue.appendInt(Frames.encodePrefix(KEEP_ALIVE));
                 flush();
             }
             hasOffered = false;
@@ -191,28 +207,47 @@ final class FramedLink implements Link, ConnectionHandler {
         if (length < 0 || length > MAX_MESSAGE_LENGTH) {
             throw new IllegalArgumentException("message length is " + length + ", expected 0 to " + MAX_MESSAGE_LENGTH);
         }
-        if (!isOpen() || !sendQueue.reserveBytes(PREFIX_LENGTH + length)) {
+        if (!isOpen() || !sendQueue.reserveBytes(OVERHEAD_LENGTH + length)) {
             return false;
         }
-        sendQueue.appendInt(length);
+        sendQueue.appendInt(Frames.encodePrefix(length));
         hasOffered = true;
         return true;
     }
 
+    private void finishFrame(int length) {
+        crc.reset();
+        sendQueue.updateChecksum(crc, length);
+        sendQueue.appendInt((int) crc.getValue() ^ sentFrameCount++);
+    }
+
+    private boolean isFrameIntact(int length) {
+        int offset = inputStart + PREFIX_LENGTH;
+        crc.reset();
+        crc.update(input.byteArray(), offset, length);
+        return input.getInt(offset + length, LITTLE_ENDIAN) == ((int) crc.getValue() ^ receivedFrameCount);
+    }
+
     private int dispatchMessages() {
+        // The frame at which the input stalled has been checked.
+        boolean isChecked = isInputStalled;
         int messageCount = 0;
         int incompleteFrameLength = PREFIX_LENGTH;
         while (isOpen() && inputEnd - inputStart >= PREFIX_LENGTH) {
-            int length = input.getInt(inputStart, LITTLE_ENDIAN);
+            int length = Frames.decodePrefix(input.getInt(inputStart, LITTLE_ENDIAN));
             if (length == KEEP_ALIVE) {
                 inputStart += PREFIX_LENGTH;
-            } else if (length < 0 || length > MAX_MESSAGE_LENGTH) {
-                close("invalid frame length " + length);
-            } else if (inputEnd - inputStart < PREFIX_LENGTH + length) {
-                incompleteFrameLength += length;
+            } else if (length == Frames.DAMAGED) {
+                closeDamaged("length");
+            } else if (inputEnd - inputStart < OVERHEAD_LENGTH + length) {
+                incompleteFrameLength = OVERHEAD_LENGTH + length;
                 break;
+            } else if (!isChecked && !isFrameIntact(length)) {
+                closeDamaged("checksum");
             } else if (handler.onMessage(this, input, inputStart + PREFIX_LENGTH, length)) {
-                inputStart += PREFIX_LENGTH + length;
+                inputStart += OVERHEAD_LENGTH + length;
+                receivedFrameCount++;
+                isChecked = false;
                 messageCount++;
             } else {
                 setInputStalled(true);
@@ -224,6 +259,12 @@ final class FramedLink implements Link, ConnectionHandler {
             compactInput(incompleteFrameLength);
         }
         return messageCount;
+    }
+
+    private void closeDamaged(String fieldName) {
+        String reason = "a frame has an invalid " + fieldName;
+        LOG.warn("closing the {}: {}; the network between the two nodes damages data", this, reason);
+        close(reason);
     }
 
     private void setInputStalled(boolean isStalled) {

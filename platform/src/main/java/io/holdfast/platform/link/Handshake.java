@@ -26,7 +26,7 @@ final class Handshake implements ConnectionHandler {
     /** Gets exactly one call. */
     interface Listener {
         /** Returns the handler of the connection's further events. */
-        ConnectionHandler onAuthenticated(Connection connection, NodeId peer);
+        ConnectionHandler onAuthenticated(Connection connection, PeerHello peer);
 
         /** {@code isRefusal} tells a mismatch of configuration from a network failure. */
         void onFailed(String reason, boolean isRefusal);
@@ -41,7 +41,7 @@ final class Handshake implements ConnectionHandler {
     private final UnsafeBuffer inputBuffer = new UnsafeBuffer(input);
     private final UnsafeBuffer outputBuffer = new UnsafeBuffer(new byte[TOTAL_LENGTH]);
     private @Nullable Connection connection;
-    private @Nullable NodeId peer;
+    private @Nullable PeerHello peer;
     private @Nullable ConnectionHandler successor;
     private int receivedBytes;
     private int expectedBytes = PREAMBLE_LENGTH;
@@ -136,7 +136,7 @@ final class Handshake implements ConnectionHandler {
         if (!isDialer()) {
             sendMessage(localHello);
         }
-        authenticator.checkVersions(input);
+        Authenticator.checkWireVersion(input);
         expectedBytes = HELLO_LENGTH;
     }
 
@@ -144,8 +144,8 @@ final class Handshake implements ConnectionHandler {
         peer = authenticator.decodePeer(input);
         expectedBytes = TOTAL_LENGTH;
         if (isDialer()) {
-            if (!peer.equals(dialedPeer)) {
-                throw new RefusedException("the peer is " + peer + ", expected " + dialedPeer);
+            if (!peer.nodeId().equals(dialedPeer)) {
+                throw new RefusedException("the peer is " + peer.nodeId() + ", expected " + dialedPeer);
             }
             sendMessage(authenticator.createProof(true, localHello, Arrays.copyOf(input, HELLO_LENGTH)));
         }
@@ -163,7 +163,8 @@ final class Handshake implements ConnectionHandler {
                     isPeerVerified ? authenticator.createProof(false, peerHello, localHello) : new byte[PROOF_LENGTH]);
         }
         if (!isPeerVerified) {
-            throw new RefusedException("authentication failed: " + peer + " has a different cluster secret");
+            throw new RefusedException(
+                    "authentication failed: " + requireNonNull(peer).nodeId() + " has a different cluster secret");
         }
     }
 

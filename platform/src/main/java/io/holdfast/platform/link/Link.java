@@ -10,6 +10,11 @@ public interface Link {
 
     NodeId getPeer();
 
+    /** Returns the highest cluster version that the peer supports. Send it no message of a later one. */
+    default int getPeerMaxVersion() {
+        return ClusterCredentials.FIRST_VERSION;
+    }
+
     boolean isOpen();
 
     /** Queues one message. Returns false, and queues nothing, if the send buffer is full or the link is closed. */

@@ -38,9 +38,9 @@ public final class LinkTransport implements Transport {
         public static final Options DEFAULT = new Options(1024, 4 * 1024 * 1024, 2_000_000_000L);
 
         public Options {
-            if (initialBufferBytes < FramedLink.PREFIX_LENGTH || maxSendBufferBytes < initialBufferBytes) {
+            if (initialBufferBytes < Frames.PREFIX_LENGTH || maxSendBufferBytes < initialBufferBytes) {
                 throw new IllegalArgumentException("initialBufferBytes is " + initialBufferBytes + ", expected "
-                        + FramedLink.PREFIX_LENGTH + " to maxSendBufferBytes=" + maxSendBufferBytes);
+                        + Frames.PREFIX_LENGTH + " to maxSendBufferBytes=" + maxSendBufferBytes);
             }
         }
     }
@@ -144,14 +144,15 @@ public final class LinkTransport implements Transport {
         return handshake;
     }
 
-    private FramedLink openLink(Connection connection, NodeId peer, LinkHandler handler) {
+    private FramedLink openLink(Connection connection, PeerHello hello, LinkHandler handler) {
+        NodeId peer = hello.nodeId();
         FramedLink olderLink = peer.kind() == NodeId.Kind.OPERATOR ? null : findLink(peer);
         if (olderLink != null) {
             links.remove(olderLink);
             olderLink.close("replaced by a new link");
             olderLink.reportIfClosed();
         }
-        FramedLink link = new FramedLink(environment, connection, peer, handler, options);
+        FramedLink link = new FramedLink(environment, connection, hello, handler, options);
         links.add(link);
         handler.onLinkOpened(link);
         return link;
@@ -188,7 +189,7 @@ public final class LinkTransport implements Transport {
         }
 
         @Override
-        public ConnectionHandler onAuthenticated(Connection connection, NodeId peer) {
+        public ConnectionHandler onAuthenticated(Connection connection, PeerHello peer) {
             return openLink(connection, peer, handler);
         }
 
@@ -240,7 +241,7 @@ public final class LinkTransport implements Transport {
         }
 
         @Override
-        public ConnectionHandler onAuthenticated(Connection connection, NodeId authenticatedPeer) {
+        public ConnectionHandler onAuthenticated(Connection connection, PeerHello authenticatedPeer) {
             finishAttempt(null, REDIAL_DELAY_NS);
             return openLink(connection, authenticatedPeer, handler);
         }

@@ -1,6 +1,7 @@
 package io.holdfast.platform.link;
 
 import io.holdfast.platform.Connection;
+import java.util.zip.CRC32C;
 import org.agrona.BitUtil;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -53,6 +54,16 @@ final class SendQueue {
             ring.putBytes(0, source, offset + firstLength, length - firstLength);
         }
         size += length;
+    }
+
+    /** Passes the last {@code length} queued bytes to {@code crc}. */
+    void updateChecksum(CRC32C crc, int length) {
+        int start = (head + size - length) & (ring.capacity() - 1);
+        int firstLength = Math.min(length, ring.capacity() - start);
+        crc.update(ring.byteArray(), start, firstLength);
+        if (firstLength < length) {
+            crc.update(ring.byteArray(), 0, length - firstLength);
+        }
     }
 
     /** Writes until the queue is empty or a write is short. Returns false on a connection error. */

@@ -212,6 +212,7 @@ public final class SimulatedDisk implements Disk {
      * Evicts the pages that a failed sync left in the page cache only. As in Linux, buffered reads return such pages
      * until then, also in a later process, and no later sync writes them unless they are modified again.
      */
+    @Override
     public void dropPageCache() {
         files.values().forEach(FileContent::dropPageCache);
     }

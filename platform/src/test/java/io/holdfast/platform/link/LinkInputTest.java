@@ -18,6 +18,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
+import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
 
 /** Malformed and missing input from a scripted peer. */
@@ -33,22 +34,51 @@ final class LinkInputTest {
     }
 
     @Test
-    void deliversExactlyTheFramesBeforeTheFirstInvalidLength() {
+    void deliversExactlyTheFramesBeforeTheFirstDamagedByte() {
         for (long seed = 0; seed < 500; seed++) {
             LinkFixture fixture = new LinkFixture(seed);
-            ScriptedPeer peer = runHandshake(fixture, -1);
-            byte[] stream = createCorruptedStream(fixture);
-            List<byte[]> expectedMessages = new ArrayList<>();
-            boolean isValid = decodeFrames(stream, expectedMessages);
-
-            peer.sendBytes(stream);
-            fixture.simulator.runFor(100 * MILLISECOND_NS);
-
-            assertThat(fixture.matcher.receivedMessages)
-                    .as("seed %d", seed)
-                    .containsExactlyElementsOf(expectedMessages);
-            assertThat(fixture.matcher.hasOpenLink()).as("seed %d", seed).isEqualTo(isValid);
+            RandomGenerator random = fixture.simulator.getRandom();
+            ByteBuffer stream = ByteBuffer.allocate(64 * 1024).order(LITTLE_ENDIAN);
+            List<byte[]> messages = new ArrayList<>();
+            int damagedIndex = random.nextInt(60);
+            for (int i = 0; i < 50; i++) {
+                int start = stream.position();
+                if (random.nextBoolean()) {
+                    stream.putInt(Frames.encodePrefix(Frames.KEEP_ALIVE));
+                }
+                messages.add(fixture.createBytes(random.nextInt(1 << random.nextInt(11))));
+                stream.put(encodeFrame(messages.getLast(), i));
+                if (i == damagedIndex) {
+                    stream.array()[random.nextInt(start, stream.position())] ^= (byte) random.nextInt(1, 256);
+                }
+            }
+            verifyDelivery(
+                    fixture,
+                    Arrays.copyOf(stream.array(), stream.position()),
+                    messages.subList(0, Math.min(damagedIndex, messages.size())),
+                    damagedIndex >= messages.size());
         }
+    }
+
+    @Test
+    void closesAtEveryFlippedBitOfAFrame() {
+        byte[] frame = encodeFrame(new byte[] {10, 0, 0, 0}, 0);
+        for (int bitIndex = 0; bitIndex < frame.length * Byte.SIZE; bitIndex++) {
+            byte[] damaged = frame.clone();
+            damaged[bitIndex / Byte.SIZE] ^= (byte) (1 << (bitIndex % Byte.SIZE));
+            verifyDelivery(new LinkFixture(bitIndex), damaged, List.of(), false);
+        }
+    }
+
+    @Test
+    void closesAtARepeatedFrame() {
+        byte[] message = {1, 2, 3};
+        byte[] frame = encodeFrame(message, 0);
+        verifyDelivery(
+                new LinkFixture(1),
+                ByteBuffer.allocate(2 * frame.length).put(frame).put(frame).array(),
+                List.of(message),
+                false);
     }
 
     @Test
@@ -59,13 +89,13 @@ final class LinkInputTest {
         startScriptedAcceptor(fixture).sendBytes(Arrays.copyOf(hello, Authenticator.PREAMBLE_LENGTH));
         fixture.simulator.runFor(10 * MILLISECOND_NS);
         assertThat(fixture.gateway.transport.getDialFailure(MATCHER))
-                .contains("the peer has wire format version 9, expected 1");
+                .contains("the peer has wire format version 9, expected 2");
     }
 
     @Test
-    void sendsThePreambleOfTheFirstReleaseForSchemaVersionOne() {
+    void sendsTheWireVersionWhereTheFirstReleaseReadsIt() {
         byte[] hello = new Authenticator(MATCHER, CREDENTIALS, new LinkFixture(1).simulator.getRandom()).createHello();
-        assertThat(hello).startsWith('H', 'F', 'L', 'K', 1, 0, 0, 0);
+        assertThat(hello).startsWith('H', 'F', 'L', 'K', 2, 0);
     }
 
     @Test
@@ -130,35 +160,22 @@ final class LinkInputTest {
         return copy;
     }
 
-    private static byte[] createCorruptedStream(LinkFixture fixture) {
-        RandomGenerator random = fixture.simulator.getRandom();
-        ByteBuffer stream = ByteBuffer.allocate(64 * 1024).order(LITTLE_ENDIAN);
-        for (int i = 0; i < 50; i++) {
-            int length = random.nextInt(-1, 1 << random.nextInt(11));
-            stream.putInt(length).put(fixture.createBytes(Math.max(0, length)));
-            if (random.nextInt(30) == 0) {
-                stream.put(stream.position() - Math.max(0, length) - random.nextInt(1, 5), (byte) random.nextInt());
-            }
-        }
-        return Arrays.copyOf(stream.array(), stream.position());
+    private static byte[] encodeFrame(byte[] message, int frameIndex) {
+        CRC32C crc = new CRC32C();
+        crc.update(message);
+        return ByteBuffer.allocate(Frames.OVERHEAD_LENGTH + message.length)
+                .order(LITTLE_ENDIAN)
+                .putInt(Frames.encodePrefix(message.length))
+                .put(message)
+                .putInt((int) crc.getValue() ^ frameIndex)
+                .array();
     }
 
-    /** The reference decoder. Returns false at an invalid length. */
-    private static boolean decodeFrames(byte[] bytes, List<byte[]> messages) {
-        ByteBuffer stream = ByteBuffer.wrap(bytes).order(LITTLE_ENDIAN);
-        while (stream.remaining() >= Integer.BYTES) {
-            int length = stream.getInt();
-            if (length < -1 || length > Link.MAX_MESSAGE_LENGTH) {
-                return false;
-            }
-            if (length > stream.remaining()) {
-                break;
-            }
-            if (length >= 0) {
-                messages.add(new byte[length]);
-                stream.get(messages.getLast());
-            }
-        }
-        return true;
+    private static void verifyDelivery(
+            LinkFixture fixture, byte[] stream, List<byte[]> expectedMessages, boolean isIntact) {
+        runHandshake(fixture, -1).sendBytes(stream);
+        fixture.simulator.runFor(100 * MILLISECOND_NS);
+        assertThat(fixture.matcher.receivedMessages).containsExactlyElementsOf(expectedMessages);
+        assertThat(fixture.matcher.hasOpenLink()).isEqualTo(isIntact);
     }
 }

@@ -172,9 +172,24 @@ final class LinkTransportTest {
     }
 
     @Test
-    void refusesAnotherSchemaVersion() {
-        fixture.matcherCredentials = new ClusterCredentials("venue", CREDENTIALS.secret(), 2, null);
-        verifyRefusal("the peer has message schema version 2, expected 1; run the same release on both");
+    void refusesDisjointClusterVersions() {
+        fixture.matcherCredentials = new ClusterCredentials("venue", CREDENTIALS.secret(), 0, 2, 3, null);
+        verifyRefusal("the peer supports cluster versions 2 to 3, expected one of 1 to 1");
+    }
+
+    @Test
+    void linksOverlappingClusterVersions() {
+        fixture.matcherCredentials = new ClusterCredentials("venue", CREDENTIALS.secret(), 0, 1, 3, null);
+        openLink();
+        assertThat(fixture.gateway.link.getPeerMaxVersion()).isEqualTo(3);
+        assertThat(fixture.matcher.link.getPeerMaxVersion()).isEqualTo(1);
+    }
+
+    @Test
+    void refusesAnotherMatcherCount() {
+        fixture.matcherCredentials = new ClusterCredentials("venue", CREDENTIALS.secret(), 3, 1, 1, null);
+        fixture.gatewayCredentials = new ClusterCredentials("venue", CREDENTIALS.secret(), 1, 1, 1, null);
+        verifyRefusal("the cluster.toml of matcher-0 has a matcher count of 3, expected 1");
     }
 
     @Test

@@ -1,0 +1,55 @@
+package io.holdfast.platform;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.holdfast.platform.DataDirectory.Origin;
+import java.util.OptionalInt;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The text of an identity file.
+ *
+ * @param matcherCount 0 in format version 1, which has neither that line nor a checksum
+ */
+record Identity(String clusterId, String nodeName, Origin origin, int matcherCount) {
+    static final int FIRST_VERSION = 1;
+    static final int VERSION = 2;
+
+    private static final String COMMON_LINES = "cluster_id=(.+)\nnode=(.+)\norigin=(FORMATTED|REPLACEMENT)\n";
+    private static final Pattern VERSION_PATTERN = Pattern.compile("format_version=(\\d{1,9})\n");
+    private static final Pattern FIRST_PATTERN = Pattern.compile("format_version=1\n" + COMMON_LINES);
+    private static final Pattern PATTERN =
+            Pattern.compile("format_version=2\n" + COMMON_LINES + "matcher_count=(\\d)\n");
+
+    /** Returns null if {@code text} is damaged or of an unknown version. */
+    static @Nullable Identity parseText(String text) {
+        Matcher firstFields = FIRST_PATTERN.matcher(text);
+        if (firstFields.matches()) {
+            return ofFields(firstFields, 0);
+        }
+        Matcher fields = PATTERN.matcher(text);
+        Identity identity = fields.lookingAt() ? ofFields(fields, Integer.parseInt(fields.group(4))) : null;
+        return identity != null && identity.formatText().equals(text) ? identity : null;
+    }
+
+    static OptionalInt findLaterVersion(String text) {
+        Matcher line = VERSION_PATTERN.matcher(text);
+        int version = line.lookingAt() ? Integer.parseInt(line.group(1)) : VERSION;
+        return version > VERSION ? OptionalInt.of(version) : OptionalInt.empty();
+    }
+
+    String formatText() {
+        String lines = "format_version=" + VERSION + "\ncluster_id=" + clusterId + "\nnode=" + nodeName + "\norigin="
+                + origin + "\nmatcher_count=" + matcherCount + "\n";
+        CRC32C crc = new CRC32C();
+        crc.update(lines.getBytes(UTF_8));
+        return lines + "checksum=" + crc.getValue() + "\n";
+    }
+
+    private static Identity ofFields(Matcher fields, int matcherCount) {
+        return new Identity(fields.group(1), fields.group(2), Origin.valueOf(fields.group(3)), matcherCount);
+    }
+}

@@ -1,0 +1,41 @@
+package io.holdfast.platform.link;
+
+/**
+ * The framing of a link, in little-endian order.
+ *
+ * <pre>
+ * frame:      prefix (4) | message | CRC-32C of the message XOR the count of earlier frames (4)
+ * keep-alive: prefix (4)
+ * prefix:     length (20 bits) | parity of the length (12 bits)
+ * </pre>
+ *
+ * The prefix has its own check, because a damaged length would make the receiver wait for bytes that never come.
+ */
+final class Frames {
+    static final int PREFIX_LENGTH = Integer.BYTES;
+    static final int OVERHEAD_LENGTH = PREFIX_LENGTH + Integer.BYTES;
+    static final int DAMAGED = -1;
+
+    private static final int LENGTH_BITS = 20;
+    private static final int PARITY_BITS = Integer.SIZE - LENGTH_BITS;
+    private static final int LENGTH_MASK = (1 << LENGTH_BITS) - 1;
+
+    /** Makes a prefix of all zeros or all ones invalid. */
+    private static final int PARITY_SEED = 0xA5A;
+
+    static final int KEEP_ALIVE = LENGTH_MASK;
+
+    private Frames() {}
+
+    static int encodePrefix(int length) {
+        return length | ((length ^ (length >>> PARITY_BITS) ^ PARITY_SEED) << LENGTH_BITS);
+    }
+
+    /** Returns a message length, {@link #KEEP_ALIVE} or {@link #DAMAGED}. */
+    static int decodePrefix(int prefix) {
+        int length = prefix & LENGTH_MASK;
+        return encodePrefix(length) == prefix && (length <= Link.MAX_MESSAGE_LENGTH || length == KEEP_ALIVE)
+                ? length
+                : DAMAGED;
+    }
+}
