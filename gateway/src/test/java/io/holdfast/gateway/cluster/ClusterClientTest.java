@@ -1,0 +1,119 @@
+package io.holdfast.gateway.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.holdfast.gateway.fixture.BrokerConnection;
+import io.holdfast.gateway.fixture.GatewayFixture;
+import io.holdfast.gateway.fixture.ScriptedMatcher;
+import io.holdfast.protocol.sbe.MatcherStatusEncoder;
+import io.holdfast.protocol.sbe.NodeState;
+import io.holdfast.protocol.sbe.OrderRequestDecoder;
+import io.holdfast.protocol.sbe.RegisterClientDecoder;
+import io.holdfast.protocol.sbe.RequestBatchDecoder;
+import io.holdfast.protocol.sbe.SubscribeDecoder;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class ClusterClientTest {
+    private final GatewayFixture fixture = new GatewayFixture();
+    private final BrokerConnection broker = fixture.logOn(0);
+    private final ScriptedMatcher firstLeader = fixture.getLeader();
+
+    @Test
+    void resubmitsOnlyWhatTheNewLeaderLacksUnderTheSameNumbers() {
+        firstLeader.setCommitsOnReceipt(false);
+        broker.sendOrder("committed");
+        fixture.runFor(5);
+        firstLeader.node.powerOff();
+        firstLeader.commitReceived();
+        broker.sendOrder("lost");
+        fixture.runFor(5);
+
+        ScriptedMatcher newLeader = fixture.electLeader(1);
+        fixture.runFor(20);
+
+        long firstNumber =
+                firstLeader.listMessages(RequestBatchDecoder::new).getLast().firstRequestNumber();
+        assertThat(newLeader.listMessages(RequestBatchDecoder::new).getFirst().firstRequestNumber())
+                .isEqualTo(firstNumber + 1);
+        assertThat(listCommittedClOrdIds()).containsExactly("committed", "lost");
+        assertThat(newLeader.listMessages(SubscribeDecoder::new))
+                .extracting(SubscribeDecoder::nextReportIndex)
+                .containsExactly(1L);
+    }
+
+    @Test
+    void queuesRequestsDuringAnElection() {
+        fixture.loseMajority();
+        broker.sendOrder("X");
+        broker.sendCancel("C", "X");
+        broker.expectSilence(400);
+
+        fixture.electLeader(2);
+        fixture.waitForOrder(1);
+
+        assertThat(listCommittedClOrdIds()).containsExactly("X", "C");
+    }
+
+    @Test
+    void neverReturnsToTheLeaderOfAnOlderTerm() {
+        fixture.electLeader(1);
+        fixture.runFor(20);
+        int batchCount = firstLeader.listMessages(RequestBatchDecoder::new).size();
+
+        fixture.loseMajority();
+        broker.sendOrder("X");
+        fixture.runFor(500);
+
+        assertThat(firstLeader.listMessages(RequestBatchDecoder::new)).hasSize(batchCount);
+    }
+
+    @Test
+    void resubmitsOnANewLinkToTheSameLeader() {
+        firstLeader.setCommitsOnReceipt(false);
+        broker.sendOrder("X");
+        fixture.runFor(20);
+
+        firstLeader.setCommitsOnReceipt(true);
+        fixture.simulator.getNetwork().resetConnections(fixture.gatewayNode, firstLeader.node);
+        fixture.runFor(200);
+
+        assertThat(listCommittedClOrdIds()).containsExactly("X");
+    }
+
+    @Test
+    void stopsWhenAnotherProcessHasRegistered() {
+        sendLeaderStatus(/* incarnation= */ 7, 0);
+
+        assertThat(fixture.gatewayNode.getStopReason().orElseThrow()).contains("another process");
+    }
+
+    @Test
+    void stopsWhenTheLeaderLacksAConfirmedRequest() {
+        fixture.runFor(20);
+        sendLeaderStatus(getIncarnation(), 0);
+
+        assertThat(fixture.gatewayNode.getStopReason().orElseThrow()).contains("lost confirmed entries");
+    }
+
+    private long getIncarnation() {
+        return firstLeader.listMessages(RegisterClientDecoder::new).getFirst().incarnation();
+    }
+
+    private void sendLeaderStatus(long incarnation, long lastRequestNumber) {
+        firstLeader.sendMessage(
+                new MatcherStatusEncoder(),
+                status -> status.state(NodeState.LEADER)
+                        .term(1)
+                        .windowBytes(1)
+                        .incarnation(incarnation)
+                        .lastRequestNumber(lastRequestNumber));
+        fixture.runFor(20);
+    }
+
+    private List<String> listCommittedClOrdIds() {
+        return fixture.log.listRequests(OrderRequestDecoder::new).stream()
+                .map(OrderRequestDecoder::clOrdId)
+                .toList();
+    }
+}

@@ -1,0 +1,142 @@
+package io.holdfast.gateway.session;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.holdfast.gateway.fixture.BrokerConnection;
+import io.holdfast.gateway.fixture.GatewayFixture;
+import io.holdfast.protocol.sbe.OrderRequestDecoder;
+import io.holdfast.protocol.sbe.Reason;
+import io.holdfast.protocol.sbe.RequestType;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Order X is open, with 30 of 100 filled. The broker continues with MsgSeqNum 3, and the venue with 4. */
+class LateResponderTest {
+    private final GatewayFixture fixture = new GatewayFixture();
+    private final BrokerConnection broker = fixture.logOn(0);
+
+    @BeforeEach
+    void openOrder() {
+        broker.sendOrder("X");
+        fixture.waitForOrder(0);
+        fixture.getLeader().sendReport(1, "X", report -> report.inboundSeqNum(2));
+        broker.expectMessage("34=2|150=0");
+        sendFill(2, "X", 30);
+        broker.expectMessage("34=3|150=F|39=1");
+    }
+
+    @Test
+    void refusesAnOrderThatNoMatcherHasSeenAndNeverSubmitsIt() {
+        fixture.loseMajority();
+        broker.sendOrder("Y");
+        broker.expectSilence(1000);
+        broker.expectMessage("35=j|34=4|45=3|372=D|379=Y|380=4");
+
+        endOutage();
+
+        assertThat(listLaterRequests()).isEmpty();
+    }
+
+    @Test
+    void givesANoticeForAnOrderInDoubtAndResubmitsItAsExpired() {
+        fixture.getLeader().setCommitsOnReceipt(false);
+        broker.sendOrder("Y");
+        broker.expectMessage("35=8|34=4|11=Y|150=A|39=A|37=NONE|151=100");
+
+        endOutage();
+
+        assertThat(listLaterRequests()).isNotEmpty().allMatch(request -> request.refusal() == Reason.EXPIRED);
+    }
+
+    @Test
+    void givesANoticeForAPossibleRepeatThatItNeverTransmitted() {
+        fixture.loseMajority();
+
+        broker.sendMessage("D", "97=Y|11=Y|55=SYM0|54=1|38=100|40=2|44=10");
+
+        broker.expectMessage("35=8|11=Y|150=A");
+    }
+
+    @Test
+    void givesANoticeForACommittedRequestWhoseReportIsLate() {
+        broker.sendReplace("Y", "X");
+
+        broker.expectMessage("35=8|11=Y|41=X|150=E|39=E|37=1|38=100|14=30|151=70");
+        assertThat(listLaterRequests()).extracting(OrderRequestDecoder::refusal).containsExactly(Reason.NONE);
+    }
+
+    @Test
+    void refusesAStatusRequestEvenInDoubt() {
+        fixture.getLeader().setCommitsOnReceipt(false);
+
+        broker.sendMessage("H", "11=X|55=SYM0|54=1");
+
+        broker.expectMessage("35=j|45=3|372=H|379=X|380=4");
+    }
+
+    @Test
+    void holdsACancelThroughAPowerLoss() {
+        fixture.loseMajority();
+        broker.sendCancel("C", "X");
+        broker.expectMessage("35=8|34=4|11=C|41=X|150=6|39=6|37=1|14=30|151=70");
+
+        fixture.gatewayNode.powerOff();
+        fixture.electLeader(1);
+        fixture.startGateway();
+
+        assertThat(listLaterRequests())
+                .extracting(request -> request.clOrdId() + " " + request.refusal())
+                .containsExactly("C NONE");
+    }
+
+    @Test
+    void keepsTheFinalStatusInTheNoticeForAFilledOrder() {
+        sendFill(3, "X", 100);
+        broker.expectMessage("150=F|39=2");
+        fixture.loseMajority();
+
+        broker.sendCancel("C", "X");
+
+        broker.expectMessage("150=6|39=2|14=100|151=0");
+    }
+
+    @Test
+    void respondsAtOnceInALongOutage() {
+        fixture.loseMajority();
+        broker.expectSilence(11_000);
+        long sentNs = fixture.simulator.getNowNs();
+
+        broker.sendOrder("Y");
+        broker.expectMessage("35=j|379=Y");
+
+        assertThat(Duration.ofNanos(fixture.simulator.getNowNs() - sentNs)).isLessThan(Duration.ofMillis(100));
+    }
+
+    private void sendFill(long reportIndex, String clOrdId, int cumulativeQuantity) {
+        fixture.getLeader()
+                .sendReport(
+                        reportIndex,
+                        clOrdId,
+                        report -> report.requestType(RequestType.NONE)
+                                .execType((byte) 'F')
+                                .ordStatus((byte) (cumulativeQuantity == 100 ? '2' : '1'))
+                                .tradeId(reportIndex)
+                                .lastQuantity(10)
+                                .cumulativeQuantity(cumulativeQuantity)
+                                .leavesQuantity(100 - cumulativeQuantity));
+    }
+
+    private void endOutage() {
+        fixture.electLeader(1);
+        fixture.runFor(200);
+    }
+
+    /** Returns the committed order requests after X. */
+    private List<OrderRequestDecoder> listLaterRequests() {
+        return fixture.log.listRequests(OrderRequestDecoder::new).stream()
+                .skip(1)
+                .toList();
+    }
+}
