@@ -14,6 +14,9 @@ public interface ReplicatedLog extends Agent, LinkHandler {
     int NO_NODE = -1;
     long NO_TIME = 0;
 
+    /** The highest term that a gateway may report. Terms that rise from there cannot overflow. */
+    long MAX_TERM = 1L << 62;
+
     /**
      * Appends one entry, stamped with the {@linkplain #getAgreedTimeNs agreed time}. Returns false if this replica is
      * not the leader, is handing over, or has too many uncommitted bytes.

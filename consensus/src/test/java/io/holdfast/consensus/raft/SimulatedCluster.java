@@ -2,6 +2,7 @@ package io.holdfast.consensus.raft;
 
 import io.holdfast.consensus.ReplicatedLog;
 import io.holdfast.consensus.Role;
+import io.holdfast.consensus.storage.LogDirectory;
 import io.holdfast.platform.Environment;
 import io.holdfast.platform.simulation.SimulatedNode;
 import io.holdfast.platform.simulation.Simulator;
@@ -42,6 +43,7 @@ final class SimulatedCluster {
         IntStream.range(0, size)
                 .forEach(member ->
                         simulator.addNode("matcher-" + member, environment -> createNode(member, environment)));
+        simulator.getNodes().forEach(node -> LogDirectory.format(node.getDisk()));
         generateLoad();
     }
 

@@ -2,6 +2,7 @@ package io.holdfast.gateway.cluster;
 
 import io.holdfast.platform.link.Link;
 import io.holdfast.protocol.Messages;
+import io.holdfast.protocol.sbe.CommitPositionDecoder;
 import io.holdfast.protocol.sbe.GatewayStatusEncoder;
 import io.holdfast.protocol.sbe.MatcherStatusDecoder;
 import io.holdfast.protocol.sbe.MessageHeaderEncoder;
@@ -17,9 +18,10 @@ final class MatcherLinks {
     private final UnsafeBuffer statusBuffer =
             new UnsafeBuffer(new byte[Messages.HEADER_LENGTH + GatewayStatusEncoder.BLOCK_LENGTH]);
     private final GatewayStatusEncoder statusEncoder = new GatewayStatusEncoder();
+    private final CommitWitness witness = new CommitWitness();
     private long highestLeaderTerm;
-    private long witnessedTerm;
-    private long witnessedIndex;
+    private boolean isRegistered;
+    private boolean isStatusDue;
     private long statusSentNs;
     private int readCursor;
 
@@ -36,19 +38,34 @@ final class MatcherLinks {
     }
 
     long getWitnessedIndex() {
-        return witnessedIndex;
+        return witness.getIndex();
     }
 
     long getHighestLeaderTerm() {
         return highestLeaderTerm;
     }
 
+    /** This process's registration follows, in the log, every entry that an earlier process can have seen. */
+    void onRegistered() {
+        isRegistered = true;
+    }
+
     void onStatus(MatcherView matcher, MatcherStatusDecoder status) {
         matcher.applyStatus(status);
-        // A recovering matcher's disk may be old, so its status must not make a restarted gateway a witness.
-        if (status.state() != NodeState.RECOVERING && status.appliedIndex() > witnessedIndex) {
-            witnessedIndex = status.appliedIndex();
-            witnessedTerm = status.appliedTerm();
+        if (status.state() == NodeState.RECOVERING) {
+            isStatusDue |= status.term() > witness.getFenceTerm();
+            witness.raiseFenceTerm(status.term());
+        } else if (!witness.acceptCommit(status.appliedTerm(), status.appliedIndex())) {
+            // It neither leads nor serves reads until it has applied an entry of the fence term.
+            matcher.state = NodeState.RECOVERING;
+        }
+    }
+
+    /** The messages that follow a refused position must not reach a session, so the link ends there. */
+    void onCommitPosition(Link link, CommitPositionDecoder position) {
+        if (!witness.acceptCommit(position.term(), position.index())) {
+            link.close("entry " + position.index() + " has term " + position.term() + ", below the fence term "
+                    + witness.getFenceTerm());
         }
     }
 
@@ -83,7 +100,8 @@ final class MatcherLinks {
     }
 
     void sendStatusIfDue(long directoryVersion, long nowNs) {
-        if (nowNs - statusSentNs >= STATUS_INTERVAL_NS) {
+        if (isStatusDue || nowNs - statusSentNs >= STATUS_INTERVAL_NS) {
+            isStatusDue = false;
             statusSentNs = nowNs;
             for (MatcherView matcher : matchers) {
                 sendStatus(matcher, directoryVersion, nowNs);
@@ -95,8 +113,10 @@ final class MatcherLinks {
         Link link = matcher.link;
         if (link != null) {
             statusEncoder
-                    .witnessedTerm(witnessedTerm)
-                    .witnessedIndex(witnessedIndex)
+                    .witnessedTerm(witness.getTerm())
+                    .witnessedIndex(witness.getIndex())
+                    .fenceTerm(witness.getFenceTerm())
+                    .isRegistered(Messages.toFlag(isRegistered))
                     .hearsMatcher(Messages.toFlag(matcher.isHeard(nowNs)))
                     .directoryVersion(directoryVersion);
             link.offer(statusBuffer, 0, statusBuffer.capacity());

@@ -22,6 +22,7 @@ final class MatcherView {
     long incarnation;
     long lastRequestNumber;
     int windowBytes;
+    int sessionWorkRate;
     long directoryVersion;
     long sequenceLease;
 
@@ -42,6 +43,7 @@ final class MatcherView {
         incarnation = status.incarnation();
         lastRequestNumber = status.lastRequestNumber();
         windowBytes = status.windowBytes();
+        sessionWorkRate = status.sessionWorkRate();
         directoryVersion = status.directoryVersion();
         sequenceLease = status.sequenceLease();
     }

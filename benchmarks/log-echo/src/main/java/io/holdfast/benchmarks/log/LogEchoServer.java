@@ -7,6 +7,7 @@ import io.holdfast.consensus.Role;
 import io.holdfast.consensus.StateMachine;
 import io.holdfast.consensus.raft.RaftConfig;
 import io.holdfast.consensus.raft.RaftLog;
+import io.holdfast.consensus.storage.LogDirectory;
 import io.holdfast.platform.Agent;
 import io.holdfast.platform.EventLoop;
 import io.holdfast.platform.FileExtent;
@@ -41,6 +42,9 @@ public final class LogEchoServer implements Agent, StateMachine, LinkHandler {
         List<InetSocketAddress> addresses = LogEngine.listAddresses(launch.layout());
         RaftConfig config = new RaftConfig(
                 launch.replicaIndex(), addresses, 1, true, RaftConfig.Timing.DEFAULT, RaftConfig.Sizes.DEFAULT);
+        if (!usesJRaft) {
+            LogDirectory.migrateFormatted(loop.getDisk());
+        }
         transport = new LinkTransport(loop, NodeId.ofMatcher(launch.replicaIndex()), LogEngine.CREDENTIALS);
         log = usesJRaft
                 ? new JRaftLog(config, loop, transport, this, launch.getDirectory(), () -> loop.execute(() -> {}))
