@@ -2,15 +2,21 @@ package io.holdfast.gateway;
 
 import io.holdfast.config.ClusterConfig;
 import io.holdfast.config.GatewayConfig;
+import io.holdfast.config.GatewaySettings;
 import io.holdfast.config.TlsSettings;
+import io.holdfast.gateway.broker.InputScheduler;
 import io.holdfast.gateway.cluster.ClusterClient;
 import io.holdfast.gateway.cluster.ClusterListener;
+import io.holdfast.gateway.cluster.ReplicaFetches;
 import io.holdfast.gateway.journal.RecordStream;
 import io.holdfast.gateway.logon.LogonService;
 import io.holdfast.gateway.metrics.GatewayMetrics;
+import io.holdfast.gateway.order.OrderTable;
 import io.holdfast.gateway.session.ActiveSession;
-import io.holdfast.gateway.session.SessionContext;
+import io.holdfast.gateway.session.LoopClock;
+import io.holdfast.gateway.session.RecordWriter;
 import io.holdfast.gateway.session.SessionDirectory;
+import io.holdfast.gateway.session.SessionFactory;
 import io.holdfast.gateway.session.SessionScheduler;
 import io.holdfast.platform.Agent;
 import io.holdfast.platform.Environment;
@@ -40,7 +46,10 @@ public final class GatewayNode implements Agent {
     private final ClusterClient client;
     private final GatewayMetrics metrics;
     private final SessionDirectory directory = new SessionDirectory();
-    private final SessionContext context;
+    private final LoopClock clock;
+    private final InputScheduler inputScheduler;
+    private final ReplicaFetches fetches;
+    private final SessionFactory sessions;
     private final LogonService logons;
     private final SessionScheduler scheduler;
     private final MatcherMessageRouter router;
@@ -66,15 +75,29 @@ public final class GatewayNode implements Agent {
         ClusterClient.Options options =
                 new ClusterClient.Options(index, matcherCount, maxInFlightCount, maxBatchLength);
         client = new ClusterClient(options, environment, records, new Listener(), metrics);
-        context = new SessionContext(environment, config.gatewaySettings(), client, records, directory, metrics);
-        logons = new LogonService(context, config.gatewaySettings(), environment.getRandom());
+        GatewaySettings settings = config.gatewaySettings();
+        clock = new LoopClock(environment.getClock());
+        inputScheduler = new InputScheduler(clock::getNowNs);
+        fetches = new ReplicaFetches(client, environment.getClock().getNanoTime());
+        OrderTable orderTable = new OrderTable(environment.getRandom().nextLong());
+        sessions = new SessionFactory(settings, clock, client, records, fetches, directory, orderTable, metrics);
+        logons = new LogonService(
+                clock,
+                client,
+                new RecordWriter(records),
+                directory,
+                inputScheduler,
+                metrics,
+                settings,
+                environment.getRandom(),
+                restarter -> new SessionScheduler(sessions, client, environment.getClock(), restarter));
         scheduler = logons.getScheduler();
-        router = new MatcherMessageRouter(context, logons);
+        router = new MatcherMessageRouter(clock, directory, fetches, logons);
         transport = new LinkTransport(environment, nodeId, config.createCredentials());
 
         GatewayConfig addresses = config.gateways().get(index);
         transport.listen(
-                addresses.getAdminBindAddress(), new OperatorService(context, logons, transport, matcherCount));
+                addresses.getAdminBindAddress(), new OperatorService(client, metrics, logons, transport, matcherCount));
         createFixNetwork(config.fixTls(), environment).listen(addresses.getFixBindAddress(), logons::acceptConnection);
         for (int matcherIndex = 0; matcherIndex < matcherCount; matcherIndex++) {
             transport.dial(
@@ -98,25 +121,22 @@ public final class GatewayNode implements Agent {
     @Override
     public int doWork(long nowNs) {
         int workCount = transport.doWork(nowNs);
-        workCount += context.inputScheduler.doWork();
+        workCount += inputScheduler.doWork();
         logons.doWork(nowNs);
         records.doWork(nowNs);
         // Requests leave before reports are written, because the commit is the longer path.
         workCount += client.doWork(nowNs);
         workCount += scheduler.doWork(nowNs);
         workCount += client.transmitRequests();
-        context.resendFetches.doWork(nowNs);
-        context.openOrderFetches.doWork(nowNs);
+        fetches.doWork(nowNs);
         records.doWork(nowNs);
         transport.flushLinks();
-        if (scheduler.hasWaitingSessions()
-                || context.resendFetches.hasWaitingFetches()
-                || context.openOrderFetches.hasWaitingFetches()) {
+        if (scheduler.hasWaitingSessions() || fetches.hasWaitingFetches()) {
             environment.requestWakeUp(nowNs + POLL_INTERVAL_NS);
         }
         publishState(nowNs);
         finishShutdownIfDue(nowNs);
-        context.expireTime();
+        clock.expireTime();
         return workCount;
     }
 
@@ -126,10 +146,13 @@ public final class GatewayNode implements Agent {
 
     private void publishState(long nowNs) {
         metrics.updateWindow(nowNs);
+        metrics.registry.setServing(!logons.isDraining());
+        metrics.loggedOnSessions.setValue(scheduler.getConnectedCount());
+        metrics.queuedBytes.setValue(sessions.getQueuedBytes());
         metrics.uncommittedBytes.setValue(records.getUncommittedBytes());
         NodeState state = NodeState.NO_LEADER;
         if (client.getLeaderLink() != null) {
-            state = context.isReady() ? NodeState.READY : NodeState.RECOVERING;
+            state = client.isReady() ? NodeState.READY : NodeState.RECOVERING;
         }
         if (state != metrics.registry.getNodeState()) {
             metrics.registry.setNodeState(state);

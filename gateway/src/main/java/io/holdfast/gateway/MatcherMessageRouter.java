@@ -1,14 +1,17 @@
 package io.holdfast.gateway;
 
 import io.holdfast.config.SessionDefinition;
+import io.holdfast.gateway.cluster.ReplicaFetches;
 import io.holdfast.gateway.logon.LogonService;
 import io.holdfast.gateway.session.ActiveSession;
-import io.holdfast.gateway.session.SessionContext;
+import io.holdfast.gateway.session.LoopClock;
+import io.holdfast.gateway.session.SessionDirectory;
 import io.holdfast.gateway.session.SessionEntry;
 import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.Flag;
 import io.holdfast.protocol.sbe.MessageHeaderDecoder;
 import io.holdfast.protocol.sbe.OpenOrdersDecoder;
+import io.holdfast.protocol.sbe.ReportDecoder;
 import io.holdfast.protocol.sbe.ReportDeliveryDecoder;
 import io.holdfast.protocol.sbe.ResendBatchDecoder;
 import io.holdfast.protocol.sbe.SessionDefinitionDecoder;
@@ -17,17 +20,22 @@ import org.agrona.DirectBuffer;
 
 /** Decodes the matchers' messages and passes each to the session or service that it concerns. */
 final class MatcherMessageRouter {
-    private final SessionContext context;
+    private final LoopClock clock;
+    private final SessionDirectory directory;
+    private final ReplicaFetches fetches;
     private final LogonService logons;
     private final MessageHeaderDecoder header = new MessageHeaderDecoder();
     private final ReportDeliveryDecoder delivery = new ReportDeliveryDecoder();
+    private final ReportDecoder report = new ReportDecoder();
     private final SessionStateDecoder state = new SessionStateDecoder();
     private final SessionDefinitionDecoder definition = new SessionDefinitionDecoder();
     private final ResendBatchDecoder resendBatch = new ResendBatchDecoder();
     private final OpenOrdersDecoder openOrders = new OpenOrdersDecoder();
 
-    MatcherMessageRouter(SessionContext context, LogonService logons) {
-        this.context = context;
+    MatcherMessageRouter(LoopClock clock, SessionDirectory directory, ReplicaFetches fetches, LogonService logons) {
+        this.clock = clock;
+        this.directory = directory;
+        this.fetches = fetches;
         this.logons = logons;
     }
 
@@ -40,12 +48,12 @@ final class MatcherMessageRouter {
             case ResendBatchDecoder.TEMPLATE_ID -> {
                 long fetchId =
                         resendBatch.wrapAndApplyHeader(buffer, offset, header).fetchId();
-                context.resendFetches.onReply(fetchId, buffer, offset, context.getNowNs());
+                fetches.resends().onReply(fetchId, buffer, offset, clock.getNowNs());
             }
             case OpenOrdersDecoder.TEMPLATE_ID -> {
                 long fetchId =
                         openOrders.wrapAndApplyHeader(buffer, offset, header).fetchId();
-                context.openOrderFetches.onReply(fetchId, buffer, offset, context.getNowNs());
+                fetches.openOrders().onReply(fetchId, buffer, offset, clock.getNowNs());
             }
             default -> {
                 return false;
@@ -56,16 +64,16 @@ final class MatcherMessageRouter {
 
     private void onReport(DirectBuffer buffer, int offset) {
         delivery.wrapAndApplyHeader(buffer, offset, header);
-        ActiveSession session = context.directory.findActive(delivery.sessionId());
+        ActiveSession session = directory.findActive(delivery.sessionId());
         if (session != null) {
             int reportOffset = delivery.limit() + ReportDeliveryDecoder.reportHeaderLength();
-            session.onReport(delivery.reportIndex(), buffer, reportOffset);
+            session.onReport(delivery.reportIndex(), report.wrapAndApplyHeader(buffer, reportOffset, header));
         }
     }
 
     private void onSessionState(DirectBuffer buffer, int offset) {
         state.wrapAndApplyHeader(buffer, offset, header);
-        SessionEntry entry = context.directory.findEntry(state.sessionId());
+        SessionEntry entry = directory.findEntry(state.sessionId());
         if (entry == null) {
             return;
         }
@@ -83,7 +91,7 @@ final class MatcherMessageRouter {
     private void onSessionDefinition(DirectBuffer buffer, int offset) {
         definition.wrapAndApplyHeader(buffer, offset, header);
         int definitionOffset = definition.limit() + SessionDefinitionDecoder.definitionHeaderLength();
-        context.directory.defineSession(
+        directory.defineSession(
                 definition.sessionId(),
                 definition.version(),
                 SessionDefinition.decodeMessage(buffer, definitionOffset));

@@ -2,8 +2,9 @@ package io.holdfast.gateway;
 
 import static io.holdfast.protocol.Messages.HEADER_LENGTH;
 
+import io.holdfast.gateway.cluster.ClusterClient;
 import io.holdfast.gateway.logon.LogonService;
-import io.holdfast.gateway.session.SessionContext;
+import io.holdfast.gateway.metrics.GatewayMetrics;
 import io.holdfast.platform.NodeId;
 import io.holdfast.platform.link.Link;
 import io.holdfast.platform.link.LinkHandler;
@@ -25,7 +26,8 @@ import org.agrona.concurrent.UnsafeBuffer;
 
 /** Answers the operator commands that a gateway handles itself. */
 final class OperatorService implements LinkHandler {
-    private final SessionContext context;
+    private final ClusterClient client;
+    private final GatewayMetrics metrics;
     private final LogonService logons;
     private final Transport transport;
     private final int matcherCount;
@@ -33,8 +35,10 @@ final class OperatorService implements LinkHandler {
     private final MessageHeaderDecoder headerDecoder = new MessageHeaderDecoder();
     private final MessageHeaderEncoder headerEncoder = new MessageHeaderEncoder();
 
-    OperatorService(SessionContext context, LogonService logons, Transport transport, int matcherCount) {
-        this.context = context;
+    OperatorService(
+            ClusterClient client, GatewayMetrics metrics, LogonService logons, Transport transport, int matcherCount) {
+        this.client = client;
+        this.metrics = metrics;
         this.logons = logons;
         this.transport = transport;
         this.matcherCount = matcherCount;
@@ -66,13 +70,13 @@ final class OperatorService implements LinkHandler {
     private void sendStatus(Link link) {
         NodeStatusEncoder status = new NodeStatusEncoder()
                 .wrapAndApplyHeader(reply, 0, headerEncoder)
-                .state(context.metrics.registry.getNodeState())
-                .term(context.client.getTerm())
-                .leaderIndex(context.client.getLeaderIndex())
-                .commitIndex(context.client.getWitnessedIndex())
-                .appliedIndex(context.client.getWitnessedIndex())
+                .state(metrics.registry.getNodeState())
+                .term(client.getTerm())
+                .leaderIndex(client.getLeaderIndex())
+                .commitIndex(client.getWitnessedIndex())
+                .appliedIndex(client.getWitnessedIndex())
                 .draining(Messages.toFlag(logons.isDraining()));
-        context.metrics.encodeStatus(status);
+        metrics.encodeStatus(status);
         link.offer(reply, 0, HEADER_LENGTH + status.encodedLength());
     }
 
@@ -88,7 +92,7 @@ final class OperatorService implements LinkHandler {
         if (exists) {
             InetSocketAddress address =
                     new InetSocketAddress(InetAddress.ofLiteral(command.ipAddress()), command.port());
-            transport.dial(NodeId.ofMatcher(command.matcherIndex()), address, context.client);
+            transport.dial(NodeId.ofMatcher(command.matcherIndex()), address, client);
         }
         sendResult(link, command.commandId(), exists ? CommandOutcome.OK : CommandOutcome.NOT_FOUND);
     }

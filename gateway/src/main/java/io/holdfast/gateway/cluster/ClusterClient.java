@@ -130,9 +130,9 @@ public final class ClusterClient implements LinkHandler, RecordStream.EntryConsu
         return leader == null ? nowNs - leaderHeardNs : 0;
     }
 
-    /** Tells whether the gateway holds every session definition that the leader has announced. */
-    public boolean isDirectoryCurrent() {
-        return clientEpoch != 0 && listener.getDirectoryVersion() >= leaderDirectoryVersion;
+    /** Tells whether Logons can be served: the journal is committed and the session definitions have arrived. */
+    public boolean isReady() {
+        return records.isRecovered() && listener.getDirectoryVersion() >= leaderDirectoryVersion;
     }
 
     /** Returns a link to a replica for reads, a follower if possible, or null if none is reachable. */

@@ -7,10 +7,17 @@ import io.holdfast.fix.codec.FixMessage;
 import io.holdfast.fix.codec.Tags;
 import io.holdfast.fix.session.DisconnectReason;
 import io.holdfast.fix.session.LogonRequest;
+import io.holdfast.fix.session.SessionRules;
 import io.holdfast.gateway.broker.BrokerSocket;
+import io.holdfast.gateway.broker.InputScheduler;
+import io.holdfast.gateway.cluster.ClusterClient;
+import io.holdfast.gateway.metrics.GatewayMetrics;
+import io.holdfast.gateway.session.AcceptedLogon;
 import io.holdfast.gateway.session.ActiveSession;
 import io.holdfast.gateway.session.LogonGrant;
-import io.holdfast.gateway.session.SessionContext;
+import io.holdfast.gateway.session.LoopClock;
+import io.holdfast.gateway.session.RecordWriter;
+import io.holdfast.gateway.session.SessionDirectory;
 import io.holdfast.gateway.session.SessionEntry;
 import io.holdfast.gateway.session.SessionScheduler;
 import io.holdfast.platform.Connection;
@@ -26,6 +33,7 @@ import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
+import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -50,9 +58,15 @@ public final class LogonService {
 
     private static final int MAX_LOGGED_REFUSALS_PER_SCAN = 4;
 
-    private final SessionContext context;
+    private final LoopClock clock;
+    private final ClusterClient client;
+    private final RecordWriter recordWriter;
+    private final SessionDirectory directory;
+    private final InputScheduler inputScheduler;
+    private final GatewayMetrics metrics;
     private final SessionScheduler scheduler;
     private final GatewaySettings settings;
+    private final SessionRules rules;
     private final Authenticator authenticator;
     private final SequencedSet<PendingLogon> unauthenticated = new LinkedHashSet<>();
     private final SequencedSet<PendingLogon> authenticated = new LinkedHashSet<>();
@@ -68,10 +82,25 @@ public final class LogonService {
     private int loggedRefusalCount;
     private boolean draining;
 
-    public LogonService(SessionContext context, GatewaySettings settings, RandomGenerator random) {
-        this.context = context;
+    public LogonService(
+            LoopClock clock,
+            ClusterClient client,
+            RecordWriter recordWriter,
+            SessionDirectory directory,
+            InputScheduler inputScheduler,
+            GatewayMetrics metrics,
+            GatewaySettings settings,
+            RandomGenerator random,
+            Function<SessionScheduler.LogonRestarter, SessionScheduler> createScheduler) {
+        this.clock = clock;
+        this.client = client;
+        this.recordWriter = recordWriter;
+        this.directory = directory;
+        this.inputScheduler = inputScheduler;
+        this.metrics = metrics;
         this.settings = settings;
-        scheduler = new SessionScheduler(context, this::restartLogon);
+        scheduler = createScheduler.apply(this::restartLogon);
+        rules = new SessionRules(settings.sendingTimeTolerance().toNanos());
         authenticator = new Authenticator(settings.maxFailedLogonsPerMinute());
         firstLogonId = random.nextLong() >>> 2;
         lastLogonId = firstLogonId;
@@ -99,15 +128,15 @@ public final class LogonService {
         if (unauthenticated.size() >= settings.maxPendingLogons()) {
             refuseLogon(unauthenticated.getFirst(), DisconnectReason.TOO_MANY_PENDING_LOGONS);
         }
-        PendingLogon pending = new PendingLogon(this, connection, context.inputScheduler);
-        pending.deadlineNs = context.getNowNs() + settings.logonTimeout().toNanos();
+        PendingLogon pending = new PendingLogon(this, connection, inputScheduler);
+        pending.deadlineNs = clock.getNowNs() + settings.logonTimeout().toNanos();
         unauthenticated.add(pending);
         return pending.socket;
     }
 
     /** Submits the Logons that are ready, within the cluster client's window. */
     public void transmitLogons() {
-        while (!transmitQueue.isEmpty() && inFlightCount < MAX_LOGONS_IN_FLIGHT && context.client.hasWindow()) {
+        while (!transmitQueue.isEmpty() && inFlightCount < MAX_LOGONS_IN_FLIGHT && client.hasWindow()) {
             PendingLogon pending = transmitQueue.remove();
             // A connection that waited in the backlog of a paused gateway is usually closed by now.
             pending.socket.onReadable();
@@ -120,15 +149,16 @@ public final class LogonService {
     /** Handles the state of a session that has no newer active epoch here. */
     public void onSessionState(SessionEntry entry, SessionStateDecoder state) {
         PendingLogon pending = claims.get(entry.getSessionId());
-        boolean isOwner = state.ownerClientId() == context.client.getClientId();
+        boolean isOwner = state.ownerClientId() == client.getClientId();
         boolean isAccepted = state.logonOutcome() == LogonOutcome.ACCEPTED && isOwner;
         if (pending == null || pending.claim == null || pending.logonId != state.logonId()) {
             if (isAccepted && isOwnLogonId(state.logonId()) && entry.claimEpoch(state.sessionEpoch())) {
-                context.recordWriter.closeUnusedEpoch(entry.getSessionId(), LogonGrant.decodeGrant(state));
+                recordWriter.closeUnusedEpoch(entry.getSessionId(), LogonGrant.decodeGrant(state));
             }
         } else if (isAccepted && entry.claimEpoch(state.sessionEpoch())) {
             removePending(pending);
-            scheduler.startSession(entry, pending.socket, pending.claim.request(), LogonGrant.decodeGrant(state));
+            scheduler.startSession(
+                    new AcceptedLogon(entry, pending.socket, pending.claim.request(), LogonGrant.decodeGrant(state)));
         } else {
             refuseLogon(pending, DisconnectReason.REFUSED_BY_CLUSTER);
         }
@@ -158,9 +188,9 @@ public final class LogonService {
         }
         removePending(pending);
         if (pending.requestNumber != 0) {
-            context.client.abandonRequest(pending.requestNumber);
+            client.abandonRequest(pending.requestNumber);
         }
-        context.metrics.recordDisconnect(reason);
+        metrics.recordDisconnect(reason);
         if (pending.received && loggedRefusalCount++ < MAX_LOGGED_REFUSALS_PER_SCAN) {
             LOG.info("Refused a Logon of {} from {}: {}", pending.sessionName, pending.socket.getRemoteHost(), reason);
         }
@@ -175,7 +205,7 @@ public final class LogonService {
 
     private void startCommitWait(PendingLogon pending) {
         pending.received = true;
-        pending.receivedNs = context.getNowNs();
+        pending.receivedNs = clock.getNowNs();
         pending.deadlineNs = pending.receivedNs + COMMIT_TIMEOUT_NS;
     }
 
@@ -186,7 +216,7 @@ public final class LogonService {
         if (nowNs - pending.deadlineNs >= 0) {
             refuseLogon(pending, pending.received ? DisconnectReason.NO_MAJORITY : DisconnectReason.LOGON_TIMEOUT);
         } else if (pending.unverifiedLogon != null) {
-            if (context.isReady()) {
+            if (client.isReady()) {
                 verifyLogon(pending, pending.unverifiedLogon);
             }
         } else if (pending.claim != null && pending.logonId == 0) {
@@ -199,20 +229,20 @@ public final class LogonService {
     private void verifyLogon(PendingLogon pending, byte[] bytes) {
         pending.unverifiedLogon = null;
         logonMessage.parse(new UnsafeBuffer(bytes), 0, bytes.length);
-        SessionEntry entry = context.directory.findEntry(logonMessage.getString(Tags.SENDER_COMP_ID));
+        SessionEntry entry = directory.findEntry(logonMessage.getString(Tags.SENDER_COMP_ID));
         if (entry == null) {
             refuseLogon(pending, DisconnectReason.INVALID_LOGON);
             return;
         }
         pending.sessionName = entry.getDefinition().senderCompId();
         DisconnectReason refusal =
-                authenticator.findRefusal(logonMessage, entry, pending.socket.getRemoteHost(), context.getNowNs());
+                authenticator.findRefusal(logonMessage, entry, pending.socket.getRemoteHost(), clock.getNowNs());
         if (refusal != null) {
             refuseLogon(pending, refusal);
             return;
         }
-        LogonRequest logon = LogonRequest.decodeLogon(
-                logonMessage, entry.getDefinition().fixVersion(), context.rules, context.getEpochNs());
+        LogonRequest logon =
+                LogonRequest.decodeLogon(logonMessage, entry.getDefinition().fixVersion(), rules, clock.getEpochNs());
         claimSession(pending, new PendingLogon.Claim(entry, logon));
     }
 
@@ -223,7 +253,7 @@ public final class LogonService {
         if (draining) {
             refuseLogon(pending, DisconnectReason.DRAINING);
         } else {
-            queueIfSessionIsFree(pending, claim.entry(), context.getNowNs());
+            queueIfSessionIsFree(pending, claim.entry(), clock.getNowNs());
         }
     }
 
@@ -247,14 +277,14 @@ public final class LogonService {
                 .inboundSeqNum(claim.request().seqNum())
                 .sendingTimeNs(claim.request().sendingTimeNs())
                 .reset(Messages.toFlag(claim.request().reset()));
-        pending.requestNumber = context.client.submit(request, 0, HEADER_LENGTH + logon.encodedLength());
+        pending.requestNumber = client.submit(request, 0, HEADER_LENGTH + logon.encodedLength());
         inFlightCount++;
     }
 
     /** The SessionState that answers a Logon is lost if the leader fails right after the commit. */
     private void queryOutcomeIfCommitted(PendingLogon pending, SessionEntry entry) {
-        Link leaderLink = context.client.getLeaderLink();
-        if (leaderLink != null && context.client.isCommitted(pending.requestNumber)) {
+        Link leaderLink = client.getLeaderLink();
+        if (leaderLink != null && client.isCommitted(pending.requestNumber)) {
             QuerySessionEncoder query = new QuerySessionEncoder()
                     .wrapAndApplyHeader(request, 0, headerEncoder)
                     .sessionId(entry.getSessionId());

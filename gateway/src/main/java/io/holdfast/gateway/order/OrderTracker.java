@@ -23,7 +23,7 @@ public final class OrderTracker {
     private static final byte PENDING_CANCEL = '6';
     private static final byte PENDING_REPLACE = 'E';
 
-    private final ReportDecoder report = new ReportDecoder();
+    private final ReportDecoder openOrder = new ReportDecoder();
     private final PendingNoticeEncoder notice = new PendingNoticeEncoder();
     private final MessageHeaderDecoder headerDecoder = new MessageHeaderDecoder();
     private final MessageHeaderEncoder headerEncoder = new MessageHeaderEncoder();
@@ -32,16 +32,15 @@ public final class OrderTracker {
     private final UnsafeBuffer origClOrdId = new UnsafeBuffer();
     private final UnsafeBuffer text = new UnsafeBuffer();
 
-    /** Records what the Report at {@code offset} says about its order. */
-    public void trackReport(OrderCache cache, DirectBuffer buffer, int offset, long nowNs) {
-        report.wrapAndApplyHeader(buffer, offset, headerDecoder);
+    /** Records what {@code report}, of which no text has been read, says about its order. */
+    public void trackReport(OrderCache cache, ReportDecoder report, long nowNs) {
         byte execType = report.execType();
         if (report.kind() != ReportKind.EXECUTION || execType == EXEC_TYPE_REJECTED || execType == EXEC_TYPE_STATUS) {
             return;
         }
-        readState();
-        long key = readKey(cache);
-        long origKey = report.origClOrdIdLength() == 0 ? 0 : readKey(cache);
+        readState(report);
+        long key = readKey(cache, report);
+        long origKey = report.origClOrdIdLength() == 0 ? 0 : readKey(cache, report);
         if (origKey != 0 && (execType == EXEC_TYPE_CANCELED || execType == EXEC_TYPE_REPLACED)) {
             cache.putOrder(origKey, state, true, nowNs);
         }
@@ -52,10 +51,10 @@ public final class OrderTracker {
 
     /** Adds an order from an earlier connection, unless a report on this one has already shown it. */
     public void loadOpenOrder(OrderCache cache, DirectBuffer buffer, int offset, long nowNs) {
-        report.wrapAndApplyHeader(buffer, offset, headerDecoder);
-        long key = readKey(cache);
+        ReportDecoder report = openOrder.wrapAndApplyHeader(buffer, offset, headerDecoder);
+        long key = readKey(cache, report);
         if (!cache.containsOrder(key)) {
-            readState();
+            readState(report);
             cache.putOrder(key, state, false, nowNs);
         }
     }
@@ -126,7 +125,7 @@ public final class OrderTracker {
         }
     }
 
-    private void readState() {
+    private void readState(ReportDecoder report) {
         state.orderId = report.orderId();
         state.averagePrice = report.averagePrice();
         state.orderQuantity = (int) report.orderQuantity();
@@ -136,7 +135,7 @@ public final class OrderTracker {
     }
 
     /** Consumes the report's next text field, a ClOrdID, and returns its key. */
-    private long readKey(OrderCache cache) {
+    private static long readKey(OrderCache cache, ReportDecoder report) {
         int offset = report.limit() + ReportDecoder.clOrdIdHeaderLength();
         return cache.computeKey(report.buffer(), offset, report.skipClOrdId());
     }

@@ -1,8 +1,9 @@
 package io.holdfast.gateway.session;
 
+import static io.holdfast.protocol.Messages.HEADER_LENGTH;
+
 import io.holdfast.fix.codec.FixMessage;
 import io.holdfast.fix.codec.FixWriter;
-import io.holdfast.fix.codec.Tags;
 import io.holdfast.fix.session.DisconnectReason;
 import io.holdfast.fix.session.FixSession;
 import io.holdfast.fix.session.LogonRequest;
@@ -12,9 +13,12 @@ import io.holdfast.fix.venue.RequestTranslator;
 import io.holdfast.gateway.broker.BrokerSocket;
 import io.holdfast.gateway.broker.OutputQueue;
 import io.holdfast.gateway.broker.SocketListener;
+import io.holdfast.gateway.cluster.ClusterClient;
+import io.holdfast.gateway.metrics.GatewayMetrics;
+import io.holdfast.protocol.sbe.BusinessRejectReason;
 import io.holdfast.protocol.sbe.Reason;
+import io.holdfast.protocol.sbe.ReportDecoder;
 import io.holdfast.protocol.sbe.RequestType;
-import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -23,7 +27,7 @@ import org.slf4j.LoggerFactory;
  * One epoch of a FIX session: from its committed Logon until its connection is gone, its requests have settled and its
  * closing record is appended. It joins the socket, the session protocol, the order flow and the numbering.
  */
-public final class ActiveSession implements SocketListener, SessionHost {
+public final class ActiveSession implements SocketListener, SessionHost, FetchOwner {
     private static final Logger LOG = LoggerFactory.getLogger(ActiveSession.class);
     private static final long WATERMARK_INTERVAL_NS = 500_000_000L;
 
@@ -35,7 +39,11 @@ public final class ActiveSession implements SocketListener, SessionHost {
 
     boolean queuedForTransmit;
 
-    private final SessionContext context;
+    private final LoopClock clock;
+    private final ClusterClient client;
+    private final LateResponder lateResponder;
+    private final BusinessRejectWriter rejects;
+    private final GatewayMetrics metrics;
     private final SessionScheduler scheduler;
     private final SessionEntry entry;
     private final LogonGrant grant;
@@ -45,7 +53,7 @@ public final class ActiveSession implements SocketListener, SessionHost {
     private final DeliveryTracker delivery;
     private final OutboundSequence outbound;
     private final OrderFlow flow;
-    private final OpenOrderLoader orderLoader;
+    private final ReportedOrders orders;
     private final LogonReplyGate logonGate;
     private final Resender resender;
     private final FixSession protocol;
@@ -62,33 +70,37 @@ public final class ActiveSession implements SocketListener, SessionHost {
     }
 
     ActiveSession(
-            SessionContext context,
+            AcceptedLogon logon,
+            SessionFactory factory,
             SessionScheduler scheduler,
-            SessionEntry entry,
-            BrokerSocket socket,
-            LogonRequest logon,
-            LogonGrant grant) {
-        this.context = context;
+            LoopClock clock,
+            ClusterClient client,
+            LateResponder lateResponder,
+            BusinessRejectWriter rejects,
+            GatewayMetrics metrics) {
+        this.clock = clock;
+        this.client = client;
+        this.lateResponder = lateResponder;
+        this.rejects = rejects;
+        this.metrics = metrics;
         this.scheduler = scheduler;
-        this.entry = entry;
-        this.socket = socket;
-        this.grant = grant;
-        long nowNs = context.getNowNs();
+        entry = logon.entry();
+        socket = logon.socket();
+        grant = logon.grant();
+        long nowNs = clock.getNowNs();
         identity = entry.createIdentity();
         OutputQueue queue = new OutputQueue(socket, nowNs);
         delivery = new DeliveryTracker(grant, nowNs);
-        flow = new OrderFlow(context, entry, grant);
-        orderLoader = new OpenOrderLoader(context, this, flow.getOrders());
-        protocol = new FixSession(this, identity, context.rules, logon, grant.nextInboundSeqNum(), nowNs);
-        MessageEncoder encoder = new MessageEncoder(context, entry.getSessionId(), identity);
-        outbound = new OutboundSequence(
-                context, entry.getSessionId(), grant, encoder, queue, delivery, this::getDurableInboundSeqNum);
-        resender = new Resender(context, this, encoder, queue, delivery);
-        ReportSubscription subscription = new ReportSubscription(context, entry.getSessionId(), grant.sessionEpoch());
-        logonGate = new LogonReplyGate(context);
-        output = new SessionOutput(context, queue, outbound, delivery, resender, subscription, logonGate);
+        flow = factory.createOrderFlow(entry, grant);
+        orders = factory.createOrders(this);
+        protocol = factory.createProtocol(this, identity, logon);
+        MessageEncoder encoder = factory.createEncoder(entry.getSessionId(), identity);
+        outbound = factory.createOutbound(logon, encoder, queue, delivery, this::getDurableInboundSeqNum);
+        resender = factory.createResender(this, encoder, queue, delivery);
+        logonGate = factory.createLogonGate();
+        output = factory.createOutput(logon, queue, outbound, delivery, resender, logonGate);
         nextWatermarkNs = nowNs + WATERMARK_INTERVAL_NS;
-        if (logon.nextExpectedSeqNum() == grant.replySeqNum()) {
+        if (logon.request().nextExpectedSeqNum() == grant.replySeqNum()) {
             delivery.onRecovered(grant.replyReportIndex());
         }
     }
@@ -96,18 +108,21 @@ public final class ActiveSession implements SocketListener, SessionHost {
     void start() {
         socket.setListener(this);
         protocol.answerLogon();
-        orderLoader.startLoading(grant);
+        orders.startLoading(grant);
         socket.processInput();
     }
 
-    int getSessionId() {
+    @Override
+    public int getSessionId() {
         return entry.getSessionId();
     }
 
+    @Override
     public int getEpoch() {
         return grant.sessionEpoch();
     }
 
+    @Override
     public boolean isConnected() {
         return state == State.CONNECTED;
     }
@@ -123,6 +138,7 @@ public final class ActiveSession implements SocketListener, SessionHost {
     }
 
     /** Ends an epoch that a later Logon has fenced. The new owner asks the broker for whatever was not applied. */
+    @Override
     public void onTakenOver() {
         disconnect(DisconnectReason.TAKEN_OVER, false);
         flow.removeAll();
@@ -132,19 +148,23 @@ public final class ActiveSession implements SocketListener, SessionHost {
         outbound.onLocalMessageCommitted();
     }
 
-    void onOpenOrdersLoaded() {
+    @Override
+    public void onOpenOrdersLoaded() {
         scheduler.scheduleWork(this);
     }
 
     /** Numbers and queues a report if it is the next one. Any other is a repeat, or comes again after a pause. */
-    public void onReport(long reportIndex, DirectBuffer buffer, int offset) {
+    public void onReport(long reportIndex, ReportDecoder report) {
         if (!output.isNextReport(reportIndex) || !canSendReports()) {
             confirmSubscription();
             return;
         }
-        outbound.sendReport(buffer, offset);
-        flow.onReport(reportIndex, buffer, offset);
-        context.metrics.reports.increment();
+        outbound.sendReport(report.buffer(), report.offset() - HEADER_LENGTH);
+        flow.onReport(reportIndex, report);
+        if (report.sessionId() == entry.getSessionId()) {
+            orders.trackReport(report);
+        }
+        metrics.reports.increment();
         onOutputQueued();
         if (output.isBacklogged()) {
             flushOutput();
@@ -170,21 +190,21 @@ public final class ActiveSession implements SocketListener, SessionHost {
         if (state == State.FINISHED) {
             return false;
         }
-        flow.respondToLateRequests(outbound, output, orderLoader.hasAllOrders(outbound.getReportIndex()));
+        lateResponder.respondToLateRequests(flow, orders, outbound, output);
         if (state == State.SETTLING) {
             return continueSettling();
         }
         if (protocol.canSendMessage()) {
-            logonGate.openIfDue(orderLoader, outbound.getReportIndex(), output.isBacklogged());
+            logonGate.openIfDue(orders, outbound.getReportIndex(), output.isBacklogged());
         } else {
             logonGate.open();
         }
         if (socket.isInputSuspended()) {
             socket.processInput();
         }
-        boolean isEnding = protocol.continueEnding(context.getNowNs());
+        boolean isEnding = protocol.continueEnding(clock.getNowNs());
         flushOutput();
-        while (resender.continueResend()) {
+        while (output.continueResend()) {
             flushOutput();
         }
         if (canSendReports()) {
@@ -207,12 +227,12 @@ public final class ActiveSession implements SocketListener, SessionHost {
             disconnect(DisconnectReason.SLOW_READER, false);
             return;
         }
-        if (logonGate.hasTimedOut()) {
+        if (logonGate.hasTimedOut(client.getLeaderlessNs())) {
             disconnect(DisconnectReason.NO_MAJORITY, false);
             return;
         }
         protocol.onTimer(nowNs, socket.isInputSuspended() || logonGate.isClosed());
-        if (context.client.getLeaderAgeNs() >= CONFIRMATION_DELAY_NS) {
+        if (client.getLeaderAgeNs() >= CONFIRMATION_DELAY_NS) {
             confirmSubscription();
         }
         if (!protocol.canAcceptMessage() || output.isPaused() || logonGate.isClosed()) {
@@ -220,7 +240,7 @@ public final class ActiveSession implements SocketListener, SessionHost {
         }
         if (nowNs - nextWatermarkNs >= 0) {
             nextWatermarkNs = nowNs + WATERMARK_INTERVAL_NS;
-            output.recordProgress(nowNs);
+            output.recordProgress(client.getLeaderLink() != null, nowNs);
             flow.shrink();
             socket.shrink();
         }
@@ -228,14 +248,14 @@ public final class ActiveSession implements SocketListener, SessionHost {
 
     @Override
     public boolean canAcceptMessage() {
-        return protocol.canAcceptMessage() && !flow.isFull() && output.canAcceptResponse();
+        return protocol.canAcceptMessage() && !flow.isFull() && output.canAcceptResponse(client.getSequenceLease());
     }
 
     @Override
     public void onMessage(FixMessage message, int offset, int length) {
         delivery.onBrokerMessage();
-        protocol.onMessage(message, offset, length, context.getNowNs(), context.getEpochNs());
-        if (!protocol.canAcceptMessage() || context.client.getLeaderLink() == null) {
+        protocol.onMessage(message, offset, length, clock.getNowNs(), clock.getEpochNs());
+        if (!protocol.canAcceptMessage() || client.getLeaderLink() == null) {
             scheduler.scheduleWork(this);
         }
     }
@@ -255,7 +275,7 @@ public final class ActiveSession implements SocketListener, SessionHost {
 
     @Override
     public void onWritable() {
-        output.onWritable();
+        output.onWritable(clock.getNowNs());
         scheduler.scheduleWork(this);
     }
 
@@ -283,25 +303,23 @@ public final class ActiveSession implements SocketListener, SessionHost {
     @Override
     public void onApplicationMessage(FixMessage message) {
         if (!RequestTranslator.isRequest(message.getMsgType())) {
-            sendBusinessReject(context.lateResponder.encodeUnsupportedReject(
-                    message.getLong(Tags.MSG_SEQ_NUM), message.getString(Tags.MSG_TYPE), context.getEpochNs()));
+            sendBusinessReject(rejects.encodeUnsupportedReject(message, clock.getEpochNs()));
             return;
         }
         RequestType type = RequestTranslator.getRequestType(message.getMsgType());
         Reason refusal = flow.findRefusal(message.getMsgType(), protocol.isResentFromEarlierConnection(message));
         if (refusal == Reason.THROTTLED && (type == RequestType.STATUS || type == RequestType.MASS_STATUS)) {
             // The cluster could refuse it only with 39=8, which is false for a live order.
-            sendBusinessReject(context.lateResponder.encodeThrottledReject(message, context.getEpochNs()));
-        } else if (flow.addRequest(message, identity.getVersion(), refusal, socket.getArrivalNs())) {
+            sendBusinessReject(
+                    rejects.encodeRequestReject(message, BusinessRejectReason.THROTTLED, clock.getEpochNs()));
+        } else if (flow.addRequest(message, identity.getVersion(), refusal, socket.getArrivalNs(), protocol)) {
             scheduler.scheduleTransmit(this);
-        } else {
-            protocol.rejectMessage(message, context.translator.getRejectReason(), context.translator.getRefTag());
         }
     }
 
     @Override
     public void resendMessages(long beginSeqNum, long endSeqNum) {
-        resender.addRange(beginSeqNum, endSeqNum, outbound.appendWatermark());
+        resender.addRange(beginSeqNum, endSeqNum, outbound.appendWatermark(), clock.getNowNs());
         scheduler.scheduleWork(this);
     }
 
@@ -322,7 +340,7 @@ public final class ActiveSession implements SocketListener, SessionHost {
             closeReason = reason;
         } else if (state == State.CONNECTED) {
             socket.close();
-            context.metrics.recordDisconnect(reason);
+            metrics.recordDisconnect(reason);
             LOG.info("{} disconnected: {}", entry.getDefinition().senderCompId(), reason);
             startSettling();
         }
@@ -337,15 +355,15 @@ public final class ActiveSession implements SocketListener, SessionHost {
     }
 
     private void onOutputQueued() {
-        protocol.onMessageSent(context.getNowNs());
+        protocol.onMessageSent(clock.getNowNs());
         scheduler.scheduleWork(this);
     }
 
     private void flushOutput() {
-        if (outbound.getRemainingLease() <= 0) {
+        if (outbound.getUncommittedLocalCount() >= client.getSequenceLease()) {
             disconnect(DisconnectReason.LEASE_EXHAUSTED, false);
         }
-        if (state == State.CONNECTED && !output.flushQueue()) {
+        if (state == State.CONNECTED && !output.flushQueue(clock.getNowNs())) {
             onClosedByBroker();
         }
     }
@@ -363,7 +381,7 @@ public final class ActiveSession implements SocketListener, SessionHost {
         state = State.SETTLING;
         logonGate.open();
         output.pauseReports();
-        context.metrics.loggedOnSessions.setValue(context.metrics.loggedOnSessions.getValue() - 1);
+        scheduler.onSessionDisconnected();
     }
 
     /** The closing record must follow every request of the epoch, so that cancel-on-disconnect covers them all. */
@@ -373,14 +391,14 @@ public final class ActiveSession implements SocketListener, SessionHost {
             return true;
         }
         outbound.appendClosingRecord();
-        flow.getOrders().releaseOrders();
+        orders.getCache().releaseOrders();
         state = State.FINISHED;
         entry.setActive(null);
         return false;
     }
 
     private void sendBusinessReject(int length) {
-        outbound.sendLocalMessage(context.lateResponder.getResponse(), length);
+        outbound.sendLocalMessage(rejects.getBuffer(), length);
         onOutputQueued();
     }
 }

@@ -2,21 +2,14 @@ package io.holdfast.gateway.session;
 
 import static io.holdfast.protocol.Messages.HEADER_LENGTH;
 
-import io.holdfast.fix.codec.FixMessage;
-import io.holdfast.fix.codec.Tags;
-import io.holdfast.fix.venue.RequestTranslator;
 import io.holdfast.gateway.cluster.ClusterClient;
 import io.holdfast.gateway.journal.RecordStream;
 import io.holdfast.gateway.metrics.GatewayMetrics;
-import io.holdfast.gateway.order.OrderCache;
 import io.holdfast.gateway.order.OrderTracker;
 import io.holdfast.gateway.order.RequestQueue;
 import io.holdfast.protocol.Messages;
-import io.holdfast.protocol.sbe.BusinessRejectEncoder;
-import io.holdfast.protocol.sbe.BusinessRejectReason;
 import io.holdfast.protocol.sbe.Flag;
 import io.holdfast.protocol.sbe.MessageHeaderDecoder;
-import io.holdfast.protocol.sbe.MessageHeaderEncoder;
 import io.holdfast.protocol.sbe.OrderRequestDecoder;
 import io.holdfast.protocol.sbe.OrderRequestEncoder;
 import io.holdfast.protocol.sbe.Reason;
@@ -29,125 +22,102 @@ import org.agrona.concurrent.UnsafeBuffer;
  * have seen is refused; any other gets a pending notice, and the cluster decides it later.
  */
 final class LateResponder {
+    private static final int MAX_RESPONSES_PER_STEP = 256;
+
+    private final LoopClock clock;
     private final ClusterClient client;
     private final RecordStream records;
     private final OrderTracker orderTracker;
     private final GatewayMetrics metrics;
-    private final UnsafeBuffer response = new UnsafeBuffer(new byte[Messages.MAX_REQUEST_LENGTH]);
-    private final UnsafeBuffer refId = new UnsafeBuffer();
+    private final BusinessRejectWriter rejects = new BusinessRejectWriter();
+    private final UnsafeBuffer notice = new UnsafeBuffer(new byte[Messages.MAX_REQUEST_LENGTH]);
     private final OrderRequestDecoder request = new OrderRequestDecoder();
     private final OrderRequestEncoder requestEditor = new OrderRequestEncoder();
-    private final BusinessRejectEncoder reject = new BusinessRejectEncoder();
     private final MessageHeaderDecoder headerDecoder = new MessageHeaderDecoder();
-    private final MessageHeaderEncoder headerEncoder = new MessageHeaderEncoder();
 
-    LateResponder(ClusterClient client, RecordStream records, OrderTracker orderTracker, GatewayMetrics metrics) {
+    LateResponder(
+            LoopClock clock,
+            ClusterClient client,
+            RecordStream records,
+            OrderTracker orderTracker,
+            GatewayMetrics metrics) {
+        this.clock = clock;
         this.client = client;
         this.records = records;
         this.orderTracker = orderTracker;
         this.metrics = metrics;
     }
 
-    DirectBuffer getResponse() {
-        return response;
+    /** Responds to a bounded number of one session's requests that are due. */
+    void respondToLateRequests(OrderFlow flow, ReportedOrders orders, OutboundSequence outbound, SessionOutput output) {
+        RequestQueue queue = flow.getQueue();
+        for (int count = 0; count < MAX_RESPONSES_PER_STEP && flow.isResponseDue() && !records.isFull(); count++) {
+            request.wrapAndApplyHeader(queue.getBuffer(), queue.getHeadOffset(), headerDecoder);
+            if (flow.isHeadCommitted() && client.getLeaderLink() != null && !isReportOverdue(output)) {
+                flow.removeHead();
+            } else if (canRefuse(queue.getHeadRequestNumber() != 0)) {
+                metrics.unavailableRejects.increment();
+                sendResponse(
+                        flow,
+                        outbound,
+                        rejects.getBuffer(),
+                        rejects.encodeUnavailableReject(request, clock.getEpochNs()));
+            } else {
+                if (!flow.isHeadCommitted()) {
+                    holdRequest(queue);
+                }
+                sendResponse(flow, outbound, notice, encodeNotice(orders, outbound));
+            }
+        }
     }
 
-    /** Returns false if the oldest request of {@code queue} may be a repeat, which has no report. */
-    boolean expectsReport(RequestQueue queue) {
-        request.wrapAndApplyHeader(queue.getBuffer(), queue.getHeadOffset(), headerDecoder);
-        return request.possDup() != Flag.TRUE;
+    /** A repeat has no report, and a notice would only add to the backlog of a broker that reads slowly. */
+    private boolean isReportOverdue(SessionOutput output) {
+        return request.possDup() != Flag.TRUE && !output.isBrokerBehind(clock.getNowNs());
     }
 
-    /**
-     * Encodes the response to the oldest request of {@code queue}, to be sent as {@code seqNum}, and returns its length.
-     * Returns 0 if a notice would have to describe an order that is not loaded yet: the request is held all the same,
-     * and its outcome is its first response.
-     */
-    int encodeResponse(
-            RequestQueue queue, OrderCache orders, boolean hasAllOrders, long seqNum, long nowNs, long epochNs) {
-        request.wrapAndApplyHeader(queue.getBuffer(), queue.getHeadOffset(), headerDecoder);
-        RequestType type = request.requestType();
-        long requestNumber = queue.getHeadRequestNumber();
-        boolean isCancel = type == RequestType.CANCEL || type == RequestType.MASS_CANCEL;
-        boolean isCommitted = requestNumber != 0 && client.isCommitted(requestNumber);
-        // A transmitted query is still answered: it uses up its inbound number, and a takeover may lose the reject.
-        boolean isQuery = type == RequestType.STATUS || type == RequestType.MASS_STATUS;
-        if (!isCancel && !isQuery && requestNumber != 0 && !isCommitted) {
-            client.expireRequest(requestNumber);
-        }
-        boolean mayHaveBeenSeen =
-                requestNumber != 0 || request.possDup() == Flag.TRUE || request.possResend() == Flag.TRUE;
-        if (isQuery || !(isCancel || mayHaveBeenSeen)) {
-            return encodeUnavailableReject(epochNs);
-        }
-        if (!isCommitted) {
-            holdRequest(queue, isCancel);
-        }
-        if (!hasAllOrders && orderTracker.namesUnknownOrder(orders, request)) {
-            return 0;
-        }
-        metrics.pendingNotices.increment();
-        return orderTracker.encodeNotice(orders, request, seqNum, nowNs, epochNs, response);
+    /** A transmitted query is still answered: it uses up its inbound number, and a takeover may lose the reject. */
+    private boolean canRefuse(boolean isTransmitted) {
+        boolean isQuery =
+                request.requestType() == RequestType.STATUS || request.requestType() == RequestType.MASS_STATUS;
+        boolean mayHaveBeenSeen = isTransmitted || request.possDup() == Flag.TRUE || request.possResend() == Flag.TRUE;
+        return isQuery || !(isCancel() || mayHaveBeenSeen);
     }
 
-    /** Encodes a BusinessReject for a message type that the venue does not support, and returns its length. */
-    int encodeUnsupportedReject(long refSeqNum, String refMsgType, long epochNs) {
-        beginReject(refSeqNum, BusinessRejectReason.UNSUPPORTED_MESSAGE_TYPE, refMsgType, epochNs)
-                .refId("")
-                .attributes("");
-        return HEADER_LENGTH + reject.encodedLength();
-    }
-
-    /** Encodes a BusinessReject for a status or mass status request above the rate limit, and returns its length. */
-    int encodeThrottledReject(FixMessage message, long epochNs) {
-        RequestType type = RequestTranslator.getRequestType(message.getMsgType());
-        int idTag = type == RequestType.STATUS ? Tags.CL_ORD_ID : Tags.MASS_STATUS_REQ_ID;
-        int idLength = message.getLength(idTag) > Messages.MAX_CL_ORD_ID_LENGTH ? 0 : message.getLength(idTag);
-        beginReject(message.getLong(Tags.MSG_SEQ_NUM), BusinessRejectReason.THROTTLED, getMsgType(type), epochNs)
-                .putRefId(message.getBuffer(), message.getOffset(idTag), idLength)
-                .putAttributes(response, 0, 0);
-        return HEADER_LENGTH + reject.encodedLength();
+    private boolean isCancel() {
+        return request.requestType() == RequestType.CANCEL || request.requestType() == RequestType.MASS_CANCEL;
     }
 
     /** Copies the request into the record stream, so that the outcome that its notice promises survives a crash. */
-    private void holdRequest(RequestQueue queue, boolean isCancel) {
-        if (!isCancel) {
+    private void holdRequest(RequestQueue queue) {
+        if (!isCancel()) {
             requestEditor
                     .wrap(queue.getBuffer(), queue.getHeadOffset() + HEADER_LENGTH)
                     .refusal(Reason.EXPIRED);
+            if (queue.getHeadRequestNumber() != 0) {
+                client.expireRequest(queue.getHeadRequestNumber());
+            }
         }
         records.append(queue.getBuffer(), queue.getHeadOffset(), queue.getHeadLength());
     }
 
-    private int encodeUnavailableReject(long epochNs) {
-        metrics.unavailableRejects.increment();
-        request.wrapClOrdId(refId);
-        if (request.requestType() == RequestType.MASS_STATUS) {
-            request.wrapOrigClOrdId(refId);
+    /** Returns 0 if the order is not loaded yet. The request's outcome is then its first response. */
+    private int encodeNotice(ReportedOrders orders, OutboundSequence outbound) {
+        if (!orders.hasAllOrders(outbound.getReportIndex())
+                && orderTracker.namesUnknownOrder(orders.getCache(), request)) {
+            return 0;
         }
-        String refMsgType = getMsgType(request.requestType());
-        beginReject(request.inboundSeqNum(), BusinessRejectReason.CLUSTER_UNAVAILABLE, refMsgType, epochNs)
-                .putRefId(refId, 0, refId.capacity())
-                .putAttributes(response, 0, 0);
-        return HEADER_LENGTH + reject.encodedLength();
+        metrics.pendingNotices.increment();
+        return orderTracker.encodeNotice(
+                orders.getCache(), request, outbound.getNextSeqNum(), clock.getNowNs(), clock.getEpochNs(), notice);
     }
 
-    private BusinessRejectEncoder beginReject(
-            long refSeqNum, BusinessRejectReason reason, String refMsgType, long epochNs) {
-        return reject.wrapAndApplyHeader(response, 0, headerEncoder)
-                .refSeqNum(refSeqNum)
-                .transactTimeNs(epochNs)
-                .reason(reason)
-                .refMsgType(refMsgType);
-    }
-
-    private static String getMsgType(RequestType type) {
-        return switch (type) {
-            case NEW_ORDER -> "D";
-            case REPLACE -> "G";
-            case STATUS -> "H";
-            case MASS_STATUS -> "AF";
-            default -> throw new IllegalArgumentException("a " + type + " request is never refused by the gateway");
-        };
+    /** The request leaves the queue first, so that the response's record counts its inbound number as settled. */
+    private void sendResponse(OrderFlow flow, OutboundSequence outbound, DirectBuffer response, int length) {
+        flow.removeHead();
+        if (length > 0) {
+            outbound.sendLocalMessage(response, length);
+            records.skipCommitWait();
+        }
     }
 }

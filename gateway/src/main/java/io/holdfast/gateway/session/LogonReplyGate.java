@@ -10,16 +10,17 @@ final class LogonReplyGate {
 
     private static final long LEADERLESS_TIMEOUT_NS = 2_000_000_000L;
     private static final int MAX_BACKLOG_BYTES = 8 * 1024 * 1024;
-    private static final int MAX_TOTAL_BACKLOG_BYTES = 32 * 1024 * 1024;
 
-    private final SessionContext context;
+    private final LoopClock clock;
+    private final ByteBudget totalBacklog;
     private final long logonNs;
     private boolean closed = true;
     private int backlogBytes;
 
-    LogonReplyGate(SessionContext context) {
-        this.context = context;
-        logonNs = context.getNowNs();
+    LogonReplyGate(LoopClock clock, ByteBudget totalBacklog) {
+        this.clock = clock;
+        this.totalBacklog = totalBacklog;
+        logonNs = clock.getNowNs();
     }
 
     /** Tells whether nothing may be written yet. Reports are still numbered and queued behind the reply. */
@@ -28,27 +29,27 @@ final class LogonReplyGate {
     }
 
     /** Tells whether the Logon must be refused, because the cluster has had no leader for too long. */
-    boolean hasTimedOut() {
-        return closed && context.client.getLeaderlessNs() >= LEADERLESS_TIMEOUT_NS;
+    boolean hasTimedOut(long leaderlessNs) {
+        return closed && leaderlessNs >= LEADERLESS_TIMEOUT_NS;
     }
 
     /** Tells whether more reports may be queued behind the reply. */
     boolean hasCapacity() {
-        return closed && backlogBytes < MAX_BACKLOG_BYTES && context.logonBacklogBytes < MAX_TOTAL_BACKLOG_BYTES;
+        return closed && backlogBytes < MAX_BACKLOG_BYTES && !totalBacklog.isExhausted();
     }
 
     void setBacklogBytes(int byteCount) {
         if (closed) {
-            context.logonBacklogBytes += byteCount - backlogBytes;
+            totalBacklog.addBytes(byteCount - backlogBytes);
             backlogBytes = byteCount;
         }
     }
 
     /** With {@code isOutputFull}, the reports after {@code sentReportIndex} cannot be queued behind the reply. */
-    void openIfDue(OpenOrderLoader orderLoader, long sentReportIndex, boolean isOutputFull) {
-        if (orderLoader.hasAllOrders(sentReportIndex)
-                || (orderLoader.isComplete() && isOutputFull)
-                || context.getNowNs() - logonNs >= MAX_DELAY_NS) {
+    void openIfDue(ReportedOrders orders, long sentReportIndex, boolean isOutputFull) {
+        if (orders.hasAllOrders(sentReportIndex)
+                || (orders.isComplete() && isOutputFull)
+                || clock.getNowNs() - logonNs >= MAX_DELAY_NS) {
             open();
         }
     }

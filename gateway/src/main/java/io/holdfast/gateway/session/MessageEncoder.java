@@ -7,41 +7,54 @@ import io.holdfast.fix.session.SessionIdentity;
 import io.holdfast.fix.venue.ReportEncoder;
 import io.holdfast.gateway.buffer.ByteQueue;
 import io.holdfast.protocol.Messages;
+import io.holdfast.protocol.sbe.MessageHeaderDecoder;
 import io.holdfast.protocol.sbe.ReportDecoder;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
 /** Writes one session's FIX messages into a queue. An original and its resend share this code, hence their body. */
 final class MessageEncoder {
-    private final SessionContext context;
+    private final LoopClock clock;
+    private final FixWriter writer;
+    private final ReportEncoder reportEncoder;
+    private final SessionDirectory directory;
+    private final MessageHeaderDecoder headerDecoder = new MessageHeaderDecoder();
     private final int sessionId;
     private final SessionIdentity identity;
     private final ReportDecoder report = new ReportDecoder();
 
-    MessageEncoder(SessionContext context, int sessionId, SessionIdentity identity) {
-        this.context = context;
+    MessageEncoder(
+            LoopClock clock,
+            FixWriter writer,
+            ReportEncoder reportEncoder,
+            SessionDirectory directory,
+            int sessionId,
+            SessionIdentity identity) {
+        this.clock = clock;
+        this.writer = writer;
+        this.reportEncoder = reportEncoder;
+        this.directory = directory;
         this.sessionId = sessionId;
         this.identity = identity;
     }
 
     FixWriter beginMessage(ByteQueue queue, int msgType, long seqNum) {
         int offset = queue.reserve(FixWriter.MAX_ENCODED_LENGTH);
-        context.writer.begin(
-                queue.getBuffer(), offset, identity.getOutboundHeader(), msgType, seqNum, context.getEpochNs());
-        return context.writer;
+        writer.begin(queue.getBuffer(), offset, identity.getOutboundHeader(), msgType, seqNum, clock.getEpochNs());
+        return writer;
     }
 
     void finishMessage(ByteQueue queue) {
-        queue.commit(context.writer.finish());
+        queue.commit(writer.finish());
     }
 
     /** Writes the Report, PendingNotice or BusinessReject at {@code offset}. */
     void writeStoredMessage(
             ByteQueue queue, long seqNum, DirectBuffer buffer, int offset, boolean possDup, boolean possResend) {
-        int msgType = context.reportEncoder.getMsgType(buffer, offset, identity.getVersion());
-        FixWriter writer = beginMessage(queue, msgType, seqNum);
+        int msgType = reportEncoder.getMsgType(buffer, offset, identity.getVersion());
+        beginMessage(queue, msgType, seqNum);
         if (possDup) {
-            writePossDup(context.reportEncoder.getTransactTimeNs(buffer, offset));
+            writePossDup(reportEncoder.getTransactTimeNs(buffer, offset));
         }
         if (possResend) {
             writer.putFlag(Tags.POSS_RESEND, true);
@@ -50,30 +63,29 @@ final class MessageEncoder {
         if (origin != null) {
             ReportEncoder.markDropCopy(writer, origin.getDefinition().senderCompId());
         }
-        context.reportEncoder.writeBody(writer, buffer, offset, identity.getVersion());
+        reportEncoder.writeBody(writer, buffer, offset, identity.getVersion());
         finishMessage(queue);
     }
 
     void writeGapFill(ByteQueue queue, long seqNum, long newSeqNum) {
-        FixWriter writer = beginMessage(queue, MsgTypes.SEQUENCE_RESET, seqNum);
-        writePossDup(context.getEpochNs());
+        beginMessage(queue, MsgTypes.SEQUENCE_RESET, seqNum);
+        writePossDup(clock.getEpochNs());
         writer.putLong(Tags.NEW_SEQ_NO, newSeqNum);
         writer.putFlag(Tags.GAP_FILL_FLAG, true);
         finishMessage(queue);
     }
 
     private void writePossDup(long origSendingTimeNs) {
-        context.writer.putFlag(Tags.POSS_DUP_FLAG, true);
+        writer.putFlag(Tags.POSS_DUP_FLAG, true);
         // Engines log out when OrigSendingTime exceeds SendingTime, and the leader's clock may be ahead.
-        context.writer.putTimestamp(Tags.ORIG_SENDING_TIME, Math.min(origSendingTimeNs, context.getEpochNs()));
+        writer.putTimestamp(Tags.ORIG_SENDING_TIME, Math.min(origSendingTimeNs, clock.getEpochNs()));
     }
 
     private @Nullable SessionEntry findDropCopyOrigin(DirectBuffer buffer, int offset) {
         if (Messages.getTemplateId(buffer, offset) != ReportDecoder.TEMPLATE_ID) {
             return null;
         }
-        int ownerId =
-                report.wrapAndApplyHeader(buffer, offset, context.headerDecoder).sessionId();
-        return ownerId == sessionId ? null : context.directory.findEntry(ownerId);
+        int ownerId = report.wrapAndApplyHeader(buffer, offset, headerDecoder).sessionId();
+        return ownerId == sessionId ? null : directory.findEntry(ownerId);
     }
 }

@@ -3,12 +3,15 @@ package io.holdfast.gateway.session;
 import io.holdfast.fix.codec.FixMessage;
 import io.holdfast.fix.codec.MsgTypes;
 import io.holdfast.fix.codec.Tags;
-import io.holdfast.gateway.order.OrderCache;
+import io.holdfast.fix.session.FixSession;
+import io.holdfast.fix.venue.RequestTranslator;
+import io.holdfast.gateway.cluster.ClusterClient;
+import io.holdfast.gateway.metrics.GatewayMetrics;
 import io.holdfast.gateway.order.RequestQueue;
 import io.holdfast.protocol.sbe.FixVersion;
 import io.holdfast.protocol.sbe.Reason;
 import io.holdfast.protocol.sbe.ReportDecoder;
-import org.agrona.DirectBuffer;
+import io.holdfast.protocol.sbe.RequestType;
 
 /** One session's requests from arrival to first response: queued, transmitted, then answered by a report or late. */
 final class OrderFlow {
@@ -21,25 +24,36 @@ final class OrderFlow {
     /** What a session may queue when the gateway's total is at its limit. */
     private static final int GUARANTEED_QUEUED_BYTES = 4 * 1024;
 
-    private static final long MAX_TOTAL_QUEUED_BYTES = 48 * 1024 * 1024;
-    private static final int MAX_LATE_RESPONSES_PER_STEP = 256;
+    private final LoopClock clock;
+    private final ClusterClient client;
+    private final RequestTranslator translator;
+    private final ByteBudget totalQueued;
+    private final GatewayMetrics metrics;
 
-    private final SessionContext context;
     private final SessionEntry entry;
     private final LogonGrant grant;
     private final RequestQueue queue = new RequestQueue();
-    private final OrderCache orders;
-    private final ReportDecoder report = new ReportDecoder();
 
-    OrderFlow(SessionContext context, SessionEntry entry, LogonGrant grant) {
-        this.context = context;
+    OrderFlow(
+            LoopClock clock,
+            ClusterClient client,
+            RequestTranslator translator,
+            ByteBudget totalQueued,
+            GatewayMetrics metrics,
+            SessionEntry entry,
+            LogonGrant grant) {
+        this.clock = clock;
+        this.client = client;
+        this.translator = translator;
+        this.totalQueued = totalQueued;
+        this.metrics = metrics;
         this.entry = entry;
         this.grant = grant;
-        orders = new OrderCache(context.orderTable);
     }
 
-    OrderCache getOrders() {
-        return orders;
+    /** Returns the queue for reading. Only {@link #removeHead} may shorten it. */
+    RequestQueue getQueue() {
+        return queue;
     }
 
     boolean isEmpty() {
@@ -51,7 +65,7 @@ final class OrderFlow {
     }
 
     boolean isFull() {
-        boolean isGatewayFull = context.metrics.queuedBytes.getValue() >= MAX_TOTAL_QUEUED_BYTES;
+        boolean isGatewayFull = totalQueued.isExhausted();
         return queue.getSizeBytes() >= (isGatewayFull ? GUARANTEED_QUEUED_BYTES : MAX_QUEUED_BYTES);
     }
 
@@ -60,46 +74,46 @@ final class OrderFlow {
         return queue.isEmpty() ? defaultSeqNum : queue.getHeadSeqNum();
     }
 
-    /** Queues a request. Returns false if the translator cannot represent it. */
-    boolean addRequest(FixMessage message, FixVersion version, Reason refusal, long arrivalNs) {
+    /** Queues a request. Returns false, after a Reject through {@code protocol}, if it cannot be represented. */
+    boolean addRequest(FixMessage message, FixVersion version, Reason refusal, long arrivalNs, FixSession protocol) {
         int offset = queue.reserveRequest();
-        int length = context.translator.translate(
+        int length = translator.translate(
                 message, version, entry.getSessionId(), grant.sessionEpoch(), refusal, queue.getBuffer(), offset);
         if (length < 0) {
+            protocol.rejectMessage(message, translator.getRejectReason(), translator.getRefTag());
             return false;
         }
         int sizeBefore = queue.getSizeBytes();
         queue.addRequest(length, message.getLong(Tags.MSG_SEQ_NUM), arrivalNs);
         accountQueuedBytes(sizeBefore);
-        context.metrics.requests.increment();
+        metrics.requests.increment();
         return true;
     }
 
     void transmitRequests(int maxCount) {
         for (int count = 0; count < maxCount && queue.hasUntransmitted(); count++) {
-            queue.transmitNext(context.client);
+            queue.transmitNext(client);
         }
     }
 
-    /** Takes note of a report that has just been numbered. */
-    void onReport(long reportIndex, DirectBuffer buffer, int offset) {
-        report.wrapAndApplyHeader(buffer, offset, context.headerDecoder);
-        if (report.sessionId() != entry.getSessionId()) {
+    /** Removes the requests that a newly numbered report answers. */
+    void onReport(long reportIndex, ReportDecoder report) {
+        // A drop copy's mass status is answered with the orders of other sessions.
+        if (report.sessionId() != entry.getSessionId() && report.requestType() != RequestType.MASS_STATUS) {
             return;
         }
         // A report from before the Logon may name an inbound number that a reset has given out again.
         long answeredSeqNum = reportIndex > grant.lastReportIndex() ? report.inboundSeqNum() : 0;
         while (!queue.isEmpty() && queue.getHeadSeqNum() <= answeredSeqNum && queue.getHeadRequestNumber() != 0) {
-            context.metrics.recordResponse(context.getNowNs() - queue.getHeadArrivalNs());
+            metrics.recordResponse(clock.getNowNs() - queue.getHeadArrivalNs());
             removeHead();
         }
-        context.orderTracker.trackReport(orders, buffer, offset, context.getNowNs());
     }
 
     /** Tells whether the oldest request is past its deadline. */
     boolean isResponseDue() {
         return !queue.isEmpty()
-                && context.getNowNs() - queue.getHeadArrivalNs() >= computeMaxWaitNs(context.client.getLeaderlessNs());
+                && clock.getNowNs() - queue.getHeadArrivalNs() >= computeMaxWaitNs(client.getLeaderlessNs());
     }
 
     /**
@@ -111,25 +125,6 @@ final class OrderFlow {
                 RESPONSE_DEADLINE_NS - (leaderlessNs - RESPONSE_DEADLINE_NS) / WAIT_DECAY_DIVISOR,
                 0,
                 RESPONSE_DEADLINE_NS);
-    }
-
-    /** Responds to a bounded number of requests that are due. With {@code hasAllOrders}, no open order is unknown. */
-    void respondToLateRequests(OutboundSequence outbound, SessionOutput output, boolean hasAllOrders) {
-        for (int count = 0;
-                count < MAX_LATE_RESPONSES_PER_STEP && isResponseDue() && !context.records.isFull();
-                count++) {
-            if (isHeadCommitted() && context.client.getLeaderLink() != null && !isHeadReportOverdue(output)) {
-                removeHead();
-                continue;
-            }
-            int length = context.lateResponder.encodeResponse(
-                    queue, orders, hasAllOrders, outbound.getNextSeqNum(), context.getNowNs(), context.getEpochNs());
-            removeHead();
-            if (length > 0) {
-                outbound.sendLocalMessage(context.lateResponder.getResponse(), length);
-                context.records.skipCommitWait();
-            }
-        }
     }
 
     /** Drops committed requests. For a session whose connection is gone, since no report will answer them here. */
@@ -157,30 +152,24 @@ final class OrderFlow {
             return addsRisk ? Reason.RESENT_UNSEEN : Reason.NONE;
         }
         boolean isCancel = msgType == MsgTypes.ORDER_CANCEL_REQUEST || msgType == MsgTypes.ORDER_MASS_CANCEL_REQUEST;
-        if (entry.tryAcquireRate(isCancel, context.getNowNs())) {
+        if (entry.tryAcquireRate(isCancel, clock.getNowNs())) {
             return Reason.NONE;
         }
-        context.metrics.throttledRequests.increment();
+        metrics.throttledRequests.increment();
         return Reason.THROTTLED;
     }
 
-    /** Tells whether a committed request lacks a report that it must get, and that the broker's backlog did not delay. */
-    private boolean isHeadReportOverdue(SessionOutput output) {
-        return context.lateResponder.expectsReport(queue) && !output.isBrokerBehind();
+    boolean isHeadCommitted() {
+        return queue.getHeadRequestNumber() != 0 && client.isCommitted(queue.getHeadRequestNumber());
     }
 
-    private boolean isHeadCommitted() {
-        return queue.getHeadRequestNumber() != 0 && context.client.isCommitted(queue.getHeadRequestNumber());
-    }
-
-    private void removeHead() {
+    void removeHead() {
         int sizeBefore = queue.getSizeBytes();
         queue.removeHead();
         accountQueuedBytes(sizeBefore);
     }
 
     private void accountQueuedBytes(int sizeBefore) {
-        context.metrics.queuedBytes.setValue(
-                context.metrics.queuedBytes.getValue() + queue.getSizeBytes() - sizeBefore);
+        totalQueued.addBytes(queue.getSizeBytes() - sizeBefore);
     }
 }

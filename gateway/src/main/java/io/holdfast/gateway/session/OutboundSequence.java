@@ -12,7 +12,7 @@ import org.agrona.DirectBuffer;
  * it together with a sequence record, and is held until that record is released. See docs/sequence-numbers.md.
  */
 final class OutboundSequence {
-    private final SessionContext context;
+    private final RecordWriter recordWriter;
     private final int sessionId;
     private final LogonGrant grant;
     private final MessageEncoder encoder;
@@ -25,14 +25,14 @@ final class OutboundSequence {
     private long recordedProgress;
 
     OutboundSequence(
-            SessionContext context,
+            RecordWriter recordWriter,
             int sessionId,
             LogonGrant grant,
             MessageEncoder encoder,
             OutputQueue output,
             DeliveryTracker delivery,
             LongSupplier durableInboundSeqNum) {
-        this.context = context;
+        this.recordWriter = recordWriter;
         this.sessionId = sessionId;
         this.grant = grant;
         this.encoder = encoder;
@@ -52,9 +52,9 @@ final class OutboundSequence {
         return reportIndex;
     }
 
-    /** Returns how many more local messages may be sent before a takeover could reuse their numbers. */
-    long getRemainingLease() {
-        return context.client.getSequenceLease() - uncommittedLocalCount;
+    /** Returns the local messages that count against the lease. */
+    long getUncommittedLocalCount() {
+        return uncommittedLocalCount;
     }
 
     void onLocalMessageCommitted() {
@@ -70,7 +70,7 @@ final class OutboundSequence {
         // The Logon entry is itself the record of the reply.
         if (nextSeqNum != grant.replySeqNum()) {
             beginLocalRecord();
-            output.holdUntil(context.recordWriter.appendRecord());
+            output.holdUntil(recordWriter.appendRecord());
         }
         return encoder.beginMessage(output.getMessages(), msgType, nextSeqNum++);
     }
@@ -82,14 +82,14 @@ final class OutboundSequence {
     /** Sends the PendingNotice or BusinessReject at the start of {@code body}, which a resend will reproduce. */
     void sendLocalMessage(DirectBuffer body, int length) {
         beginLocalRecord();
-        output.holdUntil(context.recordWriter.appendRecord(body, length));
+        output.holdUntil(recordWriter.appendRecord(body, length));
         encoder.writeStoredMessage(output.getMessages(), nextSeqNum++, body, 0, false, false);
     }
 
     /** Records the numbering so far and returns the watermark's position in the record stream. */
     long appendWatermark() {
         beginRecord();
-        return context.recordWriter.appendRecord();
+        return recordWriter.appendRecord();
     }
 
     void appendWatermarkIfChanged() {
@@ -100,7 +100,7 @@ final class OutboundSequence {
 
     void appendClosingRecord() {
         beginRecord().closesSession(Flag.TRUE);
-        context.recordWriter.appendRecord();
+        recordWriter.appendRecord();
     }
 
     private void beginLocalRecord() {
@@ -110,7 +110,7 @@ final class OutboundSequence {
 
     private SequenceRecordEncoder beginRecord() {
         recordedProgress = measureProgress();
-        return context.recordWriter
+        return recordWriter
                 .beginRecord(sessionId, grant.sessionEpoch(), reportIndex)
                 .nextInboundSeqNum(durableInboundSeqNum.getAsLong())
                 .deliveredReportIndex(delivery.getDeliveredReportIndex());

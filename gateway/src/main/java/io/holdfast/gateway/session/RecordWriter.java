@@ -15,7 +15,7 @@ public final class RecordWriter {
     private final SequenceRecordEncoder encoder = new SequenceRecordEncoder();
     private final MessageHeaderEncoder headerEncoder = new MessageHeaderEncoder();
 
-    RecordWriter(RecordStream records) {
+    public RecordWriter(RecordStream records) {
         this.records = records;
     }
 

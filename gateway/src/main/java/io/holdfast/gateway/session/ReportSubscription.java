@@ -1,7 +1,9 @@
 package io.holdfast.gateway.session;
 
+import io.holdfast.gateway.cluster.ClusterClient;
 import io.holdfast.platform.link.Link;
 import io.holdfast.protocol.Messages;
+import io.holdfast.protocol.sbe.MessageHeaderEncoder;
 import io.holdfast.protocol.sbe.SubscribeEncoder;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -15,13 +17,14 @@ final class ReportSubscription {
     private final UnsafeBuffer buffer =
             new UnsafeBuffer(new byte[Messages.HEADER_LENGTH + SubscribeEncoder.BLOCK_LENGTH]);
     private final SubscribeEncoder encoder = new SubscribeEncoder();
-    private final SessionContext context;
+    private final ClusterClient client;
+
     private boolean open;
     private int informedLeaderNumber = NO_LEADER;
 
-    ReportSubscription(SessionContext context, int sessionId, int sessionEpoch) {
-        this.context = context;
-        encoder.wrapAndApplyHeader(buffer, 0, context.headerEncoder)
+    ReportSubscription(ClusterClient client, int sessionId, int sessionEpoch) {
+        this.client = client;
+        encoder.wrapAndApplyHeader(buffer, 0, new MessageHeaderEncoder())
                 .sessionId(sessionId)
                 .sessionEpoch(sessionEpoch);
     }
@@ -44,11 +47,11 @@ final class ReportSubscription {
 
     /** Tells the current leader where the stream stands, unless it has been told. */
     void informLeader(long nextReportIndex) {
-        Link leaderLink = context.client.getLeaderLink();
-        if (leaderLink != null && informedLeaderNumber != context.client.getLeaderNumber()) {
+        Link leaderLink = client.getLeaderLink();
+        if (leaderLink != null && informedLeaderNumber != client.getLeaderNumber()) {
             encoder.nextReportIndex(open ? nextReportIndex : 0);
             if (leaderLink.offer(buffer, 0, buffer.capacity())) {
-                informedLeaderNumber = context.client.getLeaderNumber();
+                informedLeaderNumber = client.getLeaderNumber();
             }
         }
     }

@@ -3,12 +3,16 @@ package io.holdfast.gateway.session;
 import static io.holdfast.protocol.Messages.HEADER_LENGTH;
 import static io.holdfast.protocol.Messages.LENGTH_PREFIX_SIZE;
 
+import io.holdfast.config.Metrics;
 import io.holdfast.gateway.broker.OutputQueue;
 import io.holdfast.gateway.buffer.ByteQueue;
 import io.holdfast.gateway.cluster.Fetch;
+import io.holdfast.gateway.cluster.FetchScheduler;
 import io.holdfast.protocol.sbe.FetchResendEncoder;
 import io.holdfast.protocol.sbe.FetchStatus;
 import io.holdfast.protocol.sbe.Flag;
+import io.holdfast.protocol.sbe.MessageHeaderDecoder;
+import io.holdfast.protocol.sbe.MessageHeaderEncoder;
 import io.holdfast.protocol.sbe.ResendBatchDecoder;
 import io.holdfast.protocol.sbe.ResendItemDecoder;
 import java.util.ArrayDeque;
@@ -26,8 +30,11 @@ final class Resender implements Fetch {
     /** New messages pass between a resend's batches after this long, so that a late response is still within 2 s. */
     private static final long MAX_BARRIER_NS = 600_000_000L;
 
-    private final SessionContext context;
-    private final ActiveSession session;
+    private final FetchScheduler fetches;
+    private final Metrics.Counter resentMessages;
+    private final MessageHeaderDecoder headerDecoder = new MessageHeaderDecoder();
+    private final MessageHeaderEncoder headerEncoder = new MessageHeaderEncoder();
+    private final FetchOwner session;
     private final MessageEncoder encoder;
     private final OutputQueue output;
     private final DeliveryTracker delivery;
@@ -52,12 +59,14 @@ final class Resender implements Fetch {
     }
 
     Resender(
-            SessionContext context,
-            ActiveSession session,
+            FetchScheduler fetches,
+            Metrics.Counter resentMessages,
+            FetchOwner session,
             MessageEncoder encoder,
             OutputQueue output,
             DeliveryTracker delivery) {
-        this.context = context;
+        this.fetches = fetches;
+        this.resentMessages = resentMessages;
         this.session = session;
         this.encoder = encoder;
         this.output = output;
@@ -72,27 +81,25 @@ final class Resender implements Fetch {
         return ranges.size() >= MAX_QUEUED_RANGES;
     }
 
-    void addRange(long beginSeqNum, long endSeqNum, long watermarkPosition) {
+    void addRange(long beginSeqNum, long endSeqNum, long watermarkPosition, long nowNs) {
         Range range = new Range();
         range.nextSeqNum = beginSeqNum;
         range.fetchSeqNum = beginSeqNum;
         range.endSeqNum = endSeqNum;
         range.outputPosition = output.getMessages().getTail();
         range.watermarkPosition = watermarkPosition;
-        range.requestedNs = context.getNowNs();
+        range.requestedNs = nowNs;
         ranges.add(range);
     }
 
     /** Returns the output position from which new messages must wait for the resend. */
-    long getBarrierPosition() {
+    long getBarrierPosition(long nowNs) {
         Range range = ranges.peek();
-        return range == null || context.getNowNs() - range.requestedNs >= MAX_BARRIER_NS
-                ? Long.MAX_VALUE
-                : range.outputPosition;
+        return range == null || nowNs - range.requestedNs >= MAX_BARRIER_NS ? Long.MAX_VALUE : range.outputPosition;
     }
 
     /** Moves on once the socket has taken the current batch. Returns true if a range was completed. */
-    boolean continueResend() {
+    boolean continueResend(long releasedPosition) {
         Range range = ranges.peek();
         if (range == null || fetching || !output.getResentMessages().isEmpty()) {
             return false;
@@ -102,10 +109,9 @@ final class Resender implements Fetch {
             ranges.remove();
             return true;
         }
-        if (output.getMessages().getHead() >= range.outputPosition
-                && context.records.getReleasedPosition() >= range.watermarkPosition) {
+        if (output.getMessages().getHead() >= range.outputPosition && releasedPosition >= range.watermarkPosition) {
             fetching = true;
-            context.resendFetches.schedule(this);
+            fetches.schedule(this);
         }
         return false;
     }
@@ -125,7 +131,7 @@ final class Resender implements Fetch {
     @Override
     public int encodeRequest(MutableDirectBuffer buffer, long fetchId) {
         Range range = ranges.element();
-        request.wrapAndApplyHeader(buffer, 0, context.headerEncoder)
+        request.wrapAndApplyHeader(buffer, 0, headerEncoder)
                 .fetchId(fetchId)
                 .sessionId(session.getSessionId())
                 .sessionEpoch(session.getEpoch())
@@ -137,7 +143,7 @@ final class Resender implements Fetch {
     @Override
     public boolean onReply(DirectBuffer buffer, int offset) {
         FetchStatus status =
-                batch.wrapAndApplyHeader(buffer, offset, context.headerDecoder).status();
+                batch.wrapAndApplyHeader(buffer, offset, headerDecoder).status();
         if (status == FetchStatus.STALE_EPOCH) {
             session.onTakenOver();
         }
@@ -159,14 +165,14 @@ final class Resender implements Fetch {
     }
 
     private void resendItem(Range range, DirectBuffer buffer, int offset) {
-        item.wrapAndApplyHeader(buffer, offset, context.headerDecoder);
+        item.wrapAndApplyHeader(buffer, offset, headerDecoder);
         fillGap(range, item.seqNum());
         int messageOffset = item.limit() + ResendItemDecoder.messageHeaderLength();
         ByteQueue queue = output.getResentMessages();
         encoder.writeStoredMessage(
                 queue, range.nextSeqNum++, buffer, messageOffset, true, item.possResend() == Flag.TRUE);
         lastReportIndex = Math.max(lastReportIndex, item.reportIndex());
-        context.metrics.resentMessages.increment();
+        resentMessages.increment();
     }
 
     private void fillGap(Range range, long newSeqNum) {

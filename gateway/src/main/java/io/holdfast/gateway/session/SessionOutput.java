@@ -1,6 +1,7 @@
 package io.holdfast.gateway.session;
 
 import io.holdfast.gateway.broker.OutputQueue;
+import io.holdfast.gateway.journal.RecordStream;
 
 /** Paces one session's output: writes the queue to the socket, and pauses reports and input while it is backlogged. */
 final class SessionOutput {
@@ -10,7 +11,8 @@ final class SessionOutput {
     private static final int MAX_HELD_MESSAGES = 1024;
     private static final int LEASE_RESERVE_DIVISOR = 16;
 
-    private final SessionContext context;
+    private final RecordStream records;
+    private final long slowReaderTimeoutNs;
     private final OutputQueue queue;
     private final OutboundSequence outbound;
     private final DeliveryTracker delivery;
@@ -19,14 +21,16 @@ final class SessionOutput {
     private final LogonReplyGate logonGate;
 
     SessionOutput(
-            SessionContext context,
+            RecordStream records,
+            long slowReaderTimeoutNs,
             OutputQueue queue,
             OutboundSequence outbound,
             DeliveryTracker delivery,
             Resender resender,
             ReportSubscription subscription,
             LogonReplyGate logonGate) {
-        this.context = context;
+        this.records = records;
+        this.slowReaderTimeoutNs = slowReaderTimeoutNs;
         this.queue = queue;
         this.outbound = outbound;
         this.delivery = delivery;
@@ -36,13 +40,13 @@ final class SessionOutput {
     }
 
     /** Tells whether the response to one more inbound message fits every bound. */
-    boolean canAcceptResponse() {
+    boolean canAcceptResponse(long sequenceLease) {
         return !logonGate.isClosed()
                 && !resender.isFull()
-                && !context.records.isFull()
+                && !records.isFull()
                 && queue.getHoldCount() < MAX_HELD_MESSAGES
                 && queue.getBacklogBytes() < MAX_INPUT_BACKLOG_BYTES
-                && outbound.getRemainingLease() > context.client.getSequenceLease() / LEASE_RESERVE_DIVISOR;
+                && sequenceLease - outbound.getUncommittedLocalCount() > sequenceLease / LEASE_RESERVE_DIVISOR;
     }
 
     boolean isNextReport(long reportIndex) {
@@ -63,7 +67,7 @@ final class SessionOutput {
     }
 
     boolean hasSlowReader(long nowNs) {
-        return queue.getStalledNs(nowNs) >= context.slowReaderTimeoutNs;
+        return queue.getStalledNs(nowNs) >= slowReaderTimeoutNs;
     }
 
     boolean isPaused() {
@@ -71,8 +75,13 @@ final class SessionOutput {
     }
 
     /** Tells whether reports are late because the broker reads slowly, which a notice would only make worse. */
-    boolean isBrokerBehind() {
-        return queue.isBrokerBehind(context.getNowNs());
+    boolean isBrokerBehind(long nowNs) {
+        return queue.isBrokerBehind(nowNs);
+    }
+
+    /** Returns true if a resend was completed. */
+    boolean continueResend() {
+        return resender.continueResend(records.getReleasedPosition());
     }
 
     void pauseReports() {
@@ -89,14 +98,14 @@ final class SessionOutput {
         subscription.informLeader(getNextReportIndex());
     }
 
-    void onWritable() {
-        queue.onWritable(context.getNowNs());
+    void onWritable(long nowNs) {
+        queue.onWritable(nowNs);
     }
 
     /** Writes what is released. Returns false if the socket has failed. */
-    boolean flushQueue() {
-        long barrierPosition = logonGate.isClosed() ? 0 : resender.getBarrierPosition();
-        queue.flush(context.records.getReleasedPosition(), barrierPosition, context.getNowNs());
+    boolean flushQueue(long nowNs) {
+        long barrierPosition = logonGate.isClosed() ? 0 : resender.getBarrierPosition(nowNs);
+        queue.flush(records.getReleasedPosition(), barrierPosition, nowNs);
         if (queue.hasFailed()) {
             return false;
         }
@@ -108,11 +117,11 @@ final class SessionOutput {
     }
 
     /** Appends a watermark if delivery has advanced, and frees unused buffer capacity. */
-    void recordProgress(long nowNs) {
+    void recordProgress(boolean hasLeader, long nowNs) {
         if (resender.isIdle()) {
             delivery.onIdle(nowNs);
         }
-        if (context.client.getLeaderLink() != null) {
+        if (hasLeader) {
             outbound.appendWatermarkIfChanged();
         }
         queue.shrink();

@@ -2,6 +2,8 @@ package io.holdfast.gateway.session;
 
 import io.holdfast.fix.session.LogonRequest;
 import io.holdfast.gateway.broker.BrokerSocket;
+import io.holdfast.gateway.cluster.ClusterClient;
+import io.holdfast.platform.Clock;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,11 +20,14 @@ public final class SessionScheduler {
     private static final long TIMER_SCAN_PERIOD_NS = 50_000_000L;
     private static final long TIMER_STEP_NS = 1_000_000L;
 
-    private final SessionContext context;
+    private final SessionFactory factory;
+    private final ClusterClient client;
+    private final Clock clock;
     private final LogonRestarter restarter;
     private final ArrayList<ActiveSession> sessions = new ArrayList<>();
     private final ArrayDeque<ActiveSession> transmitQueue = new ArrayDeque<>();
     private final ArrayDeque<ActiveSession> workQueue = new ArrayDeque<>();
+    private int connectedCount;
     private int timerCursor;
     private long timerCredit;
     private long lastTimerNs;
@@ -32,18 +37,24 @@ public final class SessionScheduler {
         void restartLogon(BrokerSocket socket, SessionEntry entry, LogonRequest logon);
     }
 
-    public SessionScheduler(SessionContext context, LogonRestarter restarter) {
-        this.context = context;
+    public SessionScheduler(SessionFactory factory, ClusterClient client, Clock clock, LogonRestarter restarter) {
+        this.factory = factory;
+        this.client = client;
+        this.clock = clock;
         this.restarter = restarter;
     }
 
     /** Starts the epoch that a committed Logon has granted, and answers that Logon. */
-    public void startSession(SessionEntry entry, BrokerSocket socket, LogonRequest logon, LogonGrant grant) {
-        ActiveSession session = new ActiveSession(context, this, entry, socket, logon, grant);
-        entry.setActive(session);
+    public void startSession(AcceptedLogon logon) {
+        ActiveSession session = factory.createSession(this, logon);
+        logon.entry().setActive(session);
         sessions.add(session);
-        context.metrics.loggedOnSessions.setValue(context.metrics.loggedOnSessions.getValue() + 1);
+        connectedCount++;
         session.start();
+    }
+
+    public int getConnectedCount() {
+        return connectedCount;
     }
 
     public boolean hasSessions() {
@@ -56,7 +67,7 @@ public final class SessionScheduler {
 
     /** Drains the sessions' queues round-robin into the cluster client's window. */
     public void transmitRequests() {
-        while (!transmitQueue.isEmpty() && context.client.hasWindow()) {
+        while (!transmitQueue.isEmpty() && client.hasWindow()) {
             ActiveSession session = transmitQueue.remove();
             session.queuedForTransmit = session.transmitRequests(TRANSMIT_QUANTUM);
             if (session.queuedForTransmit) {
@@ -73,9 +84,9 @@ public final class SessionScheduler {
     /** Runs the timers that are due, then the sessions that have work. Returns how many of them had no turn. */
     public int doWork(long nowNs) {
         runTimers(nowNs);
-        long endNs = context.clock.getNanoTime() + MAX_STEP_NS;
+        long endNs = clock.getNanoTime() + MAX_STEP_NS;
         int remaining = workQueue.size();
-        for (; remaining > 0 && context.clock.getNanoTime() - endNs < 0; remaining--) {
+        for (; remaining > 0 && clock.getNanoTime() - endNs < 0; remaining--) {
             ActiveSession session = workQueue.remove();
             session.queuedForWork = false;
             if (session.doWork()) {
@@ -83,6 +94,10 @@ public final class SessionScheduler {
             }
         }
         return remaining;
+    }
+
+    void onSessionDisconnected() {
+        connectedCount--;
     }
 
     void scheduleWork(ActiveSession session) {

@@ -139,6 +139,7 @@ class LogonServiceTest {
         fixture.gatewayNode.execute(() -> fixture.getGateway().requestShutdown(() -> {}));
 
         broker.expectMessage("35=5|34=2");
+        assertThat(fixture.getGateway().getMetrics().registry.isServing()).isFalse();
         fixture.connectBroker(1).sendLogon("108=30").expectDisconnect();
         assertThat(fixture.log.listRequests(LogonDecoder::new)).hasSize(1);
     }

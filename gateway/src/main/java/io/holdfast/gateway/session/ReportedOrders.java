@@ -4,17 +4,26 @@ import static io.holdfast.protocol.Messages.HEADER_LENGTH;
 import static io.holdfast.protocol.Messages.LENGTH_PREFIX_SIZE;
 
 import io.holdfast.gateway.cluster.Fetch;
+import io.holdfast.gateway.cluster.FetchScheduler;
 import io.holdfast.gateway.order.OrderCache;
+import io.holdfast.gateway.order.OrderTracker;
 import io.holdfast.protocol.sbe.FetchOpenOrdersEncoder;
 import io.holdfast.protocol.sbe.FetchStatus;
+import io.holdfast.protocol.sbe.MessageHeaderDecoder;
+import io.holdfast.protocol.sbe.MessageHeaderEncoder;
 import io.holdfast.protocol.sbe.OpenOrdersDecoder;
+import io.holdfast.protocol.sbe.ReportDecoder;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
 
-/** Fills a session's {@link OrderCache} with the orders left open by its earlier connections. */
-final class OpenOrderLoader implements Fetch {
-    private final SessionContext context;
-    private final ActiveSession session;
+/** A session's orders as its broker knows them: those left open by earlier connections, and those reported since. */
+final class ReportedOrders implements Fetch {
+    private final LoopClock clock;
+    private final FetchScheduler fetches;
+    private final OrderTracker orderTracker;
+    private final MessageHeaderDecoder headerDecoder = new MessageHeaderDecoder();
+    private final MessageHeaderEncoder headerEncoder = new MessageHeaderEncoder();
+    private final FetchOwner session;
     private final OrderCache cache;
     private long cursor;
     private boolean complete;
@@ -22,8 +31,11 @@ final class OpenOrderLoader implements Fetch {
     /** The newest report whose effect the loaded orders may show. */
     private long lastReportIndex;
 
-    OpenOrderLoader(SessionContext context, ActiveSession session, OrderCache cache) {
-        this.context = context;
+    ReportedOrders(
+            LoopClock clock, FetchScheduler fetches, OrderTracker orderTracker, FetchOwner session, OrderCache cache) {
+        this.clock = clock;
+        this.fetches = fetches;
+        this.orderTracker = orderTracker;
         this.session = session;
         this.cache = cache;
     }
@@ -32,7 +44,7 @@ final class OpenOrderLoader implements Fetch {
     void startLoading(LogonGrant grant) {
         complete = grant.lastReportIndex() == 0;
         if (!complete) {
-            context.openOrderFetches.schedule(this);
+            fetches.schedule(this);
         }
     }
 
@@ -41,8 +53,17 @@ final class OpenOrderLoader implements Fetch {
         return complete && sentReportIndex >= lastReportIndex;
     }
 
+    OrderCache getCache() {
+        return cache;
+    }
+
     boolean isComplete() {
         return complete;
+    }
+
+    /** Takes note of one of the session's own reports, which has just been numbered. */
+    void trackReport(ReportDecoder report) {
+        orderTracker.trackReport(cache, report, clock.getNowNs());
     }
 
     @Override
@@ -54,7 +75,7 @@ final class OpenOrderLoader implements Fetch {
     public int encodeRequest(MutableDirectBuffer buffer, long fetchId) {
         return HEADER_LENGTH
                 + new FetchOpenOrdersEncoder()
-                        .wrapAndApplyHeader(buffer, 0, context.headerEncoder)
+                        .wrapAndApplyHeader(buffer, 0, headerEncoder)
                         .fetchId(fetchId)
                         .sessionId(session.getSessionId())
                         .cursor(cursor)
@@ -64,23 +85,20 @@ final class OpenOrderLoader implements Fetch {
 
     @Override
     public boolean onReply(DirectBuffer buffer, int offset) {
-        OpenOrdersDecoder reply = new OpenOrdersDecoder().wrapAndApplyHeader(buffer, offset, context.headerDecoder);
+        OpenOrdersDecoder reply = new OpenOrdersDecoder().wrapAndApplyHeader(buffer, offset, headerDecoder);
         if (reply.status() != FetchStatus.OK) {
             return false;
         }
-        // A matcher of release 0.1.0 sends a shorter block, without lastReportIndex.
-        if (context.headerDecoder.blockLength() >= OpenOrdersDecoder.BLOCK_LENGTH) {
-            lastReportIndex = Math.max(lastReportIndex, reply.lastReportIndex());
-        }
+        lastReportIndex = Math.max(lastReportIndex, reply.lastReportIndex());
         int position = reply.limit() + OpenOrdersDecoder.ordersHeaderLength();
         int limit = position + reply.ordersLength();
         for (; position < limit; position += LENGTH_PREFIX_SIZE + buffer.getInt(position)) {
-            context.orderTracker.loadOpenOrder(cache, buffer, position + LENGTH_PREFIX_SIZE, context.getNowNs());
+            orderTracker.loadOpenOrder(cache, buffer, position + LENGTH_PREFIX_SIZE, clock.getNowNs());
         }
         cursor = reply.cursor();
         complete = cursor == 0;
         if (!complete) {
-            context.openOrderFetches.schedule(this);
+            fetches.schedule(this);
         }
         session.onOpenOrdersLoaded();
         return true;

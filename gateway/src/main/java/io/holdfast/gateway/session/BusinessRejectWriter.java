@@ -1,0 +1,90 @@
+package io.holdfast.gateway.session;
+
+import static io.holdfast.protocol.Messages.HEADER_LENGTH;
+
+import io.holdfast.fix.codec.FixMessage;
+import io.holdfast.fix.codec.Tags;
+import io.holdfast.fix.venue.RequestTranslator;
+import io.holdfast.protocol.Messages;
+import io.holdfast.protocol.sbe.BusinessRejectEncoder;
+import io.holdfast.protocol.sbe.BusinessRejectReason;
+import io.holdfast.protocol.sbe.MessageHeaderEncoder;
+import io.holdfast.protocol.sbe.OrderRequestDecoder;
+import io.holdfast.protocol.sbe.RequestType;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** Encodes the gateway's BusinessRejects at the start of one buffer. Each method returns the length. */
+final class BusinessRejectWriter {
+    private final UnsafeBuffer buffer = new UnsafeBuffer(new byte[Messages.MAX_REQUEST_LENGTH]);
+    private final UnsafeBuffer refId = new UnsafeBuffer();
+    private final UnsafeBuffer attributes = new UnsafeBuffer();
+    private final BusinessRejectEncoder reject = new BusinessRejectEncoder();
+    private final MessageHeaderEncoder headerEncoder = new MessageHeaderEncoder();
+
+    DirectBuffer getBuffer() {
+        return buffer;
+    }
+
+    /** Refuses a message type that the venue does not support. */
+    int encodeUnsupportedReject(FixMessage message, long epochNs) {
+        beginReject(
+                        message.getLong(Tags.MSG_SEQ_NUM),
+                        BusinessRejectReason.UNSUPPORTED_MESSAGE_TYPE,
+                        message.getString(Tags.MSG_TYPE),
+                        epochNs)
+                .refId("");
+        return finishReject();
+    }
+
+    /** Refuses a request as it arrives. */
+    int encodeRequestReject(FixMessage message, BusinessRejectReason reason, long epochNs) {
+        RequestType type = RequestTranslator.getRequestType(message.getMsgType());
+        int idTag = type == RequestType.MASS_STATUS ? Tags.MASS_STATUS_REQ_ID : Tags.CL_ORD_ID;
+        int idLength = message.getLength(idTag) > Messages.MAX_CL_ORD_ID_LENGTH ? 0 : message.getLength(idTag);
+        beginReject(message.getLong(Tags.MSG_SEQ_NUM), reason, getMsgType(type), epochNs)
+                .putRefId(message.getBuffer(), message.getOffset(idTag), idLength);
+        return finishReject();
+    }
+
+    /** Refuses a request that has waited for a majority in vain. */
+    int encodeUnavailableReject(OrderRequestDecoder request, long epochNs) {
+        request.sbeRewind().wrapClOrdId(refId);
+        if (request.requestType() == RequestType.MASS_STATUS) {
+            request.wrapOrigClOrdId(refId);
+        } else {
+            request.skipOrigClOrdId();
+        }
+        request.skipSymbol();
+        request.skipAccount();
+        request.wrapAttributes(attributes);
+        String refMsgType = getMsgType(request.requestType());
+        beginReject(request.inboundSeqNum(), BusinessRejectReason.CLUSTER_UNAVAILABLE, refMsgType, epochNs)
+                .putRefId(refId, 0, refId.capacity())
+                .putAttributes(attributes, 0, attributes.capacity());
+        return HEADER_LENGTH + reject.encodedLength();
+    }
+
+    private BusinessRejectEncoder beginReject(
+            long refSeqNum, BusinessRejectReason reason, String refMsgType, long epochNs) {
+        return reject.wrapAndApplyHeader(buffer, 0, headerEncoder)
+                .refSeqNum(refSeqNum)
+                .transactTimeNs(epochNs)
+                .reason(reason)
+                .refMsgType(refMsgType);
+    }
+
+    private int finishReject() {
+        return HEADER_LENGTH + reject.putAttributes(buffer, 0, 0).encodedLength();
+    }
+
+    private static String getMsgType(RequestType type) {
+        return switch (type) {
+            case NEW_ORDER -> "D";
+            case REPLACE -> "G";
+            case STATUS -> "H";
+            case MASS_STATUS -> "AF";
+            default -> throw new IllegalArgumentException("a " + type + " request is never refused by the gateway");
+        };
+    }
+}

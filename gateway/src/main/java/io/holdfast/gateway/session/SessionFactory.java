@@ -1,0 +1,129 @@
+package io.holdfast.gateway.session;
+
+import io.holdfast.config.GatewaySettings;
+import io.holdfast.fix.codec.FixWriter;
+import io.holdfast.fix.session.FixSession;
+import io.holdfast.fix.session.SessionHost;
+import io.holdfast.fix.session.SessionIdentity;
+import io.holdfast.fix.session.SessionRules;
+import io.holdfast.fix.venue.ReportEncoder;
+import io.holdfast.fix.venue.RequestTranslator;
+import io.holdfast.gateway.broker.OutputQueue;
+import io.holdfast.gateway.cluster.ClusterClient;
+import io.holdfast.gateway.cluster.ReplicaFetches;
+import io.holdfast.gateway.journal.RecordStream;
+import io.holdfast.gateway.metrics.GatewayMetrics;
+import io.holdfast.gateway.order.OrderCache;
+import io.holdfast.gateway.order.OrderTable;
+import io.holdfast.gateway.order.OrderTracker;
+import java.util.function.LongSupplier;
+
+/** Creates the parts of each {@link ActiveSession}, and gives each part only the shared services that it uses. */
+public final class SessionFactory {
+    private static final long MAX_TOTAL_QUEUED_BYTES = 48 * 1024 * 1024;
+    private static final long MAX_TOTAL_LOGON_BACKLOG_BYTES = 32 * 1024 * 1024;
+
+    private final LoopClock clock;
+    private final ClusterClient client;
+    private final RecordStream records;
+    private final ReplicaFetches fetches;
+    private final SessionDirectory directory;
+    private final GatewayMetrics metrics;
+    private final OrderTable orderTable;
+    private final SessionRules rules;
+    private final long slowReaderTimeoutNs;
+    private final RecordWriter recordWriter;
+    private final LateResponder lateResponder;
+    private final ByteBudget totalQueued = new ByteBudget(MAX_TOTAL_QUEUED_BYTES);
+    private final ByteBudget totalLogonBacklog = new ByteBudget(MAX_TOTAL_LOGON_BACKLOG_BYTES);
+    private final OrderTracker orderTracker = new OrderTracker();
+    private final RequestTranslator translator = new RequestTranslator();
+    private final BusinessRejectWriter rejects = new BusinessRejectWriter();
+    private final ReportEncoder reportEncoder = new ReportEncoder();
+    private final FixWriter writer = new FixWriter();
+
+    public SessionFactory(
+            GatewaySettings settings,
+            LoopClock clock,
+            ClusterClient client,
+            RecordStream records,
+            ReplicaFetches fetches,
+            SessionDirectory directory,
+            OrderTable orderTable,
+            GatewayMetrics metrics) {
+        this.clock = clock;
+        this.client = client;
+        this.records = records;
+        this.fetches = fetches;
+        this.directory = directory;
+        this.orderTable = orderTable;
+        this.metrics = metrics;
+        rules = new SessionRules(settings.sendingTimeTolerance().toNanos());
+        slowReaderTimeoutNs = settings.slowReaderTimeout().toNanos();
+        recordWriter = new RecordWriter(records);
+        lateResponder = new LateResponder(clock, client, records, orderTracker, metrics);
+    }
+
+    /** Returns the size of all requests that wait for their first response. */
+    public long getQueuedBytes() {
+        return totalQueued.getUsedBytes();
+    }
+
+    ActiveSession createSession(SessionScheduler scheduler, AcceptedLogon logon) {
+        return new ActiveSession(logon, this, scheduler, clock, client, lateResponder, rejects, metrics);
+    }
+
+    FixSession createProtocol(SessionHost host, SessionIdentity identity, AcceptedLogon logon) {
+        return new FixSession(
+                host, identity, rules, logon.request(), logon.grant().nextInboundSeqNum(), clock.getNowNs());
+    }
+
+    OrderFlow createOrderFlow(SessionEntry entry, LogonGrant grant) {
+        return new OrderFlow(clock, client, translator, totalQueued, metrics, entry, grant);
+    }
+
+    ReportedOrders createOrders(FetchOwner session) {
+        return new ReportedOrders(clock, fetches.openOrders(), orderTracker, session, new OrderCache(orderTable));
+    }
+
+    MessageEncoder createEncoder(int sessionId, SessionIdentity identity) {
+        return new MessageEncoder(clock, writer, reportEncoder, directory, sessionId, identity);
+    }
+
+    OutboundSequence createOutbound(
+            AcceptedLogon logon,
+            MessageEncoder encoder,
+            OutputQueue queue,
+            DeliveryTracker delivery,
+            LongSupplier durableInboundSeqNum) {
+        return new OutboundSequence(
+                recordWriter,
+                logon.entry().getSessionId(),
+                logon.grant(),
+                encoder,
+                queue,
+                delivery,
+                durableInboundSeqNum);
+    }
+
+    Resender createResender(FetchOwner session, MessageEncoder encoder, OutputQueue queue, DeliveryTracker delivery) {
+        return new Resender(fetches.resends(), metrics.resentMessages, session, encoder, queue, delivery);
+    }
+
+    LogonReplyGate createLogonGate() {
+        return new LogonReplyGate(clock, totalLogonBacklog);
+    }
+
+    SessionOutput createOutput(
+            AcceptedLogon logon,
+            OutputQueue queue,
+            OutboundSequence outbound,
+            DeliveryTracker delivery,
+            Resender resender,
+            LogonReplyGate logonGate) {
+        ReportSubscription subscription = new ReportSubscription(
+                client, logon.entry().getSessionId(), logon.grant().sessionEpoch());
+        return new SessionOutput(
+                records, slowReaderTimeoutNs, queue, outbound, delivery, resender, subscription, logonGate);
+    }
+}
