@@ -111,6 +111,15 @@ public final class GatewayOutput implements Agent {
         }
     }
 
+    /** Offers a message to every gateway. One whose link is full or closed misses it. */
+    public void broadcastMessage(DirectBuffer buffer, int offset, int length) {
+        for (GatewayLink gateway : gateways) {
+            if (gateway != null) {
+                gateway.link.offer(buffer, offset, length);
+            }
+        }
+    }
+
     public void closeLinks(String reason) {
         for (GatewayLink gateway : gateways) {
             if (gateway != null) {
