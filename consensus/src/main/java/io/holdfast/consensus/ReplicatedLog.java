@@ -43,10 +43,10 @@ public interface ReplicatedLog extends Agent, LinkHandler {
     /** Returns for how long this replica's oldest unfinished log write has waited, or 0 if there is none. */
     long getWriteAgeNs();
 
-    /** Returns the latest epoch time that a majority's clocks have reached, or {@link #NO_TIME} without a majority. */
+    /** Returns the latest epoch time that a majority's clocks have reached, or {@link #NO_TIME} if it is unknown. */
     long getAgreedTimeNs();
 
-    /** Returns how far this replica's wall clock is ahead of the agreed time, or 0 without a majority. */
+    /** Returns how far this replica's wall clock is ahead of the agreed time, or 0 if that is unknown. */
     long getClockSkewNs();
 
     /** Returns a sentence that names the nodes or the command without which this replica cannot serve, or null. */

@@ -11,7 +11,7 @@ final class LogClock {
     /** A peer's clock appears late by the delay of its Status, so this replica's own is better if it is this close. */
     private static final long MAX_OWN_SKEW_NS = 100_000_000;
 
-    /** How long an agreement lasts without a majority. It bounds the effect of a jump of the monotonic clock. */
+    /** An agreement ends after a longer gap between two updates, which may be a jump of the monotonic clock. */
     private static final long AGREEMENT_TIMEOUT_NS = 2_000_000_000L;
 
     /** Timestamps wait for an agreed time that is at most this far behind the log. Beyond that they step back. */
@@ -39,7 +39,7 @@ final class LogClock {
         updateDeadlineNs = nowNs;
     }
 
-    /** Returns {@link ReplicatedLog#NO_TIME} if no majority has been heard recently. */
+    /** Returns {@link ReplicatedLog#NO_TIME} until a majority has been heard. */
     long getAgreedTimeNs(long nowNs) {
         if (!updateAgreement(nowNs)) {
             return ReplicatedLog.NO_TIME;
@@ -69,30 +69,39 @@ final class LogClock {
         if (nowNs - updateDeadlineNs >= 0) {
             updateDeadlineNs = nowNs + replica.config.timing().getStatusIntervalNs();
             if (replica.membership.isQuorum(replica.getHeardSet(nowNs))) {
-                computeAgreement(nowNs);
+                agreedOffsetNs = computeAgreedOffsetNs(nowNs);
+                extendAgreement(nowNs);
+            } else if (hasAgreement(nowNs)) {
+                extendAgreement(nowNs);
             }
         }
+        return hasAgreement(nowNs);
+    }
+
+    private boolean hasAgreement(long nowNs) {
         return agreementDeadlineNs - nowNs > 0;
     }
 
-    private void computeAgreement(long nowNs) {
-        long logOffsetNs = replica.log.getLastTimestampNs() - nowNs;
-        long previousOffsetNs = Math.max(logOffsetNs, findPreviousOffsetNs(nowNs));
+    private long computeAgreedOffsetNs(long nowNs) {
+        long previousOffsetNs = Math.max(replica.log.getLastTimestampNs() - nowNs, findPreviousOffsetNs(nowNs));
         memberOffsetsNs[replica.config.selfIndex()] = getOwnOffsetNs();
         for (Peer peer : replica.peers) {
             // A silent member continues the previous agreement. Otherwise one slow clock would stop a bare majority.
             memberOffsetsNs[peer.index] = peer.isHeard(nowNs) ? peer.clockOffsetNs : previousOffsetNs;
         }
-        agreedOffsetNs = replica.membership.getQuorumValue(memberOffsetsNs);
+        return replica.membership.getQuorumValue(memberOffsetsNs);
+    }
+
+    private void extendAgreement(long nowNs) {
         agreementDeadlineNs = nowNs + AGREEMENT_TIMEOUT_NS;
         // Delayed statuses look like slow clocks, but not for a whole timeout.
-        if (logOffsetNs - agreedOffsetNs <= MAX_FREEZE_NS) {
+        if (replica.log.getLastTimestampNs() - (nowNs + agreedOffsetNs) <= MAX_FREEZE_NS) {
             stepBackDeadlineNs = agreementDeadlineNs;
         }
     }
 
     private long findPreviousOffsetNs(long nowNs) {
-        long offsetNs = agreementDeadlineNs - nowNs > 0 ? agreedOffsetNs : Long.MIN_VALUE;
+        long offsetNs = hasAgreement(nowNs) ? agreedOffsetNs : Long.MIN_VALUE;
         for (Peer peer : replica.peers) {
             if (peer.isHeard(nowNs)) {
                 offsetNs = Math.max(offsetNs, peer.agreedOffsetNs);

@@ -12,6 +12,7 @@ final class CommitHistory {
     private final Map<Long, Integer> leadersByTerm = new HashMap<>();
     private long lastTerm;
     private long lastTimestampNs;
+    private boolean mayStepBack;
 
     long getLastIndex() {
         return stateHashes.size();
@@ -21,9 +22,23 @@ final class CommitHistory {
         return lastTerm;
     }
 
+    long getLastTimestampNs() {
+        return lastTimestampNs;
+    }
+
+    /** Accepts one timestamp that is lower than its predecessor. */
+    void allowStepBack() {
+        mayStepBack = true;
+    }
+
     void recordEntry(long index, long term, long timestampNs, long stateHash) {
         if (index == getLastIndex() + 1) {
-            assertThat(timestampNs).isGreaterThanOrEqualTo(lastTimestampNs);
+            if (timestampNs < lastTimestampNs) {
+                assertThat(mayStepBack)
+                        .as("timestampNs %d after %d", timestampNs, lastTimestampNs)
+                        .isTrue();
+                mayStepBack = false;
+            }
             stateHashes.addLong(stateHash);
             lastTerm = term;
             lastTimestampNs = timestampNs;

@@ -1,24 +1,36 @@
 package io.holdfast.consensus.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
+import io.holdfast.consensus.Membership;
 import io.holdfast.consensus.ReplicatedLog;
 import io.holdfast.consensus.Role;
 import io.holdfast.platform.DiskFile;
+import io.holdfast.platform.simulation.DiskOperation;
 import io.holdfast.platform.simulation.SimulatedDisk;
 import io.holdfast.platform.simulation.SimulatedNetwork;
 import io.holdfast.platform.simulation.SimulatedNode;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
 /**
  * Injects seeded faults and then checks that the cluster recovers. It stays within the guarantee: a minority of disks
- * is lost at a time, and one of them is old only in a cluster of at least five.
+ * is lost or damaged at a time, no more of them are old than {@link Membership} tolerates, and a majority of the clocks
+ * is wrong by seconds at most.
  */
 final class FaultSchedule {
     private static final long MS = SimulatedCluster.MS;
-    private static final int FAULT_COUNT = 25;
+    private static final int FAULT_COUNT = 32;
+    private static final long MAX_SMALL_SKEW_NS = 4900 * MS;
+    private static final long MAX_LARGE_SKEW_NS = TimeUnit.DAYS.toNanos(30);
+    private static final List<String> PATH_PREFIXES =
+            List.of("", "", "raft/0", "raft/spare", "raft/checkpoint", "state/", "incoming/");
 
     private final SimulatedCluster cluster;
     private final RandomGenerator random;
@@ -28,7 +40,8 @@ final class FaultSchedule {
     /** Per member, the entry that it must apply before its disk counts as intact again, or 0. */
     private final long[] repairIndexes;
 
-    private int oldDiskMember = ReplicatedLog.NO_NODE;
+    private final long[] skewsNs;
+    private final BitSet oldDiskMembers = new BitSet();
 
     FaultSchedule(long seed) {
         cluster = SimulatedCluster.startLoaded(seed, new int[] {3, 5, 5, 3, 5, 7, 5, 1}[(int) (seed % 8)]);
@@ -36,6 +49,7 @@ final class FaultSchedule {
         network = cluster.simulator.getNetwork();
         backups = new SimulatedDisk.Image[cluster.size];
         repairIndexes = new long[cluster.size];
+        skewsNs = new long[cluster.size];
     }
 
     /** Returns the simulator's trace hash. */
@@ -45,21 +59,27 @@ final class FaultSchedule {
             injectFault(
                     leader != ReplicatedLog.NO_NODE && random.nextInt(3) == 0 ? leader : random.nextInt(cluster.size));
             cluster.runFor(random.nextLong(new long[] {2 * MS, 30 * MS, 200 * MS}[random.nextInt(3)]));
-            checkNoNodeStopped();
+            checkStopReasons();
         }
+        if (random.nextBoolean()) {
+            checkMajorityServes();
+        }
+        cluster.gateways.setCounts(0, 0);
         repairAll();
-        cluster.setLoadIntervalNs(MS);
-        long index = cluster.history.getLastIndex();
-        cluster.waitUntil("new entries commit", () -> cluster.history.getLastIndex() > index + 20);
+        cluster.waitForCommits();
         cluster.waitForConvergence();
-        checkNoNodeStopped();
+        cluster.runFor(100 * MS);
+        cluster.waitForCommits();
+        assertThat(cluster.history.getLastTimestampNs())
+                .isCloseTo(cluster.getTrueTimeNs(), within(MAX_SMALL_SKEW_NS + 1000 * MS));
+        checkStopReasons();
         return cluster.simulator.getTraceHash();
     }
 
     private void injectFault(int member) {
         SimulatedNode node = cluster.getNode(member);
         SimulatedNode other = cluster.getNode(random.nextInt(cluster.size));
-        switch (random.nextInt(22)) {
+        switch (random.nextInt(28)) {
             case 0 -> node.kill();
             case 1 -> node.powerOff();
             case 2 -> node.pause();
@@ -67,7 +87,7 @@ final class FaultSchedule {
             case 4 -> network.blockDirection(node, other);
             case 5 -> network.resetConnections(node, other);
             case 6 -> node.getDisk().setExtraLatencyNs(random.nextLong(40 * MS));
-            case 7 -> node.shiftWallClock(random.nextLong(-5000 * MS, 5000 * MS));
+            case 7 -> skewClock(member);
             case 8 ->
                 backups[member] = repairIndexes[member] == 0 ? node.getDisk().captureImage() : backups[member];
             case 9, 10, 11 -> damageDisk(member);
@@ -80,11 +100,58 @@ final class FaultSchedule {
             }
             case 16, 17 -> {
                 node.powerOff();
-                node.start();
+                startNode(node);
             }
             case 18 -> network.healAll();
+            case 19, 20 ->
+                node.getDisk()
+                        .getFaults()
+                        .hangOperations(pickRandom(PATH_PREFIXES), pickRandom(List.of(DiskOperation.values())));
+            case 21 ->
+                node.getDisk()
+                        .getFaults()
+                        .failOperations(1, "raft/", pickRandom(List.of(DiskOperation.WRITE, DiskOperation.SYNC)));
+            case 22 -> cluster.gateways.startAll();
+            case 23 -> cluster.gateways.setCounts(random.nextInt(SimulatedGateways.COUNT + 1), 1);
+            case 24 -> checkMajorityServes();
             default -> repairAll();
         }
+    }
+
+    private <T> T pickRandom(List<T> choices) {
+        return choices.get(random.nextInt(choices.size()));
+    }
+
+    /** The lowest indexes, which lead most often, get the large skews. */
+    private void skewClock(int member) {
+        long maxSkewNs = member < cluster.size / 2 ? MAX_LARGE_SKEW_NS : MAX_SMALL_SKEW_NS;
+        long skewNs = random.nextLong(-maxSkewNs, maxSkewNs);
+        cluster.getNode(member).shiftWallClock(skewNs - skewsNs[member]);
+        skewsNs[member] = skewNs;
+    }
+
+    /** Repairs a bare majority with intact disks, which must commit whatever faults the others still have. */
+    private void checkMajorityServes() {
+        List<SimulatedNode> intactNodes = new ArrayList<>();
+        for (int member = 0; member < cluster.size; member++) {
+            if (repairIndexes[member] == 0) {
+                intactNodes.add(cluster.getNode(member));
+            }
+        }
+        Collections.shuffle(intactNodes, random);
+        List<SimulatedNode> majority = intactNodes.subList(0, cluster.size / 2 + 1);
+        for (SimulatedNode node : majority) {
+            majority.forEach(other -> network.heal(node, other));
+            repairNode(node);
+        }
+        // SimulatedGateways cannot fence a paused leader.
+        for (int member = 0; member < cluster.size; member++) {
+            if (cluster.getLog(member).getLeaderIndex() == member) {
+                cluster.getNode(member).resume();
+            }
+        }
+        cluster.gateways.startAll();
+        cluster.waitForCommits();
     }
 
     private void runOnLog(int member, Consumer<RaftLog> command) {
@@ -97,21 +164,22 @@ final class FaultSchedule {
         }
         SimulatedNode node = cluster.getNode(member);
         node.powerOff();
-        boolean mayBeOld = cluster.size >= 5 && oldDiskMember == ReplicatedLog.NO_NODE;
+        node.getDisk().getFaults().clearFailures();
+        boolean mayBeOld = oldDiskMembers.cardinality() < new Membership(cluster.size).getToleratedOldDiskCount();
         List<String> paths = node.getDisk().listAllFiles();
         int kind = random.nextInt(3);
         if (kind == 0 && mayBeOld && backups[member] != null) {
             node.getDisk().restoreImage(backups[member]);
-            oldDiskMember = member;
+            oldDiskMembers.set(member);
         } else if (kind == 1 && mayBeOld && !paths.isEmpty()) {
             // Damage to the last batch looks like a torn write, which makes the disk an old one.
-            corruptFile(node.getDisk(), paths.get(random.nextInt(paths.size())));
-            oldDiskMember = member;
+            corruptFile(node.getDisk(), pickRandom(paths));
+            oldDiskMembers.set(member);
         } else {
             cluster.wipeDisk(member);
         }
         repairIndexes[member] = cluster.history.getLastIndex() + 1;
-        node.start();
+        startNode(node);
     }
 
     private void corruptFile(SimulatedDisk disk, String path) {
@@ -133,7 +201,7 @@ final class FaultSchedule {
                     && log.getRole() != Role.RECOVERING
                     && log.getSnapshotIndex() > repairIndexes[member] + 100) {
                 repairIndexes[member] = 0;
-                oldDiskMember = oldDiskMember == member ? ReplicatedLog.NO_NODE : oldDiskMember;
+                oldDiskMembers.clear(member);
             }
             damagedCount += repairIndexes[member] > 0 ? 1 : 0;
         }
@@ -142,18 +210,27 @@ final class FaultSchedule {
 
     private void repairAll() {
         network.healAll();
-        for (SimulatedNode node : cluster.simulator.getNodes()) {
-            node.resume();
-            node.getDisk().setExtraLatencyNs(0);
-            if (!node.isRunning()) {
-                node.start();
-            }
+        cluster.simulator.getNodes().forEach(FaultSchedule::repairNode);
+    }
+
+    private static void repairNode(SimulatedNode node) {
+        node.resume();
+        node.getDisk().setExtraLatencyNs(0);
+        node.getDisk().getFaults().clearFailures();
+        node.getDisk().getFaults().releaseOperations();
+        if (!node.isRunning()) {
+            node.start();
         }
     }
 
-    private void checkNoNodeStopped() {
-        cluster.simulator
-                .getNodes()
-                .forEach(node -> assertThat(node.getStopReason()).isEmpty());
+    private static void startNode(SimulatedNode node) {
+        node.getDisk().getFaults().clearFailures();
+        node.start();
+    }
+
+    private void checkStopReasons() {
+        for (SimulatedNode node : cluster.simulator.getNodes()) {
+            node.getStopReason().ifPresent(reason -> assertThat(reason).contains("Input/output error"));
+        }
     }
 }

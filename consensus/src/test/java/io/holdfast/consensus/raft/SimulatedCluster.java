@@ -134,6 +134,18 @@ final class SimulatedCluster {
                                         && log.getLeaderIndex() == findLeader()));
     }
 
+    /** Starts the load and waits until 20 further entries are applied. */
+    void waitForCommits() {
+        setLoadIntervalNs(MS);
+        long index = history.getLastIndex();
+        waitUntil("new entries commit", () -> history.getLastIndex() > index + 20);
+    }
+
+    /** Returns the epoch time of a wall clock that was never shifted. */
+    long getTrueTimeNs() {
+        return SimulatedNode.START_EPOCH_NS + simulator.getNowNs();
+    }
+
     private String describeMembers() {
         StringBuilder text = new StringBuilder();
         for (int member = 0; member < size; member++) {

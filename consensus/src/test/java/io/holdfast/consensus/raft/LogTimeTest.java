@@ -1,0 +1,108 @@
+package io.holdfast.consensus.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import io.holdfast.consensus.ReplicatedLog;
+import io.holdfast.platform.simulation.SimulatedNode;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** {@link CommitHistory} fails if a timestamp decreases, so a correct last one shows that none was in the future. */
+class LogTimeTest {
+    private static final long MS = SimulatedCluster.MS;
+    private static final long DAY_NS = TimeUnit.DAYS.toNanos(1);
+
+    @ParameterizedTest
+    @CsvSource({"3, 3", "3, -3", "5, 3", "5, -3", "7, 3", "7, -3"})
+    void ignoresClockJumpOfLeaderAndRestOfMinority(int memberCount, int skewDays) {
+        SimulatedCluster cluster = SimulatedCluster.startLoaded(1, memberCount);
+
+        IntStream.range(0, memberCount / 2)
+                .forEach(distance ->
+                        cluster.getNode(cluster.findFollower(distance)).shiftWallClock(skewDays * DAY_NS));
+
+        assertLogTimeIsTrue(cluster);
+        assertThat(cluster.getLog(cluster.findLeader()).getClockSkewNs()).isCloseTo(skewDays * DAY_NS, within(5 * MS));
+        assertThat(cluster.getLog(cluster.findFollower(memberCount - 1)).getClockSkewNs())
+                .isCloseTo(0, within(5 * MS));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3, 3", "3, -3", "5, 3", "5, -3"})
+    void ignoresWrongClockOfRestartedLeaderOfBareMajority(int memberCount, int skewDays) {
+        SimulatedCluster cluster = SimulatedCluster.startLoaded(1, memberCount);
+        cluster.gateways.startAll();
+        int skewed = cluster.findFollower(memberCount - 1);
+        IntStream.rangeClosed(1, memberCount / 2)
+                .forEach(distance ->
+                        cluster.getNode(cluster.findFollower(distance)).kill());
+        cluster.getNode(skewed).kill();
+        cluster.runFor(5000 * MS);
+
+        cluster.getNode(skewed).shiftWallClock(skewDays * DAY_NS);
+        cluster.getNode(skewed).start();
+        cluster.waitForConvergence();
+        assertLogTimeIsTrue(cluster);
+
+        assertThat(cluster.getLog(cluster.findLeader()).transferLeadership(skewed))
+                .isTrue();
+        assertLogTimeIsTrue(cluster);
+        assertThat(cluster.findLeader()).isEqualTo(skewed);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void stepsBackWhenAllClocksAreCorrected(int memberCount) {
+        SimulatedCluster cluster = startWithFutureLog(memberCount);
+
+        cluster.runFor(2000 * MS);
+
+        assertLogTimeIsTrue(cluster);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void stepsBackFromStoredFutureTimestampWithFirstEntry(int memberCount) {
+        SimulatedCluster cluster = startWithFutureLog(memberCount);
+
+        cluster.simulator.getNodes().forEach(SimulatedNode::kill);
+        cluster.simulator.getNodes().forEach(SimulatedNode::start);
+        cluster.waitForLeaderOtherThan(ReplicatedLog.NO_NODE);
+
+        assertThat(cluster.history.getLastTimestampNs()).isCloseTo(cluster.getTrueTimeNs(), within(50 * MS));
+        assertLogTimeIsTrue(cluster);
+    }
+
+    @Test
+    void hasNoAgreedTimeBeforeMajorityIsHeard() {
+        SimulatedCluster cluster = new SimulatedCluster(1, 3);
+
+        cluster.getNode(0).start();
+        cluster.runFor(500 * MS);
+
+        assertThat(cluster.getLog(0).getAgreedTimeNs()).isEqualTo(ReplicatedLog.NO_TIME);
+    }
+
+    private static SimulatedCluster startWithFutureLog(int memberCount) {
+        SimulatedCluster cluster = SimulatedCluster.startLoaded(1, memberCount);
+        cluster.simulator.getNodes().forEach(node -> node.shiftWallClock(3 * DAY_NS));
+        cluster.runFor(100 * MS);
+        assertThat(cluster.history.getLastTimestampNs())
+                .isCloseTo(cluster.getTrueTimeNs() + 3 * DAY_NS, within(20 * MS));
+        cluster.simulator.getNodes().forEach(node -> node.shiftWallClock(-3 * DAY_NS));
+        cluster.history.allowStepBack();
+        return cluster;
+    }
+
+    private static void assertLogTimeIsTrue(SimulatedCluster cluster) {
+        cluster.runFor(500 * MS);
+        assertThat(cluster.history.getLastTimestampNs()).isCloseTo(cluster.getTrueTimeNs(), within(20 * MS));
+        assertThat(cluster.getLog(cluster.findLeader()).getAgreedTimeNs())
+                .isCloseTo(cluster.getTrueTimeNs(), within(5 * MS));
+    }
+}
