@@ -9,6 +9,7 @@ import io.holdfast.platform.Environment;
 import io.holdfast.platform.link.Link;
 import io.holdfast.platform.link.LinkHandler;
 import io.holdfast.protocol.Messages;
+import io.holdfast.protocol.sbe.CommitPositionDecoder;
 import io.holdfast.protocol.sbe.MatcherStatusDecoder;
 import io.holdfast.protocol.sbe.MessageHeaderDecoder;
 import io.holdfast.protocol.sbe.MessageHeaderEncoder;
@@ -43,6 +44,7 @@ public final class ClusterClient implements LinkHandler, RecordStream.EntryConsu
     private final DurationSampler commitSampler;
     private final MessageHeaderDecoder headerDecoder = new MessageHeaderDecoder();
     private final MatcherStatusDecoder statusDecoder = new MatcherStatusDecoder();
+    private final CommitPositionDecoder positionDecoder = new CommitPositionDecoder();
     private final SequenceRecordDecoder recordDecoder = new SequenceRecordDecoder();
     private final UnsafeBuffer registration =
             new UnsafeBuffer(new byte[HEADER_LENGTH + RegisterClientEncoder.BLOCK_LENGTH]);
@@ -227,7 +229,10 @@ public final class ClusterClient implements LinkHandler, RecordStream.EntryConsu
     @Override
     public boolean onMessage(Link link, DirectBuffer buffer, int offset, int length) {
         MatcherView matcher = matchers.getMatcher(link);
-        if (Messages.getTemplateId(buffer, offset) == MatcherStatusDecoder.TEMPLATE_ID) {
+        int templateId = Messages.getTemplateId(buffer, offset);
+        if (templateId == CommitPositionDecoder.TEMPLATE_ID) {
+            matchers.onCommitPosition(link, positionDecoder.wrapAndApplyHeader(buffer, offset, headerDecoder));
+        } else if (templateId == MatcherStatusDecoder.TEMPLATE_ID) {
             nowNs = environment.getClock().getNanoTime();
             matcher.heardNs = nowNs;
             matchers.onStatus(matcher, statusDecoder.wrapAndApplyHeader(buffer, offset, headerDecoder));
@@ -290,6 +295,7 @@ public final class ClusterClient implements LinkHandler, RecordStream.EntryConsu
         if (clientEpoch == 0) {
             clientEpoch = committedEpoch;
             inFlight.setClient(clientId, clientEpoch);
+            matchers.onRegistered();
             records.startMarks(clientEpoch);
         }
     }

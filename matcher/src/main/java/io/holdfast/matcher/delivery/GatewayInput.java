@@ -55,7 +55,7 @@ public final class GatewayInput implements LinkHandler {
 
     @Override
     public void onLinkOpened(Link link) {
-        output.addGateway(link);
+        output.addGateway(link, new CommitAnnouncer(link, log));
     }
 
     @Override
@@ -107,9 +107,16 @@ public final class GatewayInput implements LinkHandler {
     private void onGatewayStatus(GatewayLink gateway, DirectBuffer buffer, int offset) {
         gatewayStatus.wrapAndApplyHeader(buffer, offset, header);
         MessageChecker.requireInRange("directoryVersion", gatewayStatus.directoryVersion(), 0, Long.MAX_VALUE);
+        MessageChecker.requireInRange("witnessedTerm", gatewayStatus.witnessedTerm(), 0, ReplicatedLog.MAX_TERM);
+        MessageChecker.requireInRange("fenceTerm", gatewayStatus.fenceTerm(), 0, ReplicatedLog.MAX_TERM);
         gateway.raiseDirectoryVersion(gatewayStatus.directoryVersion());
         liveness.setReachable(gateway.clientId, gatewayStatus.hearsMatcher() == Flag.TRUE);
-        log.onClientWitness(gateway.clientId, gatewayStatus.witnessedTerm(), gatewayStatus.witnessedIndex());
+        log.onClientWitness(
+                gateway.clientId,
+                gatewayStatus.witnessedTerm(),
+                gatewayStatus.witnessedIndex(),
+                gatewayStatus.fenceTerm(),
+                gatewayStatus.isRegistered() == Flag.TRUE);
     }
 
     private void onSubscribe(GatewayLink gateway, DirectBuffer buffer, int offset) {

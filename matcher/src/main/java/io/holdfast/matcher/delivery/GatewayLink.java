@@ -13,6 +13,7 @@ final class GatewayLink {
     private static final long UNKNOWN_DIRECTORY_VERSION = Long.MAX_VALUE;
 
     final Link link;
+    final CommitAnnouncer announcer;
     final int clientId;
 
     /** The subscriptions behind the head of their session, served round-robin. Each is in it at most once. */
@@ -37,8 +38,9 @@ final class GatewayLink {
     private long directoryVersion = UNKNOWN_DIRECTORY_VERSION;
     private boolean wasSocketFull;
 
-    GatewayLink(Link link, DeliveryLimits limits, long nowNs) {
+    GatewayLink(Link link, CommitAnnouncer announcer, DeliveryLimits limits, long nowNs) {
         this.link = link;
+        this.announcer = announcer;
         this.limits = limits;
         clientId = link.getPeer().index();
         catchUpLimiter = new ByteRateLimiter(limits.bulkBytesPerSecond(), nowNs);
@@ -66,7 +68,7 @@ final class GatewayLink {
 
     /** Sends a message that cannot be repeated later. If it does not fit, the closed link tells the gateway. */
     void sendOrClose(DirectBuffer buffer, int offset, int length) {
-        if (!link.offer(buffer, offset, length)) {
+        if (!announcer.announceCommit() || !link.offer(buffer, offset, length)) {
             link.close("the send buffer is full");
         }
     }

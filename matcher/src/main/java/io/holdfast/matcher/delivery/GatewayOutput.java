@@ -128,10 +128,10 @@ public final class GatewayOutput implements Agent {
         }
     }
 
-    void addGateway(Link link) {
+    void addGateway(Link link, CommitAnnouncer announcer) {
         link.setWriteWorker(writeWorker);
         gateways[link.getPeer().index()] =
-                new GatewayLink(link, limits, environment.getClock().getNanoTime());
+                new GatewayLink(link, announcer, limits, environment.getClock().getNanoTime());
     }
 
     void removeGateway(GatewayLink gateway) {

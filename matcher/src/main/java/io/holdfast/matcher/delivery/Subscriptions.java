@@ -124,12 +124,11 @@ final class Subscriptions {
         }
         delivery.sessionId(subscription.sessionId).reportIndex(reportIndex);
         deliveryHeader.putInt(PAYLOAD_LENGTH_OFFSET, length, ByteOrder.LITTLE_ENDIAN);
-        if (!gateway.link.offer(deliveryHeader, 0, deliveryHeader.capacity(), buffer, offset, length)) {
+        if (!gateway.announcer.announceCommit()
+                || !gateway.link.offer(deliveryHeader, 0, deliveryHeader.capacity(), buffer, offset, length)) {
             return false;
         }
         subscription.nextReportIndex++;
-        // The status that follows names a committed entry that covers this report, for the recovery gate.
-        gateway.isStatusDue = true;
         return true;
     }
 
