@@ -638,6 +638,15 @@
            description="Since the epoch, 0 if none"/>
     <field name="lastFailoverDurationNs" id="12" type="int64"/>
     <field name="draining" id="13" type="Flag"/>
+    <field name="maxVersion" id="14" type="int32" sinceVersion="2"
+           description="The highest cluster version that the node supports"/>
+    <field name="activeVersion" id="15" type="int32" sinceVersion="2"
+           description="This field and the next two are 0 from a gateway"/>
+    <field name="durableIndex" id="16" type="int64" sinceVersion="2"/>
+    <field name="clockSkewNs" id="17" type="int64" sinceVersion="2"
+           description="How far the node's clock is ahead of the time that a majority agrees on"/>
+    <data name="note" id="18" type="Payload" sinceVersion="2"
+           description="UTF-8: what keeps the node from serving, or needs attention"/>
   </sbe:message>
 
   <!-- Answers an operator command. -->

@@ -23,6 +23,9 @@ import org.agrona.MutableDirectBuffer;
  * state during a restore. Each {@code encode} method writes a whole message, header included, and returns its length.
  */
 public final class Engine implements Agent {
+    /** An entry whose time is further before the last close than this moves that close back to its own time. */
+    public static final long MAX_DAY_CLOSE_LEAD_NS = 60_000_000_000L;
+
     private final Environment environment;
     private final Clock clock;
     private final StateLifecycle lifecycle;

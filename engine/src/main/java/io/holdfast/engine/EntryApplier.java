@@ -18,6 +18,7 @@ final class EntryApplier {
     private final BatchApplier batches;
     private final CommandApplier commands;
     private int appliedLength;
+    private boolean isEntryStarted;
 
     EntryApplier(EngineState state, StepBudget budget, EngineListener listener, int maxClusterVersion) {
         this.version = state.version;
@@ -30,6 +31,10 @@ final class EntryApplier {
 
     boolean applyEntry(long index, long timestampNs, DirectBuffer buffer, int offset, int length) {
         budget.startStep();
+        if (!isEntryStarted) {
+            venue.limitDayCloseTime(timestampNs);
+            isEntryStarted = true;
+        }
         while (appliedLength < length) {
             if (budget.isExhausted()) {
                 return false;
@@ -51,6 +56,7 @@ final class EntryApplier {
             appliedLength += LENGTH_PREFIX_SIZE + commandLength;
         }
         appliedLength = 0;
+        isEntryStarted = false;
         batches.finishEntry();
         venue.recordAppliedEntry(index);
         return true;

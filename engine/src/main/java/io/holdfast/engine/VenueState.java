@@ -106,6 +106,14 @@ final class VenueState {
         return values.getValue(0, LAST_DAY_CLOSE_TIME_NS);
     }
 
+    /** After the log time has stepped back, a close in its future would void every scheduled close until then. */
+    void limitDayCloseTime(long timestampNs) {
+        if (getLastDayCloseTimeNs() - timestampNs > Engine.MAX_DAY_CLOSE_LEAD_NS
+                && version.isAtLeast(ClusterVersion.V2)) {
+            values.setValue(0, LAST_DAY_CLOSE_TIME_NS, timestampNs);
+        }
+    }
+
     void recordDayClose(long timeNs) {
         values.raiseValue(0, LAST_DAY_CLOSE_TIME_NS, timeNs);
     }

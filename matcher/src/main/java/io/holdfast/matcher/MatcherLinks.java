@@ -1,28 +1,57 @@
 package io.holdfast.matcher;
 
-import io.holdfast.consensus.ReplicatedLog;
-import io.holdfast.matcher.replica.ChecksumGuard;
+import io.holdfast.matcher.replica.MessageChecker;
 import io.holdfast.platform.link.Link;
 import io.holdfast.platform.link.LinkHandler;
+import io.holdfast.protocol.MessageLayout;
+import io.holdfast.protocol.Messages;
+import io.holdfast.protocol.sbe.MessageHeaderDecoder;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
 import org.agrona.DirectBuffer;
+import org.agrona.collections.Int2ObjectHashMap;
 
-/** Splits the traffic between matchers into checksum votes and the log's messages. */
-record MatcherLinks(ReplicatedLog log, ChecksumGuard checksumGuard) implements LinkHandler {
+/** Splits the traffic between matchers among the log, which has its own schema, and the services that share its links. */
+final class MatcherLinks implements LinkHandler {
+    private final MessageHeaderDecoder header = new MessageHeaderDecoder();
+    private final MessageChecker checker = new MessageChecker();
+    private final Int2ObjectHashMap<LinkHandler> servicesByTemplateId = new Int2ObjectHashMap<>();
+    private final List<LinkHandler> services = new ArrayList<>();
+    private final LinkHandler log;
+
+    MatcherLinks(LinkHandler log) {
+        this.log = log;
+    }
+
+    /** {@code service} learns of every link, and gets the well-formed messages of {@code decoderClasses}. */
+    void addService(LinkHandler service, Class<?>... decoderClasses) {
+        services.add(service);
+        for (Class<?> decoderClass : decoderClasses) {
+            checker.allowMessage(decoderClass);
+            servicesByTemplateId.put(new MessageLayout(decoderClass).getTemplateId(), service);
+        }
+    }
+
     @Override
     public void onLinkOpened(Link link) {
-        checksumGuard.setLink(link.getPeer().index(), link);
+        services.forEach(service -> service.onLinkOpened(link));
         log.onLinkOpened(link);
     }
 
     @Override
     public boolean onMessage(Link link, DirectBuffer buffer, int offset, int length) {
-        return checksumGuard.tryConsumeVote(link.getPeer().index(), buffer, offset, length)
-                || log.onMessage(link, buffer, offset, length);
+        if (length < Messages.HEADER_LENGTH
+                || header.wrap(buffer, offset).schemaId() != MessageHeaderDecoder.SCHEMA_ID) {
+            return log.onMessage(link, buffer, offset, length);
+        }
+        int templateId = checker.checkMessage(buffer, offset, length);
+        return Objects.requireNonNull(servicesByTemplateId.get(templateId)).onMessage(link, buffer, offset, length);
     }
 
     @Override
     public void onLinkClosed(Link link, String reason) {
-        checksumGuard.setLink(link.getPeer().index(), null);
+        services.forEach(service -> service.onLinkClosed(link, reason));
         log.onLinkClosed(link, reason);
     }
 }

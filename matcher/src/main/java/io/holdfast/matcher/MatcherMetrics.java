@@ -7,6 +7,7 @@ import io.holdfast.engine.Engine;
 import io.holdfast.engine.EngineCounters;
 import io.holdfast.matcher.replica.GatewayLiveness;
 import io.holdfast.matcher.replica.Replica;
+import io.holdfast.matcher.replica.StallDetector;
 import io.holdfast.protocol.sbe.NodeState;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,7 +28,13 @@ final class MatcherMetrics {
     private long nextSampleNs = Long.MIN_VALUE;
     private long countedTerm;
 
-    MatcherMetrics(Metrics metrics, Engine engine, Replica replica, ReplicatedLog log, GatewayLiveness liveness) {
+    MatcherMetrics(
+            Metrics metrics,
+            Engine engine,
+            Replica replica,
+            ReplicatedLog log,
+            GatewayLiveness liveness,
+            StallDetector stallDetector) {
         this.metrics = metrics;
         this.engine = engine;
         this.replica = replica;
@@ -47,6 +54,17 @@ final class MatcherMetrics {
                 "apply_lag_entries",
                 "Committed entries not yet applied.",
                 () -> Math.max(0, log.getCommitIndex() - log.getAppliedIndex()));
+        samplers.add(() -> metrics.setServing(stallDetector.getStallReason() == null));
+        addGauge("durable_index", "The highest entry that this matcher has fsynced.", log::getDurableIndex);
+        addGauge(
+                "log_write_age_milliseconds",
+                "The age of the oldest unfinished log write.",
+                () -> TimeUnit.NANOSECONDS.toMillis(log.getWriteAgeNs()));
+        addGauge(
+                "clock_skew_milliseconds",
+                "How far this matcher's clock is ahead of the time that a majority agrees on.",
+                () -> TimeUnit.NANOSECONDS.toMillis(log.getClockSkewNs()));
+        addGauge("cluster_version", "The cluster version in force.", engine::getActiveVersion);
         addGauge("reachable_gateways", "Gateways reached both ways.", liveness::countReachableGateways);
         addGauge("resting_orders", "Orders in the books.", () -> counters.restingOrderCount());
         addGauge("cl_ord_ids", "ClOrdIDs in use.", () -> counters.clOrdIdCount());

@@ -14,10 +14,12 @@ import io.holdfast.matcher.delivery.GatewayOutput;
 import io.holdfast.matcher.leader.LeaderTasks;
 import io.holdfast.matcher.operator.NodeControl;
 import io.holdfast.matcher.operator.OperatorService;
+import io.holdfast.matcher.operator.StatusReporter;
 import io.holdfast.matcher.replica.ChecksumGuard;
 import io.holdfast.matcher.replica.GatewayLiveness;
 import io.holdfast.matcher.replica.Proposer;
 import io.holdfast.matcher.replica.Replica;
+import io.holdfast.matcher.replica.StallDetector;
 import io.holdfast.platform.Agent;
 import io.holdfast.platform.DataDirectory;
 import io.holdfast.platform.Disk;
@@ -25,6 +27,7 @@ import io.holdfast.platform.Environment;
 import io.holdfast.platform.NodeId;
 import io.holdfast.platform.link.LinkTransport;
 import io.holdfast.platform.link.Transport;
+import io.holdfast.protocol.sbe.ChecksumVoteDecoder;
 import io.holdfast.protocol.sbe.CommandOutcome;
 import io.holdfast.protocol.sbe.NodeState;
 import org.agrona.DirectBuffer;
@@ -49,6 +52,7 @@ public final class MatcherNode implements Agent {
     private final GatewayOutput gatewayOutput;
     private final OperatorService operators;
     private final MatcherMetrics matcherMetrics;
+    private final StallDetector stallDetector;
     private final Shutdown shutdown;
     private long lastLeaderTerm = -1;
 
@@ -79,14 +83,21 @@ public final class MatcherNode implements Agent {
                 log, options.logSizes().maxEntryLength(), engine::isVersionServed, environment.getClock(), metrics);
         liveness = new GatewayLiveness(gatewayCount, environment.getClock().getNanoTime());
         checksumGuard = new ChecksumGuard(index, matcherCount, environment::stopNode);
-        leaderTasks = new LeaderTasks(config, environment, engine, proposer, liveness, peerVersions::getCommonVersion);
+        leaderTasks = new LeaderTasks(
+                config, environment, engine, proposer, liveness, peerVersions::getCommonVersion, log::getAgreedTimeNs);
         gatewayOutput = new GatewayOutput(gatewayCount, options.deliveryLimits(), environment, engine, replica);
         NodeControl control = new NodeControl(index, matcherCount, replica, log, logTransport::setMatcherAddress);
-        operators = new OperatorService(engine, replica, log, proposer, control, environment.getRandom());
-        matcherMetrics = new MatcherMetrics(metrics, engine, replica, log, liveness);
+        stallDetector = new StallDetector(log, environment.getClock().getNanoTime());
+        StatusReporter status = new StatusReporter(engine, replica, log, config.maxClusterVersion());
+        status.addNoteSource(log::findWaitReason);
+        status.addNoteSource(() -> replica.isServing() ? stallDetector.getStallReason() : null);
+        operators = new OperatorService(engine, replica, status, proposer, control, environment.getRandom());
+        matcherMetrics = new MatcherMetrics(metrics, engine, replica, log, liveness, stallDetector);
         shutdown = new Shutdown(log, index, matcherCount);
 
-        router.setHandler(NodeId.Kind.MATCHER, new MatcherLinks(log, checksumGuard));
+        MatcherLinks matcherLinks = new MatcherLinks(log);
+        matcherLinks.addService(checksumGuard, ChecksumVoteDecoder.class);
+        router.setHandler(NodeId.Kind.MATCHER, matcherLinks);
         router.setHandler(NodeId.Kind.GATEWAY, new GatewayInput(gatewayOutput, replica, log, proposer, liveness));
         router.setHandler(NodeId.Kind.OPERATOR, operators);
         transport.listen(config.matchers().get(index).getBindAddress(), router);
@@ -127,6 +138,7 @@ public final class MatcherNode implements Agent {
         workCount += engine.doWork(nowNs);
         log.setReachableClientCount(liveness.countReachableGateways());
         checksumGuard.pollTimer(nowNs, replica.isServing());
+        stallDetector.pollLog(nowNs);
         matcherMetrics.pollTimer(nowNs);
         shutdown.pollShutdown(nowNs);
         transport.flushLinks();

@@ -84,6 +84,32 @@ class LeaderTasksTest {
     }
 
     @Test
+    void aLeaderWhoseClockIsDaysAheadNeitherClosesEarlyNorSkipsTheClose() {
+        gateway.submitOrders(0, epoch, 2, 1);
+        cluster.getNode(leader).shiftWallClock(72 * HOUR_NS);
+        assertThat(listReportsAfterOneSecond()).containsExactly(1L);
+
+        shiftWallClocks(13 * HOUR_NS);
+        assertThat(gateway.waitForReport(leader, 0, 2).reason()).isEqualTo(Reason.END_OF_DAY);
+    }
+
+    @Test
+    void theDayClosesOnScheduleAfterEveryClockWasDaysAhead() {
+        gateway.subscribe(leader, 0, epoch, 1);
+        shiftWallClocks(72 * HOUR_NS);
+        cluster.simulator.runFor(SECOND_NS);
+        shiftWallClocks(-72 * HOUR_NS);
+        // The log time steps back once the clocks have been behind it for 2 s.
+        cluster.simulator.runFor(3 * SECOND_NS);
+        gateway.submitOrders(0, epoch, 2, 1);
+        shiftWallClocks(13 * HOUR_NS);
+
+        assertThat(gateway.waitForReport(leader, 0, 1).transactTimeNs())
+                .isLessThan(SimulatedNode.START_EPOCH_NS + HOUR_NS);
+        assertThat(gateway.waitForReport(leader, 0, 2).reason()).isEqualTo(Reason.END_OF_DAY);
+    }
+
+    @Test
     void aFollowerThatDivergesStops() {
         assertOnlyDivergedReplicaStops(follower);
     }

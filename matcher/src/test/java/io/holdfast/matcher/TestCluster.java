@@ -17,6 +17,7 @@ import io.holdfast.consensus.raft.RaftLog;
 import io.holdfast.platform.NodeId;
 import io.holdfast.platform.simulation.SimulatedNode;
 import io.holdfast.platform.simulation.Simulator;
+import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.FixVersion;
 import io.holdfast.protocol.sbe.NodeState;
@@ -41,6 +42,10 @@ final class TestCluster {
 
     final Simulator simulator = new Simulator(1);
     final ClusterConfig config;
+
+    /** Of the processes that start from now on. */
+    int maxClusterVersion = ClusterVersion.LATEST;
+
     private final MatcherNode[] matchers = new MatcherNode[MATCHER_COUNT];
     private final List<SimulatedNode> nodes = new ArrayList<>();
 
@@ -55,7 +60,11 @@ final class TestCluster {
             SimulatedNode node = simulator.addNode(
                     "matcher-" + index,
                     environment -> matchers[matcherIndex] = new MatcherNode(
-                            config, matcherIndex, environment, MatcherOptions.createForSimulation(), logFactory));
+                            config.withMaxClusterVersion(maxClusterVersion),
+                            matcherIndex,
+                            environment,
+                            MatcherOptions.createForSimulation(),
+                            logFactory));
             MatcherNode.formatDataDirectory(config, NodeId.ofMatcher(index), node.getDisk());
             node.start();
             nodes.add(node);

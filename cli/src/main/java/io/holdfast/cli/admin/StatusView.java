@@ -11,6 +11,7 @@ import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Turns successive status samples into output. The order rate and the failover history need more than one sample. */
@@ -43,6 +44,9 @@ final class StatusView {
         return new Row()
                 .addValue("leader", getLeaderName())
                 .addValue("term", status.getTerm())
+                .addValue(
+                        "cluster_version",
+                        status.findLeader().map(NodeStatus::activeVersion).orElse(null))
                 .addValue("sessions", countSessions())
                 .addValue("requests_per_second", requestsPerSecond)
                 .addRows("nodes", listNodeRows())
@@ -53,7 +57,10 @@ final class StatusView {
         String leaderName = getLeaderName();
         return (leaderName == null ? "no leader" : "leader " + leaderName) + ", term " + status.getTerm() + ", "
                 + countSessions() + " sessions logged on"
-                + (requestsPerSecond == null ? "" : ", " + requestsPerSecond + " requests/s") + "\n\n"
+                + (requestsPerSecond == null ? "" : ", " + requestsPerSecond + " requests/s")
+                + status.findLeader()
+                        .map(leader -> ", cluster version " + leader.activeVersion())
+                        .orElse("") + "\n\n"
                 + Output.formatTable(listNodeRows())
                 + (failovers.isEmpty() ? "" : "\n\nRecent failovers\n" + Output.formatTable(List.copyOf(failovers)));
     }
@@ -102,19 +109,22 @@ final class StatusView {
         boolean isReachable = node.state() != null;
         boolean isLiveMatcher = isReachable && node.isMatcher();
         boolean isLiveGateway = isReachable && !node.isMatcher();
-        Optional<Long> lag = status.findLeader().map(leader -> Math.max(0, leader.commitIndex() - node.appliedIndex()));
+        Optional<Long> lag = status.findLeader()
+                .map(leader -> Math.max(0, leader.commitIndex() - Math.min(node.appliedIndex(), node.durableIndex())));
         return new Row()
                 .addValue("name", node.node().toString())
                 .addValue("state", node.getStateName())
                 .addValue("term", isReachable ? node.term() : null)
                 .addValue("applied_index", isLiveMatcher ? node.appliedIndex() : null)
                 .addValue("lag_entries", isLiveMatcher ? lag.orElse(null) : null)
+                .addValue("clock_skew_ms", isLiveMatcher ? TimeUnit.NANOSECONDS.toMillis(node.clockSkewNs()) : null)
+                .addValue("max_version", isReachable ? node.maxVersion() : null)
                 .addValue("sessions", isLiveGateway ? node.sessionCount() : null)
                 .addValue("requests", isReachable ? node.requestCount() : null)
                 .addValue("p50_ms", isLiveGateway ? toMillis(node.latencyP50Ns()) : null)
                 .addValue("p99_ms", isLiveGateway ? toMillis(node.latencyP99Ns()) : null)
                 .addValue("failovers", isLiveGateway ? node.failoverCount() : null)
-                .addValue("note", node.isDraining() ? "draining" : node.failure());
+                .addValue("note", node.isDraining() ? "draining" : node.note());
     }
 
     private static double toMillis(long durationNs) {

@@ -26,6 +26,7 @@ import org.slf4j.LoggerFactory;
 final class MonitoringServer implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(MonitoringServer.class);
     private static final Duration STALL_TIMEOUT = Duration.ofSeconds(5);
+    private static final Duration READY_TIMEOUT = Duration.ofSeconds(1);
     private static final long LOGGED_GAP_NS = TimeUnit.MILLISECONDS.toNanos(250);
 
     private final PrometheusRegistry registry = new PrometheusRegistry();
@@ -95,12 +96,17 @@ final class MonitoringServer implements AutoCloseable {
 
     private void handleProbe(HttpExchange exchange) throws IOException {
         NodeState state = metrics.getNodeState();
-        boolean isAlive = clock.getNanoTime() - lastIterationNs.getOpaque() < STALL_TIMEOUT.toNanos();
+        long gapNs = clock.getNanoTime() - lastIterationNs.getOpaque();
+        boolean isAlive = gapNs < STALL_TIMEOUT.toNanos();
+        boolean isServing = metrics.isServing() && gapNs < READY_TIMEOUT.toNanos();
         String description = isAlive ? NodeStatus.formatState(state) : "stalled";
+        if (isAlive && !isServing && NodeStatus.isServing(state)) {
+            description = "not serving";
+        }
         try (exchange) {
             switch (exchange.getRequestURI().getPath()) {
                 case "/health" -> sendProbeResult(exchange, isAlive, description);
-                case "/ready" -> sendProbeResult(exchange, isAlive && NodeStatus.isServing(state), description);
+                case "/ready" -> sendProbeResult(exchange, isServing && NodeStatus.isServing(state), description);
                 default -> sendText(exchange, HttpURLConnection.HTTP_NOT_FOUND, "paths: /metrics, /health, /ready");
             }
         }

@@ -42,7 +42,7 @@ public record ClusterStatus(List<NodeStatus> nodes) {
         return nodes.stream()
                 .filter(node -> !node.isServing())
                 .map(node -> node.node() + " is " + node.getStateName()
-                        + (node.failure() == null ? "" : " (" + node.failure() + ")"))
+                        + (node.note() == null ? "" : " (" + node.note() + ")"))
                 .collect(Collectors.joining(", "));
     }
 }

@@ -5,6 +5,7 @@ import io.holdfast.protocol.sbe.Flag;
 import io.holdfast.protocol.sbe.MessageHeaderDecoder;
 import io.holdfast.protocol.sbe.NodeState;
 import io.holdfast.protocol.sbe.NodeStatusDecoder;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Locale;
 import org.agrona.DirectBuffer;
@@ -14,12 +15,12 @@ import org.jspecify.annotations.Nullable;
  * What one node reports about itself. The fields are those of the NodeStatus message.
  *
  * @param state null if the node is unreachable, in which case every number is 0
- * @param failure why the node is unreachable, else null
+ * @param note why the node is unreachable, what it waits for or what needs attention, else null
  */
 public record NodeStatus(
         NodeId node,
         @Nullable NodeState state,
-        @Nullable String failure,
+        @Nullable String note,
         long term,
         long commitIndex,
         long appliedIndex,
@@ -30,7 +31,11 @@ public record NodeStatus(
         int failoverCount,
         long lastFailoverTimeNs,
         long lastFailoverDurationNs,
-        boolean isDraining) {
+        boolean isDraining,
+        int maxVersion,
+        int activeVersion,
+        long durableIndex,
+        long clockSkewNs) {
     /** Every state that a node reports. */
     public static final List<NodeState> STATES = List.of(
             NodeState.RECOVERING,
@@ -50,15 +55,17 @@ public record NodeStatus(
     }
 
     static NodeStatus createUnreachable(NodeId node, String failure) {
-        return new NodeStatus(node, null, failure, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, false);
+        return new NodeStatus(node, null, failure, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, false, 0, 0, 0, 0);
     }
 
     static NodeStatus decodeMessage(NodeId node, DirectBuffer buffer) {
         NodeStatusDecoder decoder = new NodeStatusDecoder().wrapAndApplyHeader(buffer, 0, new MessageHeaderDecoder());
+        byte[] note = new byte[decoder.noteLength()];
+        decoder.getNote(note, 0, note.length);
         return new NodeStatus(
                 node,
                 decoder.state(),
-                null,
+                note.length == 0 ? null : new String(note, StandardCharsets.UTF_8),
                 decoder.term(),
                 decoder.commitIndex(),
                 decoder.appliedIndex(),
@@ -69,7 +76,11 @@ public record NodeStatus(
                 decoder.failoverCount(),
                 decoder.lastFailoverTimeNs(),
                 decoder.lastFailoverDurationNs(),
-                decoder.draining() == Flag.TRUE);
+                decoder.draining() == Flag.TRUE,
+                decoder.maxVersion(),
+                decoder.activeVersion(),
+                decoder.durableIndex(),
+                decoder.clockSkewNs());
     }
 
     public String getStateName() {

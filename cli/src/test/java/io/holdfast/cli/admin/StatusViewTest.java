@@ -46,6 +46,33 @@ class StatusViewTest {
         assertThat(view.formatText()).endsWith("1970-01-01T00:01:00Z  2     25.0");
     }
 
+    @Test
+    void showsLagOfHungDiskSkewAndNote() {
+        NodeStatus leader = new NodeStatus(
+                NodeId.ofMatcher(0), NodeState.LEADER, null, 2, 90, 90, 0, 0, 0, 0, 0, 0, 0, false, 2, 2, 90, 0);
+        NodeStatus follower = new NodeStatus(
+                NodeId.ofMatcher(1),
+                NodeState.FOLLOWER,
+                "hung",
+                2,
+                90,
+                90,
+                0,
+                0,
+                0,
+                0,
+                0,
+                0,
+                0,
+                false,
+                3,
+                2,
+                50,
+                -SECOND_NS);
+        view.addSample(new ClusterStatus(List.of(leader, follower)), 0);
+        assertThat(view.formatText()).containsPattern("matcher-1 +follower +2 +90 +40 +-1000 +3 .*hung");
+    }
+
     private static NodeStatus createGateway(int index, long failoverTimeNs, long durationNs) {
         return new NodeStatus(
                 NodeId.ofGateway(index),
@@ -61,10 +88,15 @@ class StatusViewTest {
                 1,
                 failoverTimeNs,
                 durationNs,
-                false);
+                false,
+                2,
+                2,
+                0,
+                0);
     }
 
     private static NodeStatus createMatcher(int index, NodeState state, long term, long requestCount) {
-        return new NodeStatus(NodeId.ofMatcher(index), state, null, term, 0, 0, 0, requestCount, 0, 0, 0, 0, 0, false);
+        return new NodeStatus(
+                NodeId.ofMatcher(index), state, null, term, 0, 0, 0, requestCount, 0, 0, 0, 0, 0, false, 2, 2, 0, 0);
     }
 }

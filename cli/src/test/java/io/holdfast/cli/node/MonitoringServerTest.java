@@ -77,6 +77,19 @@ class MonitoringServerTest {
         assertThat(fetchPath("/ready").body()).isEqualTo("stalled\n");
     }
 
+    @Test
+    void failsReadinessOfNodeThatIsNotServing() throws Exception {
+        metrics.setNodeState(NodeState.LEADER);
+        metrics.setServing(false);
+        assertThat(fetchPath("/ready").statusCode()).isEqualTo(503);
+        metrics.setServing(true);
+        assertThat(fetchPath("/ready").statusCode()).isEqualTo(200);
+
+        nowNs = Duration.ofSeconds(2).toNanos();
+        assertThat(fetchPath("/ready").body()).isEqualTo("not serving\n");
+        assertThat(fetchPath("/health").statusCode()).isEqualTo(200);
+    }
+
     private HttpResponse<String> fetchPath(String path) throws Exception {
         try (HttpClient client =
                 HttpClient.newBuilder().proxy(HttpClient.Builder.NO_PROXY).build()) {

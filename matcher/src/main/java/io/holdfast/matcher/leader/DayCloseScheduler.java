@@ -1,12 +1,14 @@
 package io.holdfast.matcher.leader;
 
 import io.holdfast.config.TradingDay;
+import io.holdfast.consensus.ReplicatedLog;
 import io.holdfast.engine.Engine;
 import io.holdfast.matcher.replica.Proposer;
-import io.holdfast.platform.Clock;
 import io.holdfast.protocol.sbe.CloseDayEncoder;
+import io.holdfast.protocol.sbe.TickEncoder;
 import java.time.Instant;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -21,21 +23,23 @@ final class DayCloseScheduler implements LeaderTask {
     /** Holds at least one close, even across a change of the UTC offset. */
     private static final long LOOKBACK_NS = TimeUnit.DAYS.toNanos(3);
 
+    /** Has a margin, because the log time may be seconds ahead of the agreed time. */
+    private static final long MAX_CLOSE_LEAD_NS = 2 * Engine.MAX_DAY_CLOSE_LEAD_NS;
+
     private final CloseDayEncoder closeDay = new CloseDayEncoder();
     private final TradingDay tradingDay;
-    private final Clock clock;
+    private final LongSupplier agreedTimeNs;
     private final Engine engine;
     private final CommandWriter writer;
     private long nextCheckNs;
     private long dayStartNs;
     private long dayEndNs;
 
-    DayCloseScheduler(TradingDay tradingDay, Clock clock, Engine engine, Proposer proposer) {
+    DayCloseScheduler(TradingDay tradingDay, LongSupplier agreedTimeNs, Engine engine, Proposer proposer) {
         this.tradingDay = tradingDay;
-        this.clock = clock;
+        this.agreedTimeNs = agreedTimeNs;
         this.engine = engine;
         writer = new CommandWriter(proposer);
-        closeDay.wrapAndApplyHeader(writer.buffer, 0, writer.header);
         // This also loads the time zone's rules, before the node can lead.
         dayEndNs = tradingDay.getNextCloseNs(dayStartNs);
     }
@@ -57,12 +61,17 @@ final class DayCloseScheduler implements LeaderTask {
             dayStartNs = engine.getLastDayCloseTimeNs();
             dayEndNs = tradingDay.getNextCloseNs(dayStartNs);
         }
-        long epochNs = clock.getEpochNanos();
+        long epochNs = agreedTimeNs.getAsLong();
+        if (epochNs != ReplicatedLog.NO_TIME && dayStartNs - epochNs > MAX_CLOSE_LEAD_NS) {
+            // A wrong clock dated the last close. Any entry moves it back to the present.
+            new TickEncoder().wrapAndApplyHeader(writer.buffer, 0, writer.header);
+            writer.submitFixedCommand(TickEncoder.BLOCK_LENGTH);
+        }
         if (epochNs < dayEndNs) {
             return;
         }
         long closeNs = findLatestCloseNs(epochNs);
-        closeDay.scheduledTimeNs(closeNs);
+        closeDay.wrapAndApplyHeader(writer.buffer, 0, writer.header).scheduledTimeNs(closeNs);
         if (writer.submitFixedCommand(CloseDayEncoder.BLOCK_LENGTH)) {
             LOG.info("closing the trading day that ended at {}", Instant.EPOCH.plusNanos(closeNs));
         }

@@ -10,6 +10,7 @@ import io.holdfast.platform.Environment;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntSupplier;
+import java.util.function.LongSupplier;
 
 /** All the commands that a leader originates. */
 public final class LeaderTasks {
@@ -23,7 +24,8 @@ public final class LeaderTasks {
             Engine engine,
             Proposer proposer,
             GatewayLiveness liveness,
-            IntSupplier commonVersion) {
+            IntSupplier commonVersion,
+            LongSupplier agreedTimeNs) {
         this.engine = engine;
         activator = new VersionActivator(engine, proposer, commonVersion);
         MatcherSettings settings = config.matcherSettings();
@@ -35,7 +37,7 @@ public final class LeaderTasks {
         tasks.add(new GatewayLossDetector(settings.gatewayLostTimeout(), engine, proposer, liveness));
         TradingDay tradingDay = settings.tradingDay();
         if (tradingDay != null) {
-            tasks.add(new DayCloseScheduler(tradingDay, environment.getClock(), engine, proposer));
+            tasks.add(new DayCloseScheduler(tradingDay, agreedTimeNs, engine, proposer));
         }
     }
 

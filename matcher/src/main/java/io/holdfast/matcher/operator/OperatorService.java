@@ -1,6 +1,5 @@
 package io.holdfast.matcher.operator;
 
-import io.holdfast.consensus.ReplicatedLog;
 import io.holdfast.engine.Engine;
 import io.holdfast.engine.MessageValidator;
 import io.holdfast.matcher.replica.MessageChecker;
@@ -8,7 +7,6 @@ import io.holdfast.matcher.replica.Proposer;
 import io.holdfast.matcher.replica.Replica;
 import io.holdfast.platform.link.Link;
 import io.holdfast.platform.link.LinkHandler;
-import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.CommandOutcome;
 import io.holdfast.protocol.sbe.ForceRecoveryDecoder;
 import io.holdfast.protocol.sbe.ListInstrumentsDecoder;
@@ -16,8 +14,6 @@ import io.holdfast.protocol.sbe.ListNumberedMessagesDecoder;
 import io.holdfast.protocol.sbe.ListReportsDecoder;
 import io.holdfast.protocol.sbe.ListSessionsDecoder;
 import io.holdfast.protocol.sbe.MessageHeaderDecoder;
-import io.holdfast.protocol.sbe.MessageHeaderEncoder;
-import io.holdfast.protocol.sbe.NodeStatusEncoder;
 import io.holdfast.protocol.sbe.OperatorCommandDecoder;
 import io.holdfast.protocol.sbe.QueryNodeDecoder;
 import io.holdfast.protocol.sbe.SetMatcherAddressDecoder;
@@ -25,7 +21,6 @@ import io.holdfast.protocol.sbe.TakeSnapshotDecoder;
 import io.holdfast.protocol.sbe.TransferLeadershipDecoder;
 import java.util.random.RandomGenerator;
 import org.agrona.DirectBuffer;
-import org.agrona.concurrent.UnsafeBuffer;
 
 /** Checks and dispatches the messages from operators. An operator's link may always wait, so it has no queue. */
 public final class OperatorService implements LinkHandler {
@@ -46,10 +41,6 @@ public final class OperatorService implements LinkHandler {
             .allowMessage(ListReportsDecoder.class)
             .allowMessage(ListNumberedMessagesDecoder.class);
     private final MessageHeaderDecoder header = new MessageHeaderDecoder();
-    private final UnsafeBuffer statusBuffer =
-            new UnsafeBuffer(new byte[Messages.HEADER_LENGTH + NodeStatusEncoder.BLOCK_LENGTH]);
-    private final NodeStatusEncoder nodeStatus =
-            new NodeStatusEncoder().wrapAndApplyHeader(statusBuffer, 0, new MessageHeaderEncoder());
 
     // The decoders are created here so that no event loop step loads their classes.
     private final OperatorCommandDecoder operatorCommand = new OperatorCommandDecoder();
@@ -64,7 +55,7 @@ public final class OperatorService implements LinkHandler {
 
     private final Engine engine;
     private final Replica replica;
-    private final ReplicatedLog log;
+    private final StatusReporter status;
     private final NodeControl control;
     private final PendingCommands pendingCommands;
     private final Listings listings;
@@ -72,13 +63,13 @@ public final class OperatorService implements LinkHandler {
     public OperatorService(
             Engine engine,
             Replica replica,
-            ReplicatedLog log,
+            StatusReporter status,
             Proposer proposer,
             NodeControl control,
             RandomGenerator random) {
         this.engine = engine;
         this.replica = replica;
-        this.log = log;
+        this.status = status;
         this.control = control;
         pendingCommands = new PendingCommands(proposer, random.nextLong());
         listings = new Listings(engine, replica);
@@ -94,7 +85,7 @@ public final class OperatorService implements LinkHandler {
         }
         int templateId = checker.checkMessage(buffer, offset, length);
         switch (templateId) {
-            case QueryNodeDecoder.TEMPLATE_ID -> sendNodeStatus(link);
+            case QueryNodeDecoder.TEMPLATE_ID -> status.sendStatus(link);
             case OperatorCommandDecoder.TEMPLATE_ID -> {
                 return submitCommand(link, buffer, offset, length);
             }
@@ -186,18 +177,5 @@ public final class OperatorService implements LinkHandler {
         }
         OperatorReplies.sendResult(link, commandId, CommandOutcome.NOT_LEADER);
         return true;
-    }
-
-    /** The fields that only a gateway has keep their initial zeros. */
-    private void sendNodeStatus(Link link) {
-        nodeStatus
-                .state(replica.getState())
-                .term(log.getTerm())
-                .leaderIndex(log.getLeaderIndex())
-                .commitIndex(log.getCommitIndex())
-                .appliedIndex(log.getAppliedIndex())
-                .sessionCount(engine.countLoggedOnSessions())
-                .requestCount(engine.getCounters().orderRequestCount());
-        OperatorReplies.sendReply(link, statusBuffer, statusBuffer.capacity());
     }
 }

@@ -1,9 +1,12 @@
 package io.holdfast.matcher.replica;
 
+import io.holdfast.consensus.Membership;
 import io.holdfast.platform.link.Link;
+import io.holdfast.platform.link.LinkHandler;
 import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.ChecksumVoteDecoder;
 import io.holdfast.protocol.sbe.ChecksumVoteEncoder;
+import io.holdfast.protocol.sbe.MessageHeaderDecoder;
 import io.holdfast.protocol.sbe.MessageHeaderEncoder;
 import io.holdfast.protocol.sbe.VerifyChecksumDecoder;
 import java.util.concurrent.TimeUnit;
@@ -18,7 +21,7 @@ import org.slf4j.LoggerFactory;
  * Stops this replica if its reports differ from the others'. The leader may be the one that differs, so a majority
  * decides: see journal/checksum-vote.md. A checkpoint is an entry that starts with a VerifyChecksum.
  */
-public final class ChecksumGuard {
+public final class ChecksumGuard implements LinkHandler {
     private static final Logger LOG = LoggerFactory.getLogger(ChecksumGuard.class);
     private static final long VOTE_INTERVAL_NS = TimeUnit.SECONDS.toNanos(1);
 
@@ -31,6 +34,8 @@ public final class ChecksumGuard {
     private final ChecksumVoteEncoder encoder =
             new ChecksumVoteEncoder().wrapAndApplyHeader(vote, 0, new MessageHeaderEncoder());
     private final ChecksumVoteDecoder decoder = new ChecksumVoteDecoder();
+    private final MessageHeaderDecoder header = new MessageHeaderDecoder();
+    private final Membership membership;
     private final Consumer<String> stopNode;
     private final int selfIndex;
     private final @Nullable Link[] links;
@@ -44,6 +49,7 @@ public final class ChecksumGuard {
     public ChecksumGuard(int selfIndex, int memberCount, Consumer<String> stopNode) {
         this.selfIndex = selfIndex;
         this.stopNode = stopNode;
+        membership = new Membership(memberCount);
         links = new Link[memberCount];
         logIndexes = new long[memberCount];
         checksums = new long[memberCount];
@@ -55,21 +61,20 @@ public final class ChecksumGuard {
                         == VerifyChecksumDecoder.TEMPLATE_ID;
     }
 
-    public void setLink(int matcherIndex, @Nullable Link link) {
-        links[matcherIndex] = link;
+    @Override
+    public void onLinkOpened(Link link) {
+        links[link.getPeer().index()] = link;
     }
 
-    /** Consumes a ChecksumVote. Returns false for any other message, which belongs to the log. */
-    public boolean tryConsumeVote(int matcherIndex, DirectBuffer buffer, int offset, int length) {
-        if (length != VOTE_LENGTH || buffer.getLong(offset) != vote.getLong(0)) {
-            return false;
-        }
-        decoder.wrap(
-                buffer,
-                offset + Messages.HEADER_LENGTH,
-                ChecksumVoteDecoder.BLOCK_LENGTH,
-                ChecksumVoteDecoder.SCHEMA_VERSION);
-        recordVote(matcherIndex, decoder.logIndex(), decoder.checksum());
+    @Override
+    public void onLinkClosed(Link link, String reason) {
+        links[link.getPeer().index()] = null;
+    }
+
+    @Override
+    public boolean onMessage(Link link, DirectBuffer buffer, int offset, int length) {
+        decoder.wrapAndApplyHeader(buffer, offset, header);
+        recordVote(link.getPeer().index(), decoder.logIndex(), decoder.checksum());
         return true;
     }
 
@@ -123,13 +128,13 @@ public final class ChecksumGuard {
     }
 
     private boolean hasMajority(long checksum) {
-        int voteCount = 0;
+        int voterSet = 0;
         for (int voterIndex = 0; voterIndex < links.length; voterIndex++) {
             if (logIndexes[voterIndex] == logIndexes[selfIndex] && checksums[voterIndex] == checksum) {
-                voteCount++;
+                voterSet |= Membership.toSet(voterIndex);
             }
         }
-        return voteCount > links.length / 2;
+        return membership.isQuorum(voterSet);
     }
 
     private void stopForDifference(String reference) {

@@ -15,6 +15,11 @@ public final class Proposer {
     /** A power of two. An entry with more successors in flight is left out of the latency histogram. */
     private static final int TIMED_ENTRY_COUNT = 256;
 
+    /** In full entries. Matching them takes far longer than a commit, so the engine never waits for the log. */
+    private static final int MAX_BACKLOG_ENTRY_COUNT = 8;
+
+    private static final int RESERVE_DIVISOR = 16;
+
     private final long[] proposalTimesNs = new long[TIMED_ENTRY_COUNT];
     private final ReplicatedLog log;
     private final BooleanSupplier isVersionServed;
@@ -25,6 +30,7 @@ public final class Proposer {
     private boolean wasRefused;
     private long proposedCount;
     private long appliedCount;
+    private long unappliedBytes;
 
     public Proposer(
             ReplicatedLog log, int maxEntryLength, BooleanSupplier isVersionServed, Clock clock, Metrics metrics) {
@@ -52,9 +58,16 @@ public final class Proposer {
         return true;
     }
 
-    /** Like {@link #appendCommand} for a gateway's command, which waits until {@code isVersionServed} holds. */
+    /**
+     * Like {@link #appendCommand} for a gateway's command. A backlog of these waits in the links instead of the log, and
+     * leaves part of each entry free, so that the commands of operators and of the leader overtake it.
+     */
     public boolean appendGatewayCommand(DirectBuffer buffer, int offset, int length) {
-        return isVersionServed.getAsBoolean() && appendCommand(buffer, offset, length);
+        boolean isEngineBehind = unappliedBytes > (long) MAX_BACKLOG_ENTRY_COUNT * entry.capacity()
+                && log.getCommitIndex() > log.getAppliedIndex();
+        boolean hasSpace =
+                isEmpty() || length <= getMaxCommandLength() - entryLength - entry.capacity() / RESERVE_DIVISOR;
+        return !isEngineBehind && hasSpace && isVersionServed.getAsBoolean() && appendCommand(buffer, offset, length);
     }
 
     public boolean isEmpty() {
@@ -84,6 +97,7 @@ public final class Proposer {
         if (wasRefused) {
             return 0;
         }
+        unappliedBytes += entryLength;
         entryLength = 0;
         proposalTimesNs[toTimeIndex(++proposedCount)] = nowNs;
         return 1;
@@ -93,6 +107,7 @@ public final class Proposer {
     public void onEntryApplied(int length) {
         if (length > 0 && appliedCount < proposedCount) {
             appliedCount++;
+            unappliedBytes -= length;
             if (proposedCount - appliedCount < TIMED_ENTRY_COUNT) {
                 commitLatency.recordDuration(clock.getNanoTime() - proposalTimesNs[toTimeIndex(appliedCount)]);
             }
@@ -103,6 +118,7 @@ public final class Proposer {
     public void onLeadershipLost() {
         entryLength = 0;
         wasRefused = false;
+        unappliedBytes = 0;
         appliedCount = ++proposedCount;
     }
 

@@ -1,0 +1,69 @@
+package io.holdfast.matcher.operator;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.holdfast.consensus.ReplicatedLog;
+import io.holdfast.engine.Engine;
+import io.holdfast.matcher.replica.Replica;
+import io.holdfast.platform.link.Link;
+import io.holdfast.protocol.sbe.MessageHeaderEncoder;
+import io.holdfast.protocol.sbe.NodeStatusEncoder;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import org.agrona.ExpandableArrayBuffer;
+import org.jspecify.annotations.Nullable;
+
+/** Answers an operator's QueryNode. */
+public final class StatusReporter {
+    /** A condition that an operator should know of. */
+    public interface NoteSource {
+        /** Returns null while the condition does not hold. */
+        @Nullable
+        String findNote();
+    }
+
+    private final ExpandableArrayBuffer buffer = new ExpandableArrayBuffer();
+    private final MessageHeaderEncoder header = new MessageHeaderEncoder();
+    private final NodeStatusEncoder status = new NodeStatusEncoder();
+    private final List<NoteSource> noteSources = new ArrayList<>();
+    private final Engine engine;
+    private final Replica replica;
+    private final ReplicatedLog log;
+    private final int maxVersion;
+
+    public StatusReporter(Engine engine, Replica replica, ReplicatedLog log, int maxVersion) {
+        this.engine = engine;
+        this.replica = replica;
+        this.log = log;
+        this.maxVersion = maxVersion;
+    }
+
+    public void addNoteSource(NoteSource source) {
+        noteSources.add(source);
+    }
+
+    /** The fields that only a gateway has keep their initial zeros. */
+    void sendStatus(Link link) {
+        byte[] note = noteSources.stream()
+                .map(NoteSource::findNote)
+                .filter(Objects::nonNull)
+                .collect(Collectors.joining("; "))
+                .getBytes(UTF_8);
+        status.wrapAndApplyHeader(buffer, 0, header)
+                .state(replica.getState())
+                .term(log.getTerm())
+                .leaderIndex(log.getLeaderIndex())
+                .commitIndex(log.getCommitIndex())
+                .appliedIndex(log.getAppliedIndex())
+                .sessionCount(engine.countLoggedOnSessions())
+                .requestCount(engine.getCounters().orderRequestCount())
+                .maxVersion(maxVersion)
+                .activeVersion(engine.getActiveVersion())
+                .durableIndex(log.getDurableIndex())
+                .clockSkewNs(log.getClockSkewNs())
+                .putNote(note, 0, note.length);
+        OperatorReplies.sendReply(link, buffer, status.limit());
+    }
+}
