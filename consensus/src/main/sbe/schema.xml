@@ -180,6 +180,12 @@
     <field name="firstEntry" id="2" type="EntryHeader"/>
   </sbe:message>
 
+  <!-- A batch of format version 2. The codec of a composite is generated only if a message uses it. -->
+  <sbe:message name="DescribedBatch" id="18">
+    <field name="descriptor" id="1" type="BatchDescriptor"/>
+    <field name="firstEntry" id="2" type="EntryHeader"/>
+  </sbe:message>
+
   <sbe:message name="Manifest" id="20">
     <field name="index" id="1" type="int64"/>
     <field name="term" id="2" type="int64"/>

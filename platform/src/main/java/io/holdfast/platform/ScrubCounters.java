@@ -20,6 +20,12 @@ public final class ScrubCounters {
         repairedCount++;
     }
 
+    /** Counts damage that was repaired in the step that found it. */
+    public void onRepairedAtOnce(int damageCount) {
+        damagedCount += damageCount;
+        repairedCount += damageCount;
+    }
+
     public long getScrubbedBytes() {
         return scrubbedBytes;
     }

@@ -4,6 +4,7 @@ import io.holdfast.consensus.Role;
 import io.holdfast.consensus.StateMachine;
 import io.holdfast.matcher.replica.ChecksumGuard;
 import io.holdfast.platform.FileExtent;
+import io.holdfast.platform.SnapshotCheck;
 import java.util.List;
 import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
@@ -70,13 +71,14 @@ final class ObservedStateMachine implements StateMachine {
     }
 
     @Override
-    public void restoreSnapshot(List<FileExtent> snapshot, Consumer<Boolean> onRestored) {
-        target.restoreSnapshot(snapshot, onRestored);
+    public void loadSnapshot(List<FileExtent> snapshot, Consumer<SnapshotCheck> onLoaded) {
+        target.loadSnapshot(snapshot, onLoaded);
     }
 
     @Override
-    public void installSnapshot(List<FileExtent> snapshot, Consumer<Boolean> onRestored) {
-        target.installSnapshot(snapshot, onRestored);
+    public void verifySnapshot(
+            List<FileExtent> snapshot, List<String> stagedPaths, Consumer<SnapshotCheck> onVerified) {
+        target.verifySnapshot(snapshot, stagedPaths, onVerified);
     }
 
     private static long computeHash(long seed, DirectBuffer buffer, int offset, int length) {

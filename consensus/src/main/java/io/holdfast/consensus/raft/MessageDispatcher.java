@@ -1,5 +1,6 @@
 package io.holdfast.consensus.raft;
 
+import io.holdfast.consensus.repair.StorageRepair;
 import io.holdfast.consensus.sbe.AppendAcceptedDecoder;
 import io.holdfast.consensus.sbe.AppendDecoder;
 import io.holdfast.consensus.sbe.AppendRejectedDecoder;
@@ -7,6 +8,8 @@ import io.holdfast.consensus.sbe.ChunkDecoder;
 import io.holdfast.consensus.sbe.ChunkRequestDecoder;
 import io.holdfast.consensus.sbe.HandoverDecoder;
 import io.holdfast.consensus.sbe.MessageHeaderDecoder;
+import io.holdfast.consensus.sbe.RepairRequestDecoder;
+import io.holdfast.consensus.sbe.RepairResponseDecoder;
 import io.holdfast.consensus.sbe.SnapshotOfferDecoder;
 import io.holdfast.consensus.sbe.SnapshotRefusalDecoder;
 import io.holdfast.consensus.sbe.SnapshotRequestDecoder;
@@ -32,6 +35,7 @@ final class MessageDispatcher {
     private final Follower follower;
     private final SnapshotServer server;
     private final SnapshotInstaller installer;
+    private final StorageRepair repair;
     private final UnsafeBuffer message = new UnsafeBuffer();
     private final MessageHeaderDecoder header = new MessageHeaderDecoder();
     private final StatusDecoder status = new StatusDecoder();
@@ -46,6 +50,8 @@ final class MessageDispatcher {
     private final SnapshotRefusalDecoder refusal = new SnapshotRefusalDecoder();
     private final ChunkRequestDecoder chunkRequest = new ChunkRequestDecoder();
     private final ChunkDecoder chunk = new ChunkDecoder();
+    private final RepairRequestDecoder repairRequest = new RepairRequestDecoder();
+    private final RepairResponseDecoder repairResponse = new RepairResponseDecoder();
 
     MessageDispatcher(
             Replica replica,
@@ -54,7 +60,8 @@ final class MessageDispatcher {
             Leader leader,
             Follower follower,
             SnapshotServer server,
-            SnapshotInstaller installer) {
+            SnapshotInstaller installer,
+            StorageRepair repair) {
         this.replica = replica;
         this.logClock = logClock;
         this.election = election;
@@ -62,6 +69,7 @@ final class MessageDispatcher {
         this.follower = follower;
         this.server = server;
         this.installer = installer;
+        this.repair = repair;
     }
 
     /** Returns false to leave the message unconsumed. Throws {@link MalformedMessageException}. */
@@ -98,6 +106,16 @@ final class MessageDispatcher {
             case HandoverDecoder.TEMPLATE_ID ->
                 election.onHandover(
                         handover.wrapAndApplyHeader(message, 0, header).term(), handover.lastIndex());
+            case RepairRequestDecoder.TEMPLATE_ID ->
+                repair.onRequest(member, repairRequest.wrapAndApplyHeader(message, 0, header));
+            case RepairResponseDecoder.TEMPLATE_ID ->
+                repair.onResponse(
+                        member,
+                        repairResponse.wrapAndApplyHeader(message, 0, header),
+                        message,
+                        repairResponse.limit(),
+                        length,
+                        nowNs);
             default -> dispatchSnapshotMessage(member, nowNs);
         }
         return true;
@@ -161,6 +179,8 @@ final class MessageDispatcher {
             case SnapshotRefusalDecoder.TEMPLATE_ID -> SnapshotRefusalDecoder.BLOCK_LENGTH;
             case ChunkRequestDecoder.TEMPLATE_ID -> ChunkRequestDecoder.BLOCK_LENGTH;
             case ChunkDecoder.TEMPLATE_ID -> ChunkDecoder.BLOCK_LENGTH;
+            case RepairRequestDecoder.TEMPLATE_ID -> RepairRequestDecoder.BLOCK_LENGTH;
+            case RepairResponseDecoder.TEMPLATE_ID -> RepairResponseDecoder.BLOCK_LENGTH;
             default -> UNKNOWN_TEMPLATE;
         };
     }

@@ -5,18 +5,19 @@ import io.holdfast.consensus.Membership;
 import io.holdfast.consensus.ReplicatedLog;
 import io.holdfast.consensus.Role;
 import io.holdfast.consensus.StateMachine;
+import io.holdfast.consensus.repair.StorageRepair;
 import io.holdfast.consensus.snapshot.Applier;
 import io.holdfast.consensus.snapshot.SnapshotInstaller;
 import io.holdfast.consensus.snapshot.SnapshotManager;
 import io.holdfast.consensus.snapshot.SnapshotServer;
 import io.holdfast.consensus.storage.LogStore;
-import io.holdfast.consensus.storage.Snapshot;
 import io.holdfast.consensus.storage.StorageLimits;
 import io.holdfast.consensus.wire.Outbox;
 import io.holdfast.platform.Clock;
 import io.holdfast.platform.DurationSampler;
 import io.holdfast.platform.Environment;
 import io.holdfast.platform.NodeId;
+import io.holdfast.platform.ScrubCounters;
 import io.holdfast.platform.Worker;
 import io.holdfast.platform.link.Link;
 import io.holdfast.platform.link.MalformedMessageException;
@@ -43,6 +44,7 @@ public final class RaftLog implements ReplicatedLog {
     private final SnapshotTurns snapshotTurns;
     private final SnapshotServer server;
     private final SnapshotInstaller installer;
+    private final StorageRepair repair;
     private final ClientWitnesses witnesses;
     private final RecoveryGate gate;
     private final LogClock logClock;
@@ -77,11 +79,20 @@ public final class RaftLog implements ReplicatedLog {
         applier = new Applier(log, stateMachine, clock);
 
         Worker worker = environment.createWorker("raft-snapshot");
-        snapshots = new SnapshotManager(
-                log, applier, stateMachine, environment.getDisk(), worker, sizes.snapshotThresholdBytes());
+        snapshots =
+                new SnapshotManager(log, applier, stateMachine, environment, worker, sizes.snapshotThresholdBytes());
         server = new SnapshotServer(log, snapshots, outbox, environment.getDisk(), worker, limits, memberCount);
         installer = new SnapshotInstaller(
                 environment, log, snapshots, outbox, worker, limits, memberCount, sizes.snapshotBytesPerSecond());
+        repair = new StorageRepair(
+                environment,
+                log,
+                snapshots,
+                installer,
+                outbox,
+                limits,
+                config.selfIndex(),
+                new Membership(memberCount));
 
         long nowNs = clock.getNanoTime();
         detector = new FailureDetector(
@@ -102,7 +113,7 @@ public final class RaftLog implements ReplicatedLog {
         election = new Election(replica, gate, leader, applier, environment.getRandom(), nowNs);
         broadcaster = new StatusBroadcaster(replica, gate, election, applier, snapshots, logClock);
         snapshotTurns = new SnapshotTurns(replica, snapshots);
-        dispatcher = new MessageDispatcher(replica, logClock, election, leader, follower, server, installer);
+        dispatcher = new MessageDispatcher(replica, logClock, election, leader, follower, server, installer, repair);
         for (int member = 0; member < config.selfIndex(); member++) {
             transport.dial(NodeId.ofMatcher(member), config.matcherAddresses().get(member), this);
         }
@@ -122,9 +133,18 @@ public final class RaftLog implements ReplicatedLog {
         return log.getSnapshot().index();
     }
 
-    /** Discards this replica's log and state, and recovers them from its peers. Without peers it stops the node. */
+    /** Describes damage to the log or the snapshot that is not yet repaired, or returns null. */
+    public @Nullable String getDamage() {
+        return repair.getDamage();
+    }
+
+    public ScrubCounters getScrubCounters() {
+        return log.getCounters();
+    }
+
+    /** Stops the node. */
     public void reportCorruption(String description) {
-        log.reportCorruption(description);
+        environment.stopNode(description);
     }
 
     @Override
@@ -219,6 +239,7 @@ public final class RaftLog implements ReplicatedLog {
 
     @Override
     public void forceRecovery() {
+        repair.acceptDataLoss();
         gate.forceRecovery();
     }
 
@@ -237,10 +258,6 @@ public final class RaftLog implements ReplicatedLog {
         // Messages are stamped with the clock, which has moved since the loop read it.
         long nowNs = clock.getNanoTime();
         detector.advanceTime(nowNs);
-        String corruption = log.pollCorruption();
-        if (corruption != null) {
-            discardData(corruption);
-        }
         log.doWork(nowNs);
         replica.writeMonitor.doWork(nowNs);
         follower.acknowledgeEntries();
@@ -260,6 +277,7 @@ public final class RaftLog implements ReplicatedLog {
         broadcaster.doWork(clientCount, nowNs);
         snapshots.doWork(leader.getNeededIndex(nowNs), server.isServing(nowNs), snapshotTurns.checkTurn(nowNs));
         installer.doWork(nowNs);
+        repair.doWork(replica.getLeaderIndex(), nowNs);
         requestWakeUp(nowNs);
         return workCount;
     }
@@ -315,23 +333,7 @@ public final class RaftLog implements ReplicatedLog {
         leader.onLinkReset(member, clock.getNanoTime());
         follower.onLinkReset(member);
         installer.onLinkClosed(member);
-    }
-
-    /** Continues as if restarted on an empty disk. Closing the links makes the peers forget this replica's promises. */
-    private void discardData(String corruption) {
-        if (replica.membership.memberCount() == 1) {
-            environment.stopNode(corruption + ", and there is no other replica");
-            return;
-        }
-        LOG.error("matcher-{} recovers from its peers, because {}", config.selfIndex(), corruption);
-        outbox.closeLinks("this replica discards its data");
-        for (Peer peer : replica.peers) {
-            resetMember(peer.index);
-        }
-        replica.suspectLeader(corruption);
-        election.abandonCampaign();
-        gate.close();
-        snapshots.replaceState(Snapshot.EMPTY, 0);
+        repair.onLinkReset(member);
     }
 
     private void onWriteCompleted(long durationNs) {

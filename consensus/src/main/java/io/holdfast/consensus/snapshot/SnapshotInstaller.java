@@ -9,6 +9,8 @@ import io.holdfast.consensus.wire.Outbox;
 import io.holdfast.platform.CallbackTask;
 import io.holdfast.platform.Environment;
 import io.holdfast.platform.FileExtent;
+import io.holdfast.platform.IoPacer;
+import io.holdfast.platform.SnapshotCheck;
 import io.holdfast.platform.Worker;
 import io.holdfast.platform.link.MalformedMessageException;
 import java.nio.ByteBuffer;
@@ -21,20 +23,21 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Fetches a snapshot when the leader's log no longer reaches back to this replica's. It asks the followers in turn and
- * the leader last. The old log and state stay intact until the download is durable.
+ * Fetches a snapshot when the leader's log no longer reaches back to this replica's, or for a repair. The old log and
+ * state stay intact until the download is durable and verified.
  */
 public final class SnapshotInstaller {
     private static final Logger LOG = LoggerFactory.getLogger(SnapshotInstaller.class);
     private static final Pattern STATE_PATH =
             Pattern.compile(StateMachine.STATE_DIRECTORY + "(/(?!\\.\\.?(/|$))[^/\\x00]+)+");
-    private static final long MAX_BURST_NS = 2_000_000;
+    private static final long REPAIR_INTERVAL_NS = 20_000_000;
 
     private enum Phase {
         IDLE,
         AWAITING_OFFER,
         DOWNLOADING,
         SYNCING,
+        VERIFYING,
         CLEANING
     }
 
@@ -46,14 +49,14 @@ public final class SnapshotInstaller {
     private final StagingArea stagingArea;
     private final List<ByteBuffer> buffers = new ArrayList<>();
     private final int memberCount;
-    private final long bytesPerSecond;
+    private final IoPacer pacer;
     private Phase phase = Phase.IDLE;
     private @Nullable SnapshotDownload download;
     private int source;
     private int attemptCount;
     private long transferId;
     private long lastProgressNs;
-    private long nextRequestNs;
+    private boolean isRepair;
 
     public SnapshotInstaller(
             Environment environment,
@@ -70,31 +73,63 @@ public final class SnapshotInstaller {
         this.outbox = outbox;
         this.worker = worker;
         this.memberCount = memberCount;
-        this.bytesPerSecond = bytesPerSecond;
+        pacer = new IoPacer(environment, bytesPerSecond);
+        lastProgressNs = environment.getClock().getNanoTime();
         stagingArea = new StagingArea(environment.getDisk());
         for (int i = 0; i < SnapshotServer.WINDOW_CHUNKS; i++) {
             buffers.add(limits.allocateBuffer(limits.getChunkBytes()));
         }
     }
 
-    /** Starts to fetch a snapshot at or after {@code minIndex}, unless one is under way. */
+    /** Starts to fetch a snapshot at or after {@code minIndex}, from the followers in turn and from the leader last. */
     public void requestInstall(int leaderIndex, long minIndex, long nowNs) {
-        if (phase != Phase.IDLE || !manager.isStateLoaded()) {
-            return;
+        if (phase == Phase.IDLE && !manager.isLoading()) {
+            // The rotation continues after a completed download, because its source may hold a damaged copy.
+            requestSnapshot((leaderIndex + 1 + attemptCount) % memberCount, minIndex, false, nowNs);
+            attemptCount = (attemptCount + 1) % memberCount;
         }
-        // The rotation continues after a completed download, because its source may hold a damaged copy.
-        source = (leaderIndex + 1 + attemptCount) % memberCount;
-        attemptCount = (attemptCount + 1) % memberCount;
-        if (outbox.isConnected(source)) {
+    }
+
+    public boolean canRequestRepair(long nowNs) {
+        return phase == Phase.IDLE && nowNs - lastProgressNs >= REPAIR_INTERVAL_NS;
+    }
+
+    /** Starts to fetch a snapshot at or after {@code minIndex} that replaces the state even if the log reaches past it. */
+    public void requestRepair(int member, long minIndex, long nowNs) {
+        requestSnapshot(member, minIndex, true, nowNs);
+    }
+
+    /** Abandons a transfer that {@link #requestInstall} has started. */
+    public void cancelDownload(String reason) {
+        if (!isRepair) {
+            cancelTransfer(reason);
+        }
+    }
+
+    /** Abandons a transfer that {@link #requestRepair} has started. */
+    public void cancelRepair() {
+        if (isRepair) {
+            cancelTransfer("the damage is repaired");
+        }
+    }
+
+    private void requestSnapshot(int member, long minIndex, boolean isForRepair, long nowNs) {
+        if (outbox.isConnected(member)) {
             phase = Phase.AWAITING_OFFER;
+            source = member;
+            isRepair = isForRepair;
             transferId = environment.getRandom().nextLong() | 1;
             lastProgressNs = nowNs;
             outbox.sendSnapshotRequest(source, transferId, minIndex);
         }
     }
 
-    /** Abandons the transfer, if there is one. */
-    public void cancelDownload(String reason) {
+    private void cancelTransfer(String reason) {
+        if (phase == Phase.VERIFYING) {
+            // The staged files are in use. Whether they are still needed is decided afterwards.
+            isRepair = false;
+            return;
+        }
         SnapshotDownload cancelled = download;
         download = null;
         if (cancelled != null) {
@@ -112,14 +147,14 @@ public final class SnapshotInstaller {
     }
 
     public void onLinkClosed(int member) {
-        if (member == source) {
-            cancelDownload("the link closed");
+        if (member == source && phase != Phase.VERIFYING) {
+            cancelTransfer("the link closed");
         }
     }
 
     public void onRefusal(int member, long refusedTransferId) {
         if (isCurrent(member, refusedTransferId)) {
-            cancelDownload("the source no longer has the snapshot");
+            cancelTransfer("the source no longer has the snapshot");
         }
     }
 
@@ -136,7 +171,6 @@ public final class SnapshotInstaller {
         download = new SnapshotDownload(transferId, snapshot, stagingArea, worker, buffers);
         phase = Phase.DOWNLOADING;
         lastProgressNs = nowNs;
-        nextRequestNs = nowNs;
     }
 
     public void onChunk(int member, ChunkDecoder chunk, DirectBuffer buffer, int offset, int length, long nowNs) {
@@ -152,7 +186,7 @@ public final class SnapshotInstaller {
             lastProgressNs = nowNs;
         }
         if (phase != Phase.IDLE && nowNs - lastProgressNs > SnapshotServer.IDLE_TIMEOUT_NS) {
-            cancelDownload("the source does not answer");
+            cancelTransfer("the source does not answer");
         } else if (current != null && phase == Phase.DOWNLOADING) {
             continueDownload(current, nowNs);
         }
@@ -160,33 +194,47 @@ public final class SnapshotInstaller {
 
     private void continueDownload(SnapshotDownload current, long nowNs) {
         if (current.hasFailed()) {
-            cancelDownload("a chunk is damaged or out of order");
+            cancelTransfer("a chunk is damaged or out of order");
         } else if (current.isComplete()) {
             phase = Phase.SYNCING;
             worker.submit(new CallbackTask(stagingArea::sync, () -> onStaged(current.getSnapshot())));
         } else {
-            nextRequestNs = Math.max(nextRequestNs, nowNs - MAX_BURST_NS);
-            while (current.canRequestChunk() && nextRequestNs <= nowNs) {
-                nextRequestNs += current.requestChunk(outbox, source) * 1_000_000_000L / bytesPerSecond;
-            }
-            if (current.canRequestChunk()) {
-                environment.requestWakeUp(nextRequestNs);
+            while (current.canRequestChunk() && pacer.isDue(nowNs)) {
+                pacer.onTransferred(current.requestChunk(outbox, source), nowNs);
             }
         }
     }
 
     private void onStaged(Snapshot snapshot) {
-        if (phase != Phase.SYNCING) {
-            return;
+        if (phase == Phase.SYNCING && manager.isLoading()) {
+            cancelTransfer("the local state is being loaded");
+        } else if (phase == Phase.SYNCING) {
+            phase = Phase.VERIFYING;
+            manager.verifyDownload(snapshot, transferId, check -> onVerified(snapshot, check));
         }
-        // A log that holds the snapshot's last entry may hold acknowledged entries after it.
-        if (snapshot.index() <= log.getCommitIndex() || log.hasEntry(snapshot.index(), snapshot.term())) {
-            cancelDownload("the log has caught up");
-            return;
-        }
-        download = null;
+    }
+
+    private void onVerified(Snapshot snapshot, SnapshotCheck check) {
         phase = Phase.IDLE;
-        manager.replaceState(snapshot, transferId);
+        switch (check) {
+            case SnapshotCheck.Intact _
+            when isNeeded(snapshot) -> {
+                download = null;
+                manager.replaceState(snapshot, transferId);
+            }
+            case SnapshotCheck.Intact _ -> cancelTransfer("the log has caught up");
+            case SnapshotCheck.Damaged(String description) -> {
+                LOG.warn("The snapshot from matcher-{} is damaged: {}", source, description);
+                cancelTransfer("it is damaged");
+            }
+            case SnapshotCheck.UnknownVersion(String description) -> environment.stopNode(description);
+        }
+    }
+
+    private boolean isNeeded(Snapshot snapshot) {
+        return log.hasEntry(snapshot.index(), snapshot.term())
+                ? isRepair && !manager.hasApplied(snapshot.index())
+                : snapshot.index() > log.getCommitIndex() && snapshot.index() >= log.getBaseIndex();
     }
 
     private boolean isCurrent(int member, long messageTransferId) {

@@ -4,9 +4,11 @@ import io.holdfast.consensus.StateMachine;
 import io.holdfast.consensus.storage.LogStore;
 import io.holdfast.consensus.storage.Snapshot;
 import io.holdfast.platform.CallbackTask;
-import io.holdfast.platform.Disk;
+import io.holdfast.platform.Environment;
 import io.holdfast.platform.FileExtent;
+import io.holdfast.platform.SnapshotCheck;
 import io.holdfast.platform.Worker;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -18,8 +20,13 @@ public final class SnapshotManager {
     /** A lagging or installing member holds back compaction until the log is this many thresholds long. */
     private static final int MAX_RETAINED_CYCLES = 4;
 
+    /** The wait after a snapshot that failed its read-back. */
+    private static final long RETRY_DELAY_NS = 1_000_000_000;
+
     private enum Phase {
         UNLOADED,
+        /** The snapshot's files are damaged, and wait for their replacement. */
+        DAMAGED,
         IDLE,
         WRITING_SNAPSHOT,
         SNAPSHOT_WRITTEN,
@@ -30,52 +37,89 @@ public final class SnapshotManager {
     private final LogStore log;
     private final Applier applier;
     private final StateMachine stateMachine;
+    private final Environment environment;
     private final Worker worker;
     private final StagingArea stagingArea;
     private final long minThresholdBytes;
     private Phase phase = Phase.UNLOADED;
     private long thresholdBytes;
+    private long retryNs;
     private boolean isSnapshotRequested;
+    private boolean isVerifying;
     private Snapshot written = Snapshot.EMPTY;
     private @Nullable Snapshot replacement;
     private long replacementTransferId;
+    private @Nullable String damage;
 
     public SnapshotManager(
             LogStore log,
             Applier applier,
             StateMachine stateMachine,
-            Disk disk,
+            Environment environment,
             Worker worker,
             long minThresholdBytes) {
         this.log = log;
         this.applier = applier;
         this.stateMachine = stateMachine;
+        this.environment = environment;
         this.worker = worker;
         this.minThresholdBytes = minThresholdBytes;
-        stagingArea = new StagingArea(disk);
+        stagingArea = new StagingArea(environment.getDisk());
+        retryNs = environment.getClock().getNanoTime();
         updateThreshold(log.getSnapshot());
     }
 
+    /** Makes a snapshot due, also at the index of the current one, whose files the state machine may have found damaged. */
     public void requestSnapshot() {
         isSnapshotRequested = true;
     }
 
     /** Requests a snapshot at or after {@code minIndex}, if this replica has applied that far and is not writing one. */
-    void requestSnapshotFrom(long minIndex) {
-        isSnapshotRequested |= phase == Phase.IDLE && applier.getAppliedIndex() >= minIndex;
+    public void requestSnapshotFrom(long minIndex) {
+        isSnapshotRequested |= phase == Phase.IDLE && hasApplied(minIndex);
     }
 
-    /** Replaces the log and the state with the staged files of {@code transferId}, or with nothing for the empty snapshot. */
-    public void replaceState(Snapshot snapshot, long transferId) {
-        replacement = snapshot;
-        replacementTransferId = transferId;
-        log.suspendWrites();
-        applier.stop();
+    public boolean hasApplied(long index) {
+        return isStateLoaded() && applier.getAppliedIndex() >= index;
+    }
+
+    /** Describes the damage that keeps the snapshot from being loaded, or returns null. */
+    public @Nullable String getDamage() {
+        return damage;
+    }
+
+    /** Tells whether the state is being loaded or replaced, as opposed to being in use or waiting for a repair. */
+    public boolean isLoading() {
+        return phase == Phase.REPLACING || replacement != null || (phase == Phase.UNLOADED && !log.isAwaitingRepair());
     }
 
     /** Tells whether the files of the log's snapshot are verified and at their paths. */
     boolean isStateLoaded() {
-        return phase != Phase.UNLOADED && phase != Phase.REPLACING && replacement == null;
+        return phase != Phase.UNLOADED && phase != Phase.DAMAGED && !isLoading();
+    }
+
+    /** Checks the staged files of {@code transferId}. No load starts meanwhile, since it would delete them. */
+    void verifyDownload(Snapshot snapshot, long transferId, Consumer<SnapshotCheck> onVerified) {
+        isVerifying = true;
+        stateMachine.verifySnapshot(snapshot.extents(), StagingArea.listPaths(transferId, snapshot), check -> {
+            isVerifying = false;
+            onVerified.accept(check);
+        });
+    }
+
+    /**
+     * Replaces the state with the verified files of {@code transferId}. A log that holds the snapshot's last entry may
+     * hold acknowledged entries after it, and stays. Any other log is replaced too.
+     */
+    void replaceState(Snapshot snapshot, long transferId) {
+        replacement = snapshot;
+        replacementTransferId = transferId;
+        applier.stop();
+        if (log.hasEntry(snapshot.index(), snapshot.term())) {
+            log.advanceCommitIndex(snapshot.index());
+        } else {
+            log.suspendWrites();
+        }
     }
 
     /**
@@ -86,11 +130,14 @@ public final class SnapshotManager {
      * @param hasTurn whether a snapshot may start
      */
     public void doWork(long neededIndex, boolean isServing, boolean hasTurn) {
-        if (phase == Phase.UNLOADED) {
+        if (replacement != null) {
+            startReplacement(replacement);
+        } else if (phase == Phase.UNLOADED && !log.isAwaitingRepair() && !isVerifying) {
             phase = Phase.REPLACING;
             loadState();
-        } else if (replacement != null) {
-            startReplacement(replacement);
+        } else if (phase == Phase.DAMAGED && log.getBaseIndex() == 0 && log.getGap() == null && !isVerifying) {
+            LOG.info("The log holds every entry, so a replay replaces the damaged snapshot");
+            replaceState(Snapshot.EMPTY, 0);
         } else if (hasTurn && isSnapshotDue() && applier.isBetweenEntries()) {
             startSnapshot();
         } else if (phase == Phase.SNAPSHOT_WRITTEN && log.getDurableIndex() >= written.index()) {
@@ -111,8 +158,9 @@ public final class SnapshotManager {
         // Without any snapshot, every member would replay the whole log after a restart.
         long dueBytes = snapshotIndex == 0 ? thresholdBytes / 2 : thresholdBytes;
         return phase == Phase.IDLE
-                && applier.getAppliedIndex() > snapshotIndex
-                && (isSnapshotRequested || log.getBytesBetween(snapshotIndex, applier.getAppliedIndex()) >= dueBytes);
+                && applier.getAppliedIndex() > 0
+                && (isSnapshotRequested || log.getBytesBetween(snapshotIndex, applier.getAppliedIndex()) >= dueBytes)
+                && environment.getClock().getNanoTime() - retryNs >= 0;
     }
 
     private void startSnapshot() {
@@ -120,6 +168,12 @@ public final class SnapshotManager {
         isSnapshotRequested = false;
         Snapshot position = applier.describePosition();
         stateMachine.startSnapshot(position.index(), extents -> {
+            if (extents.isEmpty()) {
+                phase = Phase.IDLE;
+                isSnapshotRequested = true;
+                retryNs = environment.getClock().getNanoTime() + RETRY_DELAY_NS;
+                return;
+            }
             written = new Snapshot(position.index(), position.term(), position.timestampNs(), extents);
             phase = Phase.SNAPSHOT_WRITTEN;
         });
@@ -128,7 +182,7 @@ public final class SnapshotManager {
     private void compactLog(long neededIndex) {
         phase = Phase.COMPACTING;
         updateThreshold(written);
-        log.compact(written, neededIndex, thresholdBytes, () -> {
+        log.compact(written, 0, neededIndex, thresholdBytes, () -> {
             phase = Phase.IDLE;
             stateMachine.retainSnapshot(written.extents());
             LOG.info(
@@ -140,39 +194,47 @@ public final class SnapshotManager {
     }
 
     private void startReplacement(Snapshot snapshot) {
-        log.suspendWrites();
-        if (log.isWriting() || (phase != Phase.IDLE && phase != Phase.SNAPSHOT_WRITTEN)) {
+        boolean keepsLog = log.hasEntry(snapshot.index(), snapshot.term());
+        boolean isLogReady = keepsLog ? log.getDurableIndex() >= snapshot.index() : !log.isWriting();
+        if (!isLogReady || phase == Phase.WRITING_SNAPSHOT || phase == Phase.COMPACTING) {
             return;
         }
         phase = Phase.REPLACING;
         replacement = null;
         updateThreshold(snapshot);
-        log.replaceLog(snapshot, replacementTransferId, thresholdBytes, () -> {
-            if (replacement != null) {
-                log.suspendWrites();
-            }
-            stateMachine.discardState(this::loadState);
-        });
+        Runnable onDurable = () -> stateMachine.discardState(this::loadState);
+        if (keepsLog) {
+            log.compact(snapshot, replacementTransferId, Long.MAX_VALUE, thresholdBytes, onDurable);
+        } else {
+            log.replaceLog(snapshot, replacementTransferId, thresholdBytes, onDurable);
+        }
     }
 
     private void loadState() {
         Snapshot snapshot = log.getSnapshot();
         long transferId = log.getTransferId();
-        worker.submit(new CallbackTask(() -> stagingArea.moveIntoState(transferId, snapshot), () -> {
-            if (transferId == 0) {
-                stateMachine.restoreSnapshot(snapshot.extents(), isIntact -> onRestored(snapshot, isIntact));
-            } else {
-                stateMachine.installSnapshot(snapshot.extents(), isIntact -> onRestored(snapshot, isIntact));
-            }
-        }));
+        worker.submit(new CallbackTask(
+                () -> stagingArea.moveIntoState(transferId, snapshot),
+                () -> stateMachine.loadSnapshot(snapshot.extents(), check -> onLoaded(snapshot, check))));
     }
 
-    private void onRestored(Snapshot snapshot, boolean isIntact) {
-        phase = Phase.IDLE;
-        if (!isIntact) {
-            log.reportCorruption("the snapshot at entry " + snapshot.index() + " is damaged");
-        } else if (replacement == null) {
-            applier.start(snapshot);
+    private void onLoaded(Snapshot snapshot, SnapshotCheck check) {
+        if (damage != null) {
+            damage = null;
+            log.getCounters().onRepaired();
+        }
+        switch (check) {
+            case SnapshotCheck.Intact _ -> {
+                phase = Phase.IDLE;
+                applier.start(snapshot);
+            }
+            case SnapshotCheck.Damaged(String description) -> {
+                phase = Phase.DAMAGED;
+                damage = "the snapshot at entry " + snapshot.index() + " is damaged (" + description + ")";
+                log.getCounters().onDamaged();
+                LOG.warn("The log stays in use, but {}", damage);
+            }
+            case SnapshotCheck.UnknownVersion(String description) -> environment.stopNode(description);
         }
     }
 

@@ -12,6 +12,7 @@ import io.holdfast.platform.DiskFile;
 import io.holdfast.platform.FileExtent;
 import io.holdfast.platform.Worker;
 import io.holdfast.platform.link.MalformedMessageException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -142,6 +143,8 @@ public final class SnapshotServer {
                 try (DiskFile file = disk.openDirectFile(path)) {
                     isComplete = length == 0
                             || file.read(bytes.clear().limit(StorageLimits.alignToBlock(length)), position) >= length;
+                } catch (UncheckedIOException e) {
+                    LOG.warn("A read of the snapshot failed: {}", e.getMessage());
                 }
                 chunkChecksum = checksum.computeChecksum(bytes, 0, length);
             }
@@ -160,7 +163,7 @@ public final class SnapshotServer {
                         .checksum(chunkChecksum);
                 outbox.sendChunk(member, buffer, length);
             } else {
-                LOG.error("Snapshot file {} is missing or ends before position {}", path, position + length);
+                LOG.warn("Snapshot file {} is missing or unreadable before position {}", path, position + length);
                 outbox.sendSnapshotRefusal(member, transferId);
                 manager.requestSnapshot();
             }

@@ -1,19 +1,27 @@
 package io.holdfast.consensus.storage;
 
+import static io.holdfast.consensus.storage.BatchWriter.CHECKSUM_LENGTH;
+import static io.holdfast.consensus.storage.BatchWriter.DESCRIPTOR_LENGTH;
+
+import io.holdfast.consensus.sbe.BatchDescriptorDecoder;
 import io.holdfast.consensus.sbe.BatchHeaderDecoder;
 import io.holdfast.platform.DiskFile;
+import io.holdfast.platform.UnsupportedVersionException;
 import java.nio.ByteBuffer;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
-/** Reads and verifies batches through a read-ahead window. Every load blocks. */
+/** Reads and verifies batches of either format version through a read-ahead window. Every load blocks. */
 final class BatchScanner {
     private final SegmentFiles files;
     private final long logId;
+    private final BlankPattern blankPattern;
     private final int readAheadBytes;
+    private final int maxBatchBytes;
     private final ByteBuffer bytes;
     private final UnsafeBuffer window;
-    private final BatchHeaderDecoder header = new BatchHeaderDecoder();
+    private final BatchDescriptorDecoder descriptor = new BatchDescriptorDecoder();
+    private final BatchHeaderDecoder version1Header = new BatchHeaderDecoder();
     private final Checksum checksum = new Checksum();
     private long windowPosition;
     private int windowLength;
@@ -22,26 +30,60 @@ final class BatchScanner {
         this.files = files;
         this.logId = logId;
         this.readAheadBytes = readAheadBytes;
-        bytes = limits.allocateBuffer(Math.max(readAheadBytes, limits.getMaxBatchBytes()));
+        blankPattern = BlankPattern.ofLog(logId);
+        maxBatchBytes = limits.getMaxBatchBytes();
+        bytes = limits.allocateBuffer(Math.max(readAheadBytes, maxBatchBytes));
         window = new UnsafeBuffer(bytes);
     }
 
-    /** Returns whether an intact batch starts at {@code position}. Reads nothing from {@code limit} on. */
-    boolean loadBatch(long position, long limit) {
-        if (!loadWindow(position, DiskFile.BLOCK_SIZE, limit)
-                || header.logId() != logId
-                || header.position() != position
-                || header.entriesLength() < 0
-                || header.entriesLength() > window.capacity() - BatchWriter.HEADER_LENGTH
-                || !loadWindow(position, getPaddedLength(), limit)) {
-            return false;
-        }
-        int start = header.offset() + BatchWriter.CHECKSUM_LENGTH;
-        return header.checksum() == checksum.computeChecksum(bytes, start, getEntriesOffset() + header.entriesLength());
+    /** Makes the next load open and read the file again. */
+    void discardWindow() {
+        windowLength = 0;
+        files.close();
     }
 
-    BatchHeaderDecoder getHeader() {
-        return header;
+    /**
+     * Returns whether an intact batch starts at {@code position}. Reads nothing from {@code limit} on.
+     *
+     * @throws UnsupportedVersionException if the batch has an unknown format version
+     */
+    boolean loadBatch(long position, long limit) {
+        if (!loadHeader(position, limit) || !loadWindow(position, getPaddedLength(), limit)) {
+            return false;
+        }
+        int entriesEnd = getEntriesOffset() + getEntriesLength();
+        if (isVersion1()) {
+            return hasChecksum(descriptor.checksum(), descriptor.offset() + CHECKSUM_LENGTH, entriesEnd);
+        }
+        return hasChecksum(descriptor.entriesChecksum(), getEntriesOffset(), entriesEnd)
+                && countBlankSectors(blankPattern, position, getPaddedLength(), limit) == 0;
+    }
+
+    /** Returns whether the first descriptor of a batch lies at {@code position}, whatever its entries hold. */
+    boolean loadHeader(long position, long limit) {
+        return loadWindow(position, DiskFile.BLOCK_SIZE, limit)
+                && descriptor.position() == position
+                && isDescriptorValid();
+    }
+
+    /** Returns whether the second descriptor of a batch ends at {@code endPosition}. */
+    boolean loadTrailer(long endPosition) {
+        loadWindow(endPosition - DiskFile.BLOCK_SIZE, DiskFile.BLOCK_SIZE, endPosition);
+        descriptor.wrap(window, descriptor.offset() + DiskFile.BLOCK_SIZE - DESCRIPTOR_LENGTH);
+        return !isVersion1() && isDescriptorValid() && descriptor.position() + getPaddedLength() == endPosition;
+    }
+
+    int countBlankSectors(BlankPattern pattern, long position, int length, long limit) {
+        return loadWindow(position, length, limit) ? pattern.countBlankSectors(window, descriptor.offset(), length) : 0;
+    }
+
+    /** Version 1 has the high byte of a length where the version is, and only the fields up to isReplacement. */
+    boolean isVersion1() {
+        return descriptor.formatVersion() == 0;
+    }
+
+    BatchDescriptorDecoder getDescriptor() {
+        return descriptor;
     }
 
     DirectBuffer getBuffer() {
@@ -49,11 +91,41 @@ final class BatchScanner {
     }
 
     int getEntriesOffset() {
-        return header.offset() + BatchWriter.HEADER_LENGTH;
+        return descriptor.offset() + (isVersion1() ? BatchHeaderDecoder.ENCODED_LENGTH : DESCRIPTOR_LENGTH);
+    }
+
+    int getEntriesLength() {
+        return isVersion1()
+                ? version1Header.wrap(window, descriptor.offset()).entriesLength()
+                : descriptor.entriesLength();
     }
 
     int getPaddedLength() {
-        return StorageLimits.alignToBlock(BatchWriter.HEADER_LENGTH + header.entriesLength());
+        return isVersion1()
+                ? StorageLimits.alignToBlock(BatchHeaderDecoder.ENCODED_LENGTH + getEntriesLength())
+                : BatchWriter.getPaddedLength(getEntriesLength());
+    }
+
+    /** Every later version keeps the descriptor's checksum and length, so a flipped version byte is damage. */
+    private boolean isDescriptorValid() {
+        int offset = descriptor.offset();
+        if (descriptor.logId() != logId
+                || !(isVersion1()
+                        || hasChecksum(descriptor.checksum(), offset + CHECKSUM_LENGTH, offset + DESCRIPTOR_LENGTH))) {
+            return false;
+        }
+        if (!isVersion1() && descriptor.formatVersion() != BatchWriter.FORMAT_VERSION) {
+            throw new UnsupportedVersionException(
+                    files.describePosition(descriptor.position()),
+                    descriptor.formatVersion(),
+                    1,
+                    BatchWriter.FORMAT_VERSION);
+        }
+        return Integer.compareUnsigned(getEntriesLength(), maxBatchBytes) < 0 && getPaddedLength() <= maxBatchBytes;
+    }
+
+    private boolean hasChecksum(int expected, int start, int end) {
+        return checksum.computeChecksum(bytes, start, end) == expected;
     }
 
     private boolean loadWindow(long position, int length, long limit) {
@@ -65,7 +137,7 @@ final class BatchScanner {
             windowLength = (int) Math.min(Math.max(length, readAheadBytes), limit - position);
             files.read(bytes, windowLength, position);
         }
-        header.wrap(window, (int) (position - windowPosition));
+        descriptor.wrap(window, (int) (position - windowPosition));
         return true;
     }
 }

@@ -1,25 +1,30 @@
 package io.holdfast.consensus.storage;
 
-import io.holdfast.consensus.sbe.BatchHeaderEncoder;
+import io.holdfast.consensus.sbe.BatchDescriptorEncoder;
 import io.holdfast.platform.Environment;
 import io.holdfast.platform.Worker;
 import java.nio.ByteBuffer;
+import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
-/** Builds one batch on the event loop and makes it durable on a worker. No block of the log is written twice. */
+/**
+ * Builds one batch on the event loop and makes it durable on a worker. A batch is a descriptor, entries, padding and
+ * the descriptor again, so that the end of the log stays known if the last batch is damaged.
+ */
 final class BatchWriter implements Worker.Task {
-    static final int HEADER_LENGTH = BatchHeaderEncoder.ENCODED_LENGTH;
+    static final short FORMAT_VERSION = 2;
+    static final int DESCRIPTOR_LENGTH = BatchDescriptorEncoder.ENCODED_LENGTH;
     static final int CHECKSUM_LENGTH = Integer.BYTES;
 
     private final Worker worker;
     private final SegmentFiles files;
     private final ByteBuffer bytes;
     private final UnsafeBuffer buffer;
-    private final BatchHeaderEncoder header = new BatchHeaderEncoder();
+    private final BatchDescriptorEncoder descriptor = new BatchDescriptorEncoder();
     private final Checksum checksum = new Checksum();
     private final Runnable onDurable;
     private long position;
-    private int length = HEADER_LENGTH;
+    private int entriesEnd = DESCRIPTOR_LENGTH;
     private boolean isBusy;
 
     BatchWriter(Environment environment, StorageLimits limits, long logId, long position, Runnable onDurable) {
@@ -27,9 +32,13 @@ final class BatchWriter implements Worker.Task {
         files = new SegmentFiles(environment.getDisk(), limits);
         bytes = limits.allocateBuffer(limits.getMaxBatchBytes());
         buffer = new UnsafeBuffer(bytes);
-        header.wrap(buffer, 0).logId(logId);
+        descriptor.wrap(buffer, 0).formatVersion(FORMAT_VERSION).logId(logId);
         this.position = position;
         this.onDurable = onDurable;
+    }
+
+    static int getPaddedLength(int entriesLength) {
+        return StorageLimits.alignToBlock(entriesLength + 2 * DESCRIPTOR_LENGTH);
     }
 
     boolean isBusy() {
@@ -41,38 +50,50 @@ final class BatchWriter implements Worker.Task {
         return position;
     }
 
+    /** Puts the next batch at {@code minPosition} or later. No write may be running. */
+    void skipTo(long minPosition) {
+        position = Math.max(position, minPosition);
+    }
+
     int getRemainingBytes() {
-        return buffer.capacity() - length;
+        return buffer.capacity() - DESCRIPTOR_LENGTH - entriesEnd;
     }
 
-    void addEntries(EntryRange range) {
-        buffer.putBytes(length, range.getBuffer(), range.getOffset(), range.getLength());
-        length += range.getLength();
+    void addEntries(DirectBuffer source, int offset, int length) {
+        buffer.putBytes(entriesEnd, source, offset, length);
+        entriesEnd += length;
     }
 
-    void submit(HardState hardState, long commitIndex) {
-        header.entriesLength(length - HEADER_LENGTH)
+    /** {@code previousTerm} is that of the entry before the batch's first. The other values describe the whole log. */
+    void submit(long previousTerm, HardState hardState, long commitIndex, long lastIndex, long lastTerm) {
+        descriptor
+                .entriesLength(entriesEnd - DESCRIPTOR_LENGTH)
                 .position(position)
+                .previousTerm(previousTerm)
                 .term(hardState.term())
-                .commitIndex(commitIndex)
                 .votedFor((byte) hardState.votedFor())
-                .isReplacement((byte) (hardState.isReplacement() ? 1 : 0));
+                .isReplacement((byte) (hardState.isReplacement() ? 1 : 0))
+                .commitIndex(commitIndex)
+                .lastIndex(lastIndex)
+                .lastTerm(lastTerm);
         isBusy = true;
         worker.submit(this);
     }
 
     @Override
     public void run() {
-        int paddedLength = StorageLimits.alignToBlock(length);
-        buffer.setMemory(length, paddedLength - length, (byte) 0);
-        header.checksum(checksum.computeChecksum(bytes, CHECKSUM_LENGTH, length));
+        int paddedLength = getPaddedLength(entriesEnd - DESCRIPTOR_LENGTH);
+        buffer.setMemory(entriesEnd, paddedLength - entriesEnd, (byte) 0);
+        descriptor.entriesChecksum(checksum.computeChecksum(bytes, DESCRIPTOR_LENGTH, entriesEnd));
+        descriptor.checksum(checksum.computeChecksum(bytes, CHECKSUM_LENGTH, DESCRIPTOR_LENGTH));
+        buffer.putBytes(paddedLength - DESCRIPTOR_LENGTH, buffer, 0, DESCRIPTOR_LENGTH);
         files.writeAndSync(bytes, paddedLength, position);
     }
 
     @Override
     public void onComplete() {
-        position += StorageLimits.alignToBlock(length);
-        length = HEADER_LENGTH;
+        position += getPaddedLength(entriesEnd - DESCRIPTOR_LENGTH);
+        entriesEnd = DESCRIPTOR_LENGTH;
         isBusy = false;
         onDurable.run();
     }

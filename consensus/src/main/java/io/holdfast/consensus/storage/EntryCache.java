@@ -66,6 +66,10 @@ final class EntryCache {
     /** Sets {@code range} to the entry {@code index} and as many adjacent ones as fit in {@code maxBytes}. */
     void read(long index, int maxBytes, EntryRange range) {
         range.wrap(ring, toOffset(getPosition(index)));
+        if (range.getLastIndex() != index || index >= nextIndex) {
+            throw new IllegalStateException("the cache holds entry " + range.getLastIndex() + " for index " + index
+                    + ", with nextIndex " + nextIndex);
+        }
         for (long next = index + 1; next < nextIndex; next++) {
             if (toOffset(getPosition(next)) != range.getEndOffset() || !range.tryExtend(maxBytes)) {
                 return;

@@ -1,6 +1,7 @@
 package io.holdfast.consensus.storage;
 
 import io.holdfast.consensus.StateMachine;
+import io.holdfast.platform.DataDirectoryException;
 import io.holdfast.platform.Disk;
 
 /** Prepares the log of a new cluster's member, so that an absent log always means loss. Every method blocks. */
@@ -10,14 +11,14 @@ public final class LogDirectory {
     /**
      * Writes an empty log.
      *
-     * @throws IllegalStateException if {@code disk} holds a log or a state that has been used
+     * @throws DataDirectoryException if {@code disk} holds a log or a state that has been used
      */
     public static void format(Disk disk) {
         if (isUsed(disk)) {
-            throw new IllegalStateException("the data directory already holds files in " + CheckpointFile.DIRECTORY
+            throw new DataDirectoryException("the data directory already holds files in " + CheckpointFile.DIRECTORY
                     + "/ or " + StateMachine.STATE_DIRECTORY + "/");
         }
-        new CheckpointFile(disk).write(Checkpoint.UNUSED);
+        new CheckpointFile(disk).write(Checkpoint.ofUnusedLog(false));
     }
 
     /** Completes a formatted data directory of version 1, which had no log until its first start. */

@@ -1,137 +1,178 @@
 package io.holdfast.consensus.storage;
 
-import io.holdfast.consensus.sbe.BatchHeaderDecoder;
+import io.holdfast.platform.DataDirectoryException;
 import io.holdfast.platform.Disk;
-import io.holdfast.platform.DiskFile;
 import io.holdfast.platform.Environment;
+import io.holdfast.platform.ScrubCounters;
+import java.nio.ByteBuffer;
 import java.util.List;
-import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Rebuilds the log's index and the hard state from disk at start-up. It blocks. */
+/** Opens the log at start-up: it decides what damage means, and prepares the files for writing. It blocks. */
 final class LogRecovery {
-    private static final Logger LOG = LoggerFactory.getLogger(LogRecovery.class);
-    private static final int READ_AHEAD_CHUNKS = 32;
+    /** An operator creates this file to make the next start give up the entries from the first damaged one on. */
+    static final String ACCEPT_LOSS_PATH = CheckpointFile.DIRECTORY + "/accept-data-loss";
 
-    /** What the disk holds. {@code endPosition} is where the next batch goes. */
-    record Result(Checkpoint checkpoint, HardState hardState, long commitIndex, long endPosition) {}
+    private static final Logger LOG = LoggerFactory.getLogger(LogRecovery.class);
+
+    /**
+     * What the disk holds.
+     *
+     * @param loss describes damage of unknown extent, which makes this replica a replacement
+     */
+    record Result(
+            Checkpoint checkpoint,
+            LogIndex index,
+            Fragments fragments,
+            LogGaps gaps,
+            HardState hardState,
+            long commitIndex,
+            long writePosition,
+            @Nullable String loss) {}
 
     private final Environment environment;
     private final Disk disk;
     private final StorageLimits limits;
-    private final LogIndex index;
+    private final ScrubCounters counters;
     private final CheckpointFile checkpointFile;
-    private final long allocatedPosition;
+    private final SegmentFiles files;
+    private final boolean isLossAccepted;
+    private final boolean hasPeers;
+    private @Nullable String loss;
 
-    LogRecovery(Environment environment, StorageLimits limits, LogIndex index) {
+    LogRecovery(Environment environment, StorageLimits limits, ScrubCounters counters, boolean hasPeers) {
         this.environment = environment;
         this.limits = limits;
-        this.index = index;
+        this.counters = counters;
+        this.hasPeers = hasPeers;
         disk = environment.getDisk();
         checkpointFile = new CheckpointFile(disk);
-        List<Long> numbers = SegmentFiles.listNumbers(disk);
-        allocatedPosition = numbers.isEmpty() ? 0 : (numbers.getLast() + 1) * limits.segmentBytes();
+        files = new SegmentFiles(disk, limits);
+        isLossAccepted = disk.hasFile(ACCEPT_LOSS_PATH);
     }
 
-    /** Starts an empty log in place of a corrupt one only if {@code hasPeers}, since otherwise it is the only copy. */
-    Result recoverLog(boolean isNewCluster, boolean hasPeers) {
-        if (allocatedPosition == 0 && !disk.hasFile(CheckpointFile.PATH)) {
-            return createLog(!isNewCluster);
-        }
+    /**
+     * Opens the log.
+     *
+     * @throws io.holdfast.platform.UnsupportedVersionException before any change, for an unknown format
+     * @throws DataDirectoryException before any change, for damage to the only replica
+     */
+    Result recoverLog(boolean isFormatted) {
         // The last process may have died between a rename and its directory sync.
-        syncDirectories();
-        try (SegmentFiles files = new SegmentFiles(disk, limits)) {
-            Checkpoint checkpoint = checkpointFile.read();
-            if (checkpoint.equals(Checkpoint.UNUSED)) {
-                return createLog(false);
+        disk.syncDirectory(CheckpointFile.DIRECTORY);
+        try (files) {
+            CheckpointFile.Content content = checkpointFile.read();
+            if (content == null) {
+                content = replaceLostCheckpoint(isFormatted);
+            } else if (content.checkpoint().isUnused()) {
+                content = createLog(content.checkpoint().hardState());
             }
-            CheckpointFile.requireEqual("segmentBytes", checkpoint.segmentBytes(), limits.segmentBytes());
-            return scanLog(checkpoint, files);
-        } catch (CorruptLogException e) {
-            if (!hasPeers) {
-                throw new IllegalStateException("the log is corrupt and has no other replica: " + e.getMessage(), e);
-            }
-            LOG.error("The log is corrupt, so this replica recovers from its peers: {}", e.getMessage());
-            return createLog(true);
+            return openLog(content);
         }
     }
 
-    private Result createLog(boolean isReplacement) {
-        HardState hardState = new HardState(0, HardState.NO_VOTE, isReplacement);
-        Checkpoint checkpoint = new Checkpoint(
-                environment.getRandom().nextLong(),
-                limits.segmentBytes(),
-                allocatedPosition,
-                0,
-                0,
-                hardState,
-                Snapshot.EMPTY,
-                0);
-        checkpointFile.write(checkpoint);
-        syncDirectories();
-        index.reset(checkpoint);
-        return new Result(checkpoint, hardState, 0, allocatedPosition);
+    private CheckpointFile.Content replaceLostCheckpoint(boolean isFormatted) {
+        if (isFormatted || findSegmentsEnd() > 0) {
+            recordLoss(CheckpointFile.PATH + " and its copy are damaged or missing");
+        }
+        if (disk.hasFile(CheckpointFile.PATH)) {
+            disk.renameFile(CheckpointFile.PATH, CheckpointFile.PATH + ".damaged");
+        }
+        Checkpoint unused = Checkpoint.ofUnusedLog(true);
+        checkpointFile.write(unused);
+        return createLog(unused.hardState());
     }
 
-    private void syncDirectories() {
+    /** The first segment precedes the checkpoint that refers to it, so that its absence always means loss. */
+    private CheckpointFile.Content createLog(HardState hardState) {
+        long logId = environment.getRandom().nextLong();
+        long position = findSegmentsEnd();
+        files.fillAndSync(BlankPattern.ofLog(logId).createChunk(limits), position, position + limits.segmentBytes());
+        Checkpoint checkpoint =
+                new Checkpoint(logId, limits.segmentBytes(), position, 0, 0, hardState, Snapshot.EMPTY, 0);
+        checkpointFile.write(checkpoint);
+        return new CheckpointFile.Content(CheckpointFile.FORMAT_VERSION, checkpoint);
+    }
+
+    private Result openLog(CheckpointFile.Content content) {
+        Checkpoint checkpoint = content.checkpoint();
+        if (checkpoint.segmentBytes() != limits.segmentBytes()) {
+            throw new DataDirectoryException(CheckpointFile.PATH + " has segmentBytes " + checkpoint.segmentBytes()
+                    + ", expected " + limits.segmentBytes());
+        }
+        SegmentScan.Result scan =
+                new SegmentScan(files, limits, checkpoint, findSegmentsEnd()).scanSegments(content.formatVersion());
+        Result result = assembleLog(checkpoint, scan);
+        prepareFiles(content, scan);
+        return result;
+    }
+
+    private Result assembleLog(Checkpoint checkpoint, SegmentScan.Result scan) {
+        Snapshot snapshot = checkpoint.snapshot();
+        LogEnd end = scan.end();
+        LogIndex index = new LogIndex(limits, 0, 0, 0);
+        index.reset(end.lastIndex(), end.lastTerm(), snapshot.timestampNs(), scan.writePosition());
+        Fragments fragments = new Fragments(scan.fragments());
+        fragments.extendLog(index, checkpoint.baseIndex());
+        boolean hasGap = index.getBaseIndex() > snapshot.index();
+        boolean isCutBack = hasGap ? isLossAccepted : !index.hasEntry(snapshot.index(), snapshot.term());
+        if (isCutBack || !scan.isEndKnown()) {
+            long position = scan.damagePositions().isEmpty()
+                    ? scan.lastBatchEnd()
+                    : scan.damagePositions().last();
+            recordLoss(files.describePosition(position) + " is damaged or missing, so the end of the log is lost");
+        }
+        if (isCutBack) {
+            fragments.assemblePrefix(index, checkpoint, scan.writePosition());
+        }
+        LogGaps gaps = new LogGaps(index, fragments, scan.damagePositions(), files::describePosition, counters);
+        gaps.updateBaseGap(checkpoint.baseIndex());
+        LogGap gap = gaps.getGap();
+        if (gap != null && index.getBaseIndex() > snapshot.index()) {
+            requireOtherReplica(gap.describeDamage());
+        }
+        HardState hardState = end.hardState();
+        if (loss != null) {
+            hardState = (checkpoint.hardState().term() > hardState.term() ? checkpoint.hardState() : hardState)
+                    .withReplacement(true);
+        }
+        long commitIndex = Math.max(snapshot.index(), isCutBack ? 0 : Math.min(end.commitIndex(), end.lastIndex()));
+        return new Result(checkpoint, index, fragments, gaps, hardState, commitIndex, scan.writePosition(), loss);
+    }
+
+    private void prepareFiles(CheckpointFile.Content content, SegmentScan.Result scan) {
+        // After a failed fsync the last batch may be readable, yet neither durable nor dirty in the page cache.
+        int length = (int) (scan.lastBatchEnd() - scan.lastBatchPosition());
+        files.rewriteAndSync(limits.allocateBuffer(limits.getMaxBatchBytes()), length, scan.lastBatchPosition());
+        ByteBuffer blankChunk = BlankPattern.ofLog(content.checkpoint().logId()).createChunk(limits);
+        files.fillAndSync(blankChunk, scan.writePosition(), scan.dirtyEnd());
+        if (content.formatVersion() < CheckpointFile.FORMAT_VERSION) {
+            checkpointFile.write(content.checkpoint());
+        }
+        counters.onRepairedAtOnce(checkpointFile.repairCopies(content.checkpoint()));
+        disk.deleteFile(ACCEPT_LOSS_PATH);
         disk.syncDirectory(CheckpointFile.DIRECTORY);
         disk.syncDirectory("");
     }
 
-    private Result scanLog(Checkpoint checkpoint, SegmentFiles files) throws CorruptLogException {
-        index.reset(checkpoint);
-        BatchScanner scanner =
-                new BatchScanner(files, limits, checkpoint.logId(), READ_AHEAD_CHUNKS * limits.getChunkBytes());
-        HardState hardState = checkpoint.hardState();
-        long commitIndex = checkpoint.snapshot().index();
-        long position = checkpoint.startPosition();
-        while (scanner.loadBatch(position, allocatedPosition)) {
-            BatchHeaderDecoder header = scanner.getHeader();
-            hardState = new HardState(header.term(), header.votedFor(), header.isReplacement() != 0);
-            commitIndex = Math.max(commitIndex, header.commitIndex());
-            indexBatch(scanner, position);
-            position += scanner.getPaddedLength();
-        }
-        requireNoLaterBatch(scanner, position);
-        if (index.getLastIndex() < commitIndex || position > allocatedPosition) {
-            throw new CorruptLogException("the log ends at entry " + index.getLastIndex() + " and position " + position
-                    + ", but entry " + commitIndex + " is committed and the segments end at " + allocatedPosition);
-        }
-        // After a process crash the last batch can be readable without being durable.
-        if (position > checkpoint.startPosition()) {
-            files.sync(Math.max(checkpoint.startPosition(), position - limits.getMaxBatchBytes()), position);
-        }
-        return new Result(checkpoint, hardState, commitIndex, position);
+    private void recordLoss(String description) {
+        requireOtherReplica(description);
+        LOG.warn("{}. This replica does not vote until it has caught up", description);
+        counters.onDamaged();
+        loss = description;
     }
 
-    /** A batch that starts at an existing index replaces the entries from there on. */
-    private void indexBatch(BatchScanner scanner, long position) throws CorruptLogException {
-        DirectBuffer buffer = scanner.getBuffer();
-        int offset = scanner.getEntriesOffset();
-        int end = offset + scanner.getHeader().entriesLength();
-        if (offset == end) {
-            return;
-        }
-        long firstIndex = Entries.getIndex(buffer, offset);
-        if (firstIndex <= index.getBaseIndex() || firstIndex > index.getLastIndex() + 1) {
-            throw new CorruptLogException("the batch at position " + position + " starts at entry " + firstIndex
-                    + ", after entry " + index.getLastIndex());
-        }
-        index.truncate(firstIndex);
-        index.addBatch(firstIndex, position);
-        for (; offset < end; offset += Entries.getEncodedLength(buffer, offset)) {
-            index.append(Entries.getTerm(buffer, offset), Entries.getTimestampNs(buffer, offset));
+    private void requireOtherReplica(String damage) {
+        if (!hasPeers && !isLossAccepted) {
+            throw new DataDirectoryException(
+                    damage + ", and there is no other replica. Restore the file, or see docs/log-storage.md");
         }
     }
 
-    /** A batch is written only after its predecessor is durable, so a later one proves that the damage is no torn write. */
-    private void requireNoLaterBatch(BatchScanner scanner, long endPosition) throws CorruptLogException {
-        for (long position = endPosition; position < allocatedPosition; position += DiskFile.BLOCK_SIZE) {
-            if (scanner.loadBatch(position, allocatedPosition)) {
-                throw new CorruptLogException("the batch at position " + endPosition + " in "
-                        + SegmentFiles.getPath(endPosition / limits.segmentBytes()) + " is damaged");
-            }
-        }
+    private long findSegmentsEnd() {
+        List<Long> numbers = SegmentFiles.listNumbers(disk);
+        return numbers.isEmpty() ? 0 : (numbers.getLast() + 1) * limits.segmentBytes();
     }
 }

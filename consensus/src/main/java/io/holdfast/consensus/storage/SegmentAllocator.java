@@ -9,8 +9,8 @@ import org.agrona.collections.LongArrayQueue;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps fully written segments ahead of the log's end, so that an fdatasync never commits file-system metadata. It
- * renames an obsolete segment if there is one, and otherwise writes zeros in paced chunks.
+ * Keeps blank segments ahead of the log's end, so that an fdatasync never commits file-system metadata. It
+ * fills an obsolete segment, or else a new file, with the {@link BlankPattern} in paced chunks.
  */
 final class SegmentAllocator implements Worker.Task {
     private static final String SPARE_PATH = CheckpointFile.DIRECTORY + "/spare.tmp";
@@ -22,7 +22,7 @@ final class SegmentAllocator implements Worker.Task {
     private final Disk disk;
     private final Worker worker;
     private final int segmentBytes;
-    private final ByteBuffer zeros;
+    private final ByteBuffer blankChunk;
     private final LongArrayQueue obsoleteNumbers = new LongArrayQueue();
     private long firstLiveNumber;
     private long nextNumber;
@@ -37,17 +37,20 @@ final class SegmentAllocator implements Worker.Task {
     private @Nullable DiskFile spareFile;
     private int filledBytes;
 
-    SegmentAllocator(Environment environment, StorageLimits limits, long startPosition, long endPosition) {
+    SegmentAllocator(Environment environment, StorageLimits limits, Checkpoint checkpoint, long endPosition) {
         this.environment = environment;
         disk = environment.getDisk();
         worker = environment.createWorker("raft-allocator");
         segmentBytes = limits.segmentBytes();
-        zeros = limits.allocateBuffer(limits.getChunkBytes());
-        firstLiveNumber = startPosition / segmentBytes;
+        blankChunk = BlankPattern.ofLog(checkpoint.logId()).createChunk(limits);
+        firstLiveNumber = checkpoint.startPosition() / segmentBytes;
         nextNumber = endPosition / segmentBytes;
         nextChunkNs = environment.getClock().getNanoTime();
         for (long number : SegmentFiles.listNumbers(disk)) {
-            if (number < firstLiveNumber) {
+            if (number < firstLiveNumber && checkpoint.snapshot().index() == 0) {
+                // It belongs to a log whose checkpoint was lost, and stays until a snapshot replaces it.
+                firstLiveNumber = number;
+            } else if (number < firstLiveNumber) {
                 obsoleteNumbers.addLong(number);
             } else if (number == nextNumber) {
                 nextNumber++;
@@ -82,7 +85,8 @@ final class SegmentAllocator implements Worker.Task {
             return;
         }
         nextChunkNs = nowNs + CHUNK_INTERVAL_NS;
-        obsoleteNumber = obsoleteNumbers.isEmpty() ? NO_SEGMENT : obsoleteNumbers.pollLong();
+        boolean needsFile = isDeletion || filledBytes == 0;
+        obsoleteNumber = needsFile && !obsoleteNumbers.isEmpty() ? obsoleteNumbers.pollLong() : NO_SEGMENT;
         isBusy = true;
         worker.submit(this);
     }
@@ -90,13 +94,14 @@ final class SegmentAllocator implements Worker.Task {
     @Override
     public void run() {
         isSegmentReady = false;
-        if (obsoleteNumber == NO_SEGMENT) {
-            fillChunk();
-        } else if (isDeletion) {
+        if (isDeletion) {
             disk.deleteFile(SegmentFiles.getPath(obsoleteNumber));
-        } else if (disk.hasFile(SegmentFiles.getPath(obsoleteNumber))) {
-            publishSegment(SegmentFiles.getPath(obsoleteNumber));
+            return;
         }
+        if (obsoleteNumber != NO_SEGMENT && disk.hasFile(SegmentFiles.getPath(obsoleteNumber))) {
+            disk.renameFile(SegmentFiles.getPath(obsoleteNumber), SPARE_PATH);
+        }
+        fillChunk();
     }
 
     @Override
@@ -111,21 +116,17 @@ final class SegmentAllocator implements Worker.Task {
         if (spareFile == null) {
             spareFile = disk.openDirectFile(SPARE_PATH);
         }
-        int length = Math.min(zeros.capacity(), segmentBytes - filledBytes);
-        spareFile.write(zeros.clear().limit(length), filledBytes);
+        int length = Math.min(blankChunk.capacity(), segmentBytes - filledBytes);
+        spareFile.write(blankChunk.clear().limit(length), filledBytes);
         filledBytes += length;
         if (filledBytes == segmentBytes) {
             spareFile.sync();
             spareFile.close();
             spareFile = null;
             filledBytes = 0;
-            publishSegment(SPARE_PATH);
+            disk.renameFile(SPARE_PATH, SegmentFiles.getPath(nextNumber));
+            disk.syncDirectory(CheckpointFile.DIRECTORY);
+            isSegmentReady = true;
         }
-    }
-
-    private void publishSegment(String sourcePath) {
-        disk.renameFile(sourcePath, SegmentFiles.getPath(nextNumber));
-        disk.syncDirectory(CheckpointFile.DIRECTORY);
-        isSegmentReady = true;
     }
 }

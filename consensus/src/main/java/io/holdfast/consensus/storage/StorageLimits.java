@@ -27,6 +27,11 @@ public record StorageLimits(int maxEntryLength, int cacheBytes, int segmentBytes
         return alignToBlock(2 * maxEntryLength + DiskFile.BLOCK_SIZE);
     }
 
+    /** Returns the most bytes of entries that a peer supplies at a time: the longest entry. */
+    public int getMaxRepairBytes() {
+        return Entries.HEADER_LENGTH + maxEntryLength;
+    }
+
     /** Returns the size of one background read or write, a multiple of the block size. */
     public int getChunkBytes() {
         return Math.min(MAX_BACKGROUND_IO_BYTES, segmentBytes / 4);

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.holdfast.platform.simulation.SimulatedNode;
 import java.util.stream.IntStream;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 
 class CatchUpTest {
@@ -50,12 +51,12 @@ class CatchUpTest {
     void takesFirstSnapshotSoonerThanLaterOnes() {
         SimulatedCluster single = new SimulatedCluster(1, 1);
         single.getNode(0).start();
-        single.setLoadIntervalNs(MS);
-        single.waitUntil("it has a snapshot", () -> single.getLog(0).getSnapshotIndex() > 0);
-        long firstIndex = single.getLog(0).getSnapshotIndex();
-        single.waitUntil("it has another", () -> single.getLog(0).getSnapshotIndex() > firstIndex);
+        single.waitForConvergence();
 
-        assertThat(single.getLog(0).getSnapshotIndex() - firstIndex).isGreaterThan(firstIndex * 3 / 2);
+        long firstIndex = proposeUntilNextSnapshot(single);
+        long secondIndex = proposeUntilNextSnapshot(single);
+
+        assertThat(secondIndex - firstIndex).isGreaterThan(firstIndex * 3 / 2);
     }
 
     @Test
@@ -123,15 +124,6 @@ class CatchUpTest {
     }
 
     @Test
-    void replacesLeaderThatFindsItsDataCorrupt() {
-        cluster.getLog(leader).reportCorruption("test");
-
-        cluster.waitForLeaderOtherThan(leader);
-
-        cluster.waitForConvergence();
-    }
-
-    @Test
     void stopsNodeWithFullDisk() {
         node.getDisk().setFull(true);
         cluster.waitUntil("it stops", () -> !node.isRunning());
@@ -141,5 +133,16 @@ class CatchUpTest {
         node.start();
 
         cluster.waitForConvergence();
+    }
+
+    /** Each entry takes one block of the log, so that indexes measure bytes. Returns the snapshot's index. */
+    private static long proposeUntilNextSnapshot(SimulatedCluster single) {
+        RaftLog log = single.getLog(0);
+        long previousIndex = log.getSnapshotIndex();
+        for (int i = 0; i < 1000 && log.getSnapshotIndex() == previousIndex; i++) {
+            single.getNode(0).execute(() -> log.propose(new UnsafeBuffer(new byte[1]), 0, 1));
+            single.runFor(10 * MS);
+        }
+        return log.getSnapshotIndex();
     }
 }

@@ -9,7 +9,9 @@ import io.holdfast.platform.Disk;
 import io.holdfast.platform.DiskFile;
 import io.holdfast.platform.Environment;
 import io.holdfast.platform.FileExtent;
+import io.holdfast.platform.SnapshotCheck;
 import io.holdfast.platform.Worker;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -27,6 +29,7 @@ final class HashStateMachine implements StateMachine {
     private final Disk disk;
     private final Worker worker;
     private final RandomGenerator random;
+    private final ByteBuffer verifiedContent = ByteBuffer.allocate(SNAPSHOT_BYTES);
     private boolean isLoaded;
     private long appliedIndex;
     private long hash;
@@ -103,31 +106,49 @@ final class HashStateMachine implements StateMachine {
     }
 
     @Override
-    public void restoreSnapshot(List<FileExtent> snapshot, Consumer<Boolean> onRestored) {
+    public void loadSnapshot(List<FileExtent> snapshot, Consumer<SnapshotCheck> onLoaded) {
         assertThat(isLoaded).isFalse();
-        submitTask(() -> deleteOtherFiles(snapshot), () -> {
-            appliedIndex = 0;
-            hash = 0;
-            isLoaded = snapshot.isEmpty() || loadSnapshot(snapshot);
-            onRestored.accept(isLoaded);
+        List<String> paths = snapshot.stream().map(FileExtent::path).toList();
+        verifySnapshot(snapshot, paths, check -> {
+            if (!check.equals(SnapshotCheck.INTACT)) {
+                onLoaded.accept(check);
+                return;
+            }
+            appliedIndex = snapshot.isEmpty() ? 0 : verifiedContent.getLong(0);
+            hash = snapshot.isEmpty() ? 0 : verifiedContent.getLong(Long.BYTES);
+            submitTask(() -> deleteOtherFiles(snapshot), () -> {
+                isLoaded = true;
+                onLoaded.accept(check);
+            });
         });
     }
 
-    private boolean loadSnapshot(List<FileExtent> snapshot) {
-        if (!snapshot.stream().allMatch(extent -> disk.hasFile(extent.path()))) {
-            return false;
+    @Override
+    public void verifySnapshot(List<FileExtent> snapshot, List<String> paths, Consumer<SnapshotCheck> onVerified) {
+        submitTask(() -> {}, () -> onVerified.accept(paths.isEmpty() ? SnapshotCheck.INTACT : checkFiles(paths)));
+    }
+
+    /** A byte in the empty file stands for a later format version. */
+    private SnapshotCheck checkFiles(List<String> paths) {
+        if (!paths.stream().allMatch(disk::hasFile)) {
+            return new SnapshotCheck.Damaged("a file of " + paths + " is missing");
         }
-        ByteBuffer content = ByteBuffer.allocate(SNAPSHOT_BYTES);
-        try (DiskFile file = disk.openFile(snapshot.getFirst().path())) {
-            file.read(content, 0);
+        try (DiskFile file = disk.openFile(paths.getFirst());
+                DiskFile emptyFile = disk.openFile(paths.getLast())) {
+            if (emptyFile.getSize() > 0) {
+                return new SnapshotCheck.UnknownVersion(paths.getLast() + " has an unknown version");
+            }
+            file.read(verifiedContent.clear(), 0);
+        } catch (UncheckedIOException e) {
+            return new SnapshotCheck.Damaged(e.toString());
         }
-        appliedIndex = content.getLong(0);
-        hash = content.getLong(Long.BYTES);
-        if (!content.flip().equals(createContent(appliedIndex, hash))) {
-            return false;
+        long index = verifiedContent.getLong(0);
+        long stateHash = verifiedContent.getLong(Long.BYTES);
+        if (!verifiedContent.flip().equals(createContent(index, stateHash))) {
+            return new SnapshotCheck.Damaged(paths.getFirst() + " is corrupt");
         }
-        history.checkState(appliedIndex, hash);
-        return true;
+        history.checkState(index, stateHash);
+        return SnapshotCheck.INTACT;
     }
 
     private void deleteOtherFiles(List<FileExtent> snapshot) {

@@ -12,6 +12,7 @@ import io.holdfast.consensus.StateMachine;
 import io.holdfast.consensus.raft.RaftConfig;
 import io.holdfast.platform.Environment;
 import io.holdfast.platform.NodeId;
+import io.holdfast.platform.SnapshotCheck;
 import io.holdfast.platform.link.Link;
 import io.holdfast.platform.link.Transport;
 import java.nio.ByteBuffer;
@@ -65,7 +66,7 @@ public final class JRaftLog implements ReplicatedLog {
         for (int index = 0; index < selfIndex; index++) {
             transport.dial(NodeId.ofMatcher(index), config.matcherAddresses().get(index), this);
         }
-        stateMachine.restoreSnapshot(List.of(), succeeded -> restored = succeeded);
+        stateMachine.loadSnapshot(List.of(), check -> restored = check instanceof SnapshotCheck.Intact);
     }
 
     @Override

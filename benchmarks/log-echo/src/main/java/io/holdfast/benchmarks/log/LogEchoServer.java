@@ -12,6 +12,7 @@ import io.holdfast.platform.Agent;
 import io.holdfast.platform.EventLoop;
 import io.holdfast.platform.FileExtent;
 import io.holdfast.platform.NodeId;
+import io.holdfast.platform.SnapshotCheck;
 import io.holdfast.platform.link.Link;
 import io.holdfast.platform.link.LinkHandler;
 import io.holdfast.platform.link.LinkTransport;
@@ -140,8 +141,14 @@ public final class LogEchoServer implements Agent, StateMachine, LinkHandler {
     }
 
     @Override
-    public void restoreSnapshot(List<FileExtent> snapshot, Consumer<Boolean> onRestored) {
-        loop.execute(() -> onRestored.accept(true));
+    public void loadSnapshot(List<FileExtent> snapshot, Consumer<SnapshotCheck> onLoaded) {
+        loop.execute(() -> onLoaded.accept(SnapshotCheck.INTACT));
+    }
+
+    @Override
+    public void verifySnapshot(
+            List<FileExtent> snapshot, List<String> stagedPaths, Consumer<SnapshotCheck> onVerified) {
+        loop.execute(() -> onVerified.accept(SnapshotCheck.INTACT));
     }
 
     private void announceLeader() {

@@ -1,0 +1,65 @@
+package io.holdfast.consensus.repair;
+
+import io.holdfast.consensus.sbe.RepairRequestDecoder;
+import io.holdfast.consensus.snapshot.SnapshotManager;
+import io.holdfast.consensus.storage.LogStore;
+import io.holdfast.consensus.storage.RepairReader;
+import io.holdfast.consensus.wire.Outbox;
+import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
+
+/** Answers the members' requests for entries in turn, in any role, and also while this replica awaits a repair itself. */
+final class RepairServer {
+    private record Request(int member, long requestId, long firstIndex, long lastIndex, long term) {}
+
+    private final LogStore log;
+    private final SnapshotManager snapshots;
+    private final Outbox outbox;
+    private final RepairReader reader;
+    private final ArrayDeque<Request> requests = new ArrayDeque<>();
+    private @Nullable Request current;
+
+    RepairServer(LogStore log, SnapshotManager snapshots, Outbox outbox) {
+        this.log = log;
+        this.snapshots = snapshots;
+        this.outbox = outbox;
+        reader = log.createRepairReader();
+    }
+
+    void onRequest(int member, RepairRequestDecoder request) {
+        requests.removeIf(queued -> queued.member() == member);
+        requests.add(
+                new Request(member, request.requestId(), request.firstIndex(), request.lastIndex(), request.term()));
+    }
+
+    void doWork() {
+        while (current != null || !requests.isEmpty()) {
+            if (current == null) {
+                current = requests.remove();
+                reader.startRead(current.firstIndex(), current.lastIndex(), current.term());
+            }
+            if (!reader.continueRead()) {
+                return;
+            }
+            RepairResult result = reader.getLength() > 0 ? RepairResult.ENTRIES : explainAbsence(current);
+            outbox.sendRepairResponse(
+                    current.member(),
+                    current.requestId(),
+                    result.code,
+                    reader.getPreviousTerm(),
+                    reader.getEntries(),
+                    reader.getLength());
+            current = null;
+        }
+    }
+
+    private RepairResult explainAbsence(Request request) {
+        if (snapshots.hasApplied(request.lastIndex())) {
+            return RepairResult.APPLIED;
+        }
+        if (request.lastIndex() >= log.getBaseIndex() && !log.hasEntry(request.lastIndex(), request.term())) {
+            return RepairResult.ABSENT;
+        }
+        return snapshots.isLoading() ? RepairResult.UNKNOWN : RepairResult.DAMAGED;
+    }
+}
