@@ -28,12 +28,13 @@ final class CatchUpSender {
         this.subscriptions = subscriptions;
     }
 
-    /** Gives each lagging subscription at most one turn. Returns the budget used, or 0 if none could advance. */
+    /**
+     * Returns the budget used, or 0 if no subscription could advance. One may get many turns, because a busy session gains
+     * about a turn's reports in each step.
+     */
     int sendReports(GatewayLink gateway, int budgetBytes, long nowNs) {
         int usedBytes = 0;
-        for (int remaining = gateway.laggingSubscriptions.size();
-                remaining > 0 && usedBytes < budgetBytes && canSend(gateway, nowNs);
-                remaining--) {
+        while (!gateway.laggingSubscriptions.isEmpty() && usedBytes < budgetBytes && canSend(gateway, nowNs)) {
             usedBytes += TURN_COST_BYTES + runTurn(gateway.laggingSubscriptions.remove());
         }
         return usedBytes + startStoredReads(gateway, budgetBytes, nowNs);

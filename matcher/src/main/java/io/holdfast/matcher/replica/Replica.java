@@ -24,6 +24,7 @@ public final class Replica implements StateMachine {
     private Role role = Role.RECOVERING;
     private NodeState state = NodeState.RECOVERING;
     private boolean isRestored;
+    private boolean isEntryUnfinished;
     private long term;
     private long lastEntryTerm;
     private long lastEntryIndex;
@@ -47,6 +48,11 @@ public final class Replica implements StateMachine {
         return state != NodeState.RECOVERING;
     }
 
+    /** Returns whether the engine has yielded in the middle of an entry. */
+    public boolean isEntryUnfinished() {
+        return isEntryUnfinished;
+    }
+
     public long getTerm() {
         return term;
     }
@@ -65,7 +71,8 @@ public final class Replica implements StateMachine {
             long index, long entryTerm, long timestampNs, DirectBuffer buffer, int offset, int length) {
         lastEntryIndex = index;
         lastEntryTerm = entryTerm;
-        if (!engine.applyEntry(index, timestampNs, buffer, offset, length)) {
+        isEntryUnfinished = !engine.applyEntry(index, timestampNs, buffer, offset, length);
+        if (isEntryUnfinished) {
             return false;
         }
         listener.onEntryApplied(index, entryTerm, buffer, offset, length);
