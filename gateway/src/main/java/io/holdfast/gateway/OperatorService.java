@@ -9,6 +9,7 @@ import io.holdfast.platform.NodeId;
 import io.holdfast.platform.link.Link;
 import io.holdfast.platform.link.LinkHandler;
 import io.holdfast.platform.link.Transport;
+import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.CommandOutcome;
 import io.holdfast.protocol.sbe.CommandResultEncoder;
@@ -31,7 +32,8 @@ final class OperatorService implements LinkHandler {
     private final LogonService logons;
     private final Transport transport;
     private final int matcherCount;
-    private final UnsafeBuffer reply = new UnsafeBuffer(new byte[HEADER_LENGTH + NodeStatusEncoder.BLOCK_LENGTH]);
+    private final UnsafeBuffer reply = new UnsafeBuffer(
+            new byte[HEADER_LENGTH + NodeStatusEncoder.BLOCK_LENGTH + NodeStatusEncoder.noteHeaderLength()]);
     private final MessageHeaderDecoder headerDecoder = new MessageHeaderDecoder();
     private final MessageHeaderEncoder headerEncoder = new MessageHeaderEncoder();
 
@@ -77,6 +79,11 @@ final class OperatorService implements LinkHandler {
                 .appliedIndex(client.getWitnessedIndex())
                 .draining(Messages.toFlag(logons.isDraining()));
         metrics.encodeStatus(status);
+        status.maxVersion(ClusterVersion.LATEST)
+                .activeVersion(0)
+                .durableIndex(0)
+                .clockSkewNs(0)
+                .putNote(reply, 0, 0);
         link.offer(reply, 0, HEADER_LENGTH + status.encodedLength());
     }
 

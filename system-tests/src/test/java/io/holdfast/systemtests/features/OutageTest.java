@@ -94,7 +94,7 @@ class OutageTest {
     void pausedGatewayCannotExecuteOrdersOfSessionThatMoved() {
         try (FixClient oldConnection = cluster.logOnNewSession(0);
                 FixClient broker = new FixClient(oldConnection.getSession())) {
-            cluster.pauseNode(PRIMARY);
+            cluster.getNodes().pauseNode(PRIMARY);
             oldConnection.sendMessage(formatBuy("A", symbol, 10, "5"));
 
             broker.setNextSeqNum(oldConnection.getNextSeqNum());
@@ -141,7 +141,7 @@ class OutageTest {
     void requestsThatLeaderMayHaveSeenGetPendingNoticeAndThenTheirOutcome() {
         try (FixClient broker = cluster.logOnNewSession(0)) {
             broker.expectResponse(formatBuy("A", symbol, 10, "5"), "150=0");
-            MATCHERS.forEach(cluster::pauseNode);
+            MATCHERS.forEach(cluster.getNodes()::pauseNode);
 
             // With 97=Y a matcher may have seen the request, whether or not the gateway still transmits it.
             broker.sendPossResend(formatBuy("B", symbol, 10, "5"));
@@ -163,7 +163,7 @@ class OutageTest {
                 FixClient lateBroker = new FixClient(cluster.addSession())) {
             broker.sendLogon(cluster.getFixAddress(0), "108=2");
             broker.expectMessage("35=A");
-            MATCHERS.stream().skip(1).forEach(cluster::pauseNode);
+            MATCHERS.stream().skip(1).forEach(cluster.getNodes()::pauseNode);
 
             long startNs = System.nanoTime();
             lateBroker.sendLogon(cluster.getFixAddress(0), "108=30");
