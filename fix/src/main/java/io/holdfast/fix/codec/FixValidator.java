@@ -4,6 +4,7 @@ import io.holdfast.fix.codec.Dictionary.Group;
 import io.holdfast.fix.codec.Dictionary.Layout;
 import io.holdfast.fix.codec.Dictionary.Section;
 import io.holdfast.protocol.sbe.FixVersion;
+import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +27,22 @@ public final class FixValidator {
     /** Returns whether {@code version} defines {@code msgType}, whether or not the venue supports it. */
     public static boolean isKnownMsgType(int msgType, FixVersion version) {
         return msgType == MsgTypes.USER_DEFINED || Dictionary.INSTANCE.hasMsgType(msgType, version);
+    }
+
+    /** Returns the tags of the standard that belong to neither the header nor the trailer. */
+    public static BitSet createStandardBodyTags() {
+        BitSet tags = new BitSet();
+        tags.set(1, Dictionary.MAX_TAG + 1);
+        for (int tag = 1; tag <= Dictionary.MAX_TAG; tag++) {
+            if (Dictionary.INSTANCE.getHeaderLayout().sectionsByTag[tag] != null) {
+                tags.clear(tag);
+                Group group = Dictionary.INSTANCE.getGroup(tag);
+                if (group != null) {
+                    tags.andNot(group.memberTags());
+                }
+            }
+        }
+        return tags;
     }
 
     /** Returns null if the parsed message is valid. Otherwise {@link #getRefTag()} names the field at fault. */

@@ -93,8 +93,11 @@ public final class FixWriter {
         endField(index + TimestampEncoder.ENCODED_LENGTH);
     }
 
-    /** Writes {@code text} as ISO-8859-1. */
+    /** Writes {@code text} as ISO-8859-1. A Text(58) above its limit is a bug, because a cut one may mislead. */
     public void putText(int tag, String text) {
+        if (tag == Tags.TEXT && text.length() > MAX_TEXT_FIELD_LENGTH) {
+            throw new IllegalArgumentException("Text(58) exceeds " + MAX_TEXT_FIELD_LENGTH + " characters: " + text);
+        }
         int length = Math.min(text.length(), MAX_TEXT_LENGTH);
         if (length == 0) {
             return;

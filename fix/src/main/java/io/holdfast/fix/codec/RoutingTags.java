@@ -2,9 +2,6 @@ package io.holdfast.fix.codec;
 
 /** The header fields that address a party behind a session's CompIDs. An answer carries each under its reverse tag. */
 public final class RoutingTags {
-    /** The reverse of a tag that is not a routing tag. */
-    public static final int NONE = 0;
-
     private static final int[] PAIRS = {
         Tags.SENDER_SUB_ID, Tags.TARGET_SUB_ID,
         Tags.SENDER_LOCATION_ID, Tags.TARGET_LOCATION_ID,
@@ -21,12 +18,13 @@ public final class RoutingTags {
         return PAIRS[index];
     }
 
+    /** Returns {@link Tags#NONE} unless {@code tag} is a routing tag. */
     public static int reverseTag(int tag) {
         for (int index = 0; index < COUNT; index++) {
             if (PAIRS[index] == tag) {
                 return PAIRS[index ^ 1];
             }
         }
-        return NONE;
+        return Tags.NONE;
     }
 }

@@ -2,6 +2,9 @@ package io.holdfast.fix.codec;
 
 /** FIX tag numbers, under their names in the standard. */
 public final class Tags {
+    /** Stands for no field. No valid message has tag 0. */
+    public static final int NONE = 0;
+
     public static final int ACCOUNT = 1;
     public static final int AVG_PX = 6;
     public static final int BEGIN_SEQ_NO = 7;
@@ -86,7 +89,6 @@ public final class Tags {
     public static final int PASSWORD = 554;
     public static final int MASS_STATUS_REQ_ID = 584;
     public static final int MASS_STATUS_REQ_TYPE = 585;
-    public static final int BOOKING_TYPE = 775;
     public static final int NEXT_EXPECTED_MSG_SEQ_NUM = 789;
     public static final int ORD_STATUS_REQ_ID = 790;
     public static final int QTY_TYPE = 854;

@@ -22,11 +22,6 @@ final class FieldValues {
         return (side >= '1' && side <= '9') || (version != FixVersion.FIX_4_2 && side >= 'A' && side <= 'G');
     }
 
-    /** Tells whether any FIX version defines this OrdType(40). */
-    static boolean isDefinedOrderType(int orderType) {
-        return (orderType >= '1' && orderType <= '9') || (orderType >= 'A' && orderType <= 'Q');
-    }
-
     static boolean isDefinedScope(int scope, FixVersion version) {
         return version == FixVersion.FIX_5_0_SP2
                 ? (scope >= '1' && scope <= '9') || (scope >= 'A' && scope <= 'C')

@@ -7,7 +7,8 @@ import org.agrona.DirectBuffer;
 
 /** The four Text fields that end both a Report and a PendingNotice, and the fields that every kind of report shares. */
 final class OrderFields {
-    private static final String NO_ID = "NONE";
+    static final String NO_ID = "NONE";
+
     private static final String NO_SYMBOL = "[N/A]";
 
     final StoredText clOrdId = new StoredText();
@@ -15,10 +16,11 @@ final class OrderFields {
     final StoredText symbol = new StoredText();
     final StoredText account = new StoredText();
 
-    void wrapTexts(DirectBuffer buffer, int offset) {
+    /** Returns the offset of the next field. */
+    int wrapTexts(DirectBuffer buffer, int offset) {
         int origClOrdIdOffset = clOrdId.wrapField(buffer, offset);
         int symbolOffset = origClOrdId.wrapField(buffer, origClOrdIdOffset);
-        account.wrapField(buffer, symbol.wrapField(buffer, symbolOffset));
+        return account.wrapField(buffer, symbol.wrapField(buffer, symbolOffset));
     }
 
     /** Writes OrderID(37) and ClOrdID(11). */

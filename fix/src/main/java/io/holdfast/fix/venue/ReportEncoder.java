@@ -13,6 +13,7 @@ import io.holdfast.protocol.sbe.ReportDecoder;
 import io.holdfast.protocol.sbe.ReportKind;
 import io.holdfast.protocol.sbe.RequestType;
 import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Encodes a stored Report, PendingNotice or BusinessReject, with its SBE header at {@code offset}, as FIX. The body
@@ -28,6 +29,7 @@ public final class ReportEncoder {
     private final PendingNoticeDecoder notice = new PendingNoticeDecoder();
     private final BusinessRejectDecoder businessReject = new BusinessRejectDecoder();
     private final OrderFields fields = new OrderFields();
+    private final StoredAttributes attributes = new StoredAttributes();
     private final StoredText refMsgType = new StoredText();
     private final StoredText refId = new StoredText();
 
@@ -55,13 +57,40 @@ public final class ReportEncoder {
         };
     }
 
-    /** Writes the body fields of the message type that {@link #getMsgType} returns. */
+    /** Writes the body alone. */
     public void writeBody(FixWriter writer, DirectBuffer buffer, int offset, FixVersion version) {
-        switch (wrapMessage(buffer, offset)) {
+        writeFields(writer, buffer, offset, version, "");
+    }
+
+    /**
+     * Writes the last header fields and the body of the message type that {@link #getMsgType} returns.
+     *
+     * @param originCompId null, or for a drop copy the session that owns the order. It goes in OnBehalfOfCompID(115),
+     *     instead of the routing fields, which would make a hub deliver the copy to the order's sender.
+     */
+    public void writeFields(
+            FixWriter writer, DirectBuffer buffer, int offset, FixVersion version, @Nullable String originCompId) {
+        int templateId = wrapMessage(buffer, offset);
+        attributes.wrapField(buffer, wrapTexts(buffer, templateId), header.version());
+        if (originCompId == null) {
+            attributes.writeRoutingFields(writer);
+        } else {
+            writer.putText(Tags.ON_BEHALF_OF_COMP_ID, originCompId);
+        }
+        switch (templateId) {
             case ReportDecoder.TEMPLATE_ID -> writeReport(writer, version);
             case PendingNoticeDecoder.TEMPLATE_ID -> writePendingNotice(writer, version);
             default -> writeBusinessReject(writer);
         }
+    }
+
+    /** Wraps the Text fields of the wrapped message, and returns the offset after them. */
+    private int wrapTexts(DirectBuffer buffer, int templateId) {
+        return switch (templateId) {
+            case ReportDecoder.TEMPLATE_ID -> fields.wrapTexts(buffer, report.limit());
+            case PendingNoticeDecoder.TEMPLATE_ID -> fields.wrapTexts(buffer, notice.limit());
+            default -> refId.wrapField(buffer, refMsgType.wrapField(buffer, businessReject.limit()));
+        };
     }
 
     /** Wraps the decoder for the stored message, and returns its template ID. */
@@ -86,7 +115,6 @@ public final class ReportEncoder {
     }
 
     private void writeReport(FixWriter writer, FixVersion version) {
-        fields.wrapTexts(report.buffer(), report.limit());
         ReportKind kind = report.kind();
         if (kind == ReportKind.CANCEL_REJECT) {
             writeCancelReject(writer, version);
@@ -98,7 +126,7 @@ public final class ReportEncoder {
             writeMassCancelReport(writer, version);
         }
         writer.putTimestamp(Tags.TRANSACT_TIME, report.transactTimeNs());
-        writer.putText(Tags.TEXT, RejectCodes.getText(report.reason()));
+        ReportTexts.writeReportText(writer, report.reason(), header.version(), attributes);
     }
 
     private void writeCancelReject(FixWriter writer, FixVersion version) {
@@ -143,20 +171,16 @@ public final class ReportEncoder {
     }
 
     private void writePendingNotice(FixWriter writer, FixVersion version) {
-        fields.wrapTexts(notice.buffer(), notice.limit());
         ExecutionReportWriter.writePendingNotice(writer, notice, fields, version);
         writer.putTimestamp(Tags.TRANSACT_TIME, notice.transactTimeNs());
-        writer.putText(Tags.TEXT, "Matching engine unavailable; the outcome follows when it is back");
+        ReportTexts.writeNoticeText(writer, header.version());
     }
 
     private void writeBusinessReject(FixWriter writer) {
-        DirectBuffer buffer = businessReject.buffer();
-        refId.wrapField(buffer, refMsgType.wrapField(buffer, businessReject.limit()));
-
         writer.putLong(Tags.REF_SEQ_NUM, businessReject.refSeqNum());
         refMsgType.writeOptional(writer, Tags.REF_MSG_TYPE);
         refId.writeOptional(writer, Tags.BUSINESS_REJECT_REF_ID);
         writer.putLong(Tags.BUSINESS_REJECT_REASON, RejectCodes.getBusinessRejectReason(businessReject.reason()));
-        writer.putText(Tags.TEXT, RejectCodes.getText(businessReject.reason()));
+        ReportTexts.writeBusinessRejectText(writer, businessReject.reason());
     }
 }

@@ -12,6 +12,7 @@ import io.holdfast.protocol.sbe.OrderType;
 import io.holdfast.protocol.sbe.Reason;
 import io.holdfast.protocol.sbe.RequestType;
 import io.holdfast.protocol.sbe.TimeInForce;
+import java.nio.charset.StandardCharsets;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
 
@@ -23,14 +24,15 @@ public final class RequestTranslator {
     /** The result for a request with a value that can be neither stored nor echoed. It needs a session Reject. */
     public static final int REJECTED = -1;
 
-    /** Stands for a field that a request type does not carry. No valid message has tag 0. */
-    private static final int NO_TAG = 0;
+    /** What the venue's own reports have for no OrderID, and brokers send before they know it. */
+    private static final byte[] NO_ORDER_ID = OrderFields.NO_ID.getBytes(StandardCharsets.ISO_8859_1);
 
     /** Reports hold filled and open quantities as int32. */
     private static final long MAX_QUANTITY = Integer.MAX_VALUE;
 
     private final MessageHeaderEncoder headerEncoder = new MessageHeaderEncoder();
     private final OrderRequestEncoder encoder = new OrderRequestEncoder();
+    private final Attributes attributes = new Attributes();
     private int refTag;
 
     public static boolean isRequest(int msgType) {
@@ -58,15 +60,15 @@ public final class RequestTranslator {
      */
     public int translate(
             FixMessage message,
-            FixVersion version,
             int sessionId,
             int sessionEpoch,
             Reason refusal,
             MutableDirectBuffer buffer,
             int offset) {
         RequestType requestType = getRequestType(message.getMsgType());
-        refTag = findUnrepresentableTag(message, version, requestType);
-        if (refTag != NO_TAG) {
+        attributes.encodeFields(message);
+        refTag = findUnrepresentableTag(message, requestType);
+        if (refTag != Tags.NONE) {
             return REJECTED;
         }
         encoder.wrapAndApplyHeader(buffer, offset, headerEncoder)
@@ -80,10 +82,23 @@ public final class RequestTranslator {
                 .orderType(OrderType.NONE)
                 .timeInForce(TimeInForce.DAY)
                 .price(0)
-                .orderId(0);
+                .orderId(parseOrderId(message));
         Reason fault = encodeRequest(message, requestType);
         encoder.refusal(refusal != Reason.NONE ? refusal : fault);
+        encoder.putAttributes(attributes.getBuffer(), 0, attributes.getLength());
         return Messages.HEADER_LENGTH + encoder.encodedLength();
+    }
+
+    /** The validator checks all that depends on {@code version}. */
+    public int translate(
+            FixMessage message,
+            FixVersion version,
+            int sessionId,
+            int sessionEpoch,
+            Reason refusal,
+            MutableDirectBuffer buffer,
+            int offset) {
+        return translate(message, sessionId, sessionEpoch, refusal, buffer, offset);
     }
 
     /** Returns SessionRejectReason(373) after {@link #REJECTED}. */
@@ -105,14 +120,19 @@ public final class RequestTranslator {
             return encodeMassRequest(message, requestType);
         }
         encodeTexts(message, getSecondIdTag(requestType), true);
-        return requestType == RequestType.NEW_ORDER || requestType == RequestType.REPLACE
-                ? encodeOrderTerms(message, quantity)
-                : Reason.NONE;
+        return switch (requestType) {
+            case NEW_ORDER, REPLACE -> encodeOrderTerms(message, quantity, requestType == RequestType.REPLACE);
+            case CANCEL -> checkInstructions(message, false);
+            // A refused status request would have 39=8, which is false for a live order.
+            default -> Reason.NONE;
+        };
     }
 
-    private Reason encodeOrderTerms(FixMessage message, long quantity) {
+    private Reason encodeOrderTerms(FixMessage message, long quantity, boolean isReplace) {
         OrderType orderType = FieldValues.parseOrderType(message.getChar(Tags.ORD_TYPE));
-        TimeInForce timeInForce = FieldValues.parseTimeInForce(message.getChar(Tags.TIME_IN_FORCE));
+        TimeInForce timeInForce = isReplace && !message.hasField(Tags.TIME_IN_FORCE)
+                ? TimeInForce.UNCHANGED
+                : FieldValues.parseTimeInForce(message.getChar(Tags.TIME_IN_FORCE));
         if (timeInForce == null) {
             // The order type stays NONE, so the reject echoes no terms instead of a TimeInForce that was not sent.
             return Reason.UNSUPPORTED_TIME_IN_FORCE;
@@ -128,10 +148,26 @@ public final class RequestTranslator {
         if (quantity == 0 || quantity > MAX_QUANTITY) {
             return Reason.INVALID_QUANTITY;
         }
-        if (OrderInstructions.hasUnsupportedInstruction(message, timeInForce, quantity)) {
-            return Reason.UNSUPPORTED_INSTRUCTION;
+        Reason fault = checkInstructions(message, !isReplace && timeInForce == TimeInForce.FILL_OR_KILL);
+        return fault == Reason.NONE && orderType == OrderType.LIMIT && price == 0 ? Reason.INVALID_PRICE : fault;
+    }
+
+    private Reason checkInstructions(FixMessage message, boolean isFillOrKill) {
+        int unsupportedTag = OrderInstructions.findUnsupportedTag(message, isFillOrKill);
+        if (unsupportedTag == Tags.NONE) {
+            return Reason.NONE;
         }
-        return orderType == OrderType.LIMIT && price == 0 ? Reason.INVALID_PRICE : Reason.NONE;
+        attributes.addRefTag(unsupportedTag);
+        return Reason.UNSUPPORTED_INSTRUCTION;
+    }
+
+    /** Returns 0 if the message names no OrderID, and -1 for one that the venue cannot have issued. */
+    private static long parseOrderId(FixMessage message) {
+        if (!message.hasField(Tags.ORDER_ID) || message.hasValue(Tags.ORDER_ID, NO_ORDER_ID)) {
+            return 0;
+        }
+        long orderId = message.getLong(Tags.ORDER_ID);
+        return orderId > 0 ? orderId : -1;
     }
 
     private Reason encodeMassRequest(FixMessage message, RequestType requestType) {
@@ -147,7 +183,7 @@ public final class RequestTranslator {
         return fault;
     }
 
-    private static Reason findMassRequestFault(FixMessage message, long scope) {
+    private Reason findMassRequestFault(FixMessage message, long scope) {
         if (scope != FieldValues.SCOPE_SYMBOL && scope != FieldValues.SCOPE_ALL) {
             return Reason.UNSUPPORTED_SCOPE;
         }
@@ -156,21 +192,20 @@ public final class RequestTranslator {
             return Reason.UNKNOWN_SYMBOL;
         }
         return !message.hasField(Tags.SIDE) || isSupportedSide(message.getChar(Tags.SIDE))
-                ? Reason.NONE
+                ? checkInstructions(message, false)
                 : Reason.UNSUPPORTED_SIDE;
     }
 
     private void encodeTexts(FixMessage message, int secondIdTag, boolean includesSymbol) {
         DirectBuffer source = message.getBuffer();
         encoder.putClOrdId(source, message.getOffset(Tags.CL_ORD_ID), message.getLength(Tags.CL_ORD_ID));
-        if (secondIdTag == NO_TAG) {
+        if (secondIdTag == Tags.NONE) {
             encoder.putOrigClOrdId(source, 0, 0);
         } else {
             encoder.putOrigClOrdId(source, message.getOffset(secondIdTag), message.getLength(secondIdTag));
         }
         encoder.putSymbol(source, message.getOffset(Tags.SYMBOL), includesSymbol ? message.getLength(Tags.SYMBOL) : 0);
         encoder.putAccount(source, message.getOffset(Tags.ACCOUNT), message.getLength(Tags.ACCOUNT));
-        encoder.putAttributes(source, 0, 0);
     }
 
     /** Returns the tag that the origClOrdId field holds for {@code requestType}. */
@@ -179,7 +214,7 @@ public final class RequestTranslator {
             case CANCEL, REPLACE -> Tags.ORIG_CL_ORD_ID;
             case STATUS -> Tags.ORD_STATUS_REQ_ID;
             case MASS_STATUS -> Tags.MASS_STATUS_REQ_ID;
-            default -> NO_TAG;
+            default -> Tags.NONE;
         };
     }
 
@@ -187,12 +222,12 @@ public final class RequestTranslator {
         return side == FieldValues.SIDE_BUY || side == FieldValues.SIDE_SELL;
     }
 
-    private static int findUnrepresentableTag(FixMessage message, FixVersion version, RequestType requestType) {
+    private int findUnrepresentableTag(FixMessage message, RequestType requestType) {
         if (!isValidId(message, Tags.CL_ORD_ID)) {
             return Tags.CL_ORD_ID;
         }
         int secondIdTag = getSecondIdTag(requestType);
-        if (secondIdTag != NO_TAG && !isValidId(message, secondIdTag)) {
+        if (secondIdTag != Tags.NONE && !isValidId(message, secondIdTag)) {
             return secondIdTag;
         }
         if (message.getLength(Tags.SYMBOL) > Messages.MAX_SYMBOL_LENGTH) {
@@ -201,19 +236,7 @@ public final class RequestTranslator {
         if (message.getLength(Tags.ACCOUNT) > Messages.MAX_ACCOUNT_LENGTH) {
             return Tags.ACCOUNT;
         }
-        if (message.hasField(Tags.SIDE) && !FieldValues.isDefinedSide(message.getChar(Tags.SIDE), version)) {
-            return Tags.SIDE;
-        }
-        if (message.hasField(Tags.ORD_TYPE) && !FieldValues.isDefinedOrderType(message.getChar(Tags.ORD_TYPE))) {
-            return Tags.ORD_TYPE;
-        }
-        // parseTimeInForce reads a NUL byte as an absent field.
-        if (message.hasField(Tags.TIME_IN_FORCE) && message.getChar(Tags.TIME_IN_FORCE) == 0) {
-            return Tags.TIME_IN_FORCE;
-        }
-        boolean hasUndefinedScope = requestType == RequestType.MASS_CANCEL
-                && !FieldValues.isDefinedScope(message.getChar(Tags.MASS_CANCEL_REQUEST_TYPE), version);
-        return hasUndefinedScope ? Tags.MASS_CANCEL_REQUEST_TYPE : NO_TAG;
+        return attributes.getOmittedTag();
     }
 
     private static boolean isValidId(FixMessage message, int tag) {

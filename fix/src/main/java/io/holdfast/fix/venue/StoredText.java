@@ -27,6 +27,10 @@ final class StoredText {
         return length == 1 ? (char) (buffer.getByte(offset) & 0xFF) : 0;
     }
 
+    int parseNumber() {
+        return buffer.parseNaturalIntAscii(offset, length);
+    }
+
     void writeOptional(FixWriter writer, int tag) {
         writer.putBytes(tag, buffer, offset, length);
     }

@@ -32,6 +32,10 @@ class FixValidatorTest {
                     D,   ORDER354=9|355=abc|,                    INCORRECT_DATA_FORMAT,            355
                     D,   ORDER355=abc|,                          INCORRECT_DATA_FORMAT,            355
                     2,   7=1|16=x|,                              INCORRECT_DATA_FORMAT,            16
+                    D,   ORDER21=4|,                             VALUE_IS_INCORRECT,               21
+                    D,   ORDER18=1 ~ 2|,                         VALUE_IS_INCORRECT,               18
+                    D,   ORDER18=12|,                            VALUE_IS_INCORRECT,               18
+                    D,   ORDER59=\0|,                            VALUE_IS_INCORRECT,               59
                     1,   '',                                     REQUIRED_TAG_MISSING,             112
                     H,   11=A|54=1|,                             REQUIRED_TAG_MISSING,             55
                     F,   11=A|55=S|54=1|60=20270107-14:30:00|,   REQUIRED_TAG_MISSING,             41
@@ -60,6 +64,7 @@ class FixValidatorTest {
                     D, ORDER
                     D, 9000=x|97=Y|ORDER9000=y|9000=z|
                     D, 453=2|448=P|452=1|447=D|9000=x|802=1|523=S|803=1|448=Q|452=3|ORDER
+                    D, ORDER18=1 2|22=100|453=1|448=P|452=003|
                     D, ORDER453=0|
                     D, ORDER354=3|355=a|b|
                     H, 11=A|55=S|54=1|790=R|
@@ -71,6 +76,13 @@ class FixValidatorTest {
         for (FixVersion version : Frames.VERSIONS) {
             assertThat(validator.validate(message, version)).isNull();
         }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"D, 54=B|, FIX_4_2", "q, 530=8|, FIX_4_4", "D, 1128=6|, FIX_5_0_SP2"})
+    void rejectsValueOfAnotherVersion(String msgType, String fields, FixVersion version) {
+        assertThat(validator.validate(parseMessage(msgType, fields), version))
+                .isEqualTo(SessionRejectReason.VALUE_IS_INCORRECT);
     }
 
     @Test

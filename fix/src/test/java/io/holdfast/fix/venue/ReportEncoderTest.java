@@ -24,6 +24,7 @@ import io.holdfast.protocol.sbe.RequestType;
 import java.util.EnumSet;
 import java.util.List;
 import org.agrona.DirectBuffer;
+import org.agrona.MutableDirectBuffer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -31,6 +32,8 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.FieldSource;
 
 class ReportEncoderTest {
+    private static final String SHORT_TEXT = "\\|58=[^|]{1,63}\\|";
+
     private final QuickFixOracle oracle = new QuickFixOracle();
 
     @ParameterizedTest
@@ -173,6 +176,62 @@ class ReportEncoderTest {
         for (FixVersion version : Frames.VERSIONS) {
             assertThat(encodeMessage(reject, version)).contains("|35=j|", "|52=20270107-14:30:00.123|", expected);
         }
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = ';', textBlock = """
+            INVALID_PRICE;           Price(44) is missing, out of range or not a multiple of the tick size
+            INVALID_QUANTITY;        OrderQty(38) is missing, out of range or not a multiple of the lot size
+            UNSUPPORTED_INSTRUCTION; Unsupported ExecInst(18), StopPx(99), MinQty(110), MaxFloor(111) or expiry (126, 432)
+            EXPIRED;                 Request expired while the matching engine was unavailable, and was not executed
+            RESENT_UNSEEN;           Resent request was not received in time, and was not executed
+            """)
+    void keepsLongTextOnlyForReportOfVersion1(Reason reason, String version1Text) {
+        MutableDirectBuffer report =
+                createFullReport(EXECUTION, RequestType.NEW_ORDER, reason).buffer();
+        assertThat(encodeMessage(report, FIX_4_4)).containsPattern(SHORT_TEXT);
+
+        new MessageHeaderEncoder().wrap(report, 0).version(1);
+
+        assertThat(encodeMessage(report, FIX_4_4)).contains("|58=" + version1Text + "|");
+    }
+
+    @Test
+    void writesRoutingFieldsAndShortTextOfPendingNoticeSinceVersion2() {
+        Attributes attributes = new Attributes();
+        int length = attributes.encodeFields(Frames.parseMessage("D", "115=CLIENT|"));
+        MutableDirectBuffer notice = new PendingNoticeEncoder()
+                .wrapAndApplyHeader(createBuffer(), 0, new MessageHeaderEncoder())
+                .clOrdId("A2")
+                .origClOrdId("")
+                .symbol("")
+                .account("")
+                .putAttributes(attributes.getBuffer(), 0, length)
+                .buffer();
+        assertThat(encodeMessage(notice, FIX_4_4)).contains("|128=CLIENT|").containsPattern(SHORT_TEXT);
+
+        new MessageHeaderEncoder().wrap(notice, 0).version(1);
+
+        assertThat(encodeMessage(notice, FIX_4_4))
+                .contains("|58=Matching engine unavailable; the outcome follows when it is back|")
+                .doesNotContain("|128=");
+    }
+
+    @ParameterizedTest
+    @EnumSource(
+            mode = EnumSource.Mode.EXCLUDE,
+            names = {"NULL_VAL", "SBE_UNKNOWN"})
+    void writesRoutingFieldsAndShortTextOfBusinessReject(BusinessRejectReason reason) {
+        Attributes attributes = new Attributes();
+        int length = attributes.encodeFields(Frames.parseMessage("U1", "50=" + "x".repeat(300) + "|116=DESK|"));
+        DirectBuffer reject = new BusinessRejectEncoder()
+                .wrapAndApplyHeader(createBuffer(), 0, new MessageHeaderEncoder())
+                .reason(reason)
+                .refMsgType("D")
+                .refId("")
+                .putAttributes(attributes.getBuffer(), 0, length)
+                .buffer();
+        assertThat(encodeMessage(reject, FIX_4_4)).contains("|129=DESK|45=").containsPattern(SHORT_TEXT);
     }
 
     private String encodeMessage(DirectBuffer stored, FixVersion version) {

@@ -21,7 +21,7 @@ class RequestFuzzTest {
     private static final int ITERATION_COUNT = 30_000;
     private static final List<String> BODIES = List.of(
             "35=D|" + HEADER + ORDER + "59=1|1=ACC|453=2|448=P|447=D|802=1|523=S|448=Q|354=3|355=a|b|",
-            "35=G|" + HEADER + "43=Y|" + ORDER + "41=A0|9000=x|",
+            "35=G|" + HEADER + "43=Y|115=CLIENT|50=DESK|" + ORDER + "41=A0|9000=x|",
             "35=F|" + HEADER + "11=B|41=A|55=S|54=2|60=20270107-14:30:00|38=5|93=2|89=|||",
             "35=H|" + HEADER + "11=A|55=S|54=1|790=R|",
             "35=q|" + HEADER + "11=M|530=1|55=S|54=1|60=20270107-14:30:00|",
@@ -68,7 +68,7 @@ class RequestFuzzTest {
         if (validator.validate(message, version) != null) {
             rejectedCount++;
         } else if (RequestTranslator.isRequest(message.getMsgType())
-                && translator.translate(message, version, 1, 1, Reason.NONE, request, 0) > 0) {
+                && translator.translate(message, 1, 1, Reason.NONE, request, 0) > 0) {
             oracle.encodeAndValidate(StoredMessages.createRefusal(request), version, "");
             echoedCount++;
         }

@@ -80,7 +80,7 @@ final class StoredMessages {
                 .origClOrdId(request.origClOrdId())
                 .symbol(request.symbol())
                 .account(request.account())
-                .attributes("")
+                .attributes(request.attributes())
                 .buffer();
     }
 
