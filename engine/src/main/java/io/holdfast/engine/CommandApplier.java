@@ -36,7 +36,7 @@ final class CommandApplier {
     }
 
     /** {@code templateId} is the result of {@link MessageValidator#getValidTemplateId}. */
-    void applyCommand(int templateId, long timestampNs, DirectBuffer buffer, int offset, int length) {
+    boolean applyCommand(int templateId, long timestampNs, DirectBuffer buffer, int offset, int length) {
         budget.chargeOperations(OPERATIONS_PER_COMMAND);
         switch (templateId) {
             case TickDecoder.TEMPLATE_ID -> runBackgroundStep(timestampNs);
@@ -49,6 +49,7 @@ final class CommandApplier {
             case OperatorCommandDecoder.TEMPLATE_ID -> applyOperatorCommand(timestampNs, buffer, offset);
             default -> applyAdminCommand(templateId, timestampNs, buffer, offset, length);
         }
+        return true;
     }
 
     private void applyOperatorCommand(long timestampNs, DirectBuffer buffer, int offset) {
@@ -156,6 +157,7 @@ final class CommandApplier {
             state.venue.recordDayClose(timestampNs);
         }
         state.venue.raiseSequenceLease(command.sequenceLease());
+        state.reclaimer.getRetention().setRetentionNs(command.reportRetentionNs());
         return CommandOutcome.OK;
     }
 
@@ -164,7 +166,7 @@ final class CommandApplier {
         if (scheduledTimeNs == 0 || scheduledTimeNs > state.venue.getLastDayCloseTimeNs()) {
             budget.chargeOperations(OPERATIONS_PER_SCAN);
             state.venue.recordDayClose(scheduledTimeNs == 0 ? timestampNs : scheduledTimeNs);
-            state.reclaimer.startPass();
+            state.reclaimer.startPass(timestampNs);
             state.matching.closeDay();
             state.numbering.scheduleResets();
         }

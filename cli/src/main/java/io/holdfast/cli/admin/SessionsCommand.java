@@ -65,6 +65,7 @@ public final class SessionsCommand {
                     .addValue("firm", definition.firm())
                     .addValue("begin_string", SessionsFile.getBeginString(definition.fixVersion()))
                     .addValue("enabled", definition.enabled())
+                    .addValue("drop_copy", definition.dropCopy())
                     .addValue("logged_on", session.isLoggedOn())
                     .addValue(
                             "gateway",
@@ -96,7 +97,10 @@ public final class SessionsCommand {
                     file,
                     client,
                     session.withAccess(isEnabled, session.passwordHash()),
-                    (isEnabled ? "Enabled " : "Disabled ") + senderCompId + ".",
+                    (isEnabled ? "Enabled " : "Disabled ") + senderCompId + "."
+                            + (session.dropCopy() && !isEnabled
+                                    ? " It is a drop copy: its reports are kept for it until drop_copy is false."
+                                    : ""),
                     new Row().addValue("enabled", isEnabled));
         }
     }

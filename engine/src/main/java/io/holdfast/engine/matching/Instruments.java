@@ -8,6 +8,7 @@ import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.CommandOutcome;
 import io.holdfast.protocol.sbe.DefineInstrumentDecoder;
 import io.holdfast.protocol.sbe.DefineInstrumentEncoder;
+import io.holdfast.protocol.sbe.DefinitionConflict;
 import io.holdfast.protocol.sbe.Flag;
 import org.jspecify.annotations.Nullable;
 
@@ -56,24 +57,40 @@ final class Instruments {
         symbols.resolveSymbols(requests, requestCount);
     }
 
-    CommandOutcome defineInstrument(DefineInstrumentDecoder definition) {
-        Text symbol = new Text();
-        int symbolOffset = definition.sbeRewind().limit();
-        int symbolLength = symbol.decodeField(definition.buffer(), symbolOffset, Messages.MAX_SYMBOL_LENGTH);
-        if (symbol.isEmpty() || symbolLength != symbol.getLength() || !hasValidLimits(definition)) {
-            return CommandOutcome.INVALID;
+    boolean hasInstrument(DefineInstrumentDecoder definition) {
+        return findInstrument(decodeSymbol(definition)) != null;
+    }
+
+    /** Checks {@code definition} as if {@code addedCount} new instruments had been defined before it. */
+    DefinitionConflict findConflict(DefineInstrumentDecoder definition, int addedCount) {
+        Text symbol = decodeSymbol(definition);
+        if (symbol.isEmpty() || definition.symbolLength() != symbol.getLength() || !hasValidLimits(definition)) {
+            return DefinitionConflict.INVALID;
         }
         Instrument existing = findInstrument(symbol);
         if (existing == null) {
-            if (getCount() == Orders.MAX_INSTRUMENT_INDEX) {
-                return CommandOutcome.CONFLICT;
-            }
+            return addedCount >= Orders.MAX_INSTRUMENT_INDEX - getCount()
+                    ? DefinitionConflict.CAPACITY
+                    : DefinitionConflict.NONE;
+        }
+        // Level keys are in ticks.
+        return !isImported(definition, existing)
+                        && definition.tickSize() != existing.tickSize()
+                        && hasRestingOrders(existing)
+                ? DefinitionConflict.TICK_SIZE_WITH_ORDERS
+                : DefinitionConflict.NONE;
+    }
+
+    CommandOutcome defineInstrument(DefineInstrumentDecoder definition) {
+        DefinitionConflict conflict = findConflict(definition, 0);
+        if (conflict != DefinitionConflict.NONE) {
+            return conflict == DefinitionConflict.INVALID ? CommandOutcome.INVALID : CommandOutcome.CONFLICT;
+        }
+        Text symbol = decodeSymbol(definition);
+        Instrument existing = findInstrument(symbol);
+        if (existing == null) {
             storeDefinition(createRecord(symbol), definition);
-        } else if (definition.fileFingerprint() == 0 || definition.fileFingerprint() != existing.fileFingerprint()) {
-            // Level keys are in ticks.
-            if (definition.tickSize() != existing.tickSize() && hasRestingOrders(existing)) {
-                return CommandOutcome.CONFLICT;
-            }
+        } else if (!isImported(definition, existing)) {
             storeDefinition(existing.index(), definition);
         }
         return CommandOutcome.OK;
@@ -91,6 +108,17 @@ final class Instruments {
                 .maxQuantity(instrument.maxQuantity())
                 .halted(Messages.toFlag(instrument.halted()))
                 .putSymbol(symbolField, 1, instrument.symbol().getLength());
+    }
+
+    private static Text decodeSymbol(DefineInstrumentDecoder definition) {
+        Text symbol = new Text();
+        symbol.decodeField(definition.buffer(), definition.sbeRewind().limit(), Messages.MAX_SYMBOL_LENGTH);
+        return symbol;
+    }
+
+    /** Tells whether {@code definition} is a file row that was applied before. */
+    private static boolean isImported(DefineInstrumentDecoder definition, Instrument existing) {
+        return definition.fileFingerprint() != 0 && definition.fileFingerprint() == existing.fileFingerprint();
     }
 
     private static boolean hasValidLimits(DefineInstrumentDecoder definition) {

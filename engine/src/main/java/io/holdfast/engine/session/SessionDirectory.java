@@ -4,15 +4,14 @@ import io.holdfast.engine.memory.LongTable;
 import io.holdfast.engine.memory.PagedRegion;
 import io.holdfast.engine.memory.PrefetchQueue;
 import io.holdfast.engine.memory.StateMemory;
+import io.holdfast.engine.version.ActiveVersion;
+import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.DefineSessionDecoder;
 import io.holdfast.protocol.sbe.Flag;
 import io.holdfast.protocol.sbe.MessageHeaderDecoder;
 import io.holdfast.protocol.sbe.MessageHeaderEncoder;
 import io.holdfast.protocol.sbe.SessionDefinitionEncoder;
-import java.util.ArrayList;
-import java.util.BitSet;
-import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -41,8 +40,9 @@ public final class SessionDirectory {
     private final NameTable firms;
     private final NavigableMap<Long, Integer> sessionIdsByVersion = new TreeMap<>();
     private long directoryVersion;
-    private final List<IntArrayList> dropCopySessionsByFirm = new ArrayList<>();
-    private final BitSet firmsWithDropCopy = new BitSet();
+    private final ActiveVersion activeVersion;
+    private final DropCopyIndex allDropCopies = new DropCopyIndex();
+    private final DropCopyIndex enabledDropCopies = new DropCopyIndex();
     private final UnsafeBuffer scratch = new UnsafeBuffer(new byte[MAX_DEFINITION_LENGTH]);
     private final DefineSessionDecoder decoder = new DefineSessionDecoder();
     private final MessageHeaderDecoder headerDecoder = new MessageHeaderDecoder();
@@ -50,6 +50,7 @@ public final class SessionDirectory {
     private final MessageHeaderEncoder headerEncoder = new MessageHeaderEncoder();
 
     public SessionDirectory(StateMemory memory) {
+        this.activeVersion = new ActiveVersion(memory);
         this.rows = new LongTable(memory, "directory.rows", COLUMN_COUNT);
         this.definitions = memory.getRegion("directory.definitions");
         this.senderCompIds = new NameTable(memory, "directory.sender-comp-ids");
@@ -93,29 +94,35 @@ public final class SessionDirectory {
         return rows.getValue(sessionId, FINGERPRINT);
     }
 
+    /** Tells whether a DefineSession with {@code fingerprint} is a file row that was applied before. */
+    public boolean hasFingerprint(int sessionId, long fingerprint) {
+        return fingerprint != 0 && fingerprint == getFingerprint(sessionId);
+    }
+
     public int getFirmId(int sessionId) {
         return (int) rows.getValue(sessionId, FIRM_ID);
     }
 
     /** Queues what {@link #mayHaveDropCopy} reads. */
     public void prefetchRow(int sessionId, PrefetchQueue queue) {
-        if (!firmsWithDropCopy.isEmpty()) {
+        if (!allDropCopies.isEmpty()) {
             rows.prefetchRow(sessionId, queue);
         }
     }
 
     /** Returns false only if {@link #getDropCopySessions} is empty, and reads fewer cache lines than that. */
     public boolean mayHaveDropCopy(int sessionId) {
-        return !firmsWithDropCopy.isEmpty() && firmsWithDropCopy.get(getFirmId(sessionId));
+        return !allDropCopies.isEmpty() && allDropCopies.hasFirm(getFirmId(sessionId));
     }
 
     public boolean isDropCopy(int sessionId) {
         return rows.getFlag(sessionId, IS_DROP_COPY);
     }
 
-    /** Returns the enabled drop-copy sessions of the firm of {@code sessionId}, in ascending order. */
+    /** Returns the sessions that get copies of the reports of {@code sessionId}. Version 1 skipped disabled ones. */
     public IntArrayList getDropCopySessions(int sessionId) {
-        return dropCopySessionsByFirm.get(getFirmId(sessionId));
+        DropCopyIndex index = activeVersion.isAtLeast(ClusterVersion.V2) ? allDropCopies : enabledDropCopies;
+        return index.getSessions(getFirmId(sessionId));
     }
 
     /** Stores a well-formed DefineSession message under a new version, and returns the session's ID. */
@@ -123,7 +130,8 @@ public final class SessionDirectory {
         long version = getDirectoryVersion() + 1;
         int sessionId = senderCompIds.findOrAddId(senderCompId);
         if (sessionIdsByVersion.remove(getVersion(sessionId)) != null) {
-            getDropCopySessions(sessionId).removeIfInt(id -> id == sessionId);
+            allDropCopies.removeSession(getFirmId(sessionId), sessionId);
+            enabledDropCopies.removeSession(getFirmId(sessionId), sessionId);
         }
         decoder.wrapAndApplyHeader(buffer, offset, headerDecoder);
         // An operator's change keeps the fingerprint, so that the unchanged file row does not revert it.
@@ -143,8 +151,7 @@ public final class SessionDirectory {
 
     /** Writes a SessionDefinition message, with the stored fingerprint, and returns its length. */
     public int encodeDefinition(int sessionId, MutableDirectBuffer buffer, int offset) {
-        int length = (int) rows.getValue(sessionId, DEFINITION_LENGTH);
-        definitions.getBytes((long) sessionId * MAX_DEFINITION_LENGTH, scratch, 0, length);
+        int length = loadDefinition(sessionId);
         scratch.putLong(
                 Messages.HEADER_LENGTH + DefineSessionDecoder.fileFingerprintEncodingOffset(),
                 getFingerprint(sessionId));
@@ -153,6 +160,12 @@ public final class SessionDirectory {
                 .version(getVersion(sessionId))
                 .putDefinition(scratch, 0, length);
         return Messages.HEADER_LENGTH + encoder.encodedLength();
+    }
+
+    /** Returns the stored definition, which is valid until the next call of this directory. */
+    public DefineSessionDecoder readDefinition(int sessionId) {
+        loadDefinition(sessionId);
+        return decoder.wrapAndApplyHeader(scratch, 0, headerDecoder);
     }
 
     String getSenderCompId(int sessionId) {
@@ -171,18 +184,21 @@ public final class SessionDirectory {
         return rows.getFlag(sessionId, RESETS_AT_END_OF_DAY);
     }
 
+    /** Copies the stored definition to {@code scratch}, and returns its length. */
+    private int loadDefinition(int sessionId) {
+        int length = (int) rows.getValue(sessionId, DEFINITION_LENGTH);
+        definitions.getBytes((long) sessionId * MAX_DEFINITION_LENGTH, scratch, 0, length);
+        return length;
+    }
+
     private void addToIndexes(int sessionId) {
         sessionIdsByVersion.put(getVersion(sessionId), sessionId);
         directoryVersion = Math.max(directoryVersion, getVersion(sessionId));
-        while (dropCopySessionsByFirm.size() < firms.getNameCount()) {
-            dropCopySessionsByFirm.add(new IntArrayList());
-        }
-        if (isDropCopy(sessionId) && isEnabled(sessionId)) {
-            IntArrayList sessions = getDropCopySessions(sessionId);
-            sessions.addInt(sessionId);
-            firmsWithDropCopy.set(getFirmId(sessionId));
-            // The order must not depend on whether the list was rebuilt from a snapshot.
-            sessions.sort(null);
+        if (isDropCopy(sessionId)) {
+            allDropCopies.addSession(getFirmId(sessionId), sessionId);
+            if (isEnabled(sessionId)) {
+                enabledDropCopies.addSession(getFirmId(sessionId), sessionId);
+            }
         }
     }
 }
