@@ -58,11 +58,17 @@ class FixWriterTest {
 
     @Test
     void omitsEmptyValuesAndTruncatesText() {
-        assertFields("58=" + "x".repeat(FixWriter.MAX_TEXT_LENGTH) + "|", output -> {
+        assertFields("112=" + "x".repeat(FixWriter.MAX_TEXT_LENGTH) + "|", output -> {
             output.putText(Tags.ACCOUNT, "");
             output.putBytes(Tags.SYMBOL, toBuffer(""), 0, 0);
-            output.putText(Tags.TEXT, "x".repeat(10_000));
+            output.putText(Tags.TEST_REQ_ID, "x".repeat(10_000));
         });
+    }
+
+    @Test
+    void refusesTextFieldAboveItsLimit() {
+        assertFields("58=" + "x".repeat(63) + "|", output -> output.putText(Tags.TEXT, "x".repeat(63)));
+        assertThatIllegalArgumentException().isThrownBy(() -> new FixWriter().putText(Tags.TEXT, "x".repeat(64)));
     }
 
     @Test
