@@ -75,9 +75,13 @@ public final class FixSession {
      * Tells whether the broker may have given up on {@code message}: it is a resend that fills the gap before this
      * connection's Logon, or it waited behind a gap and the broker has gap-filled it.
      */
-    public boolean isResentFromEarlierConnection(FixMessage message) {
+    public boolean isStaleRequest(FixMessage message) {
         return isHandlingGapFilledMessage
                 || (message.getFlag(Tags.POSS_DUP_FLAG) && message.getLong(Tags.MSG_SEQ_NUM) < logon.seqNum());
+    }
+
+    public boolean isResentFromEarlierConnection(FixMessage message) {
+        return isStaleRequest(message);
     }
 
     /** Answers the Logon, with a Logout if it cannot be accepted, and starts the recovery of both directions. */

@@ -155,7 +155,7 @@ final class Transcript implements SessionHost {
 
     @Override
     public void onApplicationMessage(FixMessage request) {
-        String prefix = session.isResentFromEarlierConnection(request) ? "stale request " : "request ";
+        String prefix = session.isStaleRequest(request) ? "stale request " : "request ";
         outputLines.add(prefix + request.getLong(Tags.MSG_SEQ_NUM));
     }
 
