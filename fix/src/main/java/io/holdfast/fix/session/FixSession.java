@@ -54,7 +54,7 @@ public final class FixSession {
         this.logon = logon;
         this.nowNs = nowNs;
         messages = new SessionMessages(host, identity.getVersion());
-        inbound = new InboundSequence(nextInboundSeqNum);
+        inbound = new InboundSequence(nextInboundSeqNum, host);
         timer = new HeartbeatTimer(logon.heartbeatSeconds(), nowNs);
     }
 

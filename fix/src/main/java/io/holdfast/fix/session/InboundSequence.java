@@ -18,13 +18,15 @@ final class InboundSequence {
     private static final long RECOVERY_TIMEOUT_NS = 10_000_000_000L;
 
     private final TreeMap<Long, byte[]> queued = new TreeMap<>();
+    private final GapQueueBudget budget;
     private int queuedBytes;
     private long nextSeqNum;
     private long requestedThrough;
     private long progressSeqNum;
     private long progressNs;
 
-    InboundSequence(long nextSeqNum) {
+    InboundSequence(long nextSeqNum, GapQueueBudget budget) {
+        this.budget = budget;
         this.nextSeqNum = nextSeqNum;
     }
 
@@ -68,27 +70,37 @@ final class InboundSequence {
 
     /** Keeps a copy of a message if the bound allows. One that is dropped comes again with the resend. */
     void queueMessage(long seqNum, DirectBuffer buffer, int offset, int length) {
-        byte[] copy = new byte[length];
-        buffer.getBytes(offset, copy);
-        queueCopy(seqNum, copy);
+        if (tryReserveEntry(seqNum, length)) {
+            byte[] copy = new byte[length];
+            buffer.getBytes(offset, copy);
+            queued.put(seqNum, copy);
+        }
     }
 
     /** Queues an empty message in place of one that was handled on arrival and only uses up its number. */
     void queueHandled(long seqNum) {
-        queueCopy(seqNum, new byte[0]);
+        if (tryReserveEntry(seqNum, 0)) {
+            queued.put(seqNum, new byte[0]);
+        }
     }
 
-    private void queueCopy(long seqNum, byte[] copy) {
-        if (queuedBytes < MAX_QUEUED_BYTES && queued.putIfAbsent(seqNum, copy) == null) {
-            queuedBytes += copy.length + QUEUE_ENTRY_OVERHEAD;
+    private boolean tryReserveEntry(long seqNum, int length) {
+        if (queuedBytes >= MAX_QUEUED_BYTES
+                || queued.containsKey(seqNum)
+                || !budget.tryReserveBytes(length + QUEUE_ENTRY_OVERHEAD)) {
+            return false;
         }
+        queuedBytes += length + QUEUE_ENTRY_OVERHEAD;
+        return true;
     }
 
     /** Removes and returns the queued message with the expected number, and drops those that a gap fill skipped. */
     byte @Nullable [] pollExpected() {
         while (!queued.isEmpty() && queued.firstKey() <= nextSeqNum) {
             Map.Entry<Long, byte[]> first = queued.pollFirstEntry();
-            queuedBytes -= first.getValue().length + QUEUE_ENTRY_OVERHEAD;
+            int byteCount = first.getValue().length + QUEUE_ENTRY_OVERHEAD;
+            queuedBytes -= byteCount;
+            budget.releaseBytes(byteCount);
             if (first.getKey() == nextSeqNum) {
                 return first.getValue();
             }

@@ -4,7 +4,7 @@ import io.holdfast.fix.codec.FixMessage;
 import io.holdfast.fix.codec.FixWriter;
 
 /** What a {@link FixSession} needs from the gateway. */
-public interface SessionHost {
+public interface SessionHost extends GapQueueBudget {
     /** Starts a session message under the next outbound number. {@link #sendMessage} must follow. */
     FixWriter beginMessage(int msgType);
 

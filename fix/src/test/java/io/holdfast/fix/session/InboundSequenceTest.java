@@ -6,8 +6,36 @@ import java.util.concurrent.TimeUnit;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 
-class InboundSequenceTest {
-    private final InboundSequence inbound = new InboundSequence(2);
+class InboundSequenceTest implements GapQueueBudget {
+    private final InboundSequence inbound = new InboundSequence(2, this);
+    private int freeBytes = Integer.MAX_VALUE;
+
+    @Override
+    public boolean tryReserveBytes(int byteCount) {
+        if (byteCount > freeBytes) {
+            return false;
+        }
+        freeBytes -= byteCount;
+        return true;
+    }
+
+    @Override
+    public void releaseBytes(int byteCount) {
+        freeBytes += byteCount;
+    }
+
+    @Test
+    void dropsMessageBeyondSharedBudgetAndReleasesTheOthers() {
+        freeBytes = 1500;
+        UnsafeBuffer message = new UnsafeBuffer(new byte[1024]);
+        inbound.queueMessage(3, message, 0, message.capacity());
+        inbound.queueMessage(4, message, 0, message.capacity());
+        inbound.advanceTo(3);
+
+        assertThat(inbound.pollExpected()).hasSize(1024);
+        assertThat(inbound.getFirstQueuedSeqNum()).isZero();
+        assertThat(freeBytes).isEqualTo(1500);
+    }
 
     @Test
     void keepsBoundedPrefixOfMessagesAheadOfGap() {
