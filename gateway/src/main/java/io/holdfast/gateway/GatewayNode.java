@@ -4,7 +4,9 @@ import io.holdfast.config.ClusterConfig;
 import io.holdfast.config.GatewayConfig;
 import io.holdfast.config.GatewaySettings;
 import io.holdfast.config.TlsSettings;
+import io.holdfast.gateway.admission.HeapBudget;
 import io.holdfast.gateway.broker.InputScheduler;
+import io.holdfast.gateway.buffer.ByteBudget;
 import io.holdfast.gateway.cluster.ClusterClient;
 import io.holdfast.gateway.cluster.ClusterListener;
 import io.holdfast.gateway.cluster.ReplicaFetches;
@@ -47,6 +49,8 @@ public final class GatewayNode implements Agent {
     private final GatewayMetrics metrics;
     private final SessionDirectory directory = new SessionDirectory();
     private final LoopClock clock;
+    private final ByteBudget bufferBudget;
+    private final OrderTable orderTable;
     private final InputScheduler inputScheduler;
     private final ReplicaFetches fetches;
     private final SessionFactory sessions;
@@ -77,9 +81,13 @@ public final class GatewayNode implements Agent {
         client = new ClusterClient(options, environment, records, new Listener(), metrics);
         GatewaySettings settings = config.gatewaySettings();
         clock = new LoopClock(environment.getClock());
-        inputScheduler = new InputScheduler(clock::getNowNs);
+        HeapBudget heap = new HeapBudget(environment.getMaxHeapBytes());
+        bufferBudget = new ByteBudget(heap.getBufferBytes());
+        inputScheduler = new InputScheduler(clock::getNowNs, bufferBudget);
         fetches = new ReplicaFetches(client, environment.getClock().getNanoTime());
-        OrderTable orderTable = new OrderTable(environment.getRandom().nextLong());
+        orderTable = new OrderTable(environment.getRandom().nextLong(), heap.getOrderTableBytes());
+        metrics.bufferBudgetBytes.setValue(heap.getBufferBytes());
+        metrics.openOrderBudget.setValue(orderTable.getMaxOpenOrderCount());
         sessions = new SessionFactory(settings, clock, client, records, fetches, directory, orderTable, metrics);
         logons = new LogonService(
                 clock,
@@ -148,6 +156,9 @@ public final class GatewayNode implements Agent {
         metrics.updateWindow(nowNs);
         metrics.registry.setServing(!logons.isDraining());
         metrics.loggedOnSessions.setValue(scheduler.getConnectedCount());
+        metrics.sessionWorkRate.setValue(client.getSessionWorkRate());
+        metrics.bufferBytes.setValue(bufferBudget.getUsedBytes());
+        metrics.openOrders.setValue(orderTable.getOpenOrderCount());
         metrics.queuedBytes.setValue(sessions.getQueuedBytes());
         metrics.uncommittedBytes.setValue(records.getUncommittedBytes());
         NodeState state = NodeState.NO_LEADER;

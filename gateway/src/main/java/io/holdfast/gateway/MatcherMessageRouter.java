@@ -8,6 +8,7 @@ import io.holdfast.gateway.session.LoopClock;
 import io.holdfast.gateway.session.SessionDirectory;
 import io.holdfast.gateway.session.SessionEntry;
 import io.holdfast.protocol.Messages;
+import io.holdfast.protocol.sbe.BudgetStateDecoder;
 import io.holdfast.protocol.sbe.Flag;
 import io.holdfast.protocol.sbe.MessageHeaderDecoder;
 import io.holdfast.protocol.sbe.OpenOrdersDecoder;
@@ -29,6 +30,7 @@ final class MatcherMessageRouter {
     private final ReportDecoder report = new ReportDecoder();
     private final SessionStateDecoder state = new SessionStateDecoder();
     private final SessionDefinitionDecoder definition = new SessionDefinitionDecoder();
+    private final BudgetStateDecoder budgetState = new BudgetStateDecoder();
     private final ResendBatchDecoder resendBatch = new ResendBatchDecoder();
     private final OpenOrdersDecoder openOrders = new OpenOrdersDecoder();
 
@@ -45,6 +47,10 @@ final class MatcherMessageRouter {
             case ReportDeliveryDecoder.TEMPLATE_ID -> onReport(buffer, offset);
             case SessionStateDecoder.TEMPLATE_ID -> onSessionState(buffer, offset);
             case SessionDefinitionDecoder.TEMPLATE_ID -> onSessionDefinition(buffer, offset);
+            case BudgetStateDecoder.TEMPLATE_ID ->
+                directory
+                        .getRestrictions()
+                        .onBudgetState(budgetState.wrapAndApplyHeader(buffer, offset, header), clock.getNowNs());
             case ResendBatchDecoder.TEMPLATE_ID -> {
                 long fetchId =
                         resendBatch.wrapAndApplyHeader(buffer, offset, header).fetchId();

@@ -2,10 +2,12 @@ package io.holdfast.gateway.broker;
 
 import io.holdfast.fix.codec.FixFramer;
 import io.holdfast.gateway.broker.InputQueue.ReadResult;
+import io.holdfast.gateway.buffer.ByteBudget;
 import io.holdfast.gateway.buffer.ByteQueue;
 import io.holdfast.platform.Connection;
 import io.holdfast.platform.ConnectionHandler;
 import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads one broker connection and hands whole messages to its listener. It reads ahead of parsing, because a response
@@ -20,9 +22,11 @@ public final class BrokerSocket implements ConnectionHandler {
 
     private final Connection connection;
     private final InputScheduler scheduler;
-    private final InputQueue input = new InputQueue();
-    private final ByteQueue inputBytes = input.getBytes();
+    private final InputQueue input;
+    private final ByteQueue inputBytes;
     private SocketListener listener;
+    private @Nullable OutputQueue output;
+    private int reservedBytes;
     private long arrivalNs;
     private boolean scheduled;
     private boolean suspended;
@@ -33,6 +37,8 @@ public final class BrokerSocket implements ConnectionHandler {
         this.connection = connection;
         this.scheduler = scheduler;
         this.listener = listener;
+        input = new InputQueue(scheduler.budget);
+        inputBytes = input.getBytes();
         arrivalNs = scheduler.getNowNs();
         connection.setSendBufferSize(SEND_BUFFER_SIZE);
     }
@@ -102,6 +108,37 @@ public final class BrokerSocket implements ConnectionHandler {
         closed = true;
         suspended = false;
         connection.close();
+        input.releaseBudget();
+        setOutput(null);
+        releaseBytes(reservedBytes);
+    }
+
+    /** Counts memory that the listener keeps for this connection against the budget, at most until the close. */
+    public boolean tryReserveBytes(int byteCount) {
+        if (closed || reservedBytes >= scheduler.budget.limitSize(Integer.MAX_VALUE)) {
+            return false;
+        }
+        reservedBytes += byteCount;
+        scheduler.budget.addBytes(byteCount);
+        return true;
+    }
+
+    public void releaseBytes(int byteCount) {
+        int releasedBytes = Math.min(byteCount, reservedBytes);
+        reservedBytes -= releasedBytes;
+        scheduler.budget.addBytes(-releasedBytes);
+    }
+
+    public ByteBudget getBudget() {
+        return scheduler.budget;
+    }
+
+    /** Each session epoch on this socket has its own queue, which takes memory until the next one or the close. */
+    void setOutput(@Nullable OutputQueue newOutput) {
+        if (output != null) {
+            output.releaseBudget();
+        }
+        output = newOutput;
     }
 
     void runScheduledTurn() {
@@ -156,7 +193,8 @@ public final class BrokerSocket implements ConnectionHandler {
     }
 
     private boolean canRead() {
-        return !suspended && inputBytes.getSize() < MAX_READ_AHEAD_LENGTH;
+        // Without a scheduled turn, the buffer holds at most the start of one message, whose rest must be read.
+        return !suspended && (!scheduled || inputBytes.getSize() < scheduler.budget.limitSize(MAX_READ_AHEAD_LENGTH));
     }
 
     private void scheduleTurn() {

@@ -1,5 +1,6 @@
 package io.holdfast.gateway.broker;
 
+import io.holdfast.gateway.buffer.ByteBudget;
 import io.holdfast.gateway.buffer.ByteQueue;
 import io.holdfast.platform.Connection;
 
@@ -9,10 +10,11 @@ final class InputQueue {
     private static final int MAX_READ_LENGTH = 32 * 1024;
     private static final int READ_RECORD_LENGTH = 2 * Long.BYTES;
 
-    private final ByteQueue bytes = new ByteQueue(MIN_READ_LENGTH);
+    private final ByteBudget budget;
+    private final ByteQueue bytes;
 
     /** The end position and the time of each read. */
-    private final ByteQueue reads = new ByteQueue(READ_RECORD_LENGTH * 2);
+    private final ByteQueue reads;
 
     private int readLength = MIN_READ_LENGTH;
 
@@ -23,11 +25,18 @@ final class InputQueue {
         END_OF_STREAM
     }
 
+    InputQueue(ByteBudget budget) {
+        this.budget = budget;
+        bytes = new ByteQueue(MIN_READ_LENGTH, budget);
+        reads = new ByteQueue(READ_RECORD_LENGTH * 2, budget);
+    }
+
     ByteQueue getBytes() {
         return bytes;
     }
 
     ReadResult readFrom(Connection connection, long nowNs) {
+        readLength = budget.isExhausted() ? MIN_READ_LENGTH : readLength;
         int offset = bytes.reserve(readLength);
         int byteCount = connection.read(bytes.getBuffer(), offset, readLength);
         if (byteCount < 0) {
@@ -54,6 +63,11 @@ final class InputQueue {
             reads.consume(READ_RECORD_LENGTH);
         }
         return reads.getBuffer().getLong(reads.getHeadOffset() + Long.BYTES);
+    }
+
+    void releaseBudget() {
+        bytes.releaseBudget();
+        reads.releaseBudget();
     }
 
     void shrink() {

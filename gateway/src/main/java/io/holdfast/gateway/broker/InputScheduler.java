@@ -1,6 +1,7 @@
 package io.holdfast.gateway.broker;
 
 import io.holdfast.fix.codec.FixMessage;
+import io.holdfast.gateway.buffer.ByteBudget;
 import java.util.ArrayDeque;
 import java.util.function.LongSupplier;
 
@@ -14,11 +15,14 @@ public final class InputScheduler {
     /** Scratch space for all sockets. */
     final FixMessage message = new FixMessage();
 
+    final ByteBudget budget;
+
     private final LongSupplier timeSource;
     private final ArrayDeque<BrokerSocket> sockets = new ArrayDeque<>();
 
     /** Creates the scheduler. {@code timeSource} returns the monotonic time in nanoseconds. */
-    public InputScheduler(LongSupplier timeSource) {
+    public InputScheduler(LongSupplier timeSource, ByteBudget budget) {
+        this.budget = budget;
         this.timeSource = timeSource;
     }
 

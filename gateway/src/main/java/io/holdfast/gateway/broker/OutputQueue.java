@@ -1,5 +1,6 @@
 package io.holdfast.gateway.broker;
 
+import io.holdfast.gateway.buffer.ByteBudget;
 import io.holdfast.gateway.buffer.ByteQueue;
 
 /**
@@ -13,9 +14,9 @@ public final class OutputQueue {
     private static final long MAX_BALANCE_NS = 2_000_000_000L;
 
     private final BrokerSocket socket;
-    private final ByteQueue messages = new ByteQueue(1024);
-    private final ByteQueue resentMessages = new ByteQueue(0);
-    private final ByteQueue holds = new ByteQueue(HOLD_LENGTH * 2);
+    private final ByteQueue messages;
+    private final ByteQueue resentMessages;
+    private final ByteQueue holds;
 
     /** The message boundary up to which {@code messages} is being written. */
     private long writeLimit;
@@ -28,7 +29,12 @@ public final class OutputQueue {
 
     public OutputQueue(BrokerSocket socket, long nowNs) {
         this.socket = socket;
+        ByteBudget budget = socket.getBudget();
+        messages = new ByteQueue(1024, budget);
+        resentMessages = new ByteQueue(0, budget);
+        holds = new ByteQueue(HOLD_LENGTH * 2, budget);
         progressNs = nowNs;
+        socket.setOutput(this);
     }
 
     public ByteQueue getMessages() {
@@ -41,6 +47,16 @@ public final class OutputQueue {
 
     public int getBacklogBytes() {
         return messages.getSize();
+    }
+
+    /** Tells whether the backlog is below {@code usualMaxBytes}, and below what the buffer budget allows. */
+    public boolean isBacklogBelow(int usualMaxBytes) {
+        return messages.getSize() < socket.getBudget().limitSize(usualMaxBytes);
+    }
+
+    /** Tells whether the buffer budget has room for a batch of resent or missed messages. */
+    public boolean hasBulkCapacity() {
+        return !socket.getBudget().isExhausted();
     }
 
     public int getHoldCount() {
@@ -90,6 +106,12 @@ public final class OutputQueue {
         messages.shrink();
         resentMessages.shrink();
         holds.shrink();
+    }
+
+    void releaseBudget() {
+        messages.releaseBudget();
+        resentMessages.releaseBudget();
+        holds.releaseBudget();
     }
 
     /** Drops the holds that are released and returns the position of the first that is not. */

@@ -4,6 +4,7 @@ import io.holdfast.protocol.Messages;
 import org.agrona.BitUtil;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A FIFO of bytes that are always contiguous, addressed by positions that never repeat. It grows on demand, so its
@@ -12,6 +13,7 @@ import org.agrona.concurrent.UnsafeBuffer;
 public final class ByteQueue {
     private final int minCapacity;
     private final UnsafeBuffer buffer;
+    private @Nullable ByteBudget budget;
     private long basePosition;
     private long head;
     private long tail;
@@ -27,6 +29,13 @@ public final class ByteQueue {
         basePosition = startPosition;
         head = startPosition;
         tail = startPosition;
+    }
+
+    /** Creates a queue whose capacity counts against {@code budget} until {@link #releaseBudget}. */
+    public ByteQueue(int minCapacity, ByteBudget budget) {
+        this(minCapacity);
+        this.budget = budget;
+        budget.addBytes(minCapacity);
     }
 
     public UnsafeBuffer getBuffer() {
@@ -94,16 +103,29 @@ public final class ByteQueue {
     /** Gives back the capacity that was not needed since the previous call. */
     public void shrink() {
         int capacity = Math.max(minCapacity, BitUtil.findNextPositivePowerOfTwo(peakDemand * 4));
-        if (capacity <= buffer.capacity() / 16) {
+        if (capacity <= buffer.capacity() / (budget != null && budget.isExhausted() ? 2 : 16)) {
             moveToStart(capacity);
         }
         peakDemand = getSize();
+    }
+
+    /** Called when the owner is about to drop the queue. Idempotent. */
+    public void releaseBudget() {
+        addUsedBytes(-buffer.capacity());
+        budget = null;
+    }
+
+    private void addUsedBytes(int byteCount) {
+        if (budget != null) {
+            budget.addBytes(byteCount);
+        }
     }
 
     private void moveToStart(int capacity) {
         byte[] source = buffer.byteArray();
         byte[] target = capacity == source.length ? source : new byte[capacity];
         System.arraycopy(source, getHeadOffset(), target, 0, getSize());
+        addUsedBytes(capacity - source.length);
         buffer.wrap(target);
         basePosition = head;
     }

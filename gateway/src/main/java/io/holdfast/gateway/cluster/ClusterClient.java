@@ -123,6 +123,11 @@ public final class ClusterClient implements LinkHandler, RecordStream.EntryConsu
         return matchers.getWitnessedIndex();
     }
 
+    /** Returns the reports per second that one session may cause, or 0 for no limit, as while there is no leader. */
+    public int getSessionWorkRate() {
+        return leader == null ? 0 : leader.sessionWorkRate;
+    }
+
     public long getSequenceLease() {
         return sequenceLease;
     }

@@ -260,7 +260,11 @@ public final class LogonService {
     private void queueIfSessionIsFree(PendingLogon pending, SessionEntry entry, long nowNs) {
         ActiveSession active = entry.getActive();
         boolean isClaimed = claims.containsKey(entry.getSessionId());
+        if (!entry.getAdmission().canLogOn(nowNs)) {
+            return;
+        }
         if (active == null && !isClaimed) {
+            entry.getAdmission().onLogon(nowNs);
             pending.logonId = ++lastLogonId;
             claims.put(entry.getSessionId(), pending);
             transmitQueue.add(pending);

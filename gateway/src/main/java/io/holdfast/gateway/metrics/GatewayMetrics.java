@@ -21,6 +21,18 @@ public final class GatewayMetrics {
             registry.addGauge("gateway_queued_request_bytes", "Requests that wait for their first response.");
     public final Metrics.Gauge uncommittedBytes =
             registry.addGauge("gateway_uncommitted_record_bytes", "Sequence records that are not yet committed.");
+    public final Metrics.Gauge journalBypassed =
+            registry.addGauge("gateway_journal_bypassed", "1 while the journal's disk is full or failing.");
+    public final Metrics.Gauge sessionWorkRate =
+            registry.addGauge("gateway_session_work_rate", "Reports per second that the leader grants to one session.");
+    public final Metrics.Gauge bufferBytes =
+            registry.addGauge("gateway_buffer_bytes", "Memory of the broker connections' buffers.");
+    public final Metrics.Gauge bufferBudgetBytes = registry.addGauge(
+            "gateway_buffer_budget_bytes", "The buffer memory from which every buffer is kept small.");
+    public final Metrics.Gauge openOrders =
+            registry.addGauge("gateway_open_orders", "Open orders of the sessions that are logged on.");
+    public final Metrics.Gauge openOrderBudget =
+            registry.addGauge("gateway_open_order_budget", "The open orders that fit in this gateway's heap.");
     public final Metrics.Counter requests = registry.addCounter("gateway_requests", "Order requests received.");
     public final Metrics.Counter reports = registry.addCounter("gateway_reports", "Reports sent, without resends.");
     public final Metrics.Counter resentMessages = registry.addCounter("gateway_resent_messages", "Messages resent.");
@@ -31,6 +43,9 @@ public final class GatewayMetrics {
     public final Metrics.Counter throttledRequests =
             registry.addCounter("gateway_throttled_requests", "Requests above their session's rate limit.");
 
+    public final Metrics.Counter budgetRefusals = registry.addCounter(
+            "gateway_budget_refusals",
+            "Requests refused for the gateway's open-order budget or the matchers' storage budget.");
     public final Metrics.Histogram commitLatency = registry.addHistogram(
             "gateway_commit_seconds", "From a batch's transmission until the leader reports it applied; sampled.");
     private final Metrics.Counter failovers = registry.addCounter("gateway_failovers", "Leader changes settled.");

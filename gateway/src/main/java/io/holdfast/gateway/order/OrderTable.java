@@ -24,6 +24,7 @@ public final class OrderTable {
     private static final int RESERVED_SLOTS_PER_OWNER = 4;
     private static final int MAX_RESERVED_SLOTS = 2048;
     private static final int MIN_SLOTS = 8;
+    private static final int MAX_SLOTS = 1 << 24;
 
     // In tenths of a shard's slots. A rebuild resizes a shard whose kept entries are outside MIN_LOAD to MAX_LOAD.
     private static final int MIN_LOAD = 1;
@@ -31,7 +32,11 @@ public final class OrderTable {
     private static final int MAX_LOAD = 6;
     private static final int REBUILD_LOAD = 8;
 
+    /** The part of the budget's slots that open orders may take. Finished ones have the rest up to MAX_LOAD. */
+    private static final int OPEN_ORDER_LOAD = 5;
+
     private static final long RETENTION_TICKS = 2_000;
+    private static final long NO_RETENTION = -1;
     private static final int TICK_SHIFT = 20;
     private static final long TICK_MASK = 0xFF_FFFF;
     private static final long FINISHED_BIT = 1L << 31;
@@ -42,12 +47,24 @@ public final class OrderTable {
     private final int[] entryCounts = new int[1 << SHARD_BITS];
     private final LongHashSet owners = new LongHashSet();
     private final long seed;
+    private final int maxShardSlots;
+    private long openOrderCount;
     private long[] scratch = new long[0];
     private long lastOwner;
 
-    public OrderTable(long seed) {
+    /** Creates a table that takes about {@code maxBytes} at most. */
+    public OrderTable(long seed, long maxBytes) {
+        maxShardSlots = Math.clamp(maxBytes / shards.length / (ENTRY_LONGS * Long.BYTES), MIN_SLOTS, MAX_SLOTS);
         this.seed = seed;
         Arrays.fill(shards, new long[0]);
+    }
+
+    public long getOpenOrderCount() {
+        return openOrderCount;
+    }
+
+    public long getMaxOpenOrderCount() {
+        return (long) maxShardSlots * shards.length * OPEN_ORDER_LOAD / 10;
     }
 
     long getSeed() {
@@ -59,7 +76,8 @@ public final class OrderTable {
         return lastOwner;
     }
 
-    void removeOwner(long owner) {
+    void removeOwner(long owner, long ownerOpenOrderCount) {
+        openOrderCount -= ownerOpenOrderCount;
         owners.remove(owner);
     }
 
@@ -84,7 +102,8 @@ public final class OrderTable {
         state.ordStatus = (byte) (shard[slot + STATUS] >>> ORD_STATUS_SHIFT);
     }
 
-    void putOrder(long owner, long key, OrderState state, boolean finished, long nowNs) {
+    /** Returns the change in the count of open orders. */
+    int putOrder(long owner, long key, OrderState state, boolean finished, long nowNs) {
         int shardIndex = getShardIndex(key);
         long tick = nowNs >>> TICK_SHIFT & TICK_MASK;
         if (entryCounts[shardIndex] >= getEntryLimit(shards[shardIndex], REBUILD_LOAD)) {
@@ -92,6 +111,9 @@ public final class OrderTable {
         }
         long[] shard = shards[shardIndex];
         int slot = findSlot(shard, owner, key);
+        boolean wasOpen = shard[slot + KEY] != 0 && (shard[slot + STATUS] & FINISHED_BIT) == 0;
+        int openCountChange = (finished ? 0 : 1) - (wasOpen ? 1 : 0);
+        openOrderCount += openCountChange;
         if (shard[slot + KEY] == 0) {
             entryCounts[shardIndex]++;
         }
@@ -104,10 +126,14 @@ public final class OrderTable {
                 | (state.ordStatus & 0xFFL) << ORD_STATUS_SHIFT
                 | (finished ? FINISHED_BIT : 0)
                 | state.leavesQuantity;
+        return openCountChange;
     }
 
     private void rebuildShard(int shardIndex, long tick) {
-        int keptCount = copyKeptEntries(shards[shardIndex], tick);
+        int keptCount = copyKeptEntries(shards[shardIndex], tick, RETENTION_TICKS);
+        if (keptCount >= maxShardSlots * MAX_LOAD / 10) {
+            keptCount = copyKeptEntries(shards[shardIndex], tick, NO_RETENTION);
+        }
         long[] shard = clearOrResize(shards[shardIndex], keptCount);
         for (int source = 0; source < keptCount * ENTRY_LONGS; source += ENTRY_LONGS) {
             int slot = findSlot(shard, scratch[source + OWNER], scratch[source + KEY]);
@@ -121,11 +147,11 @@ public final class OrderTable {
     }
 
     /** Copies the entries that are still needed to {@link #scratch}, and returns their count. */
-    private int copyKeptEntries(long[] shard, long tick) {
+    private int copyKeptEntries(long[] shard, long tick, long retentionTicks) {
         int keptCount = 0;
         for (int slot = 0; slot < shard.length; slot += ENTRY_LONGS) {
             if (shard[slot + KEY] != 0
-                    && !isExpired(shard[slot + STATUS], tick)
+                    && !isExpired(shard[slot + STATUS], tick, retentionTicks)
                     && owners.contains(shard[slot + OWNER])) {
                 System.arraycopy(shard, slot, scratch, keptCount++ * ENTRY_LONGS, ENTRY_LONGS);
             }
@@ -139,7 +165,9 @@ public final class OrderTable {
         boolean isTooLarge =
                 entryCount < getEntryLimit(shard, MIN_LOAD) && shard.length > MAX_RESERVED_SLOTS * ENTRY_LONGS;
         if (isTooSmall || isTooLarge) {
-            return new long[Math.max(reservedSlots, entryCount * 10 / RESIZED_LOAD) * ENTRY_LONGS];
+            int slotCount = Math.min(maxShardSlots, Math.max(reservedSlots, entryCount * 10 / RESIZED_LOAD));
+            // Open orders are never dropped, so a shard that has more than its share of them exceeds maxShardSlots.
+            return new long[Math.max(slotCount, (entryCount + 2) * 10 / MAX_LOAD) * ENTRY_LONGS];
         }
         Arrays.fill(shard, 0);
         return shard;
@@ -149,8 +177,8 @@ public final class OrderTable {
         return shard.length / ENTRY_LONGS * load / 10;
     }
 
-    private static boolean isExpired(long status, long tick) {
-        return (status & FINISHED_BIT) != 0 && ((tick - (status >>> STATUS_TICK_SHIFT)) & TICK_MASK) > RETENTION_TICKS;
+    private static boolean isExpired(long status, long tick, long retentionTicks) {
+        return (status & FINISHED_BIT) != 0 && ((tick - (status >>> STATUS_TICK_SHIFT)) & TICK_MASK) > retentionTicks;
     }
 
     /** Returns the slot that holds the order, or the free one where it belongs. */

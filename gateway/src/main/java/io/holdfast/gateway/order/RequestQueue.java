@@ -1,7 +1,7 @@
 package io.holdfast.gateway.order;
 
+import io.holdfast.gateway.buffer.ByteBudget;
 import io.holdfast.gateway.buffer.ByteQueue;
-import io.holdfast.gateway.cluster.ClusterClient;
 import io.holdfast.protocol.Messages;
 import org.agrona.MutableDirectBuffer;
 
@@ -13,8 +13,13 @@ public final class RequestQueue {
     private static final int LENGTH_OFFSET = 24;
     private static final int ENTRY_HEADER_LENGTH = 28;
 
-    private final ByteQueue entries = new ByteQueue(1024);
+    private final ByteQueue entries;
     private long transmitPosition;
+
+    /** The queue counts against {@code budget} until {@link #releaseBudget}. */
+    public RequestQueue(ByteBudget budget) {
+        entries = new ByteQueue(1024, budget);
+    }
 
     public MutableDirectBuffer getBuffer() {
         return entries.getBuffer();
@@ -47,10 +52,10 @@ public final class RequestQueue {
         entries.commit(ENTRY_HEADER_LENGTH + length);
     }
 
-    public void transmitNext(ClusterClient client) {
+    public void transmitNext(RequestSubmitter submitter) {
         int offset = entries.getOffset(transmitPosition);
         int length = getBuffer().getInt(offset + LENGTH_OFFSET);
-        long requestNumber = client.submit(getBuffer(), offset + ENTRY_HEADER_LENGTH, length);
+        long requestNumber = submitter.submit(getBuffer(), offset + ENTRY_HEADER_LENGTH, length);
         getBuffer().putLong(offset + REQUEST_NUMBER_OFFSET, requestNumber);
         transmitPosition += ENTRY_HEADER_LENGTH + length;
     }
@@ -79,6 +84,10 @@ public final class RequestQueue {
     public void removeHead() {
         entries.consume(ENTRY_HEADER_LENGTH + getHeadLength());
         transmitPosition = Math.max(transmitPosition, entries.getHead());
+    }
+
+    public void releaseBudget() {
+        entries.releaseBudget();
     }
 
     public void shrink() {

@@ -4,17 +4,20 @@ import static io.holdfast.protocol.Messages.HEADER_LENGTH;
 
 import io.holdfast.fix.codec.FixMessage;
 import io.holdfast.fix.codec.FixWriter;
+import io.holdfast.fix.codec.MsgTypes;
 import io.holdfast.fix.session.DisconnectReason;
 import io.holdfast.fix.session.FixSession;
 import io.holdfast.fix.session.LogonRequest;
 import io.holdfast.fix.session.SessionHost;
 import io.holdfast.fix.session.SessionIdentity;
 import io.holdfast.fix.venue.RequestTranslator;
+import io.holdfast.gateway.admission.SessionAdmission;
 import io.holdfast.gateway.broker.BrokerSocket;
 import io.holdfast.gateway.broker.OutputQueue;
 import io.holdfast.gateway.broker.SocketListener;
 import io.holdfast.gateway.cluster.ClusterClient;
 import io.holdfast.gateway.metrics.GatewayMetrics;
+import io.holdfast.gateway.order.RequestSubmitter;
 import io.holdfast.protocol.sbe.BusinessRejectReason;
 import io.holdfast.protocol.sbe.Reason;
 import io.holdfast.protocol.sbe.ReportDecoder;
@@ -46,6 +49,8 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
     private final GatewayMetrics metrics;
     private final SessionScheduler scheduler;
     private final SessionEntry entry;
+    private final SessionAdmission admission;
+    private final RequestSubmitter submitter;
     private final LogonGrant grant;
     private final SessionIdentity identity;
     private final BrokerSocket socket;
@@ -85,13 +90,15 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
         this.metrics = metrics;
         this.scheduler = scheduler;
         entry = logon.entry();
+        admission = entry.getAdmission();
+        submitter = client::submit;
         socket = logon.socket();
         grant = logon.grant();
         long nowNs = clock.getNowNs();
         identity = entry.createIdentity();
         OutputQueue queue = new OutputQueue(socket, nowNs);
         delivery = new DeliveryTracker(grant, nowNs);
-        flow = factory.createOrderFlow(entry, grant);
+        flow = factory.createOrderFlow(logon);
         orders = factory.createOrders(this);
         protocol = factory.createProtocol(this, identity, logon);
         MessageEncoder encoder = factory.createEncoder(entry.getSessionId(), identity);
@@ -181,7 +188,7 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
 
     /** Transmits up to {@code maxCount} requests. Returns true if more are queued. */
     boolean transmitRequests(int maxCount) {
-        flow.transmitRequests(maxCount);
+        flow.transmitRequests(maxCount, submitter);
         return flow.hasUntransmitted();
     }
 
@@ -194,6 +201,7 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
         if (state == State.SETTLING) {
             return continueSettling();
         }
+        logOutIfFlooding();
         if (protocol.canSendMessage()) {
             logonGate.openIfDue(orders, outbound.getReportIndex(), output.isBacklogged());
         } else {
@@ -254,7 +262,9 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
     @Override
     public void onMessage(FixMessage message, int offset, int length) {
         delivery.onBrokerMessage();
+        admission.onMessage();
         protocol.onMessage(message, offset, length, clock.getNowNs(), clock.getEpochNs());
+        logOutIfFlooding();
         if (!protocol.canAcceptMessage() || client.getLeaderLink() == null) {
             scheduler.scheduleWork(this);
         }
@@ -262,6 +272,8 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
 
     @Override
     public void onGarbledInput(boolean oversized) {
+        admission.onGarbledInput(clock.getNowNs());
+        logOutIfFlooding();
         if (oversized) {
             protocol.onOversizedMessage();
             scheduler.scheduleWork(this);
@@ -286,6 +298,9 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
 
     @Override
     public FixWriter beginMessage(int msgType) {
+        if (msgType != MsgTypes.LOGON && msgType != MsgTypes.LOGOUT) {
+            admission.onSessionReply(clock.getNowNs());
+        }
         return outbound.beginSessionMessage(msgType);
     }
 
@@ -303,15 +318,22 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
     @Override
     public void onApplicationMessage(FixMessage message) {
         if (!RequestTranslator.isRequest(message.getMsgType())) {
-            sendBusinessReject(rejects.encodeUnsupportedReject(message, clock.getEpochNs()));
+            admission.onSessionReply(clock.getNowNs());
+            sendBusinessReject(
+                    rejects.encodeUnsupportedReject(message, clock.getEpochNs()),
+                    admission.canStoreAnswer(clock.getNowNs()));
             return;
         }
         RequestType type = RequestTranslator.getRequestType(message.getMsgType());
-        Reason refusal = flow.findRefusal(message.getMsgType(), protocol.isResentFromEarlierConnection(message));
-        if (refusal == Reason.THROTTLED && (type == RequestType.STATUS || type == RequestType.MASS_STATUS)) {
+        Reason refusal = flow.findRefusal(type, protocol.isResentFromEarlierConnection(message), orders.getCache());
+        if (refusal == Reason.STORAGE_BUDGET) {
+            sendBusinessReject(
+                    rejects.encodeRequestReject(message, BusinessRejectReason.STORAGE_BUDGET, clock.getEpochNs()),
+                    false);
+        } else if (refusal == Reason.THROTTLED && (type == RequestType.STATUS || type == RequestType.MASS_STATUS)) {
             // The cluster could refuse it only with 39=8, which is false for a live order.
             sendBusinessReject(
-                    rejects.encodeRequestReject(message, BusinessRejectReason.THROTTLED, clock.getEpochNs()));
+                    rejects.encodeRequestReject(message, BusinessRejectReason.THROTTLED, clock.getEpochNs()), true);
         } else if (flow.addRequest(message, identity.getVersion(), refusal, socket.getArrivalNs(), protocol)) {
             scheduler.scheduleTransmit(this);
         }
@@ -319,6 +341,7 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
 
     @Override
     public void resendMessages(long beginSeqNum, long endSeqNum) {
+        admission.onSessionReply(clock.getNowNs());
         resender.addRange(beginSeqNum, endSeqNum, outbound.appendWatermark(), clock.getNowNs());
         scheduler.scheduleWork(this);
     }
@@ -392,13 +415,21 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
         }
         outbound.appendClosingRecord();
         orders.getCache().releaseOrders();
+        flow.releaseBudget();
         state = State.FINISHED;
         entry.setActive(null);
         return false;
     }
 
-    private void sendBusinessReject(int length) {
-        outbound.sendLocalMessage(rejects.getBuffer(), length);
+    private void logOutIfFlooding() {
+        String text = admission.getFloodText();
+        if (text != null) {
+            protocol.logOut(text, DisconnectReason.FLOODING);
+        }
+    }
+
+    private void sendBusinessReject(int length, boolean isStored) {
+        outbound.sendLocalMessage(rejects.getBuffer(), isStored ? length : 0);
         onOutputQueued();
     }
 }

@@ -1,5 +1,7 @@
 package io.holdfast.gateway.session;
 
+import io.holdfast.gateway.buffer.ByteBudget;
+
 /**
  * Holds a session's Logon reply until the gateway knows all of its open orders, and has queued the reports that it
  * missed. A gateway that is cut off from the matchers afterwards has no other source for a pending notice.

@@ -1,13 +1,16 @@
 package io.holdfast.gateway.session;
 
 import io.holdfast.fix.codec.FixMessage;
-import io.holdfast.fix.codec.MsgTypes;
 import io.holdfast.fix.codec.Tags;
 import io.holdfast.fix.session.FixSession;
 import io.holdfast.fix.venue.RequestTranslator;
+import io.holdfast.gateway.admission.SessionAdmission;
+import io.holdfast.gateway.buffer.ByteBudget;
 import io.holdfast.gateway.cluster.ClusterClient;
 import io.holdfast.gateway.metrics.GatewayMetrics;
+import io.holdfast.gateway.order.OrderCache;
 import io.holdfast.gateway.order.RequestQueue;
+import io.holdfast.gateway.order.RequestSubmitter;
 import io.holdfast.protocol.sbe.FixVersion;
 import io.holdfast.protocol.sbe.Reason;
 import io.holdfast.protocol.sbe.ReportDecoder;
@@ -21,18 +24,17 @@ final class OrderFlow {
     private static final int WAIT_DECAY_DIVISOR = 8;
     private static final int MAX_QUEUED_BYTES = 2 * 1024 * 1024;
 
-    /** What a session may queue when the gateway's total is at its limit. */
-    private static final int GUARANTEED_QUEUED_BYTES = 4 * 1024;
-
     private final LoopClock clock;
     private final ClusterClient client;
     private final RequestTranslator translator;
     private final ByteBudget totalQueued;
+    private final ByteBudget bufferBudget;
     private final GatewayMetrics metrics;
 
     private final SessionEntry entry;
+    private final SessionAdmission admission;
     private final LogonGrant grant;
-    private final RequestQueue queue = new RequestQueue();
+    private final RequestQueue queue;
 
     OrderFlow(
             LoopClock clock,
@@ -40,15 +42,17 @@ final class OrderFlow {
             RequestTranslator translator,
             ByteBudget totalQueued,
             GatewayMetrics metrics,
-            SessionEntry entry,
-            LogonGrant grant) {
+            AcceptedLogon logon) {
         this.clock = clock;
         this.client = client;
         this.translator = translator;
         this.totalQueued = totalQueued;
         this.metrics = metrics;
-        this.entry = entry;
-        this.grant = grant;
+        entry = logon.entry();
+        admission = entry.getAdmission();
+        grant = logon.grant();
+        bufferBudget = logon.socket().getBudget();
+        queue = new RequestQueue(bufferBudget);
     }
 
     /** Returns the queue for reading. Only {@link #removeHead} may shorten it. */
@@ -64,9 +68,10 @@ final class OrderFlow {
         return queue.hasUntransmitted();
     }
 
+    /** Tells whether the next message must stay unread, for lack of memory or because of the session's recent work. */
     boolean isFull() {
-        boolean isGatewayFull = totalQueued.isExhausted();
-        return queue.getSizeBytes() >= (isGatewayFull ? GUARANTEED_QUEUED_BYTES : MAX_QUEUED_BYTES);
+        return queue.getSizeBytes() >= bufferBudget.limitSize(totalQueued.limitSize(MAX_QUEUED_BYTES))
+                || !admission.canReadMessage(client.getSessionWorkRate(), clock.getNowNs());
     }
 
     /** Returns the inbound number of the oldest request without a response, or {@code defaultSeqNum}. */
@@ -90,9 +95,9 @@ final class OrderFlow {
         return true;
     }
 
-    void transmitRequests(int maxCount) {
+    void transmitRequests(int maxCount, RequestSubmitter submitter) {
         for (int count = 0; count < maxCount && queue.hasUntransmitted(); count++) {
-            queue.transmitNext(client);
+            queue.transmitNext(submitter);
         }
     }
 
@@ -103,10 +108,14 @@ final class OrderFlow {
             return;
         }
         // A report from before the Logon may name an inbound number that a reset has given out again.
-        long answeredSeqNum = reportIndex > grant.lastReportIndex() ? report.inboundSeqNum() : 0;
+        if (reportIndex <= grant.lastReportIndex()) {
+            return;
+        }
+        admission.onReport(report, clock.getNowNs());
+        long answeredSeqNum = report.inboundSeqNum();
         while (!queue.isEmpty() && queue.getHeadSeqNum() <= answeredSeqNum && queue.getHeadRequestNumber() != 0) {
             metrics.recordResponse(clock.getNowNs() - queue.getHeadArrivalNs());
-            removeHead();
+            dropHead();
         }
     }
 
@@ -141,29 +150,41 @@ final class OrderFlow {
         }
     }
 
+    /** Called when the epoch has ended. */
+    void releaseBudget() {
+        queue.releaseBudget();
+    }
+
     void shrink() {
         queue.shrink();
     }
 
-    /** Charges the request to the rate limit, and returns the gateway's own reason to refuse it, or NONE. */
-    Reason findRefusal(int msgType, boolean isResentFromEarlierConnection) {
-        if (isResentFromEarlierConnection) {
-            boolean addsRisk = msgType == MsgTypes.NEW_ORDER_SINGLE || msgType == MsgTypes.ORDER_CANCEL_REPLACE_REQUEST;
-            return addsRisk ? Reason.RESENT_UNSEEN : Reason.NONE;
+    /** Charges the request to the session's limits, and returns the gateway's own reason to refuse it, or NONE. */
+    Reason findRefusal(RequestType type, boolean isResent, OrderCache orders) {
+        Reason refusal =
+                admission.admitRequest(type, isResent, entry.getDefinition().limits(), clock.getNowNs());
+        if (refusal == Reason.NONE && type == RequestType.NEW_ORDER && !orders.hasCapacity()) {
+            refusal = Reason.CAPACITY_EXHAUSTED;
         }
-        boolean isCancel = msgType == MsgTypes.ORDER_CANCEL_REQUEST || msgType == MsgTypes.ORDER_MASS_CANCEL_REQUEST;
-        if (entry.tryAcquireRate(isCancel, clock.getNowNs())) {
-            return Reason.NONE;
+        if (refusal == Reason.THROTTLED) {
+            metrics.throttledRequests.increment();
+        } else if (refusal == Reason.CAPACITY_EXHAUSTED || refusal == Reason.STORAGE_BUDGET) {
+            metrics.budgetRefusals.increment();
         }
-        metrics.throttledRequests.increment();
-        return Reason.THROTTLED;
+        return refusal;
     }
 
     boolean isHeadCommitted() {
         return queue.getHeadRequestNumber() != 0 && client.isCommitted(queue.getHeadRequestNumber());
     }
 
+    /** Removes the oldest request without having seen its report. */
     void removeHead() {
+        admission.onUnseenAnswer(clock.getNowNs());
+        dropHead();
+    }
+
+    private void dropHead() {
         int sizeBefore = queue.getSizeBytes();
         queue.removeHead();
         accountQueuedBytes(sizeBefore);

@@ -50,7 +50,7 @@ final class ReportedOrders implements Fetch {
 
     /** Tells whether the cache holds every order that is open after the report {@code sentReportIndex}. */
     boolean hasAllOrders(long sentReportIndex) {
-        return complete && sentReportIndex >= lastReportIndex;
+        return complete && !cache.hasDroppedOrders() && sentReportIndex >= lastReportIndex;
     }
 
     OrderCache getCache() {

@@ -109,7 +109,9 @@ final class Resender implements Fetch {
             ranges.remove();
             return true;
         }
-        if (output.getMessages().getHead() >= range.outputPosition && releasedPosition >= range.watermarkPosition) {
+        if (output.hasBulkCapacity()
+                && output.getMessages().getHead() >= range.outputPosition
+                && releasedPosition >= range.watermarkPosition) {
             fetching = true;
             fetches.schedule(this);
         }

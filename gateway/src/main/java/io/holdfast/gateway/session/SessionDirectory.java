@@ -1,6 +1,7 @@
 package io.holdfast.gateway.session;
 
 import io.holdfast.config.SessionDefinition;
+import io.holdfast.gateway.admission.StorageRestrictions;
 import java.util.HashMap;
 import java.util.Map;
 import org.agrona.collections.Int2ObjectHashMap;
@@ -10,7 +11,12 @@ import org.jspecify.annotations.Nullable;
 public final class SessionDirectory {
     private final Int2ObjectHashMap<SessionEntry> entriesById = new Int2ObjectHashMap<>();
     private final Map<String, SessionEntry> entriesByCompId = new HashMap<>();
+    private final StorageRestrictions restrictions = new StorageRestrictions();
     private long version;
+
+    public StorageRestrictions getRestrictions() {
+        return restrictions;
+    }
 
     public long getVersion() {
         return version;
@@ -35,7 +41,8 @@ public final class SessionDirectory {
             return;
         }
         version = definitionVersion;
-        SessionEntry entry = entriesById.computeIfAbsent(sessionId, (int id) -> new SessionEntry(id, definition));
+        SessionEntry entry =
+                entriesById.computeIfAbsent(sessionId, (int id) -> new SessionEntry(id, definition, restrictions));
         entry.setDefinition(definition);
         entriesByCompId.put(definition.senderCompId(), entry);
         ActiveSession active = entry.getActive();

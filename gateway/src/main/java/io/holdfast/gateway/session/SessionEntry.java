@@ -2,21 +2,22 @@ package io.holdfast.gateway.session;
 
 import io.holdfast.config.SessionDefinition;
 import io.holdfast.fix.session.SessionIdentity;
-import io.holdfast.gateway.order.RateLimiter;
+import io.holdfast.gateway.admission.SessionAdmission;
+import io.holdfast.gateway.admission.StorageRestrictions;
 import org.jspecify.annotations.Nullable;
 
 /** A configured FIX session, and what outlives its connections at this gateway. */
 public final class SessionEntry {
     private final int sessionId;
-    private final RateLimiter orderLimiter = new RateLimiter();
-    private final RateLimiter cancelLimiter = new RateLimiter();
+    private final SessionAdmission admission;
     private SessionDefinition definition;
     private @Nullable ActiveSession active;
     private int lastOwnedEpoch;
 
-    SessionEntry(int sessionId, SessionDefinition definition) {
+    SessionEntry(int sessionId, SessionDefinition definition, StorageRestrictions restrictions) {
         this.sessionId = sessionId;
         this.definition = definition;
+        admission = new SessionAdmission(sessionId, restrictions);
     }
 
     public int getSessionId() {
@@ -25,6 +26,10 @@ public final class SessionEntry {
 
     public SessionDefinition getDefinition() {
         return definition;
+    }
+
+    public SessionAdmission getAdmission() {
+        return admission;
     }
 
     public SessionIdentity createIdentity() {
@@ -49,11 +54,5 @@ public final class SessionEntry {
         boolean isNew = epoch > lastOwnedEpoch;
         lastOwnedEpoch = Math.max(lastOwnedEpoch, epoch);
         return isNew;
-    }
-
-    boolean tryAcquireRate(boolean isCancel, long nowNs) {
-        return isCancel
-                ? cancelLimiter.tryAcquire(definition.limits().maxCancelsPerSecond(), nowNs)
-                : orderLimiter.tryAcquire(definition.limits().maxOrdersPerSecond(), nowNs);
     }
 }

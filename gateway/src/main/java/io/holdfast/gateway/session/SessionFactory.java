@@ -9,6 +9,7 @@ import io.holdfast.fix.session.SessionRules;
 import io.holdfast.fix.venue.ReportEncoder;
 import io.holdfast.fix.venue.RequestTranslator;
 import io.holdfast.gateway.broker.OutputQueue;
+import io.holdfast.gateway.buffer.ByteBudget;
 import io.holdfast.gateway.cluster.ClusterClient;
 import io.holdfast.gateway.cluster.ReplicaFetches;
 import io.holdfast.gateway.journal.RecordStream;
@@ -78,8 +79,8 @@ public final class SessionFactory {
                 host, identity, rules, logon.request(), logon.grant().nextInboundSeqNum(), clock.getNowNs());
     }
 
-    OrderFlow createOrderFlow(SessionEntry entry, LogonGrant grant) {
-        return new OrderFlow(clock, client, translator, totalQueued, metrics, entry, grant);
+    OrderFlow createOrderFlow(AcceptedLogon logon) {
+        return new OrderFlow(clock, client, translator, totalQueued, metrics, logon);
     }
 
     ReportedOrders createOrders(FetchOwner session) {

@@ -45,7 +45,7 @@ final class SessionOutput {
                 && !resender.isFull()
                 && !records.isFull()
                 && queue.getHoldCount() < MAX_HELD_MESSAGES
-                && queue.getBacklogBytes() < MAX_INPUT_BACKLOG_BYTES
+                && queue.isBacklogBelow(MAX_INPUT_BACKLOG_BYTES)
                 && sequenceLease - outbound.getUncommittedLocalCount() > sequenceLease / LEASE_RESERVE_DIVISOR;
     }
 
@@ -54,7 +54,7 @@ final class SessionOutput {
     }
 
     boolean isBacklogged() {
-        return queue.getBacklogBytes() >= PAUSE_BACKLOG_BYTES && !logonGate.hasCapacity();
+        return !queue.isBacklogBelow(PAUSE_BACKLOG_BYTES) && !hasLogonCapacity();
     }
 
     boolean isDrained() {
@@ -89,7 +89,7 @@ final class SessionOutput {
     }
 
     void resumeReportsIfCaughtUp() {
-        if (isPaused() && (queue.getBacklogBytes() < RESUME_BACKLOG_BYTES || logonGate.hasCapacity())) {
+        if (isPaused() && (queue.isBacklogBelow(RESUME_BACKLOG_BYTES) || hasLogonCapacity())) {
             subscription.openAt(getNextReportIndex());
         }
     }
@@ -125,6 +125,10 @@ final class SessionOutput {
             outbound.appendWatermarkIfChanged();
         }
         queue.shrink();
+    }
+
+    private boolean hasLogonCapacity() {
+        return logonGate.hasCapacity() && queue.hasBulkCapacity();
     }
 
     private long getNextReportIndex() {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.holdfast.fix.codec.FixMessage;
 import io.holdfast.fix.codec.Tags;
+import io.holdfast.gateway.buffer.ByteBudget;
 import io.holdfast.platform.Connection;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
@@ -19,7 +20,7 @@ class BrokerSocketTest {
     private static final int MESSAGES_PER_TURN = Math.ceilDiv(BrokerSocket.TURN_LENGTH, MESSAGE_LENGTH);
 
     private long nowNs;
-    private final InputScheduler scheduler = new InputScheduler(() -> nowNs);
+    private final InputScheduler scheduler = new InputScheduler(() -> nowNs, new ByteBudget(Long.MAX_VALUE));
     private final Peer peer = new Peer();
 
     @Test

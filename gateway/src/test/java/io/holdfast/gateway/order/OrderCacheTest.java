@@ -11,7 +11,7 @@ class OrderCacheTest {
     private static final int ORDER_COUNT = 50_000;
     private static final long SECOND_NS = 1_000_000_000L;
 
-    private final OrderTable table = new OrderTable(7);
+    private final OrderTable table = new OrderTable(7, 400 << 20);
     private OrderCache cache = new OrderCache(table);
 
     @Test

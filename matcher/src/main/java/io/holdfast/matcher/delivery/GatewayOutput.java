@@ -20,6 +20,7 @@ public final class GatewayOutput implements Agent {
     private final Subscriptions subscriptions;
     private final CatchUpSender catchUpSender;
     private final FetchServer fetchServer;
+    private final FairRateController fairRate;
     private final StateSender stateSender;
     private final Worker writeWorker;
     private int firstBulkClientId;
@@ -35,12 +36,14 @@ public final class GatewayOutput implements Agent {
         subscriptions = new Subscriptions(engine, replica);
         catchUpSender = new CatchUpSender(environment, engine, subscriptions);
         fetchServer = new FetchServer(environment, engine, replica);
-        stateSender = new StateSender(engine, replica, limits.getWindowBytes(gatewayCount));
+        fairRate = new FairRateController(environment.getClock().getNanoTime());
+        stateSender = new StateSender(engine, replica, fairRate, limits.getWindowBytes(gatewayCount));
     }
 
     /** The periodic status needs no wake-up of its own, because an idle loop iterates every 10 ms. */
     @Override
     public int doWork(long nowNs) {
+        fairRate.finishIteration(replica.isEntryUnfinished(), nowNs);
         int workCount = sendBulkTraffic(nowNs);
         for (GatewayLink gateway : gateways) {
             if (gateway != null) {
@@ -54,6 +57,7 @@ public final class GatewayOutput implements Agent {
 
     /** Writes the new state to every gateway at once, since a failover waits for it. */
     public void onStateChanged(NodeState previousState, long nowNs) {
+        fairRate.resetRate(nowNs);
         for (GatewayLink gateway : gateways) {
             if (gateway != null) {
                 gateway.isStatusDue = true;
@@ -77,6 +81,7 @@ public final class GatewayOutput implements Agent {
                 subscriptions.subscribeAtHead(owner, sessionId, reportIndex);
             }
         }
+        fairRate.countReport();
         subscriptions.onReportAppended(sessionId, reportIndex, buffer, offset, length);
     }
 

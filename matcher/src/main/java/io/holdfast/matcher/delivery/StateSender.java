@@ -20,9 +20,11 @@ final class StateSender {
     private final MatcherStatusEncoder status = new MatcherStatusEncoder();
     private final Engine engine;
     private final Replica replica;
+    private final FairRateController fairRate;
     private final int windowBytes;
 
-    StateSender(Engine engine, Replica replica, int windowBytes) {
+    StateSender(Engine engine, Replica replica, FairRateController fairRate, int windowBytes) {
+        this.fairRate = fairRate;
         this.engine = engine;
         this.replica = replica;
         this.windowBytes = windowBytes;
@@ -42,6 +44,7 @@ final class StateSender {
                 .incarnation(engine.getClientIncarnation(gateway.clientId))
                 .lastRequestNumber(engine.getLastRequestNumber(gateway.clientId))
                 .windowBytes(engine.isVenueDefined() && engine.isVersionServed() ? windowBytes : 0)
+                .sessionWorkRate(fairRate.getSessionWorkRate())
                 .directoryVersion(engine.getDirectoryVersion())
                 .sequenceLease(engine.getSequenceLease())
                 .activeVersion(engine.getActiveVersion());

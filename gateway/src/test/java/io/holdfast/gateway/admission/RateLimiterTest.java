@@ -1,4 +1,4 @@
-package io.holdfast.gateway.order;
+package io.holdfast.gateway.admission;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -8,7 +8,7 @@ import org.junit.jupiter.api.Test;
 class RateLimiterTest {
     private static final long SECOND_NS = 1_000_000_000L;
 
-    private final RateLimiter limiter = new RateLimiter();
+    private final RateLimiter limiter = new RateLimiter(1);
 
     @Test
     void allowsOneSecondOfBurstAndThenTheRate() {

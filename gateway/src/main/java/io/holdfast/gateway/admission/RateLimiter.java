@@ -1,20 +1,25 @@
-package io.holdfast.gateway.order;
+package io.holdfast.gateway.admission;
 
-/** A token bucket that holds one second's allowance. */
-public final class RateLimiter {
+/** A token bucket that holds the allowance of a number of seconds. */
+final class RateLimiter {
     private static final long SECOND_NS = 1_000_000_000L;
 
+    private final long burstNs;
     private boolean started;
     private long emptyNs;
 
+    RateLimiter(int burstSeconds) {
+        burstNs = burstSeconds * SECOND_NS;
+    }
+
     /** Takes one token if there is one. A {@code ratePerSecond} of 0 means no limit. */
-    public boolean tryAcquire(int ratePerSecond, long nowNs) {
+    boolean tryAcquire(int ratePerSecond, long nowNs) {
         if (ratePerSecond == 0) {
             return true;
         }
-        if (!started || nowNs - emptyNs > SECOND_NS) {
+        if (!started || nowNs - emptyNs > burstNs) {
             started = true;
-            emptyNs = nowNs - SECOND_NS;
+            emptyNs = nowNs - burstNs;
         }
         long intervalNs = SECOND_NS / ratePerSecond;
         if (nowNs - emptyNs < intervalNs) {

@@ -1,0 +1,136 @@
+package io.holdfast.gateway.admission;
+
+import io.holdfast.config.SessionLimits;
+import io.holdfast.protocol.sbe.Reason;
+import io.holdfast.protocol.sbe.ReportDecoder;
+import io.holdfast.protocol.sbe.ReportKind;
+import io.holdfast.protocol.sbe.RequestType;
+import org.jspecify.annotations.Nullable;
+
+/** What one session has used of the venue at this gateway. It outlives the session's connections. */
+public final class SessionAdmission {
+    /** The answers that the matchers store for a restricted session: this many at once, then one per second. */
+    static final int RESTRICTED_BURST_COUNT = 100;
+
+    private static final byte EXEC_TYPE_TRADE = 'F';
+
+    /** The taker's report and the maker's. */
+    private static final int REPORTS_PER_TRADE = 2;
+
+    private final int sessionId;
+    private final StorageRestrictions restrictions;
+    private final RateLimiter orderLimiter = new RateLimiter(1);
+    private final RateLimiter cancelLimiter = new RateLimiter(1);
+    private final RateLimiter restrictedLimiter = new RateLimiter(RESTRICTED_BURST_COUNT);
+    private final WorkPacer pacer = new WorkPacer();
+    private final FloodGuard guard = new FloodGuard();
+
+    /** The order of the request that was answered last. Its fills follow that answer directly. */
+    private long takerOrderId;
+
+    public SessionAdmission(int sessionId, StorageRestrictions restrictions) {
+        this.sessionId = sessionId;
+        this.restrictions = restrictions;
+    }
+
+    /** Tells whether the session is within {@code workRate} reports per second, where 0 means no limit. */
+    public boolean canReadMessage(int workRate, long nowNs) {
+        return pacer.hasCredit(workRate, nowNs);
+    }
+
+    /** Returns the Text of the Logout that a flooding session must get, or null if it is not flooding. */
+    public @Nullable String getFloodText() {
+        Waste cause = guard.getFloodCause();
+        return cause == null ? null : cause.logoutText;
+    }
+
+    /** Tells whether a Logon may go to the matchers now. After a flood it has to wait. */
+    public boolean canLogOn(long nowNs) {
+        return guard.canLogOn(nowNs);
+    }
+
+    /** Counts a Logon that goes to the matchers, whatever its outcome. */
+    public void onLogon(long nowNs) {
+        guard.onLogon(nowNs);
+    }
+
+    /** Counts any message from the broker. For a request, that covers its first report. */
+    public void onMessage() {
+        pacer.chargeWork(1);
+    }
+
+    public void onGarbledInput(long nowNs) {
+        onMessage();
+        guard.chargeWaste(Waste.GARBLED_INPUT, nowNs);
+    }
+
+    /** Counts a message that the gateway answers by itself, which still takes a sequence record in the log. */
+    public void onSessionReply(long nowNs) {
+        guard.chargeWaste(Waste.SESSION_REPLY, nowNs);
+    }
+
+    /**
+     * Charges a request to the limits, and returns the reason to refuse it, or NONE. A refusal for STORAGE_BUDGET must
+     * not be stored. A resend after a Logon is not new traffic, so no rate limit applies to it.
+     */
+    public Reason admitRequest(RequestType type, boolean isResent, SessionLimits limits, long nowNs) {
+        boolean isCancel = type == RequestType.CANCEL || type == RequestType.MASS_CANCEL;
+        if (!isCancel && !canStoreAnswer(nowNs)) {
+            guard.chargeWaste(Waste.STORAGE_REFUSAL, nowNs);
+            return Reason.STORAGE_BUDGET;
+        }
+        if (isResent) {
+            return type == RequestType.NEW_ORDER || type == RequestType.REPLACE ? Reason.RESENT_UNSEEN : Reason.NONE;
+        }
+        if (isCancel
+                ? cancelLimiter.tryAcquire(limits.maxCancelsPerSecond(), nowNs)
+                : orderLimiter.tryAcquire(limits.maxOrdersPerSecond(), nowNs)) {
+            return Reason.NONE;
+        }
+        guard.chargeWaste(Waste.RATE_LIMIT_REFUSAL, nowNs);
+        return Reason.THROTTLED;
+    }
+
+    /** Takes from the allowance of a restricted session. Returns false if the matchers must not store the answer. */
+    public boolean canStoreAnswer(long nowNs) {
+        return !restrictions.isRestricted(sessionId, nowNs)
+                || (!restrictions.isExhausted() && restrictedLimiter.tryAcquire(1, nowNs));
+    }
+
+    /**
+     * Charges what a report on one of the session's own orders shows that the session has caused.
+     * A bulk cancel is free, because each of its orders was charged when it was placed.
+     */
+    public void onReport(ReportDecoder report, long nowNs) {
+        if (report.inboundSeqNum() != 0) {
+            takerOrderId = report.orderId();
+            onFirstAnswer(report, nowNs);
+        } else if (report.execType() == EXEC_TYPE_TRADE) {
+            pacer.chargeWork(report.orderId() == takerOrderId ? REPORTS_PER_TRADE : 0);
+        } else if (report.requestType() == RequestType.MASS_STATUS || report.orderId() == takerOrderId) {
+            pacer.chargeWork(1);
+        }
+    }
+
+    /** Counts a request whose report the gateway does not wait for, so that not reading hides no stored refusal. */
+    public void onUnseenAnswer(long nowNs) {
+        if (restrictions.isRestricted(sessionId, nowNs)) {
+            guard.chargeWaste(Waste.STORAGE_REFUSAL, nowNs);
+        }
+    }
+
+    private void onFirstAnswer(ReportDecoder report, long nowNs) {
+        Reason reason = report.reason();
+        if (report.kind() != ReportKind.EXECUTION && restrictions.isRestricted(sessionId, nowNs)) {
+            // Cancels always pass, so this is the only bound on what those without an effect store.
+            guard.chargeWaste(Waste.STORAGE_REFUSAL, nowNs);
+        } else if (reason != Reason.NONE && reason != Reason.EXPIRED && !isChargedOnArrival(report)) {
+            guard.chargeWaste(Waste.REFUSAL, nowNs);
+        }
+    }
+
+    /** The matchers throttle mass status requests by themselves. */
+    private static boolean isChargedOnArrival(ReportDecoder report) {
+        return report.reason() == Reason.THROTTLED && report.requestType() != RequestType.MASS_STATUS;
+    }
+}

@@ -1,0 +1,33 @@
+package io.holdfast.gateway.admission;
+
+import io.holdfast.protocol.sbe.BudgetStateDecoder;
+import io.holdfast.protocol.sbe.Flag;
+
+/** The sessions that the matchers' storage budget restricts, as the leader last announced them. */
+public final class StorageRestrictions {
+    /** The leader repeats a BudgetState for as long as it holds, and sends nothing to end it. */
+    private static final long VALIDITY_NS = 1_000_000_000L;
+
+    private byte[] restrictedSessionBits = new byte[0];
+    private boolean isExhausted;
+    private long receivedNs;
+
+    public void onBudgetState(BudgetStateDecoder state, long nowNs) {
+        receivedNs = nowNs;
+        isExhausted = state.exhausted() == Flag.TRUE;
+        restrictedSessionBits = new byte[state.restrictedSessionsLength()];
+        state.getRestrictedSessions(restrictedSessionBits, 0, restrictedSessionBits.length);
+    }
+
+    boolean isRestricted(int sessionId, long nowNs) {
+        int byteIndex = sessionId / Byte.SIZE;
+        boolean isListed = byteIndex < restrictedSessionBits.length
+                && (restrictedSessionBits[byteIndex] & 1 << sessionId % Byte.SIZE) != 0;
+        return (isListed || isExhausted) && nowNs - receivedNs < VALIDITY_NS;
+    }
+
+    /** Tells whether a restricted session may store nothing but its cancels. */
+    boolean isExhausted() {
+        return isExhausted;
+    }
+}
