@@ -325,7 +325,7 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
             return;
         }
         RequestType type = RequestTranslator.getRequestType(message.getMsgType());
-        Reason refusal = flow.findRefusal(type, protocol.isResentFromEarlierConnection(message), orders.getCache());
+        Reason refusal = flow.findRefusal(type, protocol.isStaleRequest(message), orders.getCache());
         if (refusal == Reason.STORAGE_BUDGET) {
             sendBusinessReject(
                     rejects.encodeRequestReject(message, BusinessRejectReason.STORAGE_BUDGET, clock.getEpochNs()),
@@ -344,6 +344,11 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
         admission.onSessionReply(clock.getNowNs());
         resender.addRange(beginSeqNum, endSeqNum, outbound.appendWatermark(), clock.getNowNs());
         scheduler.scheduleWork(this);
+    }
+
+    @Override
+    public boolean isResending() {
+        return !resender.isIdle();
     }
 
     @Override

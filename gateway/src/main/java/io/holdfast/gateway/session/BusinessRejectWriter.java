@@ -4,6 +4,7 @@ import static io.holdfast.protocol.Messages.HEADER_LENGTH;
 
 import io.holdfast.fix.codec.FixMessage;
 import io.holdfast.fix.codec.Tags;
+import io.holdfast.fix.venue.Attributes;
 import io.holdfast.fix.venue.RequestTranslator;
 import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.BusinessRejectEncoder;
@@ -19,6 +20,7 @@ final class BusinessRejectWriter {
     private final UnsafeBuffer buffer = new UnsafeBuffer(new byte[Messages.MAX_REQUEST_LENGTH]);
     private final UnsafeBuffer refId = new UnsafeBuffer();
     private final UnsafeBuffer attributes = new UnsafeBuffer();
+    private final Attributes routingFields = new Attributes();
     private final BusinessRejectEncoder reject = new BusinessRejectEncoder();
     private final MessageHeaderEncoder headerEncoder = new MessageHeaderEncoder();
 
@@ -34,7 +36,7 @@ final class BusinessRejectWriter {
                         message.getString(Tags.MSG_TYPE),
                         epochNs)
                 .refId("");
-        return finishReject();
+        return finishReject(message);
     }
 
     /** Refuses a request as it arrives. */
@@ -44,7 +46,7 @@ final class BusinessRejectWriter {
         int idLength = message.getLength(idTag) > Messages.MAX_CL_ORD_ID_LENGTH ? 0 : message.getLength(idTag);
         beginReject(message.getLong(Tags.MSG_SEQ_NUM), reason, getMsgType(type), epochNs)
                 .putRefId(message.getBuffer(), message.getOffset(idTag), idLength);
-        return finishReject();
+        return finishReject(message);
     }
 
     /** Refuses a request that has waited for a majority in vain. */
@@ -74,8 +76,10 @@ final class BusinessRejectWriter {
                 .refMsgType(refMsgType);
     }
 
-    private int finishReject() {
-        return HEADER_LENGTH + reject.putAttributes(buffer, 0, 0).encodedLength();
+    private int finishReject(FixMessage message) {
+        int length = routingFields.encodeFields(message);
+        return HEADER_LENGTH
+                + reject.putAttributes(routingFields.getBuffer(), 0, length).encodedLength();
     }
 
     private static String getMsgType(RequestType type) {

@@ -60,10 +60,8 @@ final class MessageEncoder {
             writer.putFlag(Tags.POSS_RESEND, true);
         }
         SessionEntry origin = findDropCopyOrigin(buffer, offset);
-        if (origin != null) {
-            ReportEncoder.markDropCopy(writer, origin.getDefinition().senderCompId());
-        }
-        reportEncoder.writeBody(writer, buffer, offset, identity.getVersion());
+        String originCompId = origin == null ? null : origin.getDefinition().senderCompId();
+        reportEncoder.writeFields(writer, buffer, offset, identity.getVersion(), originCompId);
         finishMessage(queue);
     }
 
