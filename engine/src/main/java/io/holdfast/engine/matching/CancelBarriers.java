@@ -7,7 +7,6 @@ import io.holdfast.engine.matching.table.RecordPool;
 import io.holdfast.engine.matching.table.RecordTable;
 import io.holdfast.engine.memory.StateMemory;
 import io.holdfast.protocol.sbe.Reason;
-import io.holdfast.protocol.sbe.TimeInForce;
 import java.util.function.IntPredicate;
 import org.agrona.collections.Hashing;
 
@@ -37,6 +36,7 @@ final class CancelBarriers {
     private final Counters counters;
 
     private final IntPredicate hasLookupKey = this::hasLookupKey;
+    private long addedCount;
     private long lookupKey;
     private long earliestBarrier;
     private long latestBarrier;
@@ -51,17 +51,20 @@ final class CancelBarriers {
         this.counters = counters;
     }
 
-    /** {@code instrument} is an instrument index, or 0 for all. */
+    /**
+     * {@code instrument} is an instrument index, or 0 for all. The caller has just allocated an OrderID, and {@code
+     * barrier} is that one or, for a late request, an earlier one.
+     */
     void addMassCancelBarrier(int sessionId, int instrument, byte side, long barrier) {
         RecordTable table = instrument == 0 ? sessionBarriers : instrumentRecords;
         int record = instrument == 0 ? sessionId : findOrCreateInstrumentRecord(sessionId, instrument);
         if (FixCodes.selectsSide(side, true)) {
-            table.putLong(record, BUY_BARRIER, barrier);
+            table.putLong(record, BUY_BARRIER, Math.max(barrier, table.getLong(record, BUY_BARRIER)));
         }
         if (FixCodes.selectsSide(side, false)) {
-            table.putLong(record, SELL_BARRIER, barrier);
+            table.putLong(record, SELL_BARRIER, Math.max(barrier, table.getLong(record, SELL_BARRIER)));
         }
-        setUnsweptBarrier(sessionId, barrier);
+        markUnswept(sessionId, counters.getLastOrderId());
     }
 
     void addDisconnectBarrier(int sessionId) {
@@ -73,7 +76,7 @@ final class CancelBarriers {
     }
 
     void addEndOfDayBarrier(int sessionId) {
-        setUnsweptBarrier(sessionId, counters.getEndOfDayBarrier());
+        markUnswept(sessionId, counters.getEndOfDayBarrier());
     }
 
     /** Returns the session's latest barrier, or 0 if no logically cancelled order of the session can be open. */
@@ -84,8 +87,17 @@ final class CancelBarriers {
     /** Records that no open order is covered by a barrier up to {@code barrier}. */
     void markSwept(int sessionId, long barrier) {
         if (getUnsweptBarrier(sessionId) == barrier) {
-            setUnsweptBarrier(sessionId, 0);
+            sessionRecords.putLong(sessionId, UNSWEPT_BARRIER, 0);
         }
+    }
+
+    /** Returns how many barriers this instance has added. The count is not replicated. */
+    long getAddedCount() {
+        return addedCount;
+    }
+
+    boolean isCancelled(int sessionId, int order) {
+        return getCancelReason(sessionId, order) != Reason.NONE;
     }
 
     /** Returns the reason of the earliest barrier that covers an open order, or NONE. */
@@ -93,11 +105,7 @@ final class CancelBarriers {
         if (getUnsweptBarrier(sessionId) == 0) {
             return Reason.NONE;
         }
-        testBarriers(
-                sessionId,
-                order,
-                orders.getOrderId(order),
-                orders.getTimeInForce(order) == TimeInForce.GOOD_TILL_CANCEL);
+        testBarriers(sessionId, order, orders.getOrderId(order), orders.isGoodTillCancel(order));
         return earliestReason;
     }
 
@@ -142,10 +150,11 @@ final class CancelBarriers {
     private void addSessionBarrier(int sessionId, int offset) {
         long barrier = counters.allocateOrderId();
         sessionBarriers.putLong(sessionId, offset, barrier);
-        setUnsweptBarrier(sessionId, barrier);
+        markUnswept(sessionId, barrier);
     }
 
-    private void setUnsweptBarrier(int sessionId, long barrier) {
+    private void markUnswept(int sessionId, long barrier) {
+        addedCount++;
         sessionRecords.putLong(sessionId, UNSWEPT_BARRIER, barrier);
     }
 

@@ -2,10 +2,11 @@ package io.holdfast.engine.matching;
 
 import io.holdfast.engine.matching.table.RecordTable;
 import io.holdfast.engine.memory.StateMemory;
+import io.holdfast.protocol.sbe.Reason;
 
 /**
- * Closes the orders that {@link CancelBarriers} cover, in passes over a session's resting orders. All barriers that
- * arrive during one pass share the next.
+ * Closes a session's logically cancelled orders: first its {@link SelfTradeCancels}, then those that {@link
+ * CancelBarriers} cover, in passes over its resting orders. All barriers that arrive during one pass share the next.
  */
 final class CancelSweeper {
     private static final int RECORD_SIZE = 16;
@@ -13,6 +14,9 @@ final class CancelSweeper {
     private static final int PASS_BARRIER = 0;
 
     private static final int CURSOR = 8;
+
+    /** The latest day during which a whole pass ran. */
+    private static final int SWEPT_DAY = 12;
 
     private final RecordTable passes;
     private final MatchingState state;
@@ -25,11 +29,33 @@ final class CancelSweeper {
     }
 
     boolean hasWork(int sessionId) {
-        return state.barriers.getUnsweptBarrier(sessionId) != 0;
+        return state.barriers.getUnsweptBarrier(sessionId) != 0 || state.selfTradeCancels.hasRuns(sessionId);
+    }
+
+    /** Tells whether the session may still have open orders that the last close of the day has expired. */
+    boolean hasUnreportedExpiries(int sessionId) {
+        return state.barriers.getUnsweptBarrier(sessionId) != 0
+                && passes.getInt(sessionId, SWEPT_DAY) != state.counters.getDay();
+    }
+
+    /** Returns the next order of a running pass, or 0. */
+    int getCursor(int sessionId) {
+        return passes.getLong(sessionId, PASS_BARRIER) == 0 ? 0 : passes.getInt(sessionId, CURSOR);
     }
 
     /** Visits one order, or ends the pass. Requires {@link #hasWork}. */
     void sweepNextOrder(int sessionId) {
+        if (!state.selfTradeCancels.hasRuns(sessionId)) {
+            advancePass(sessionId);
+            return;
+        }
+        int order = state.selfTradeCancels.pollOrder(sessionId);
+        if (order != 0) {
+            closer.cancelOrder(sessionId, order, Reason.SELF_TRADE);
+        }
+    }
+
+    private void advancePass(int sessionId) {
         long barrier = passes.getLong(sessionId, PASS_BARRIER);
         int order = passes.getInt(sessionId, CURSOR);
         if (barrier == 0) {
@@ -43,6 +69,9 @@ final class CancelSweeper {
         } else {
             passes.putLong(sessionId, PASS_BARRIER, 0);
             state.barriers.markSwept(sessionId, barrier);
+            if (state.isVersion2Active() && barrier >= state.counters.getEndOfDayBarrier()) {
+                passes.putInt(sessionId, SWEPT_DAY, state.counters.getDay());
+            }
         }
     }
 }

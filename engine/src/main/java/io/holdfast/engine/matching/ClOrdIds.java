@@ -10,7 +10,7 @@ import java.util.function.IntPredicate;
 
 /**
  * The ClOrdIDs in use, by session. The owner of each stored text is its order. For a request without an order (a mass
- * cancel, or a refused cancel or replace) it is the complement of the day.
+ * cancel, or a cancel or replace of an unknown order) it is the complement of the day.
  */
 final class ClOrdIds {
     private final RegionView seed;
@@ -73,13 +73,11 @@ final class ClOrdIds {
         return index.findHandle(hash, hasLookupKey);
     }
 
-    /** Stores an unused ClOrdID, and makes it the latest of {@code order} unless that is 0. */
-    void addClOrdId(int sessionId, Text text, int hash, int order) {
+    /** Stores an unused ClOrdID, which leads to {@code order} unless that is 0, and returns its handle. */
+    int addClOrdId(int sessionId, Text text, int hash, int order) {
         int clOrdId = texts.addText(sessionId, text, order != 0 ? order : ~counters.getDay());
         index.addHandle(hash, clOrdId);
-        if (order != 0) {
-            orders.setClOrdId(order, clOrdId);
-        }
+        return clOrdId;
     }
 
     /** Returns 0 if {@code clOrdId} is 0 or names no order. */

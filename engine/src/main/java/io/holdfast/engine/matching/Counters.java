@@ -21,6 +21,10 @@ final class Counters extends RegionView {
         return addLong(LAST_ORDER_ID, 1);
     }
 
+    long getLastOrderId() {
+        return getLong(LAST_ORDER_ID);
+    }
+
     long allocateExecId() {
         return addLong(LAST_EXEC_ID, 1);
     }

@@ -18,6 +18,9 @@ final class LevelRuns {
     /** The next run of one that has left its book, and only waits for its orders to be closed. */
     private static final int DETACHED = -1;
 
+    /** The next run of a detached one in {@link SelfTradeCancels}. Its previous run is the next in that queue. */
+    private static final int QUEUED = -2;
+
     // From the low end, a summary holds a flag for a GTC order, the only session's ID plus 1, and the highest OrderID.
     private static final long GOOD_TILL_CANCEL_FLAG = 1;
     private static final int SESSION_SHIFT = 1;
@@ -102,8 +105,32 @@ final class LevelRuns {
         records.putInt(run, NEXT_RUN, DETACHED);
     }
 
-    /** Frees a run whose last order has left. */
+    void markQueued(int run) {
+        records.putInt(run, NEXT_RUN, QUEUED);
+        setNextQueuedRun(run, 0);
+    }
+
+    boolean isQueued(int run) {
+        return getNextRun(run) == QUEUED;
+    }
+
+    void setNextQueuedRun(int run, int nextRun) {
+        records.putInt(run, PREVIOUS_RUN, nextRun);
+    }
+
+    /** Returns the next run of its queue, or 0. */
+    int freeQueuedRun(int run) {
+        int nextRun = records.getInt(run, PREVIOUS_RUN);
+        records.freeRecord(run);
+        return nextRun;
+    }
+
+    /** Frees a run whose last order has left. A queued one only becomes empty, because its queue refers to it. */
     void freeRun(int book, int run) {
+        if (isQueued(run)) {
+            levels.setOrder(run, PriceLevels.FIRST_ORDER, 0);
+            return;
+        }
         if (getNextRun(run) != DETACHED) {
             detachRun(book, run);
         }

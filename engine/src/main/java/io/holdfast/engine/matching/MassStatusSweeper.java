@@ -1,129 +1,154 @@
 package io.holdfast.engine.matching;
 
-import io.holdfast.engine.matching.table.RecordPool;
-import io.holdfast.engine.matching.table.RecordTable;
-import io.holdfast.engine.matching.table.Text;
+import static io.holdfast.engine.matching.MassStatusJobs.CURSOR;
+import static io.holdfast.engine.matching.MassStatusJobs.LISTED_SESSION;
+import static io.holdfast.engine.matching.MassStatusJobs.SELECTED_ORDER;
+
 import io.holdfast.engine.memory.StateMemory;
 import io.holdfast.protocol.sbe.Reason;
 
-/** Answers each session's mass status requests in turn. A report shows its order's state when it is written. */
+/**
+ * Answers each session's mass status requests in turn. A report shows its order's state when it is written. A request
+ * whose turn comes while its session has no credit is refused, which bounds what a session can make the matchers write.
+ */
 final class MassStatusSweeper {
     static final int MAX_JOBS_PER_SESSION = 1024;
 
-    private static final int QUEUE_SIZE = 16;
-    private static final int FIRST_JOB = 0;
-    private static final int LAST_JOB = 4;
-    private static final int JOB_COUNT = 8;
+    /** A session at rest gets this many reports, and two more for each of its orders, before a request is refused. */
+    static final int BURST_REPORT_COUNT = 50_000;
 
-    private static final int JOB_SIZE = 64;
-    private static final int BARRIER = 0;
-    /** Cleared by the first report. */
-    private static final int INBOUND_SEQ_NUM = 8;
+    private static final int BURST_REPORTS_PER_ORDER = 2;
 
-    private static final int NEXT_JOB = 16;
-    private static final int CURSOR = 20;
-    /** The latest selected order. It is reported once it is known whether another follows. */
-    private static final int SELECTED_ORDER = 24;
+    /** The unit of credit is one step, and a report costs this many more. */
+    private static final int STEPS_PER_REPORT = 19;
 
-    private static final int INSTRUMENT = 28;
-    private static final int SIDE = 32;
-    private static final int REQUEST_ID = 36;
-    private static final int SYMBOL = 40;
-    private static final int ACCOUNT = 44;
+    /** That is 10,000 reports a second. */
+    private static final long REFILL_INTERVAL_NS = 5_000;
 
-    private final RecordTable queues;
-    private final RecordPool jobs;
+    private final MassStatusJobs jobs;
+    private final WorkCredits credits;
     private final MatchingState state;
+    private final SessionPolicies policies;
     private final OrderCloser closer;
     private final ReportWriter reports;
     private final Request storedRequest = new Request();
 
     MassStatusSweeper(StateMemory memory, MatchingState state, OrderCloser closer, ReportWriter reports) {
-        this.queues = new RecordTable(memory, "matching.statusQueues", QUEUE_SIZE);
-        this.jobs = new RecordPool(memory, "matching.statusJobs", JOB_SIZE);
+        this.jobs = new MassStatusJobs(memory, state);
+        this.credits = new WorkCredits(memory, "matching.statusCredits", REFILL_INTERVAL_NS);
         this.state = state;
+        this.policies = state.policies;
         this.closer = closer;
         this.reports = reports;
     }
 
     boolean hasWork(int sessionId) {
-        return queues.getInt(sessionId, JOB_COUNT) != 0;
+        return jobs.getJobCount(sessionId) != 0;
     }
 
     /** Queues a valid request, or refuses it if the queue is full. {@code instrumentIndex} is 0 for all symbols. */
     void addJob(Request request, int instrumentIndex) {
-        int sessionId = request.sessionId;
-        if (queues.getInt(sessionId, JOB_COUNT) == MAX_JOBS_PER_SESSION) {
+        if (jobs.getJobCount(request.sessionId) == MAX_JOBS_PER_SESSION) {
             reports.reportEmptyMassStatus(request, Reason.THROTTLED);
-            return;
-        }
-        int job = jobs.allocateRecord();
-        jobs.putLong(job, BARRIER, state.counters.allocateOrderId());
-        jobs.putLong(job, INBOUND_SEQ_NUM, request.inboundSeqNum);
-        jobs.putInt(job, CURSOR, state.sessionOrders.getFirstOrder(sessionId));
-        jobs.putInt(job, INSTRUMENT, instrumentIndex);
-        jobs.putInt(job, SIDE, request.side);
-        jobs.putInt(job, REQUEST_ID, state.texts.addText(sessionId, request.origClOrdId, job));
-        jobs.putInt(job, SYMBOL, state.texts.addText(sessionId, request.symbol, job));
-        jobs.putInt(job, ACCOUNT, state.texts.addText(sessionId, request.account, job));
-        if (queues.addInt(sessionId, JOB_COUNT, 1) == 1) {
-            queues.putInt(sessionId, FIRST_JOB, job);
         } else {
-            jobs.putInt(queues.getInt(sessionId, LAST_JOB), NEXT_JOB, job);
+            jobs.addJob(request, instrumentIndex);
         }
-        queues.putInt(sessionId, LAST_JOB, job);
+    }
+
+    /** Each queued request of the session gets one more report, which ends its answer. */
+    void abortJobs(int sessionId) {
+        if (hasWork(sessionId) && state.isVersion2Active()) {
+            jobs.markJobsAborted(sessionId);
+        }
+    }
+
+    /** Returns the next order that the session's first job visits, or 0. */
+    int getCursor(int sessionId) {
+        return hasWork(sessionId) ? jobs.getInt(jobs.getFirstJob(sessionId), CURSOR) : 0;
+    }
+
+    /** Returns the next order that the session's first job reports, or 0. */
+    int getSelectedOrder(int sessionId) {
+        return hasWork(sessionId) ? jobs.getInt(jobs.getFirstJob(sessionId), SELECTED_ORDER) : 0;
     }
 
     /** Visits one order, or ends the first job. Requires {@link #hasWork}. */
     void sweepNextOrder(int sessionId) {
-        int job = queues.getInt(sessionId, FIRST_JOB);
+        int job = jobs.getFirstJob(sessionId);
+        if (!state.isVersion2Active()) {
+            advanceJob(sessionId, job, sessionId);
+        } else if (!policies.isEnabled(sessionId) || jobs.isFirstJobAborted(sessionId)) {
+            finishWithoutOrder(sessionId, Reason.MASS_STATUS_ABORTED);
+        } else if (jobs.getInt(job, LISTED_SESSION) == 0 && !startJob(sessionId, job)) {
+            finishWithoutOrder(sessionId, Reason.THROTTLED);
+        } else {
+            chargeSteps(sessionId, 1);
+            advanceJob(sessionId, job, jobs.getInt(job, LISTED_SESSION) - 1);
+        }
+    }
+
+    /** Returns false if the session has no credit. An answer that version 1 has begun goes on where it is. */
+    private boolean startJob(int sessionId, int job) {
+        jobs.putInt(job, LISTED_SESSION, sessionId + 1);
+        if (jobs.getInt(job, SELECTED_ORDER) != 0) {
+            return true;
+        }
+        // The order at which the job was queued may have been freed since.
+        moveToSession(sessionId, job, sessionId);
+        long reportCount =
+                BURST_REPORT_COUNT + (long) BURST_REPORTS_PER_ORDER * state.sessionOrders.getOrderCount(sessionId);
+        return credits.getCredit(sessionId, reportCount * (1 + STEPS_PER_REPORT), reports.getTimestamp()) > 0;
+    }
+
+    private void advanceJob(int sessionId, int job, int listedSessionId) {
         int order = jobs.getInt(job, CURSOR);
-        if (order == 0 || state.orders.getOrderId(order) > jobs.getLong(job, BARRIER)) {
-            finishJob(sessionId, job);
+        if (order == 0 || !jobs.precedesRequest(job, order)) {
+            finishList(sessionId, job, listedSessionId);
             return;
         }
         jobs.putInt(job, CURSOR, state.sessionOrders.getNextOrder(order));
-        if (isInScope(job, order) && closer.applyBarriers(sessionId, order)) {
+        if (jobs.isInScope(job, order) && closer.applyBarriers(listedSessionId, order)) {
             if (jobs.getInt(job, SELECTED_ORDER) != 0) {
-                reportSelectedOrder(job, false);
+                reportSelectedOrder(sessionId, false);
             }
             jobs.putInt(job, SELECTED_ORDER, order);
         }
     }
 
-    private boolean isInScope(int job, int order) {
-        int instrumentIndex = jobs.getInt(job, INSTRUMENT);
-        return (instrumentIndex == 0 || instrumentIndex == state.orders.getInstrumentIndex(order))
-                && FixCodes.selectsSide((byte) jobs.getInt(job, SIDE), state.orders.isBuy(order));
-    }
-
-    private void finishJob(int sessionId, int job) {
-        if (jobs.getInt(job, SELECTED_ORDER) != 0) {
-            reportSelectedOrder(job, true);
+    /** A drop copy has no orders of its own, and gets those of every session of its firm. */
+    private void finishList(int sessionId, int job, int listedSessionId) {
+        int nextSessionId = state.isVersion2Active() && policies.isDropCopy(sessionId)
+                ? (listedSessionId + 1) % policies.getSessionCount()
+                : sessionId;
+        if (nextSessionId != sessionId) {
+            moveToSession(sessionId, job, nextSessionId);
+        } else if (jobs.getInt(job, SELECTED_ORDER) != 0) {
+            reportSelectedOrder(sessionId, true);
+            jobs.removeFirstJob(sessionId);
         } else {
-            storedRequest.sessionId = sessionId;
-            storedRequest.inboundSeqNum = jobs.getLong(job, INBOUND_SEQ_NUM);
-            storedRequest.side = (byte) jobs.getInt(job, SIDE);
-            loadRequestId(job);
-            state.texts.loadText(jobs.getInt(job, SYMBOL), storedRequest.symbol);
-            state.texts.loadText(jobs.getInt(job, ACCOUNT), storedRequest.account);
-            reports.reportEmptyMassStatus(storedRequest, Reason.NO_MATCHING_ORDERS);
+            finishWithoutOrder(sessionId, Reason.NO_MATCHING_ORDERS);
         }
-        queues.putInt(sessionId, FIRST_JOB, jobs.getInt(job, NEXT_JOB));
-        queues.addInt(sessionId, JOB_COUNT, -1);
-        state.texts.freeText(jobs.getInt(job, REQUEST_ID));
-        state.texts.freeText(jobs.getInt(job, SYMBOL));
-        state.texts.freeText(jobs.getInt(job, ACCOUNT));
-        jobs.freeRecord(job);
     }
 
-    private void reportSelectedOrder(int job, boolean isLast) {
-        int order = jobs.getInt(job, SELECTED_ORDER);
-        reports.reportMassStatus(order, jobs.getLong(job, INBOUND_SEQ_NUM), loadRequestId(job), isLast);
-        jobs.putLong(job, INBOUND_SEQ_NUM, 0);
+    private void moveToSession(int sessionId, int job, int listedSessionId) {
+        boolean isSameFirm = policies.getFirmId(listedSessionId) == policies.getFirmId(sessionId);
+        jobs.putInt(job, LISTED_SESSION, listedSessionId + 1);
+        jobs.putInt(job, CURSOR, isSameFirm ? state.sessionOrders.getFirstOrder(listedSessionId) : 0);
     }
 
-    private Text loadRequestId(int job) {
-        return state.texts.loadText(jobs.getInt(job, REQUEST_ID), storedRequest.origClOrdId);
+    private void finishWithoutOrder(int sessionId, Reason reason) {
+        reports.reportEmptyMassStatus(jobs.takeRequest(sessionId, storedRequest), reason);
+        jobs.removeFirstJob(sessionId);
+    }
+
+    private void reportSelectedOrder(int sessionId, boolean isLast) {
+        reports.reportMassStatus(jobs.takeRequest(sessionId, storedRequest), getSelectedOrder(sessionId), isLast);
+        chargeSteps(sessionId, STEPS_PER_REPORT);
+    }
+
+    private void chargeSteps(int sessionId, int stepCount) {
+        if (state.isVersion2Active()) {
+            credits.chargeWork(sessionId, stepCount, reports.getTimestamp());
+        }
     }
 }

@@ -7,8 +7,10 @@ import io.holdfast.protocol.sbe.DefineInstrumentDecoder;
 import io.holdfast.protocol.sbe.DefineInstrumentEncoder;
 import io.holdfast.protocol.sbe.DefineSessionDecoder;
 import io.holdfast.protocol.sbe.OrderRequestDecoder;
+import io.holdfast.protocol.sbe.Reason;
 import java.util.Arrays;
 import java.util.Objects;
+import java.util.function.IntPredicate;
 
 /**
  * The deterministic matching state machine: the same calls on the same {@link StateMemory} give the same reports.
@@ -22,7 +24,10 @@ public final class MatchingEngine {
     public static final int MAX_PREFETCH_LINE_COUNT = 16 * MAX_GROUP_SIZE;
 
     /** How many orders one step visits. Replicas must agree on it, because it decides the order of reports. */
-    private static final int QUANTUM = 256;
+    static final int QUANTUM = 256;
+
+    /** A fill-or-kill order counts this many makers before it uses the index. Replicas must agree on it too. */
+    static final int MAX_COUNTED_MAKERS = 32;
 
     /** Freeing a record writes no report, so a step can free more records than it can cancel orders. */
     private static final int RECLAIMED_RECORDS_PER_ORDER = 4;
@@ -36,25 +41,34 @@ public final class MatchingEngine {
     private final OpenOrderScanner scanner;
     private final RequestPrefetcher prefetcher;
     private final Request[] group = new Request[MAX_GROUP_SIZE];
+    private final Request heldRequest = new Request();
     private final int quantum;
 
     private int groupSize;
     private Request request;
     private boolean isRequestUnanswered;
 
-    /** {@code memory} is new or restored from a snapshot. */
     public MatchingEngine(StateMemory memory, ReportSink sink) {
-        this(memory, sink, QUANTUM);
+        this(memory, sink, _ -> false);
     }
 
-    MatchingEngine(StateMemory memory, ReportSink sink, int quantum) {
+    /**
+     * @param memory is new or restored from a snapshot
+     * @param isRestricted tells from replicated state whether a session's new orders are refused for the storage budget
+     */
+    public MatchingEngine(StateMemory memory, ReportSink sink, IntPredicate isRestricted) {
+        this(memory, sink, isRestricted, QUANTUM, MAX_COUNTED_MAKERS);
+    }
+
+    MatchingEngine(StateMemory memory, ReportSink sink, IntPredicate isRestricted, int quantum, int maxCountedMakers) {
         this.quantum = quantum;
         state = new MatchingState(memory);
         reports = new ReportWriter(state, sink);
         OrderCloser closer = new OrderCloser(state, reports);
-        matcher = new OrderMatcher(state, closer, reports);
         sweeps = new SweepScheduler(memory, state, closer, reports, quantum);
-        handler = new RequestHandler(state, closer, matcher, sweeps, reports);
+        matcher = new OrderMatcher(state, closer, sweeps, reports, maxCountedMakers);
+        handler =
+                new RequestHandler(state, new RequestValidator(state, isRestricted), closer, matcher, sweeps, reports);
         reclaimer = new MemoryReclaimer(memory, state);
         scanner = new OpenOrderScanner(state, reclaimer, reports);
         prefetcher = new RequestPrefetcher(state, sink);
@@ -64,13 +78,18 @@ public final class MatchingEngine {
 
     /** Adds or updates a session. IDs are dense from 0. Only the fixed-size fields of {@code definition} are read. */
     public void defineSession(int sessionId, int firmId, DefineSessionDecoder definition) {
+        if (state.policies.isDefined(sessionId) && state.policies.getFirmId(sessionId) != firmId) {
+            state.depthIndex.dropAllDepths();
+        }
         state.policies.defineSession(sessionId, firmId, definition);
         state.clOrdIds.addSeedEntropy(definition.fileFingerprint());
     }
 
     /** Returns INVALID for inconsistent limits, and CONFLICT for a new tick size while orders rest. */
     public CommandOutcome defineInstrument(DefineInstrumentDecoder definition) {
-        return state.instruments.defineInstrument(definition);
+        CommandOutcome outcome = state.instruments.defineInstrument(definition);
+        state.depthIndex.dropDepthsWithOtherTickSize();
+        return outcome;
     }
 
     public int getInstrumentCount() {
@@ -110,7 +129,26 @@ public final class MatchingEngine {
      */
     public boolean applyRequest(int groupIndex, long timestampNs) {
         requireFinishedRequest();
-        request = group[Objects.checkIndex(groupIndex, groupSize)];
+        return startRequest(group[Objects.checkIndex(groupIndex, groupSize)], timestampNs);
+    }
+
+    /**
+     * Like {@link #applyRequest}, for a request that got a pending notice. It leaves the group as it is.
+     *
+     * @param maxOrderId the highest OrderID that the request may affect, or Long.MAX_VALUE if no later request of its
+     *     session has been applied
+     */
+    public boolean applyHeldRequest(OrderRequestDecoder decoder, long maxOrderId, long timestampNs) {
+        requireFinishedRequest();
+        heldRequest.decodeRequest(decoder);
+        heldRequest.maxOrderId = maxOrderId;
+        heldRequest.instrument = state.instruments.findInstrument(heldRequest.symbol);
+        state.clOrdIds.hashRequest(heldRequest);
+        return startRequest(heldRequest, timestampNs);
+    }
+
+    private boolean startRequest(Request nextRequest, long timestampNs) {
+        request = nextRequest;
         isRequestUnanswered = state.policies.isDefined(request.sessionId);
         state.clOrdIds.addSeedEntropy(timestampNs);
         state.clOrdIds.refreshHashes(request);
@@ -122,8 +160,10 @@ public final class MatchingEngine {
     public boolean resumeRequest() {
         if (isRequestUnanswered) {
             if (isLimitedByUnsweptOrders()) {
-                sweeps.startSweep(request.sessionId);
-                return false;
+                if (sweeps.trySweepForOpenOrderLimit(request.sessionId)) {
+                    return false;
+                }
+                request.refusal = request.refusal == Reason.NONE ? Reason.THROTTLED : request.refusal;
             }
             isRequestUnanswered = false;
             handler.handleRequest(request);
@@ -132,11 +172,13 @@ public final class MatchingEngine {
         return !matcher.hasTaker();
     }
 
-    /** Cancels the session's open orders except GTC, if its policy asks for that. */
+    /** Aborts the session's mass status requests, and cancels its open orders except GTC if its policy asks for that. */
     public void cancelOnDisconnect(int sessionId) {
-        if (state.policies.isDefined(sessionId)
-                && state.policies.cancelsOnDisconnect(sessionId)
-                && hasRestingOrders(sessionId)) {
+        if (!state.policies.isDefined(sessionId)) {
+            return;
+        }
+        sweeps.abortMassStatus(sessionId);
+        if (state.policies.cancelsOnDisconnect(sessionId) && hasRestingOrders(sessionId)) {
             state.barriers.addDisconnectBarrier(sessionId);
             sweeps.scheduleSweep(sessionId);
         }
@@ -154,6 +196,7 @@ public final class MatchingEngine {
     /** Expires the day orders and releases every ClOrdID except those of open GTC orders. */
     public void closeDay() {
         state.counters.startNextDay();
+        state.depthIndex.dropAllDepths();
         for (int sessionId = 0; state.policies.isDefined(sessionId); sessionId++) {
             if (hasRestingOrders(sessionId)) {
                 state.barriers.addEndOfDayBarrier(sessionId);
@@ -167,12 +210,28 @@ public final class MatchingEngine {
         return sweeps.hasWork() || reclaimer.hasWork();
     }
 
+    /** Tells whether background steps still have reports to write. */
+    public boolean hasPendingSweeps() {
+        return sweeps.hasWork();
+    }
+
+    /** Tells whether the last close of the day is still being reported or reclaimed. */
+    public boolean isClosingDay() {
+        return reclaimer.hasWork();
+    }
+
+    /** Tells whether expiry reports of the last close of the day may still follow for the session. */
+    public boolean hasUnreportedExpiries(int sessionId) {
+        return sweeps.hasUnreportedExpiries(sessionId);
+    }
+
     /** Does one quantum of background work. Every replica must call it at the same positions in the log. */
     public void runBackgroundStep(long timestampNs) {
-        if (sweeps.hasWork()) {
-            reports.setTimestamp(timestampNs);
-            sweeps.runQuantum();
-        } else {
+        boolean hadSweeps = sweeps.hasWork();
+        reports.setTimestamp(timestampNs);
+        sweeps.runQuantum();
+        // A session can keep a sweep pending for ever, so reclaiming must not wait for an empty queue.
+        if (!hadSweeps || (state.isVersion2Active() && reclaimer.hasWork() && sweeps.allowsReclaiming())) {
             reclaimer.reclaimRecords(quantum * RECLAIMED_RECORDS_PER_ORDER);
         }
     }
@@ -193,6 +252,15 @@ public final class MatchingEngine {
         return state.counters.getRestingOrderCount();
     }
 
+    /** Includes the orders of a bulk cancel until they are reported. */
+    public boolean hasRestingOrders(int sessionId) {
+        return state.sessionOrders.getOrderCount(sessionId) != 0;
+    }
+
+    public long getLastOrderId() {
+        return state.counters.getLastOrderId();
+    }
+
     /** Includes the ClOrdIDs of an earlier day until they are reclaimed. */
     public long getClOrdIdCount() {
         return state.clOrdIds.getCount();
@@ -205,14 +273,10 @@ public final class MatchingEngine {
         }
     }
 
-    private boolean hasRestingOrders(int sessionId) {
-        return state.sessionOrders.getOrderCount(sessionId) != 0;
-    }
-
     /** The open-order count includes logically cancelled orders, which must not cause a refusal. */
     private boolean isLimitedByUnsweptOrders() {
         return state.isAtOpenOrderLimit(request.sessionId)
                 && request.isRestingOrder()
-                && state.barriers.getUnsweptBarrier(request.sessionId) != 0;
+                && sweeps.hasUnreportedCancels(request.sessionId);
     }
 }

@@ -1,8 +1,11 @@
 package io.holdfast.engine.matching;
 
+import io.holdfast.engine.matching.table.AttributePool;
 import io.holdfast.engine.matching.table.RecordTable;
 import io.holdfast.engine.matching.table.TextPool;
 import io.holdfast.engine.memory.StateMemory;
+import io.holdfast.engine.version.ActiveVersion;
+import io.holdfast.protocol.ClusterVersion;
 
 /** The tables that the matching logic shares. Constructing them writes nothing, so the memory may be a restored one. */
 final class MatchingState {
@@ -10,6 +13,7 @@ final class MatchingState {
     /** Accounts, symbols and request IDs. */
     final TextPool texts;
 
+    final AttributePool attributes;
     final SessionPolicies policies;
     final Instruments instruments;
     final Orders orders;
@@ -18,6 +22,10 @@ final class MatchingState {
     final OrderBooks books;
     final SessionOrders sessionOrders;
     final CancelBarriers barriers;
+    final SelfTradeCancels selfTradeCancels;
+    final SweepQueue sweepQueue;
+    final DepthIndex depthIndex;
+    private final ActiveVersion version;
 
     MatchingState(StateMemory memory) {
         TextPool clOrdIdTexts = new TextPool(memory, "matching.clOrdIds.texts");
@@ -27,11 +35,20 @@ final class MatchingState {
         texts = new TextPool(memory, "matching.texts");
         policies = new SessionPolicies(sessionRecords);
         instruments = new Instruments(memory, texts, levels);
-        orders = new Orders(memory, clOrdIdTexts, texts);
+        version = new ActiveVersion(memory);
+        attributes = new AttributePool(memory, "matching.attributes");
+        orders = new Orders(memory, clOrdIdTexts, texts, attributes);
         clOrdIds = new ClOrdIds(memory, clOrdIdTexts, orders, counters);
         sessionOrders = new SessionOrders(sessionRecords, orders, counters);
         barriers = new CancelBarriers(memory, sessionRecords, orders, counters);
-        books = new OrderBooks(orders, levels, instruments, barriers);
+        depthIndex = new DepthIndex(memory.getCacheMemory(), orders, instruments, policies, barriers);
+        books = new OrderBooks(orders, levels, instruments, barriers, depthIndex);
+        sweepQueue = new SweepQueue(memory);
+        selfTradeCancels = new SelfTradeCancels(sessionRecords, orders, levels, depthIndex, sweepQueue);
+    }
+
+    boolean isVersion2Active() {
+        return version.isAtLeast(ClusterVersion.V2);
     }
 
     boolean isAtOpenOrderLimit(int sessionId) {

@@ -4,8 +4,8 @@ import io.holdfast.engine.memory.RegionView;
 import io.holdfast.engine.memory.StateMemory;
 
 /**
- * Frees the ClOrdIDs of earlier days, and then their orders. It must not run while a sweep is pending: a sweep may
- * still close such an order, and its cursor may point at one.
+ * Frees the ClOrdIDs of earlier days, and then their orders. It must not run while a sweep may still close such an
+ * order, or has a cursor that points at one.
  */
 final class MemoryReclaimer {
     private static final int PHASE = 0;

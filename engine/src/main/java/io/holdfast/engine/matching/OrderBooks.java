@@ -5,7 +5,6 @@ import static io.holdfast.engine.matching.Orders.PREVIOUS_IN_LEVEL;
 import static io.holdfast.engine.matching.PriceLevels.FIRST_ORDER;
 import static io.holdfast.engine.matching.PriceLevels.LAST_ORDER;
 
-import io.holdfast.protocol.sbe.TimeInForce;
 import org.agrona.collections.Hashing;
 
 /**
@@ -21,8 +20,15 @@ final class OrderBooks {
     private final CancelBarriers barriers;
     private final PriceLevels levels;
     private final Instruments instruments;
+    private final DepthIndex depthIndex;
 
-    OrderBooks(Orders orders, PriceLevels levels, Instruments instruments, CancelBarriers barriers) {
+    OrderBooks(
+            Orders orders,
+            PriceLevels levels,
+            Instruments instruments,
+            CancelBarriers barriers,
+            DepthIndex depthIndex) {
+        this.depthIndex = depthIndex;
         this.runs = new LevelRuns(levels);
         this.barriers = barriers;
         this.orders = orders;
@@ -40,10 +46,28 @@ final class OrderBooks {
         if ((Hashing.hash(orderId) & RUN_START_MASK) == 0 && levels.getOrder(run, LAST_ORDER) != 0) {
             run = runs.appendRun(level);
         }
-        runs.addToSummary(run, sessionId, orderId, orders.getTimeInForce(order) == TimeInForce.GOOD_TILL_CANCEL);
+        runs.addToSummary(run, sessionId, orderId, orders.isGoodTillCancel(order));
         int last = levels.getOrder(run, LAST_ORDER);
         linkNeighbors(last == 0 ? -run : last, order);
         linkNeighbors(order, -run);
+        depthIndex.onOrderAdded(sessionId, order, key);
+    }
+
+    /**
+     * Takes the first order of a book out of it, and returns a detached run that holds the order. That is its whole run if
+     * {@code mayTakeRun} and all of the run belongs to one session.
+     */
+    int detachFirstOrders(int book, int order, boolean mayTakeRun) {
+        int run = -orders.getLink(order, PREVIOUS_IN_LEVEL);
+        if (mayTakeRun && runs.getSessionId(run) != LevelRuns.MIXED_SESSIONS) {
+            runs.detachRun(book, run);
+            return run;
+        }
+        removeOrder(order);
+        run = levels.allocateLevel(0);
+        linkNeighbors(-run, order);
+        linkNeighbors(order, -run);
+        return run;
     }
 
     /**
@@ -51,12 +75,9 @@ final class OrderBooks {
      * followed them among the levels up to {@code maxKey}, or 0. The orders stay open until their sweep reports them.
      */
     int removeCancelledOrders(int book, long maxKey, int order) {
-        int run = -orders.getLink(order, PREVIOUS_IN_LEVEL);
-        boolean isRunCancelled = run > 0
-                && runs.getHighestOrderId(run)
-                        < barriers.findRunBarrier(runs.getSessionId(run), order, runs.hasGoodTillCancelOrder(run));
-        int next = getNextOrder(book, maxKey, isRunCancelled ? levels.getOrder(run, LAST_ORDER) : order);
-        if (isRunCancelled) {
+        int run = findCancelledRun(order);
+        int next = getNextOrder(book, maxKey, run != 0 ? levels.getOrder(run, LAST_ORDER) : order);
+        if (run != 0) {
             runs.detachRun(book, run);
         } else {
             removeOrder(order);
@@ -64,8 +85,15 @@ final class OrderBooks {
         return next;
     }
 
+    /** Returns the last order of the cancelled run that {@code order} starts, or {@code order} if it starts none. */
+    int skipCancelledRun(int order) {
+        int run = findCancelledRun(order);
+        return run != 0 ? levels.getOrder(run, LAST_ORDER) : order;
+    }
+
     /** Does nothing if the open order is in no book, as while it is being matched. */
     void removeOrder(int order) {
+        depthIndex.onQuantityLowered(order, 0);
         int previous = orders.getLink(order, PREVIOUS_IN_LEVEL);
         int next = orders.getLink(order, NEXT_IN_LEVEL);
         if (previous != next) {
@@ -101,6 +129,17 @@ final class OrderBooks {
         }
         int nextRun = runs.getNextRun(-next);
         return getFirstOrderOfRun(nextRun != 0 ? nextRun : levels.findLevelAbove(book, levels.getKey(-next)), maxKey);
+    }
+
+    /** Returns the run that {@code order} starts if a barrier covers all of it, or 0. */
+    private int findCancelledRun(int order) {
+        int run = -orders.getLink(order, PREVIOUS_IN_LEVEL);
+        return run > 0
+                        && runs.getHighestOrderId(run)
+                                < barriers.findRunBarrier(
+                                        runs.getSessionId(run), order, runs.hasGoodTillCancelOrder(run))
+                ? run
+                : 0;
     }
 
     private int getFirstOrderOfRun(int run, long maxKey) {

@@ -1,7 +1,6 @@
 package io.holdfast.engine.matching;
 
 import io.holdfast.protocol.sbe.Reason;
-import io.holdfast.protocol.sbe.TimeInForce;
 
 /** The one way by which an accepted order leaves the open state. */
 final class OrderCloser {
@@ -20,8 +19,8 @@ final class OrderCloser {
         state.books.removeOrder(order);
         state.sessionOrders.removeOrder(sessionId, order);
         // A day order that is swept after the close still belongs to the day that ended.
-        boolean belongsToEarlierDay = orders.getOrderId(order) < state.counters.getEndOfDayBarrier()
-                && orders.getTimeInForce(order) != TimeInForce.GOOD_TILL_CANCEL;
+        boolean belongsToEarlierDay =
+                orders.getOrderId(order) < state.counters.getEndOfDayBarrier() && !orders.isGoodTillCancel(order);
         orders.closeOrder(order, status, reason, state.counters.getDay() - (belongsToEarlierDay ? 1 : 0));
     }
 
@@ -31,12 +30,14 @@ final class OrderCloser {
         reports.reportClosedOrder(order);
     }
 
-    /** Cancels {@code order} if a barrier covers it, and tells whether it is open afterwards. */
+    /** Closes and reports {@code order} if it is logically cancelled, and tells whether it is open afterwards. */
     boolean applyBarriers(int sessionId, int order) {
         if (!orders.isOpen(order)) {
             return false;
         }
-        Reason reason = state.barriers.getCancelReason(sessionId, order);
+        Reason reason = state.selfTradeCancels.isCancelled(sessionId, order)
+                ? Reason.SELF_TRADE
+                : state.barriers.getCancelReason(sessionId, order);
         if (reason != Reason.NONE) {
             cancelOrder(sessionId, order, reason);
         }

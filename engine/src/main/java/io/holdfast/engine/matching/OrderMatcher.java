@@ -1,76 +1,88 @@
 package io.holdfast.engine.matching;
 
-import io.holdfast.protocol.sbe.OrderType;
 import io.holdfast.protocol.sbe.Reason;
 import io.holdfast.protocol.sbe.SelfTradePolicy;
 import io.holdfast.protocol.sbe.TimeInForce;
 
 /**
- * Matches one incoming order, the taker, against the resting orders of the other side, the makers. It works in steps of
- * one maker. Its fields are not replicated, so no snapshot may start while a taker is active.
+ * Matches one {@link Taker} in steps of one maker. Its fields are not replicated, so no snapshot may start while a taker
+ * is active.
  */
 final class OrderMatcher {
     /** Removing this many cancelled levels takes about as long as visiting one maker. */
     private static final int LEVELS_PER_VISIT = 8;
 
+    private enum Phase {
+        /** A fill-or-kill order counts its first makers one by one. */
+        COUNTING,
+        /** They did not decide it, so the {@link FillOrKillCheck} does. */
+        CHECKING,
+        MATCHING
+    }
+
     private final MatchingState state;
     private final Orders orders;
     private final OrderBooks books;
+    private final Taker taker;
     private final CancelledLevelRemover levelRemover;
-    private final SessionPolicies policies;
+    private final FillOrKillCheck fillOrKillCheck;
     private final OrderCloser closer;
+    private final SweepScheduler sweeps;
     private final ReportWriter reports;
+    private final int maxCountedMakers;
 
-    private int taker;
-    private int takerSessionId;
-    private boolean isMarketOrder;
-    private SelfTradePolicy selfTradePolicy = SelfTradePolicy.ALLOW;
-    private int makerBook;
-    private long maxMakerKey;
-
-    /** For a fill-or-kill order, the quantity that the read-only pass over the makers has yet to find. */
-    private int unconfirmedQuantity;
-
-    private int nextMakerToCount;
+    private Phase phase = Phase.MATCHING;
     private int remainingVisitCount;
 
-    OrderMatcher(MatchingState state, OrderCloser closer, ReportWriter reports) {
+    // The progress of COUNTING.
+    private int unconfirmedQuantity;
+    private int nextMakerToCount;
+    private int countedMakers;
+
+    /** A fill-or-kill order counts up to {@code maxCountedMakers} live makers before it uses the index. */
+    OrderMatcher(
+            MatchingState state,
+            OrderCloser closer,
+            SweepScheduler sweeps,
+            ReportWriter reports,
+            int maxCountedMakers) {
         this.state = state;
         this.orders = state.orders;
         this.books = state.books;
-        this.levelRemover = new CancelledLevelRemover(state.levels, state.barriers);
-        this.policies = state.policies;
+        this.taker = new Taker(orders, state.policies);
+        this.levelRemover = new CancelledLevelRemover(state, taker);
+        this.fillOrKillCheck = new FillOrKillCheck(state, taker);
         this.closer = closer;
+        this.sweeps = sweeps;
         this.reports = reports;
+        this.maxCountedMakers = maxCountedMakers;
     }
 
     boolean hasTaker() {
-        return taker != 0;
+        return taker.order != 0;
     }
 
     /** {@code order} is open and in no book. */
     void setTaker(int sessionId, int order, Instrument instrument) {
-        boolean isMakerBuy = !orders.isBuy(order);
-        taker = order;
-        takerSessionId = sessionId;
-        isMarketOrder = orders.getOrderType(order) == OrderType.MARKET;
-        selfTradePolicy = policies.getSelfTradePolicy(sessionId);
-        makerBook = instrument.getBook(isMakerBuy);
-        maxMakerKey = isMarketOrder ? Long.MAX_VALUE : instrument.toLevelKey(isMakerBuy, orders.getPrice(order));
-        unconfirmedQuantity = 0;
+        taker.setOrder(sessionId, order, instrument);
+        phase = Phase.MATCHING;
         if (orders.getTimeInForce(order) == TimeInForce.FILL_OR_KILL) {
-            unconfirmedQuantity = orders.getQuantity(order);
-            nextMakerToCount = books.getFirstOrder(makerBook, maxMakerKey);
+            phase = Phase.COUNTING;
+            unconfirmedQuantity = taker.getQuantity();
+            nextMakerToCount = books.getFirstOrder(taker.makerBook, taker.maxMakerKey);
+            countedMakers = 0;
         }
     }
 
     /** Visits at most {@code maxMakerCount} makers. */
     void matchTaker(int maxMakerCount) {
-        for (remainingVisitCount = maxMakerCount; taker != 0 && remainingVisitCount > 0; remainingVisitCount--) {
-            if (unconfirmedQuantity > 0) {
+        for (remainingVisitCount = maxMakerCount; hasTaker() && remainingVisitCount > 0; remainingVisitCount--) {
+            if (phase == Phase.MATCHING) {
+                matchNextMaker();
+            } else if (phase == Phase.COUNTING) {
                 countNextMaker();
             } else {
-                matchNextMaker();
+                runCheckStep();
             }
         }
     }
@@ -79,17 +91,18 @@ final class OrderMatcher {
     private void countNextMaker() {
         int maker = nextMakerToCount;
         if (maker == 0) {
+            fillOrKillCheck.onCancelledOrdersRemoved();
             cancelTaker(Reason.UNFILLED_REMAINDER);
             return;
         }
         int makerSessionId = orders.getSessionId(maker);
-        if (isCancelled(makerSessionId, maker)) {
+        if (state.barriers.isCancelled(makerSessionId, maker)) {
             nextMakerToCount = removeCancelledMakers(maker);
             return;
         }
-        nextMakerToCount = books.getNextOrder(makerBook, maxMakerKey, maker);
-        if (isSelfTrade(makerSessionId)) {
-            if (selfTradePolicy != SelfTradePolicy.CANCEL_RESTING) {
+        nextMakerToCount = books.getNextOrder(taker.makerBook, taker.maxMakerKey, maker);
+        if (taker.isSelfTrade(makerSessionId)) {
+            if (taker.stopsAtOwnOrder()) {
                 cancelTaker(Reason.SELF_TRADE);
             }
         } else if (exceedsNotionalLimit(maker)) {
@@ -97,20 +110,38 @@ final class OrderMatcher {
         } else {
             unconfirmedQuantity -= orders.getLeavesQuantity(maker);
         }
+        if (unconfirmedQuantity <= 0) {
+            phase = Phase.MATCHING;
+        } else if (++countedMakers == maxCountedMakers) {
+            phase = Phase.CHECKING;
+        }
+    }
+
+    private void runCheckStep() {
+        Reason reason = fillOrKillCheck.runStep();
+        if (reason == null) {
+            return;
+        }
+        if (reason == Reason.NONE) {
+            phase = Phase.MATCHING;
+        } else if (!state.isVersion2Active() && fillOrKillCheck.mayCrossCancelledOrders()) {
+            // Version 1 removes all of those from the book, and a later change of the tick size depends on that.
+            phase = Phase.COUNTING;
+        } else {
+            cancelTaker(reason);
+        }
     }
 
     private void matchNextMaker() {
-        int maker = books.getFirstOrder(makerBook, maxMakerKey);
+        int maker = books.getFirstOrder(taker.makerBook, taker.maxMakerKey);
         if (maker == 0) {
             restOrCancelTaker();
             return;
         }
         int makerSessionId = orders.getSessionId(maker);
-        if (isCancelled(makerSessionId, maker)) {
+        if (state.barriers.isCancelled(makerSessionId, maker)) {
             removeCancelledMakers(maker);
-            return;
-        }
-        if (isSelfTrade(makerSessionId)) {
+        } else if (taker.isSelfTrade(makerSessionId)) {
             preventSelfTrade(makerSessionId, maker);
         } else if (exceedsNotionalLimit(maker)) {
             cancelTaker(Reason.NOTIONAL_LIMIT);
@@ -122,26 +153,23 @@ final class OrderMatcher {
     /** Removes a cancelled maker, with the runs or levels that are cancelled with it. Returns the next maker, or 0. */
     private int removeCancelledMakers(int maker) {
         long key = books.getLevelKey(maker);
-        int levelCount = levelRemover.removeLevels(makerBook, key, maxMakerKey, maker);
+        int levelCount = levelRemover.removeCancelledLevels(key, maker);
         if (levelCount == 0) {
-            return books.removeCancelledOrders(makerBook, maxMakerKey, maker);
+            return books.removeCancelledOrders(taker.makerBook, taker.maxMakerKey, maker);
         }
         remainingVisitCount -= levelCount / LEVELS_PER_VISIT;
-        return books.getFirstOrderAbove(makerBook, key, maxMakerKey);
-    }
-
-    private boolean isCancelled(int makerSessionId, int maker) {
-        return state.barriers.getCancelReason(makerSessionId, maker) != Reason.NONE;
+        return books.getFirstOrderAbove(taker.makerBook, key, taker.maxMakerKey);
     }
 
     private void executeTrade(int makerSessionId, int maker) {
-        int quantity = Math.min(orders.getLeavesQuantity(taker), orders.getLeavesQuantity(maker));
+        int quantity = Math.min(orders.getLeavesQuantity(taker.order), orders.getLeavesQuantity(maker));
         long price = orders.getPrice(maker);
         long tradeId = state.counters.allocateTradeId();
-        fillOrder(takerSessionId, taker, tradeId, quantity, price);
+        state.depthIndex.onQuantityLowered(maker, orders.getLeavesQuantity(maker) - quantity);
+        fillOrder(taker.sessionId, taker.order, tradeId, quantity, price);
         fillOrder(makerSessionId, maker, tradeId, quantity, price);
-        if (!orders.isOpen(taker)) {
-            taker = 0;
+        if (!orders.isOpen(taker.order)) {
+            taker.order = 0;
         }
     }
 
@@ -154,37 +182,48 @@ final class OrderMatcher {
     }
 
     private void preventSelfTrade(int makerSessionId, int maker) {
-        if (selfTradePolicy != SelfTradePolicy.CANCEL_INCOMING) {
-            closer.cancelOrder(makerSessionId, maker, Reason.SELF_TRADE);
-        }
-        if (selfTradePolicy != SelfTradePolicy.CANCEL_RESTING) {
+        if (taker.stopsAtOwnOrder()) {
+            if (taker.selfTradePolicy != SelfTradePolicy.CANCEL_INCOMING) {
+                closer.cancelOrder(makerSessionId, maker, Reason.SELF_TRADE);
+            }
             cancelTaker(Reason.SELF_TRADE);
+        } else if (sweeps.tryChargeForegroundStep(taker.sessionId)) {
+            closer.cancelOrder(makerSessionId, maker, Reason.SELF_TRADE);
+        } else {
+            cancelMakersInBackground(makerSessionId, maker);
+        }
+    }
+
+    private void cancelMakersInBackground(int makerSessionId, int maker) {
+        int levelCount = levelRemover.removeSelfTradeLevels(maker);
+        remainingVisitCount -= levelCount / LEVELS_PER_VISIT;
+        if (levelCount == 0) {
+            // An order that a barrier has cancelled already must keep that reason.
+            boolean isRunLive = state.barriers.getUnsweptBarrier(makerSessionId) == 0;
+            int run = books.detachFirstOrders(taker.makerBook, maker, isRunLive);
+            state.selfTradeCancels.addRun(makerSessionId, run, maker);
         }
     }
 
     private void restOrCancelTaker() {
-        if (Orders.canRest(orders.getOrderType(taker), orders.getTimeInForce(taker))) {
-            books.addOrder(takerSessionId, taker);
-            state.sessionOrders.addOrder(takerSessionId, taker);
-            taker = 0;
+        int order = taker.order;
+        if (Orders.canRest(orders.getOrderType(order), orders.getTimeInForce(order))) {
+            books.addOrder(taker.sessionId, order);
+            state.sessionOrders.addOrder(taker.sessionId, order);
+            taker.order = 0;
         } else {
             cancelTaker(Reason.UNFILLED_REMAINDER);
         }
     }
 
     private void cancelTaker(Reason reason) {
-        closer.cancelOrder(takerSessionId, taker, reason);
-        taker = 0;
-    }
-
-    private boolean isSelfTrade(int makerSessionId) {
-        return selfTradePolicy != SelfTradePolicy.ALLOW
-                && policies.getFirmId(makerSessionId) == policies.getFirmId(takerSessionId);
+        closer.cancelOrder(taker.sessionId, taker.order, reason);
+        taker.order = 0;
     }
 
     /** A market order has no price to validate on entry, so it is checked at each price that it reaches. */
     private boolean exceedsNotionalLimit(int maker) {
-        return isMarketOrder
-                && policies.exceedsNotionalLimit(takerSessionId, orders.getPrice(maker), orders.getQuantity(taker));
+        return taker.isMarketOrder
+                && state.policies.exceedsNotionalLimit(taker.sessionId, orders.getPrice(maker), taker.getQuantity());
     }
 }

@@ -1,5 +1,7 @@
 package io.holdfast.engine.matching;
 
+import io.holdfast.engine.matching.table.AttributePool;
+import io.holdfast.engine.matching.table.Attributes;
 import io.holdfast.engine.matching.table.RecordPool;
 import io.holdfast.engine.matching.table.Text;
 import io.holdfast.engine.matching.table.TextPool;
@@ -24,14 +26,16 @@ final class Orders extends RecordPool {
     private static final int FILLED_QUANTITY = 28;
     private static final int AVERAGE_PRICE_REMAINDER = 32;
     private static final int CL_ORD_ID = 36;
-    private static final int ACCOUNT = 40;
-    private static final int ATTRIBUTES = 44;
+    /** The account's text, or the negated handle of the order's attributes, whose user value is the account's text. */
+    private static final int ACCOUNT_OR_ATTRIBUTES = 40;
+
+    private static final int BIT_FIELDS = 44;
 
     // A closed order is in no level, so its level links hold these.
     private static final int CLOSING_DAY = PREVIOUS_IN_LEVEL;
     private static final int REASON_AND_STATUS = NEXT_IN_LEVEL;
 
-    // The bit fields of ATTRIBUTES. The low byte is the side.
+    // The parts of BIT_FIELDS. The low byte is the side.
     private static final int ORDER_TYPE_SHIFT = 8;
     private static final int TIME_IN_FORCE_SHIFT = 10;
     private static final int OPEN_FLAG = 1 << 12;
@@ -42,11 +46,13 @@ final class Orders extends RecordPool {
 
     private final TextPool clOrdIdTexts;
     private final TextPool texts;
+    private final AttributePool attributes;
 
-    Orders(StateMemory memory, TextPool clOrdIdTexts, TextPool texts) {
+    Orders(StateMemory memory, TextPool clOrdIdTexts, TextPool texts, AttributePool attributes) {
         super(memory, "matching.orders", RECORD_SIZE);
         this.clOrdIdTexts = clOrdIdTexts;
         this.texts = texts;
+        this.attributes = attributes;
     }
 
     static boolean canRest(OrderType orderType, TimeInForce timeInForce) {
@@ -57,25 +63,29 @@ final class Orders extends RecordPool {
     /** Creates an open order. The caller must then give it a ClOrdID. */
     int createOrder(Request request, long orderId, int instrumentIndex) {
         int order = allocateRecord();
-        int attributes = Byte.toUnsignedInt(request.side)
+        int bitFields = Byte.toUnsignedInt(request.side)
                 | request.orderType.value() << ORDER_TYPE_SHIFT
                 | request.timeInForce.value() << TIME_IN_FORCE_SHIFT
                 | OPEN_FLAG
                 | instrumentIndex << INSTRUMENT_SHIFT;
         putLong(order, ORDER_ID, orderId);
-        putInt(order, ATTRIBUTES, attributes);
+        putInt(order, BIT_FIELDS, bitFields);
         setTerms(order, request);
         return order;
     }
 
-    /** Sets the price and quantity, and the account if the request has one. */
+    /** Sets the price and quantity, and the account and the attributes if the request has them. */
     void setTerms(int order, Request request) {
         putLong(order, PRICE, request.price);
         putInt(order, QUANTITY, request.quantity);
-        if (!request.account.isEmpty()) {
-            texts.freeText(getInt(order, ACCOUNT));
-            putInt(order, ACCOUNT, texts.addText(request.sessionId, request.account, order));
+        if (!request.account.isEmpty() || !request.attributes.isEmpty()) {
+            setAccountAndAttributes(order, request);
         }
+    }
+
+    /** Lowers the quantity to what has been filled. */
+    void removeLeavesQuantity(int order) {
+        putInt(order, QUANTITY, getFilledQuantity(order));
     }
 
     void setClOrdId(int order, int clOrdId) {
@@ -99,13 +109,14 @@ final class Orders extends RecordPool {
 
     /** Closes an order that is in no level. Its ClOrdIDs are released once {@code day} is over. */
     void closeOrder(int order, byte status, Reason reason, int day) {
-        putInt(order, ATTRIBUTES, getAttributes(order) & ~OPEN_FLAG);
+        putInt(order, BIT_FIELDS, getBitFields(order) & ~OPEN_FLAG);
         putInt(order, CLOSING_DAY, day);
         putInt(order, REASON_AND_STATUS, reason.value() << Byte.SIZE | status);
     }
 
     void freeOrder(int order) {
-        texts.freeText(getInt(order, ACCOUNT));
+        texts.freeText(getAccountHandle(order));
+        attributes.freeAttributes(getAttributesHandle(order));
         freeRecord(order);
     }
 
@@ -118,7 +129,7 @@ final class Orders extends RecordPool {
     }
 
     boolean isOpen(int order) {
-        return (getAttributes(order) & OPEN_FLAG) != 0;
+        return (getBitFields(order) & OPEN_FLAG) != 0;
     }
 
     boolean wasClosedBefore(int order, int day) {
@@ -149,11 +160,11 @@ final class Orders extends RecordPool {
 
     /** Returns 0 for an order that was rejected with an unknown symbol. */
     int getInstrumentIndex(int order) {
-        return getAttributes(order) >>> INSTRUMENT_SHIFT;
+        return getBitFields(order) >>> INSTRUMENT_SHIFT;
     }
 
     byte getSide(int order) {
-        return (byte) getAttributes(order);
+        return (byte) getBitFields(order);
     }
 
     boolean isBuy(int order) {
@@ -161,11 +172,15 @@ final class Orders extends RecordPool {
     }
 
     OrderType getOrderType(int order) {
-        return EnumTables.getOrderType(getAttributes(order) >>> ORDER_TYPE_SHIFT & ENUM_MASK);
+        return EnumTables.getOrderType(getBitFields(order) >>> ORDER_TYPE_SHIFT & ENUM_MASK);
     }
 
     TimeInForce getTimeInForce(int order) {
-        return EnumTables.getTimeInForce(getAttributes(order) >>> TIME_IN_FORCE_SHIFT & ENUM_MASK);
+        return EnumTables.getTimeInForce(getBitFields(order) >>> TIME_IN_FORCE_SHIFT & ENUM_MASK);
+    }
+
+    boolean isGoodTillCancel(int order) {
+        return getTimeInForce(order) == TimeInForce.GOOD_TILL_CANCEL;
     }
 
     long getPrice(int order) {
@@ -195,7 +210,11 @@ final class Orders extends RecordPool {
     }
 
     Text loadAccount(int order, Text target) {
-        return texts.loadText(getInt(order, ACCOUNT), target);
+        return texts.loadText(getAccountHandle(order), target);
+    }
+
+    Attributes loadAttributes(int order, Attributes target) {
+        return attributes.loadAttributes(getAttributesHandle(order), target);
     }
 
     /** {@code link} is one of the four PREVIOUS_IN and NEXT_IN constants. */
@@ -224,13 +243,44 @@ final class Orders extends RecordPool {
     /** Queues what removing and reporting an order reads or writes. */
     void prefetchReferences(int order, PrefetchQueue queue) {
         clOrdIdTexts.prefetchText(getInt(order, CL_ORD_ID), queue);
-        texts.prefetchText(getInt(order, ACCOUNT), queue);
+        int handle = getInt(order, ACCOUNT_OR_ATTRIBUTES);
+        if (handle < 0) {
+            attributes.prefetchRecord(-handle, queue);
+        } else {
+            texts.prefetchText(handle, queue);
+        }
         for (int link = PREVIOUS_IN_LEVEL; link <= NEXT_IN_SESSION; link += Integer.BYTES) {
             prefetchOrder(getLink(order, link), queue);
         }
     }
 
-    private int getAttributes(int order) {
-        return getInt(order, ATTRIBUTES);
+    private void setAccountAndAttributes(int order, Request request) {
+        int accountHandle = getAccountHandle(order);
+        if (!request.account.isEmpty()) {
+            texts.freeText(accountHandle);
+            accountHandle = texts.addText(request.sessionId, request.account, order);
+        }
+        int attributesHandle = getAttributesHandle(order);
+        if (!request.attributes.isEmpty()) {
+            attributes.freeAttributes(attributesHandle);
+            attributesHandle = attributes.addAttributes(request.attributes);
+        }
+        if (attributesHandle != 0) {
+            attributes.setUserValue(attributesHandle, accountHandle);
+        }
+        putInt(order, ACCOUNT_OR_ATTRIBUTES, attributesHandle == 0 ? accountHandle : -attributesHandle);
+    }
+
+    private int getAccountHandle(int order) {
+        int handle = getInt(order, ACCOUNT_OR_ATTRIBUTES);
+        return handle >= 0 ? handle : attributes.getUserValue(-handle);
+    }
+
+    private int getAttributesHandle(int order) {
+        return Math.max(0, -getInt(order, ACCOUNT_OR_ATTRIBUTES));
+    }
+
+    private int getBitFields(int order) {
+        return getInt(order, BIT_FIELDS);
     }
 }

@@ -21,12 +21,15 @@ final class PriceLevels {
 
     private static final int NODE_SIZE = 64;
     private static final int DIGIT_BITS = 3;
-    private static final int CHILDREN_SIZE = Integer.BYTES << DIGIT_BITS;
+    static final int CHILDREN_SIZE = Integer.BYTES << DIGIT_BITS;
     /** Any key that was below the node. Only its bits above the node's digit are used. */
     private static final int PREFIX = 32;
 
     private static final int DIGIT_SHIFT = 40;
     private static final int CHILD_MASK = 44;
+
+    /** From here on, a new node is zero and belongs to the user of this class. */
+    static final int UNUSED_NODE_OFFSET = 48;
 
     // A book is a record of the node pool, so that its root is updated like any child.
     private static final int ROOT = 0;
@@ -45,6 +48,10 @@ final class PriceLevels {
 
     RecordPool getLevelRecords() {
         return levels;
+    }
+
+    RecordPool getNodeRecords() {
+        return nodes;
     }
 
     /** Returns a level that is in no book. */
@@ -277,13 +284,14 @@ final class PriceLevels {
         return nodes.getInt(node, Integer.numberOfTrailingZeros(nodes.getInt(node, CHILD_MASK)));
     }
 
-    private int comparePrefix(int node, long key) {
+    /** Returns 0 if {@code key} belongs below {@code node}, and a negative value if all keys there are lower. */
+    int comparePrefix(int node, long key) {
         int shift = nodes.getInt(node, DIGIT_SHIFT) + DIGIT_BITS;
         return Long.compare(nodes.getLong(node, PREFIX) >>> shift, key >>> shift);
     }
 
     /** Returns the byte offset of the child that holds {@code key}. */
-    private int getSlot(int node, long key) {
+    int getSlot(int node, long key) {
         return ((int) (key >>> nodes.getInt(node, DIGIT_SHIFT)) * Integer.BYTES) & (CHILDREN_SIZE - 1);
     }
 }

@@ -2,6 +2,7 @@ package io.holdfast.engine.matching;
 
 import static io.holdfast.protocol.Messages.HEADER_LENGTH;
 
+import io.holdfast.engine.matching.table.Attributes;
 import io.holdfast.engine.matching.table.ByteArrays;
 import io.holdfast.engine.matching.table.Text;
 import io.holdfast.protocol.ClusterVersion;
@@ -19,12 +20,10 @@ import org.agrona.concurrent.UnsafeBuffer;
 final class ReportFields {
     private final byte[] bytes = new byte[Messages.MAX_REQUEST_LENGTH];
     private final UnsafeBuffer buffer = new UnsafeBuffer(bytes);
+    private int textsEnd;
 
     ReportFields() {
-        MessageHeaderEncoder header = new MessageHeaderEncoder();
-        new ReportEncoder().wrapAndApplyHeader(buffer, 0, header);
-        // A report without attributes keeps the bytes that it had in version 1.
-        header.version(ClusterVersion.V1);
+        new ReportEncoder().wrapAndApplyHeader(buffer, 0, new MessageHeaderEncoder());
     }
 
     /** Starts an execution report without a trade. */
@@ -77,13 +76,18 @@ final class ReportFields {
         ByteArrays.putLong(bytes, HEADER_LENGTH + ReportEncoder.transactTimeNsEncodingOffset(), transactTimeNs);
     }
 
-    /** Completes the report and passes it to {@code sink}. */
-    void publishReport(ReportSink sink, int sessionId, Text clOrdId, Text origClOrdId, Text symbol, Text account) {
-        ByteArrays.putInt(bytes, HEADER_LENGTH + ReportEncoder.sessionIdEncodingOffset(), sessionId);
-
+    void setTexts(int ownerSessionId, Text clOrdId, Text origClOrdId, Text symbol, Text account) {
+        ByteArrays.putInt(bytes, HEADER_LENGTH + ReportEncoder.sessionIdEncodingOffset(), ownerSessionId);
         int offset = clOrdId.encodeField(bytes, HEADER_LENGTH + ReportEncoder.BLOCK_LENGTH);
         offset = origClOrdId.encodeField(bytes, offset);
         offset = symbol.encodeField(bytes, offset);
-        sink.onReport(sessionId, buffer, 0, account.encodeField(bytes, offset));
+        textsEnd = account.encodeField(bytes, offset);
+    }
+
+    /** Completes the report and passes it to {@code sink}. A report of version 1 has no {@code attributes} field. */
+    void publishReport(ReportSink sink, int sessionId, Attributes attributes, boolean isVersion2) {
+        bytes[MessageHeaderEncoder.versionEncodingOffset()] =
+                (byte) (isVersion2 ? ClusterVersion.V2 : ClusterVersion.V1);
+        sink.onReport(sessionId, buffer, 0, isVersion2 ? attributes.encodeField(bytes, textsEnd) : textsEnd);
     }
 }

@@ -1,5 +1,6 @@
 package io.holdfast.engine.matching;
 
+import io.holdfast.engine.matching.table.Attributes;
 import io.holdfast.engine.matching.table.Text;
 import io.holdfast.protocol.sbe.Reason;
 import io.holdfast.protocol.sbe.ReportKind;
@@ -9,6 +10,7 @@ import io.holdfast.protocol.sbe.RequestType;
 final class ReportWriter {
     private static final Text EMPTY_TEXT = new Text();
 
+    private final MatchingState state;
     private final Orders orders;
     private final Instruments instruments;
     private final Counters counters;
@@ -16,16 +18,22 @@ final class ReportWriter {
     private final ReportFields report = new ReportFields();
     private final Text orderClOrdId = new Text();
     private final Text orderAccount = new Text();
+    private final Attributes orderAttributes = new Attributes();
 
     private long timestampNs;
     private Text symbol = EMPTY_TEXT;
     private Text account = EMPTY_TEXT;
 
     ReportWriter(MatchingState state, ReportSink sink) {
+        this.state = state;
         this.orders = state.orders;
         this.instruments = state.instruments;
         this.counters = state.counters;
         this.sink = sink;
+    }
+
+    long getTimestamp() {
+        return timestampNs;
     }
 
     /** Sets TransactTime for the reports that follow. */
@@ -35,14 +43,18 @@ final class ReportWriter {
 
     /** Answers a request with the state of {@code order}, or with the request's own fields and 39=8 if that is 0. */
     void reportAnswer(Request request, int order, byte execType, Reason reason) {
-        boolean isAmendment = request.isAmendment();
-        boolean isRepeatedAmendment = isAmendment && execType == FixCodes.EXEC_ORDER_STATUS;
         report.setEvent(request.type, request.inboundSeqNum, execType, reason);
         encodeOrderOrRequest(request, order);
-        if (isAmendment && execType == FixCodes.REJECTED) {
+        Text origClOrdId = request.origClOrdId;
+        if (execType == FixCodes.REJECTED && request.isAmendment()) {
             report.setKind(ReportKind.CANCEL_REJECT);
+            if (order != 0 && state.isVersion2Active()) {
+                origClOrdId = orders.loadClOrdId(order, orderClOrdId);
+            }
+        } else if (execType == FixCodes.EXEC_ORDER_STATUS && request.isAmendment()) {
+            origClOrdId = EMPTY_TEXT;
         }
-        publishReport(request.sessionId, request.clOrdId, isRepeatedAmendment ? EMPTY_TEXT : request.origClOrdId);
+        publishAnswer(request, request.sessionId, request.clOrdId, origClOrdId);
     }
 
     /** A refused mass cancel has a {@code reason} and no {@code orderId}. */
@@ -52,7 +64,7 @@ final class ReportWriter {
         encodeOrderOrRequest(request, 0);
         report.setKind(ReportKind.MASS_CANCEL);
         report.setOrder(orderId, status);
-        publishReport(request.sessionId, request.clOrdId, request.origClOrdId);
+        publishAnswer(request, request.sessionId, request.clOrdId, request.origClOrdId);
     }
 
     /** Reports the only answer to a mass status request that was refused or selected no order. */
@@ -60,34 +72,35 @@ final class ReportWriter {
         report.setEvent(RequestType.MASS_STATUS, request.inboundSeqNum, FixCodes.EXEC_ORDER_STATUS, reason);
         encodeOrderOrRequest(request, 0);
         report.setLastInResponse(true);
-        publishReport(request.sessionId, request.clOrdId, request.origClOrdId);
+        publishAnswer(request, request.sessionId, request.clOrdId, request.origClOrdId);
     }
 
-    void reportMassStatus(int order, long inboundSeqNum, Text requestId, boolean isLast) {
-        report.setEvent(RequestType.MASS_STATUS, inboundSeqNum, FixCodes.EXEC_ORDER_STATUS, Reason.NONE);
+    /** The order belongs to another session if {@code request} is a drop copy's. */
+    void reportMassStatus(Request request, int order, boolean isLast) {
+        report.setEvent(RequestType.MASS_STATUS, request.inboundSeqNum, FixCodes.EXEC_ORDER_STATUS, Reason.NONE);
         report.setLastInResponse(isLast);
-        publishOrderReport(order, requestId);
+        encodeOrder(order);
+        publishAnswer(
+                request, orders.getSessionId(order), orders.loadClOrdId(order, orderClOrdId), request.origClOrdId);
     }
 
     void reportFill(int order, long tradeId, int quantity, long price) {
         report.setEvent(RequestType.NONE, 0, FixCodes.EXEC_TRADE, Reason.NONE);
         report.setTrade(tradeId, quantity, price);
-        publishOrderReport(order, EMPTY_TEXT);
+        publishUnsolicitedReport(order);
     }
 
     /** Reports that the venue cancelled or expired an order. */
     void reportClosedOrder(int order) {
         report.setEvent(RequestType.NONE, 0, orders.getStatus(order), orders.getClosingReason(order));
-        publishOrderReport(order, EMPTY_TEXT);
+        publishUnsolicitedReport(order);
     }
 
     /** Describes an order to {@code target} with ExecID 0, and changes no replicated state. */
     void describeOrder(int order, long nowNs, ReportSink target) {
-        int sessionId = orders.getSessionId(order);
         report.setEvent(RequestType.NONE, 0, FixCodes.EXEC_ORDER_STATUS, Reason.NONE);
-        encodeOrder(order);
         report.setExecution(0, nowNs);
-        report.publishReport(target, sessionId, orders.loadClOrdId(order, orderClOrdId), EMPTY_TEXT, symbol, account);
+        publishOrder(order, target);
     }
 
     private void encodeOrderOrRequest(Request request, int order) {
@@ -98,6 +111,7 @@ final class ReportWriter {
             return;
         }
         account = request.account;
+        orderAttributes.clear();
         report.setOrder(0, FixCodes.REJECTED);
         report.setTerms(request.side, request.orderType, request.timeInForce, request.price, request.quantity);
         report.setFills(0, 0, 0);
@@ -110,6 +124,7 @@ final class ReportWriter {
             symbol = instruments.getInstrument(instrumentIndex).symbol();
         }
         account = orders.loadAccount(order, orderAccount);
+        orders.loadAttributes(order, orderAttributes);
         report.setOrder(orders.getOrderId(order), orders.getStatus(order));
         report.setTerms(
                 orders.getSide(order),
@@ -121,13 +136,22 @@ final class ReportWriter {
                 orders.getFilledQuantity(order), orders.getLeavesQuantity(order), orders.getAveragePrice(order));
     }
 
-    private void publishOrderReport(int order, Text requestId) {
-        encodeOrder(order);
-        publishReport(orders.getSessionId(order), orders.loadClOrdId(order, orderClOrdId), requestId);
+    private void publishUnsolicitedReport(int order) {
+        report.setExecution(counters.allocateExecId(), timestampNs);
+        publishOrder(order, sink);
     }
 
-    private void publishReport(int sessionId, Text clOrdId, Text origClOrdId) {
+    private void publishOrder(int order, ReportSink target) {
+        int sessionId = orders.getSessionId(order);
+        encodeOrder(order);
+        report.setTexts(sessionId, orders.loadClOrdId(order, orderClOrdId), EMPTY_TEXT, symbol, account);
+        report.publishReport(target, sessionId, orderAttributes, state.isVersion2Active());
+    }
+
+    private void publishAnswer(Request request, int ownerSessionId, Text clOrdId, Text origClOrdId) {
+        Attributes attributes = request.attributes.isEmpty() ? orderAttributes : request.attributes;
         report.setExecution(counters.allocateExecId(), timestampNs);
-        report.publishReport(sink, sessionId, clOrdId, origClOrdId, symbol, account);
+        report.setTexts(ownerSessionId, clOrdId, origClOrdId, symbol, account);
+        report.publishReport(sink, request.sessionId, attributes, state.isVersion2Active());
     }
 }

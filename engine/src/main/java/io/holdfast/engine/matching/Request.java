@@ -1,5 +1,6 @@
 package io.holdfast.engine.matching;
 
+import io.holdfast.engine.matching.table.Attributes;
 import io.holdfast.engine.matching.table.Text;
 import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.Flag;
@@ -13,10 +14,13 @@ import org.jspecify.annotations.Nullable;
 
 /** A reusable copy of an {@code OrderRequest}, whose order fields are all safe to store and to echo. */
 final class Request {
+    static final long NOT_LATE = Long.MAX_VALUE;
+
     final Text clOrdId = new Text();
     final Text origClOrdId = new Text();
     final Text symbol = new Text();
     final Text account = new Text();
+    final Attributes attributes = new Attributes();
 
     int sessionId;
     long inboundSeqNum;
@@ -27,9 +31,16 @@ final class Request {
     OrderType orderType = OrderType.NONE;
     TimeInForce timeInForce = TimeInForce.DAY;
     boolean hasUnknownTimeInForce;
+    boolean keepsTimeInForce;
     long price;
     /** 0 if it is negative or exceeds the 32 bits in which reports hold executed quantities. */
     int quantity;
+
+    /** OrderID(37), or 0. */
+    long orderId;
+
+    /** A request that was held while its session went on knows only the orders up to this ID. */
+    long maxOrderId = NOT_LATE;
 
     /** A text exceeded its maximum length, so it must not be used as a key. */
     boolean isTruncated;
@@ -60,6 +71,7 @@ final class Request {
         int timeInForceValue = decoder.timeInForceRaw();
         hasUnknownTimeInForce = !EnumTables.isKnownTimeInForce(timeInForceValue);
         timeInForce = EnumTables.getTimeInForce(timeInForceValue);
+        keepsTimeInForce = timeInForceValue == TimeInForce.UNCHANGED.value();
         price = orderType == OrderType.MARKET ? 0 : Math.max(0, decoder.price());
         long requestedQuantity = decoder.quantity();
         quantity = requestedQuantity > Integer.MAX_VALUE ? 0 : (int) Math.max(0, requestedQuantity);
@@ -70,8 +82,20 @@ final class Request {
         offset = decodeText(clOrdId, buffer, offset, Messages.MAX_CL_ORD_ID_LENGTH);
         offset = decodeText(origClOrdId, buffer, offset, Messages.MAX_CL_ORD_ID_LENGTH);
         offset = decodeText(symbol, buffer, offset, Messages.MAX_SYMBOL_LENGTH);
-        decodeText(account, buffer, offset, Messages.MAX_ACCOUNT_LENGTH);
+        offset = decodeText(account, buffer, offset, Messages.MAX_ACCOUNT_LENGTH);
         symbolHash = symbol.hashCode();
+        if (decoder.actingVersion() >= OrderRequestDecoder.attributesSinceVersion()) {
+            orderId = decoder.orderId();
+            isTruncated |= !attributes.decodeField(buffer, offset);
+        } else {
+            orderId = 0;
+            attributes.clear();
+        }
+    }
+
+    /** Tells whether the request has an OrderID(37) other than {@code actualOrderId}. */
+    boolean namesOtherOrderId(long actualOrderId) {
+        return orderId != 0 && orderId != actualOrderId;
     }
 
     boolean isAmendment() {

@@ -17,6 +17,7 @@ final class RequestHandler {
 
     RequestHandler(
             MatchingState state,
+            RequestValidator validator,
             OrderCloser closer,
             OrderMatcher matcher,
             SweepScheduler sweeps,
@@ -24,7 +25,7 @@ final class RequestHandler {
         this.state = state;
         this.orders = state.orders;
         this.clOrdIds = state.clOrdIds;
-        this.validator = new RequestValidator(state);
+        this.validator = validator;
         this.closer = closer;
         this.matcher = matcher;
         this.sweeps = sweeps;
@@ -34,7 +35,8 @@ final class RequestHandler {
     void handleRequest(Request request) {
         switch (request.type) {
             case NEW_ORDER, CANCEL, REPLACE, MASS_CANCEL -> handleUpdate(request);
-            case STATUS, MASS_STATUS -> handleQuery(request);
+            case STATUS -> handleStatus(request);
+            case MASS_STATUS -> handleMassStatus(request);
             default -> {
                 // No FIX message has this type, so there is nothing to answer.
             }
@@ -48,7 +50,10 @@ final class RequestHandler {
         }
         int hash = request.clOrdIdHash;
         int firstUse = findClOrdId(request.sessionId, request.clOrdId, hash);
-        if (firstUse != 0) {
+        if (request.maxOrderId != Request.NOT_LATE
+                && (firstUse != 0 || state.counters.getEndOfDayBarrier() > request.maxOrderId)) {
+            applyPossiblyAnsweredRequest(request, firstUse == 0);
+        } else if (firstUse != 0) {
             handleDuplicate(request, clOrdIds.getOrder(firstUse));
         } else if (request.type == RequestType.NEW_ORDER) {
             handleNewOrder(request, hash);
@@ -65,6 +70,26 @@ final class RequestHandler {
         refuseUpdate(request, order, Reason.CAPACITY_EXHAUSTED);
     }
 
+    /** The broker may have resent this late request and got its answer, so only a cancel's effect remains. */
+    private void applyPossiblyAnsweredRequest(Request request, boolean isClOrdIdFree) {
+        if (request.type == RequestType.MASS_CANCEL) {
+            if (validator.validateMassRequest(request, request.instrument) == Reason.NONE) {
+                addMassCancelBarrier(request);
+                sweeps.startSweep(request.sessionId);
+            }
+            return;
+        }
+        int order = request.type == RequestType.CANCEL ? findAmendedOrder(request) : 0;
+        if (order == 0 || validator.validateAmendment(request, order) != Reason.NONE) {
+            return;
+        }
+        if (isClOrdIdFree) {
+            cancelOrder(request, order);
+        } else {
+            closer.cancelOrder(request.sessionId, order, Reason.NONE);
+        }
+    }
+
     private void handleDuplicate(Request request, int firstOrder) {
         if (request.isPossResend && firstOrder != 0 && request.type != RequestType.MASS_CANCEL) {
             reportStatus(request, firstOrder);
@@ -79,7 +104,7 @@ final class RequestHandler {
         Reason reason = validator.validateNewOrder(request, instrument);
         long orderId = reason == Reason.NONE ? state.counters.allocateOrderId() : 0;
         int order = orders.createOrder(request, orderId, instrument == null ? 0 : instrument.index());
-        clOrdIds.addClOrdId(request.sessionId, request.clOrdId, hash, order);
+        orders.setClOrdId(order, clOrdIds.addClOrdId(request.sessionId, request.clOrdId, hash, order));
         if (reason != Reason.NONE || instrument == null) {
             orders.closeOrder(order, FixCodes.REJECTED, reason, state.counters.getDay());
             refuseUpdate(request, 0, reason);
@@ -90,52 +115,86 @@ final class RequestHandler {
     }
 
     private void handleAmendment(Request request, int hash) {
-        int order = clOrdIds.getOrder(findClOrdId(request.sessionId, request.origClOrdId, request.origClOrdIdHash));
+        int order = findAmendedOrder(request);
         Reason reason = validator.validateAmendment(request, order);
-        clOrdIds.addClOrdId(request.sessionId, request.clOrdId, hash, reason == Reason.NONE ? order : 0);
         if (reason != Reason.NONE) {
+            clOrdIds.addClOrdId(request.sessionId, request.clOrdId, hash, state.isVersion2Active() ? order : 0);
             refuseUpdate(request, order, reason);
-        } else if (request.type == RequestType.CANCEL) {
-            closer.closeOrder(request.sessionId, order, FixCodes.CANCELED, Reason.NONE);
-            reports.reportAnswer(request, order, FixCodes.CANCELED, Reason.NONE);
+            return;
+        }
+        orders.setClOrdId(order, clOrdIds.addClOrdId(request.sessionId, request.clOrdId, hash, order));
+        if (request.type == RequestType.CANCEL) {
+            cancelOrder(request, order);
+        } else if (request.quantity <= orders.getFilledQuantity(order)) {
+            replaceWithFilledQuantity(request, order);
         } else {
             replaceOrder(request, order);
         }
     }
 
+    private int findAmendedOrder(Request request) {
+        int order = clOrdIds.getOrder(findClOrdId(request.sessionId, request.origClOrdId, request.origClOrdIdHash));
+        return order != 0 && orders.getOrderId(order) <= request.maxOrderId ? order : 0;
+    }
+
+    private void cancelOrder(Request request, int order) {
+        closer.closeOrder(request.sessionId, order, FixCodes.CANCELED, Reason.NONE);
+        reports.reportAnswer(request, order, FixCodes.CANCELED, Reason.NONE);
+    }
+
+    private void replaceWithFilledQuantity(Request request, int order) {
+        closer.closeOrder(request.sessionId, order, FixCodes.STATUS_FILLED, Reason.NONE);
+        orders.setTerms(order, request);
+        orders.removeLeavesQuantity(order);
+        reports.reportAnswer(request, order, FixCodes.EXEC_REPLACED, Reason.NONE);
+    }
+
     private void replaceOrder(Request request, int order) {
         boolean keepsPriority = request.price == orders.getPrice(order) && request.quantity < orders.getQuantity(order);
+        if (keepsPriority) {
+            state.depthIndex.onQuantityLowered(order, request.quantity - orders.getFilledQuantity(order));
+        } else {
+            state.books.removeOrder(order);
+        }
         orders.setTerms(order, request);
         reports.reportAnswer(request, order, FixCodes.EXEC_REPLACED, Reason.NONE);
         if (!keepsPriority) {
-            state.books.removeOrder(order);
             Instrument instrument = state.instruments.getInstrument(orders.getInstrumentIndex(order));
             matcher.setTaker(request.sessionId, order, instrument);
         }
     }
 
     private void handleMassCancel(Request request, int hash) {
-        Instrument instrument = request.instrument;
-        Reason reason = validator.validateMassRequest(request, instrument);
+        Reason reason = validator.validateMassRequest(request, request.instrument);
         clOrdIds.addClOrdId(request.sessionId, request.clOrdId, hash, 0);
         if (reason != Reason.NONE) {
             refuseUpdate(request, 0, reason);
             return;
         }
-        long barrier = state.counters.allocateOrderId();
-        int instrumentIndex = instrument == null ? 0 : instrument.index();
-        state.barriers.addMassCancelBarrier(request.sessionId, instrumentIndex, request.side, barrier);
-        reports.reportMassCancel(request, barrier, Reason.NONE);
+        reports.reportMassCancel(request, addMassCancelBarrier(request), Reason.NONE);
         sweeps.startSweep(request.sessionId);
     }
 
-    private void handleQuery(Request request) {
-        // A refusal of a status request would carry 39=8, which is false for a live order and no cheaper than the
-        // truth.
-        if (request.type == RequestType.STATUS) {
-            reportStatus(request, findOrder(request, request.clOrdId));
-            return;
+    /** Returns the OrderID of the mass cancel. */
+    private long addMassCancelBarrier(Request request) {
+        long orderId = state.counters.allocateOrderId();
+        long barrier = Math.min(orderId - 1, request.maxOrderId) + 1;
+        int instrumentIndex = request.instrument == null ? 0 : request.instrument.index();
+        state.barriers.addMassCancelBarrier(request.sessionId, instrumentIndex, request.side, barrier);
+        return orderId;
+    }
+
+    /** It ignores a gateway's refusal, whose 39=8 would be false for a live order and no cheaper than the truth. */
+    private void handleStatus(Request request) {
+        int order = findOrder(request, request.clOrdId);
+        if (order != 0 && request.namesOtherOrderId(orders.getOrderId(order))) {
+            reports.reportAnswer(request, 0, FixCodes.EXEC_ORDER_STATUS, Reason.ORDER_ID_MISMATCH);
+        } else {
+            reportStatus(request, order);
         }
+    }
+
+    private void handleMassStatus(Request request) {
         Instrument instrument = request.instrument;
         Reason reason = request.isTruncated || state.texts.isFull()
                 ? Reason.CAPACITY_EXHAUSTED

@@ -3,6 +3,7 @@ package io.holdfast.engine.matching;
 import io.holdfast.protocol.sbe.OrderType;
 import io.holdfast.protocol.sbe.Reason;
 import io.holdfast.protocol.sbe.RequestType;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Returns the first reason to refuse a request, or NONE. {@code instrument} is null for an unknown symbol. */
@@ -10,15 +11,17 @@ final class RequestValidator {
     private final MatchingState state;
     private final Orders orders;
     private final SessionPolicies policies;
+    private final IntPredicate isRestricted;
 
-    RequestValidator(MatchingState state) {
+    RequestValidator(MatchingState state, IntPredicate isRestricted) {
+        this.isRestricted = isRestricted;
         this.state = state;
         this.orders = state.orders;
         this.policies = state.policies;
     }
 
     Reason validateNewOrder(Request request, @Nullable Instrument instrument) {
-        Reason reason = validateSender(request);
+        Reason reason = validateSender(request, /* allowsDisabledSession= */ false);
         if (reason != Reason.NONE) {
             return reason;
         }
@@ -42,12 +45,16 @@ final class RequestValidator {
 
     /** Validates a cancel or a replace of {@code order}, which is 0 if OrigClOrdID names none. */
     Reason validateAmendment(Request request, int order) {
-        Reason reason = validateSender(request);
+        boolean endsOrder = request.type == RequestType.CANCEL || isReplaceToFilledQuantity(request, order);
+        Reason reason = validateSender(request, endsOrder);
         if (reason != Reason.NONE) {
             return reason;
         }
         if (order == 0) {
             return Reason.UNKNOWN_ORDER;
+        }
+        if (request.namesOtherOrderId(orders.getOrderId(order))) {
+            return Reason.ORDER_ID_MISMATCH;
         }
         if (!orders.isOpen(order)) {
             return Reason.ORDER_NOT_OPEN;
@@ -58,20 +65,39 @@ final class RequestValidator {
                 || instrument.index() != orders.getInstrumentIndex(order)) {
             return Reason.ORDER_MISMATCH;
         }
-        if (request.type == RequestType.CANCEL) {
-            return Reason.NONE;
-        }
+        return request.type == RequestType.CANCEL
+                ? Reason.NONE
+                : validateReplace(request, order, instrument, endsOrder);
+    }
+
+    private boolean isReplaceToFilledQuantity(Request request, int order) {
+        return order != 0
+                && request.quantity <= orders.getFilledQuantity(order)
+                && request.quantity > 0
+                && state.isVersion2Active();
+    }
+
+    /** Like a cancel, a replace that ends its order is subject to no halt, limit or budget. */
+    private Reason validateReplace(Request request, int order, Instrument instrument, boolean endsOrder) {
         if (request.orderType != OrderType.LIMIT) {
             return Reason.UNSUPPORTED_ORDER_TYPE;
         }
-        reason = validateTerms(request, instrument);
+        if (!request.keepsTimeInForce
+                && (request.hasUnknownTimeInForce || request.timeInForce != orders.getTimeInForce(order))
+                && state.isVersion2Active()) {
+            return Reason.TIME_IN_FORCE_MISMATCH;
+        }
+        if (endsOrder) {
+            return instrument.isValidPrice(request.price) ? Reason.NONE : Reason.INVALID_PRICE;
+        }
+        Reason reason = validateTerms(request, instrument);
         return reason == Reason.NONE && request.quantity <= orders.getFilledQuantity(order)
                 ? Reason.QUANTITY_NOT_ABOVE_FILLED
                 : reason;
     }
 
     Reason validateMassRequest(Request request, @Nullable Instrument instrument) {
-        Reason reason = validateSender(request);
+        Reason reason = validateSender(request, request.type == RequestType.MASS_CANCEL || !state.isVersion2Active());
         if (reason != Reason.NONE) {
             return reason;
         }
@@ -83,18 +109,15 @@ final class RequestValidator {
                 : Reason.UNSUPPORTED_SIDE;
     }
 
-    private Reason validateSender(Request request) {
+    /** A request that only reduces exposure is also applied on a disabled session. */
+    private Reason validateSender(Request request, boolean allowsDisabledSession) {
         if (request.refusal != Reason.NONE) {
             return request.refusal;
         }
         if (request.type != RequestType.MASS_STATUS && policies.isDropCopy(request.sessionId)) {
             return Reason.READ_ONLY_SESSION;
         }
-        // A request that only reduces exposure is also applied on a disabled session.
-        if (request.type != RequestType.NEW_ORDER && request.type != RequestType.REPLACE) {
-            return Reason.NONE;
-        }
-        return policies.isEnabled(request.sessionId) ? Reason.NONE : Reason.SESSION_DISABLED;
+        return allowsDisabledSession || policies.isEnabled(request.sessionId) ? Reason.NONE : Reason.SESSION_DISABLED;
     }
 
     private Reason validateTerms(Request request, Instrument instrument) {
@@ -110,8 +133,9 @@ final class RequestValidator {
         if (policies.exceedsQuantityLimit(request.sessionId, request.quantity)) {
             return Reason.QUANTITY_LIMIT;
         }
-        return policies.exceedsNotionalLimit(request.sessionId, request.price, request.quantity)
-                ? Reason.NOTIONAL_LIMIT
-                : Reason.NONE;
+        if (policies.exceedsNotionalLimit(request.sessionId, request.price, request.quantity)) {
+            return Reason.NOTIONAL_LIMIT;
+        }
+        return isRestricted.test(request.sessionId) ? Reason.STORAGE_BUDGET : Reason.NONE;
     }
 }

@@ -50,6 +50,10 @@ final class SessionPolicies {
         records.putLong(sessionId, MAX_ORDER_NOTIONAL, definition.maxOrderNotional());
     }
 
+    int getSessionCount() {
+        return sessionCount;
+    }
+
     boolean isDefined(int sessionId) {
         return sessionId >= 0 && sessionId < sessionCount;
     }
@@ -99,6 +103,16 @@ final class SessionPolicies {
         return notionalHigh != limitHigh
                 ? notionalHigh > limitHigh
                 : Long.compareUnsigned(price * quantity, limit * Messages.PRICE_SCALE) > 0;
+    }
+
+    /** Returns the highest price at which a positive {@code quantity} is within the notional limit. */
+    long computeMaxPrice(int sessionId, int quantity) {
+        long limit = records.getLong(sessionId, MAX_ORDER_NOTIONAL);
+        if (limit <= 0 || limit / quantity > Long.MAX_VALUE / Messages.PRICE_SCALE) {
+            return Long.MAX_VALUE;
+        }
+        long price = limit / quantity * Messages.PRICE_SCALE + limit % quantity * Messages.PRICE_SCALE / quantity;
+        return price < 0 ? Long.MAX_VALUE : price;
     }
 
     private boolean hasFlag(int sessionId, int flag) {

@@ -1,6 +1,6 @@
 package io.holdfast.engine.matching;
 
-/** The fields that every request reads about its session. They have three owners, and share one cache line. */
+/** The fields that every request reads about its session. They have four owners, and share one cache line. */
 final class SessionRecord {
     static final int SIZE = 64;
 
@@ -19,6 +19,10 @@ final class SessionRecord {
 
     // Owned by CancelBarriers.
     static final int UNSWEPT_BARRIER = 48;
+
+    // Owned by SelfTradeCancels.
+    static final int FIRST_SELF_TRADE_RUN = 56;
+    static final int LAST_SELF_TRADE_RUN = 60;
 
     private SessionRecord() {}
 }

@@ -1,32 +1,60 @@
 package io.holdfast.engine.matching;
 
-import io.holdfast.engine.matching.table.RecordTable;
 import io.holdfast.engine.memory.StateMemory;
 
-/** Runs the sessions' cancel and status sweeps round-robin, a fixed quantum of orders at a time. */
+/**
+ * Runs the sessions' cancel and status sweeps round-robin, a fixed quantum of orders at a time. A session may also run
+ * steps in the foreground, where all other requests wait for them, as long as it has credit.
+ */
 final class SweepScheduler {
-    // Record 0 is the header of the queue, and record n belongs to session n - 1.
-    private static final int RECORD_SIZE = 8;
-    private static final int HEADER = 0;
-    private static final int FIRST_RECORD = 0;
-    private static final int LAST_RECORD = 4;
-    private static final int NEXT_RECORD = 0;
-    private static final int IS_QUEUED = 4;
+    private static final int FOREGROUND_BURST_QUANTA = 8;
 
-    private final RecordTable queue;
+    /** A step takes up to 1 µs, so one session's foreground steps get about 3% of the engine's time. */
+    private static final long FOREGROUND_REFILL_INTERVAL_NS = 32_000;
+
+    private final MatchingState state;
+    private final SweepQueue queue;
     private final CancelSweeper cancelSweeper;
     private final MassStatusSweeper statusSweeper;
+    private final WorkCredits foregroundCredits;
+    private final ReportWriter reports;
     private final int quantum;
 
     SweepScheduler(StateMemory memory, MatchingState state, OrderCloser closer, ReportWriter reports, int quantum) {
-        this.queue = new RecordTable(memory, "matching.sweepQueue", RECORD_SIZE);
+        this.state = state;
+        this.queue = state.sweepQueue;
         this.cancelSweeper = new CancelSweeper(memory, state, closer);
         this.statusSweeper = new MassStatusSweeper(memory, state, closer, reports);
+        this.foregroundCredits = new WorkCredits(memory, "matching.foregroundCredits", FOREGROUND_REFILL_INTERVAL_NS);
+        this.reports = reports;
         this.quantum = quantum;
     }
 
     boolean hasWork() {
-        return queue.getInt(HEADER, FIRST_RECORD) != 0;
+        return !queue.isEmpty();
+    }
+
+    boolean hasUnreportedCancels(int sessionId) {
+        return cancelSweeper.hasWork(sessionId);
+    }
+
+    boolean hasUnreportedExpiries(int sessionId) {
+        return cancelSweeper.hasUnreportedExpiries(sessionId);
+    }
+
+    /** Tells whether no pending sweep can reach an order that was closed on an earlier day, or close one. */
+    boolean allowsReclaiming() {
+        for (int sessionId = queue.getFirstSession();
+                sessionId != SweepQueue.NO_SESSION;
+                sessionId = queue.getNextSession(sessionId)) {
+            if (cancelSweeper.hasUnreportedExpiries(sessionId)
+                    || isClosed(cancelSweeper.getCursor(sessionId))
+                    || isClosed(statusSweeper.getCursor(sessionId))
+                    || isClosed(statusSweeper.getSelectedOrder(sessionId))) {
+                return false;
+            }
+        }
+        return true;
     }
 
     void startMassStatus(Request request, int instrumentIndex) {
@@ -34,34 +62,75 @@ final class SweepScheduler {
         startSweep(request.sessionId);
     }
 
+    void abortMassStatus(int sessionId) {
+        statusSweeper.abortJobs(sessionId);
+    }
+
     /** Runs one quantum at once, so that a small session gets its whole answer before that of its next request. */
     void startSweep(int sessionId) {
-        sweepSession(sessionId, quantum);
+        int maxStepCount = Math.clamp(getForegroundCredit(sessionId), 0, quantum);
+        chargeForegroundSteps(sessionId, sweepSession(sessionId, maxStepCount));
         scheduleSweep(sessionId);
     }
 
-    /** Queues the session if it has work and is not queued. */
+    /**
+     * Reports cancelled orders until the session is below its open-order limit. Returns false if the session has overdrawn
+     * its credit by two passes over its orders, the running one and the next.
+     * A step that closes an order is not charged.
+     */
+    boolean trySweepForOpenOrderLimit(int sessionId) {
+        if (!state.isVersion2Active()) {
+            startSweep(sessionId);
+            return true;
+        }
+        int orderCount = state.sessionOrders.getOrderCount(sessionId);
+        if (getForegroundCredit(sessionId) < -2L * orderCount) {
+            return false;
+        }
+        int stepCount = 0;
+        for (;
+                stepCount < quantum && cancelSweeper.hasWork(sessionId) && state.isAtOpenOrderLimit(sessionId);
+                stepCount++) {
+            cancelSweeper.sweepNextOrder(sessionId);
+        }
+        chargeForegroundSteps(sessionId, stepCount - (orderCount - state.sessionOrders.getOrderCount(sessionId)));
+        return true;
+    }
+
+    /** Returns false, and charges nothing, if the session has no credit. */
+    boolean tryChargeForegroundStep(int sessionId) {
+        boolean hasCredit = getForegroundCredit(sessionId) > 0;
+        if (hasCredit) {
+            chargeForegroundSteps(sessionId, 1);
+        }
+        return hasCredit;
+    }
+
+    /** Queues the session if it has work. */
     void scheduleSweep(int sessionId) {
-        int record = sessionId + 1;
-        if (hasWork(sessionId) && queue.getInt(record, IS_QUEUED) == 0) {
-            queue.putInt(record, IS_QUEUED, 1);
-            if (hasWork()) {
-                queue.putInt(queue.getInt(HEADER, LAST_RECORD), NEXT_RECORD, record);
-            } else {
-                queue.putInt(HEADER, FIRST_RECORD, record);
-            }
-            queue.putInt(HEADER, LAST_RECORD, record);
+        if (hasWork(sessionId)) {
+            queue.addSession(sessionId);
         }
     }
 
     void runQuantum() {
         for (int remaining = quantum; remaining > 0 && hasWork(); ) {
-            int record = queue.getInt(HEADER, FIRST_RECORD);
-            queue.putInt(HEADER, FIRST_RECORD, queue.getInt(record, NEXT_RECORD));
-            queue.putInt(record, NEXT_RECORD, 0);
-            queue.putInt(record, IS_QUEUED, 0);
-            remaining -= Math.max(1, sweepSession(record - 1, remaining));
-            scheduleSweep(record - 1);
+            int sessionId = queue.takeFirstSession();
+            remaining -= Math.max(1, sweepSession(sessionId, remaining));
+            scheduleSweep(sessionId);
+        }
+    }
+
+    private long getForegroundCredit(int sessionId) {
+        return state.isVersion2Active()
+                ? foregroundCredits.getCredit(
+                        sessionId, (long) FOREGROUND_BURST_QUANTA * quantum, reports.getTimestamp())
+                : Long.MAX_VALUE;
+    }
+
+    private void chargeForegroundSteps(int sessionId, int stepCount) {
+        if (state.isVersion2Active()) {
+            foregroundCredits.chargeWork(sessionId, stepCount, reports.getTimestamp());
         }
     }
 
@@ -79,6 +148,10 @@ final class SweepScheduler {
             }
         }
         return stepCount;
+    }
+
+    private boolean isClosed(int order) {
+        return order != 0 && !state.orders.isOpen(order);
     }
 
     private boolean hasWork(int sessionId) {

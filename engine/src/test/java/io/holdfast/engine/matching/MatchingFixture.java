@@ -6,6 +6,8 @@ import io.holdfast.engine.memory.MemoryCapture;
 import io.holdfast.engine.memory.PagedRegion;
 import io.holdfast.engine.memory.PrefetchQueue;
 import io.holdfast.engine.memory.StateMemory;
+import io.holdfast.engine.version.ActiveVersion;
+import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.CommandOutcome;
 import io.holdfast.protocol.sbe.DefineInstrumentDecoder;
@@ -17,11 +19,14 @@ import io.holdfast.protocol.sbe.MessageHeaderEncoder;
 import io.holdfast.protocol.sbe.OrderRequestDecoder;
 import io.holdfast.protocol.sbe.OrderRequestEncoder;
 import io.holdfast.protocol.sbe.ReportDecoder;
+import io.holdfast.protocol.sbe.RequestType;
 import io.holdfast.protocol.sbe.SelfTradePolicy;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.zip.CRC32;
 import org.agrona.DirectBuffer;
@@ -39,27 +44,43 @@ final class MatchingFixture {
 
     private static final int CHUNK_SIZE = 4096;
 
+    final Set<Integer> restrictedSessionIds = new HashSet<>();
     MatchingEngine engine;
+    /** The log time. Each request adds 1. */
+    long timestampNs;
+
     long inboundSeqNum;
     int resumeCount;
 
     private final int quantum;
+    private final int maxCountedMakers;
     private final UnsafeBuffer buffer = new UnsafeBuffer(new byte[1024]);
     private final List<TestReport> reports = new ArrayList<>();
     private final Map<Long, Long> orderNumbersById = new HashMap<>();
+    private final Map<Long, Long> orderIdsByNumber = new HashMap<>(Map.of(0L, 0L));
     private final CRC32 checksum = new CRC32();
     private StateMemory memory = StateMemory.onHeap(CHUNK_SIZE);
     private long lastExecId;
     private long lastOrderId;
 
     MatchingFixture(int quantum) {
+        this(quantum, MatchingEngine.MAX_COUNTED_MAKERS, ClusterVersion.LATEST);
+    }
+
+    MatchingFixture(int quantum, int maxCountedMakers, int clusterVersion) {
+        this.maxCountedMakers = maxCountedMakers;
         this.quantum = quantum;
-        engine = new MatchingEngine(memory, this::onReport, quantum);
+        activateVersion(clusterVersion);
+        engine = createEngine();
         for (int sessionId = 0; sessionId < SESSION_COUNT; sessionId++) {
             defineSession(sessionId, TestPolicy.createUnlimited(sessionId, SelfTradePolicy.ALLOW));
         }
         defineInstrument("AAA", 0, 1, 1, false);
         defineInstrument("BBB", 0, 5, 10, false);
+    }
+
+    void activateVersion(int clusterVersion) {
+        new ActiveVersion(memory).raiseVersion(clusterVersion);
     }
 
     void defineSession(int sessionId, TestPolicy policy) {
@@ -110,26 +131,28 @@ final class MatchingFixture {
 
     void applyRequest(TestRequest request, Consumer<MutableDirectBuffer> corruption) {
         request.encodeRequest(
-                new OrderRequestEncoder().wrapAndApplyHeader(buffer, 0, new MessageHeaderEncoder()), ++inboundSeqNum);
+                new OrderRequestEncoder().wrapAndApplyHeader(buffer, 0, new MessageHeaderEncoder()),
+                ++inboundSeqNum,
+                orderIdsByNumber.getOrDefault(request.orderNumber, -1L));
         corruption.accept(buffer);
         OrderRequestDecoder decoder =
                 new OrderRequestDecoder().wrapAndApplyHeader(buffer, 0, new MessageHeaderDecoder());
         engine.clearGroup();
         engine.addToGroup(decoder);
         engine.finishGroup(new PrefetchQueue(MatchingEngine.MAX_PREFETCH_LINE_COUNT));
-        for (boolean isFinished = engine.applyRequest(0, inboundSeqNum); !isFinished; resumeCount++) {
+        for (boolean isFinished = engine.applyRequest(0, ++timestampNs); !isFinished; resumeCount++) {
             isFinished = engine.resumeRequest();
         }
     }
 
     List<TestReport> runBackgroundStep() {
-        engine.runBackgroundStep(inboundSeqNum);
+        engine.runBackgroundStep(timestampNs);
         return takeReports();
     }
 
     List<TestReport> finishBackgroundWork() {
         while (engine.hasBackgroundWork()) {
-            engine.runBackgroundStep(inboundSeqNum);
+            engine.runBackgroundStep(timestampNs);
         }
         return takeReports();
     }
@@ -141,7 +164,7 @@ final class MatchingFixture {
                 cursor,
                 pageSize,
                 0,
-                (_, report, offset, _) -> page.add(decodeReport(wrapReport(report, offset))));
+                (_, report, offset, _) -> page.add(decodeReport(sessionId, wrapReport(report, offset))));
     }
 
     List<TestReport> scanOpenOrders(int sessionId) {
@@ -163,7 +186,11 @@ final class MatchingFixture {
             capture.scanPage();
         }
         memory = copy;
-        engine = new MatchingEngine(memory, this::onReport, quantum);
+        engine = createEngine();
+    }
+
+    long getUsedBytes() {
+        return memory.getUsedBytes();
     }
 
     long getAllocatedBytes() {
@@ -185,25 +212,32 @@ final class MatchingFixture {
         assertThat(actual).map(TestReport::formatSummary).containsExactly(expectedSummaries);
     }
 
+    private MatchingEngine createEngine() {
+        return new MatchingEngine(memory, this::onReport, restrictedSessionIds::contains, quantum, maxCountedMakers);
+    }
+
     private void onReport(int sessionId, DirectBuffer encoded, int offset, int length) {
         byte[] bytes = new byte[length];
         encoded.getBytes(offset, bytes);
         checksum.update(bytes);
         ReportDecoder report = wrapReport(new UnsafeBuffer(bytes), 0);
-        assertThat(report.sessionId()).isEqualTo(sessionId);
+        if (report.requestType() != RequestType.MASS_STATUS) {
+            assertThat(report.sessionId()).isEqualTo(sessionId);
+        }
         assertThat(report.execId()).isGreaterThan(lastExecId);
-        assertThat(report.transactTimeNs()).isEqualTo(inboundSeqNum);
+        assertThat(report.transactTimeNs()).isEqualTo(timestampNs);
         lastExecId = report.execId();
         if (report.execType() == '0') {
             assertThat(report.orderId()).isGreaterThan(lastOrderId);
             lastOrderId = report.orderId();
             orderNumbersById.put(lastOrderId, orderNumbersById.size() + 1L);
+            orderIdsByNumber.put((long) orderNumbersById.size(), lastOrderId);
         }
-        reports.add(decodeReport(report));
+        reports.add(decodeReport(sessionId, report));
     }
 
-    private TestReport decodeReport(ReportDecoder report) {
-        return TestReport.decodeReport(report, orderNumbersById.getOrDefault(report.orderId(), 0L));
+    private TestReport decodeReport(int recipientId, ReportDecoder report) {
+        return TestReport.decodeReport(recipientId, report, orderNumbersById.getOrDefault(report.orderId(), 0L));
     }
 
     private static ReportDecoder wrapReport(DirectBuffer encoded, int offset) {

@@ -7,15 +7,12 @@ import io.holdfast.engine.matching.TestReport.OrderState;
 import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.OrderRequestEncoder;
 import io.holdfast.protocol.sbe.ReportKind;
-import io.holdfast.protocol.sbe.RequestType;
-import io.holdfast.protocol.sbe.SelfTradePolicy;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import java.util.stream.Stream;
+import java.util.function.Function;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.ShrinkingMode;
@@ -25,12 +22,32 @@ import org.agrona.MutableDirectBuffer;
 class MatchingPropertiesTest {
     private static final int STEP_COUNT = 1500;
 
+    /** Version 2 is activated at the start, in the middle or never. */
+    private static final List<Integer> ACTIVATION_STEPS = List.of(0, STEP_COUNT / 2, STEP_COUNT);
+
     @Property(seed = "1", tries = 150, shrinking = ShrinkingMode.OFF)
     void agreesWithReferenceModel(@ForAll long seed, @ForAll @IntRange(min = 1, max = 8) int quantum) {
+        for (int activationStep : ACTIVATION_STEPS) {
+            compareWithModel(seed, quantum, activationStep, RequestGenerator::generateRequest);
+        }
+    }
+
+    @Property(seed = "4", tries = 40, shrinking = ShrinkingMode.OFF)
+    void agreesWithReferenceModelOnDeepBooks(@ForAll long seed, @ForAll @IntRange(min = 1, max = 16) int quantum) {
+        for (int activationStep : ACTIVATION_STEPS) {
+            compareWithModel(seed, quantum, activationStep, RequestGenerator::generateDeepBookRequest);
+        }
+    }
+
+    private static void compareWithModel(
+            long seed, int quantum, int activationStep, Function<RequestGenerator, TestRequest> requestSource) {
         Random random = new Random(seed);
         RequestGenerator generator = new RequestGenerator(random);
-        ModelComparison comparison = new ModelComparison(quantum);
+        ModelComparison comparison = new ModelComparison(quantum, new Random(seed + 1));
         for (int step = 0; step < STEP_COUNT; step++) {
+            if (step == activationStep) {
+                comparison.activateVersion2();
+            }
             int sessionId = random.nextInt(SESSION_COUNT);
             switch (random.nextInt(300)) {
                 case 0 -> comparison.closeDay();
@@ -40,7 +57,7 @@ class MatchingPropertiesTest {
                 case 8, 9 -> comparison.setHalted(random.nextInt(4) == 0);
                 case 10, 11, 12 -> comparison.compareOpenOrders(sessionId);
                 case 13 -> comparison.fixture.restoreFromSnapshot();
-                default -> comparison.applyRequest(generator.generateRequest());
+                default -> comparison.applyRequest(requestSource.apply(generator));
             }
             if (random.nextInt(6) == 0) {
                 comparison.addActualReports(comparison.fixture.runBackgroundStep());
@@ -115,7 +132,7 @@ class MatchingPropertiesTest {
                 default -> fixture.applyRequest(generator.generateRequest(), buffer -> corruptRequest(buffer, random));
             }
             if (random.nextInt(3) == 0) {
-                fixture.engine.runBackgroundStep(fixture.inboundSeqNum);
+                fixture.engine.runBackgroundStep(fixture.timestampNs);
             }
         }
         return fixture.finishBackgroundWork();
@@ -125,105 +142,6 @@ class MatchingPropertiesTest {
         while (random.nextInt(3) == 0) {
             int offset = Messages.HEADER_LENGTH + random.nextInt(OrderRequestEncoder.BLOCK_LENGTH + 16);
             buffer.putByte(offset, (byte) random.nextInt(random.nextBoolean() ? 8 : 256));
-        }
-    }
-
-    /** Reports of bulk cancels may come late, so they are compared as sets. All others are compared in order. */
-    private static final class ModelComparison {
-        final MatchingFixture fixture;
-        private final ReferenceModel model = new ReferenceModel();
-        private final List<TestReport> actualReports = new ArrayList<>();
-        private final List<TestReport> actualBulkCancels = new ArrayList<>();
-        private final List<TestReport> expectedBulkCancels = new ArrayList<>();
-
-        ModelComparison(int quantum) {
-            fixture = new MatchingFixture(quantum);
-            for (int sessionId = 0; sessionId < SESSION_COUNT; sessionId++) {
-                defineSession(sessionId, TestPolicy.createUnlimited(sessionId, SelfTradePolicy.ALLOW));
-            }
-        }
-
-        void defineSession(int sessionId, TestPolicy policy) {
-            fixture.defineSession(sessionId, policy);
-            model.policies.put(sessionId, policy);
-        }
-
-        void setHalted(boolean isHalted) {
-            fixture.defineInstrument("AAA", 0, 1, 1, isHalted);
-            model.haltedSymbols.clear();
-            if (isHalted) {
-                model.haltedSymbols.add("AAA");
-            }
-        }
-
-        void closeDay() {
-            finishBackgroundWork();
-            fixture.engine.closeDay();
-            model.closeDay();
-        }
-
-        void cancelOnDisconnect(int sessionId) {
-            fixture.engine.cancelOnDisconnect(sessionId);
-            model.cancelOnDisconnect(sessionId);
-        }
-
-        void cancelFirmOrders(int firmId) {
-            fixture.engine.cancelFirmOrders(firmId);
-            model.cancelFirmOrders(firmId);
-        }
-
-        void applyRequest(TestRequest request) {
-            addActualReports(fixture.submitRequests(request));
-            model.applyRequest(request, fixture.inboundSeqNum);
-            while (request.type == RequestType.MASS_STATUS
-                    && actualReports.stream().noneMatch(TestReport::isLast)) {
-                assertThat(fixture.engine.hasBackgroundWork()).isTrue();
-                addActualReports(fixture.runBackgroundStep());
-            }
-            compareReports();
-        }
-
-        /** The scan also lists the orders whose bulk cancel is not reported yet. */
-        void compareOpenOrders(int sessionId) {
-            addActualReports(fixture.submitRequests());
-            compareReports();
-            Stream<OrderState> unreportedOrders = expectedBulkCancels.stream()
-                    .filter(cancel -> cancel.sessionId() == sessionId && !actualBulkCancels.contains(cancel))
-                    .map(cancel -> cancel.order().toOpenState());
-            assertThat(fixture.scanOpenOrders(sessionId))
-                    .map(TestReport::order)
-                    .isEqualTo(Stream.concat(model.getOpenOrders(sessionId).stream(), unreportedOrders)
-                            .sorted(Comparator.comparingLong(OrderState::orderId))
-                            .toList());
-        }
-
-        void finishBackgroundWork() {
-            addActualReports(fixture.finishBackgroundWork());
-            compareReports();
-            assertThat(actualBulkCancels).containsExactlyInAnyOrderElementsOf(expectedBulkCancels);
-            actualBulkCancels.clear();
-            expectedBulkCancels.clear();
-            assertThat(fixture.engine.getRestingOrderCount()).isEqualTo(model.getRestingOrderCount());
-            assertThat(fixture.engine.getClOrdIdCount()).isEqualTo(model.getClOrdIdCount());
-        }
-
-        void addActualReports(List<TestReport> reports) {
-            partitionReports(reports, actualReports, actualBulkCancels);
-        }
-
-        private void compareReports() {
-            List<TestReport> expectedReports = new ArrayList<>();
-            partitionReports(model.reports, expectedReports, expectedBulkCancels);
-            assertThat(actualReports).isEqualTo(expectedReports);
-            actualReports.clear();
-            model.reports.clear();
-        }
-
-        private static void partitionReports(
-                List<TestReport> reports, List<TestReport> ordered, List<TestReport> bulkCancels) {
-            for (TestReport report : reports) {
-                (report.isFromBulkCancel() ? bulkCancels : ordered).add(report.normalizeReason());
-            }
         }
     }
 }

@@ -72,7 +72,7 @@ class MatchingRulesTest {
         fixture.submitRequests(createBuy(0, "a", 5, 100), createBuy(0, "b", 5, 100), createBuy(0, "c", 5, 100));
         fixture.submitRequests(createReplace(0, "a2", "a", 5, 100), createReplace(0, "b2", "b", 2, 100));
         assertRequest(createSell(1, "t", 3, 100), "t 0/0", "t F/1 2@100", "b2 F/2 2@100", "t F/2 1@100", "c F/1 1@100");
-        assertRequest(createReplace(0, "c2", "c", 1, 100), "CANCEL_REJECT c2 8/1 QUANTITY_NOT_ABOVE_FILLED");
+        assertRequest(createReplace(0, "c2", "c", 1, 100), "c2 5/2");
     }
 
     @Test

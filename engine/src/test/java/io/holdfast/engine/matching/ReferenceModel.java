@@ -26,7 +26,9 @@ final class ReferenceModel {
 
     final Map<Integer, TestPolicy> policies = new HashMap<>();
     final Set<String> haltedSymbols = new HashSet<>();
+    final Set<Integer> restrictedSessionIds = new HashSet<>();
     final List<TestReport> reports = new ArrayList<>();
+    boolean isVersion2;
 
     /** In time priority. */
     private final List<Order> restingOrders = new ArrayList<>();
@@ -44,6 +46,7 @@ final class ReferenceModel {
         long orderId;
         String clOrdId;
         String account;
+        String attributes;
         long price;
         long quantity;
         long filledQuantity;
@@ -55,6 +58,7 @@ final class ReferenceModel {
             this.entry = entry;
             clOrdId = entry.clOrdId;
             account = entry.account;
+            attributes = entry.attributes;
             price = entry.price;
             quantity = entry.quantity;
         }
@@ -81,6 +85,12 @@ final class ReferenceModel {
 
     int getClOrdIdCount() {
         return ordersByClOrdId.size();
+    }
+
+    /** Returns 0 if the ClOrdID leads to no accepted order. */
+    long findOrderNumber(int sessionId, String clOrdId) {
+        Order order = ordersByClOrdId.get(new Key(sessionId, clOrdId));
+        return order == null ? 0 : order.orderId;
     }
 
     int getRestingOrderCount() {
@@ -133,6 +143,10 @@ final class ReferenceModel {
     }
 
     private void answerQuery(TestRequest request, Order order) {
+        if (request.type == RequestType.STATUS && namesOtherOrder(request, order)) {
+            addAnswer(request, null, 'I', Reason.ORDER_ID_MISMATCH);
+            return;
+        }
         if (request.type == RequestType.STATUS) {
             addAnswer(request, order, 'I', order == null ? Reason.UNKNOWN_ORDER : order.reason);
             return;
@@ -140,6 +154,11 @@ final class ReferenceModel {
         Reason reason = validateRequest(request, null);
         List<Order> selected =
                 reason == Reason.NONE ? selectOrders(candidate -> isInScope(request, candidate)) : List.of();
+        // A drop copy lists the sessions cyclically, from its own on.
+        selected = selected.stream()
+                .sorted(Comparator.comparingInt(
+                        listed -> Math.floorMod(listed.entry.sessionId - request.sessionId, policies.size())))
+                .toList();
         if (selected.isEmpty()) {
             addAnswer(request, null, 'I', reason == Reason.NONE ? Reason.NO_MATCHING_ORDERS : reason);
         }
@@ -147,6 +166,7 @@ final class ReferenceModel {
             Order listed = selected.get(index);
             reports.add(new TestReport(
                     request.sessionId,
+                    listed.entry.sessionId,
                     index == 0 ? inboundSeqNum : 0,
                     ReportKind.EXECUTION,
                     request.type,
@@ -158,7 +178,8 @@ final class ReferenceModel {
                     listed.clOrdId,
                     request.origClOrdId,
                     listed.entry.symbol,
-                    listed.account));
+                    listed.account,
+                    selectAttributes(request, listed)));
         }
     }
 
@@ -185,7 +206,7 @@ final class ReferenceModel {
         Reason reason = validateRequest(request, order);
         if (reason != Reason.NONE) {
             addAnswer(request, order, '8', reason);
-            return null;
+            return isVersion2 ? order : null;
         }
         order.clOrdId = request.clOrdId;
         if (request.type == RequestType.CANCEL) {
@@ -196,10 +217,12 @@ final class ReferenceModel {
         }
         boolean losesPriority = request.price != order.price || request.quantity >= order.quantity;
         order.price = request.price;
-        order.quantity = request.quantity;
+        order.quantity = Math.max(request.quantity, order.filledQuantity);
         order.account = request.account.isEmpty() ? order.account : request.account;
+        order.attributes = selectAttributes(request, order);
+        order.status = order.quantity == order.filledQuantity ? '2' : order.status;
         addAnswer(request, order, '5', reason);
-        if (losesPriority) {
+        if (losesPriority || !order.isOpen()) {
             restingOrders.remove(order);
             matchOrder(order);
         }
@@ -285,15 +308,19 @@ final class ReferenceModel {
         boolean isReplace = request.type == RequestType.REPLACE;
         boolean isAmendment = isReplace || request.type == RequestType.CANCEL;
         boolean isMass = !isNew && !isAmendment;
-        boolean hasTerms = isNew || isReplace;
         boolean hasTarget = isAmendment && target != null;
+        boolean isFilledByReplace = isReplace && hasTarget && request.quantity <= target.filledQuantity;
+        boolean hasTerms = (isNew || isReplace) && !(isVersion2 && isFilledByReplace && request.quantity > 0);
         boolean isKnownSymbol = TICK_SIZES.containsKey(request.symbol) || (isMass && request.symbol.isEmpty());
         boolean isKnownSide = "1256".indexOf(request.side) >= 0 || (isMass && request.side == 0);
         List<Map.Entry<Reason, Boolean>> rules = List.of(
                 Map.entry(request.refusal, request.refusal != Reason.NONE),
                 Map.entry(Reason.READ_ONLY_SESSION, policy.isDropCopy() && request.type != RequestType.MASS_STATUS),
-                Map.entry(Reason.SESSION_DISABLED, hasTerms && !policy.isEnabled()),
+                Map.entry(
+                        Reason.SESSION_DISABLED,
+                        (hasTerms || (isVersion2 && request.type == RequestType.MASS_STATUS)) && !policy.isEnabled()),
                 Map.entry(Reason.UNKNOWN_ORDER, isAmendment && target == null),
+                Map.entry(Reason.ORDER_ID_MISMATCH, hasTarget && namesOtherOrder(request, target)),
                 Map.entry(Reason.ORDER_NOT_OPEN, hasTarget && !target.isOpen()),
                 Map.entry(
                         Reason.ORDER_MISMATCH,
@@ -302,6 +329,13 @@ final class ReferenceModel {
                 Map.entry(Reason.UNKNOWN_SYMBOL, !isKnownSymbol),
                 Map.entry(Reason.UNSUPPORTED_SIDE, !isKnownSide),
                 Map.entry(Reason.UNSUPPORTED_ORDER_TYPE, isReplace && request.orderType != OrderType.LIMIT),
+                Map.entry(
+                        Reason.TIME_IN_FORCE_MISMATCH,
+                        isVersion2
+                                && isReplace
+                                && hasTarget
+                                && request.timeInForce != TimeInForce.UNCHANGED
+                                && request.timeInForce != target.entry.timeInForce),
                 Map.entry(Reason.INSTRUMENT_HALTED, hasTerms && haltedSymbols.contains(request.symbol)),
                 Map.entry(
                         Reason.INVALID_QUANTITY,
@@ -311,16 +345,15 @@ final class ReferenceModel {
                                         || request.quantity % LOT_SIZES.getOrDefault(request.symbol, 1) != 0)),
                 Map.entry(
                         Reason.INVALID_PRICE,
-                        hasTerms
+                        (isNew || isReplace)
                                 && (request.price > MatchingFixture.MAX_PRICE
                                         || request.price % TICK_SIZES.getOrDefault(request.symbol, 1) != 0)),
                 Map.entry(
                         Reason.QUANTITY_LIMIT,
                         hasTerms && policy.maxQuantity() != 0 && request.quantity > policy.maxQuantity()),
                 Map.entry(Reason.NOTIONAL_LIMIT, hasTerms && exceedsNotional(policy, request.price, request.quantity)),
-                Map.entry(
-                        Reason.QUANTITY_NOT_ABOVE_FILLED,
-                        isReplace && hasTarget && request.quantity <= target.filledQuantity),
+                Map.entry(Reason.QUANTITY_NOT_ABOVE_FILLED, !isVersion2 && isFilledByReplace),
+                Map.entry(Reason.STORAGE_BUDGET, hasTerms && restrictedSessionIds.contains(request.sessionId)),
                 Map.entry(
                         Reason.OPEN_ORDER_LIMIT,
                         isNew
@@ -363,6 +396,7 @@ final class ReferenceModel {
         }
         reports.add(new TestReport(
                 request.sessionId,
+                request.sessionId,
                 inboundSeqNum,
                 kind,
                 request.type,
@@ -372,13 +406,17 @@ final class ReferenceModel {
                 Fill.NONE,
                 order.getState(),
                 request.clOrdId,
-                request.origClOrdId,
+                isVersion2 && kind == ReportKind.CANCEL_REJECT && existingOrder != null
+                        ? order.clOrdId
+                        : request.origClOrdId,
                 TICK_SIZES.containsKey(order.entry.symbol) ? order.entry.symbol : request.symbol,
-                order.account.isEmpty() ? request.account : order.account));
+                order.account.isEmpty() ? request.account : order.account,
+                selectAttributes(request, order)));
     }
 
     private void addUnsolicitedReport(Order order, char execType, Fill fill) {
         reports.add(new TestReport(
+                order.entry.sessionId,
                 order.entry.sessionId,
                 0,
                 ReportKind.EXECUTION,
@@ -391,7 +429,8 @@ final class ReferenceModel {
                 order.clOrdId,
                 "",
                 order.entry.symbol,
-                order.account));
+                order.account,
+                order.attributes));
     }
 
     private TestPolicy getPolicy(Order order) {
@@ -402,8 +441,19 @@ final class ReferenceModel {
         return getPolicy(order).firmId();
     }
 
-    private static boolean isInScope(TestRequest request, Order order) {
-        return order.entry.sessionId == request.sessionId
+    private static String selectAttributes(TestRequest request, Order order) {
+        return request.attributes.isEmpty() ? order.attributes : request.attributes;
+    }
+
+    private static boolean namesOtherOrder(TestRequest request, Order order) {
+        return order != null && request.orderNumber != 0 && request.orderNumber != order.orderId;
+    }
+
+    private boolean isInScope(TestRequest request, Order order) {
+        TestPolicy policy = policies.get(request.sessionId);
+        return ((isVersion2 && policy.isDropCopy())
+                        ? getFirmId(order) == policy.firmId()
+                        : order.entry.sessionId == request.sessionId)
                 && (request.symbol.isEmpty() || request.symbol.equals(order.entry.symbol))
                 && (request.side == 0 || (request.side == '1') == order.isBuy());
     }

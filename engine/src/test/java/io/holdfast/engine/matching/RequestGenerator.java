@@ -1,6 +1,7 @@
 package io.holdfast.engine.matching;
 
 import io.holdfast.protocol.sbe.Reason;
+import io.holdfast.protocol.sbe.RequestType;
 import io.holdfast.protocol.sbe.SelfTradePolicy;
 import io.holdfast.protocol.sbe.TimeInForce;
 import java.util.ArrayList;
@@ -48,6 +49,25 @@ final class RequestGenerator {
         history.add(request);
         return request.withResendFlags(drawEvent(6), drawEvent(3))
                 .withAccount(chooseValue("", "", "A", "A".repeat(32)));
+    }
+
+    /** Returns requests that let books grow to hundreds of orders, and FOK orders that reach deep into them. */
+    TestRequest generateDeepBookRequest() {
+        if (drawEvent(5)) {
+            TestRequest request = generateRequest();
+            return request.type != RequestType.MASS_CANCEL || drawEvent(3) ? request : generateDeepBookRequest();
+        }
+        TestRequest request = generateNewOrder().withSymbol("AAA");
+        if (drawEvent(3)) {
+            long price = drawEvent(4) ? 0 : priceStep * (1 + random.nextInt(20));
+            request.withTimeInForce(TimeInForce.FILL_OR_KILL)
+                    .withTerms(1 + random.nextInt(chooseValue(20, 900, 90_000, 90_000)), price);
+        } else {
+            long price = priceStep * ((request.side == '1' ? 1 : 11) + random.nextInt(10));
+            request.withTimeInForce(TimeInForce.get((short) random.nextInt(2))).withTerms(1 + random.nextInt(3), price);
+        }
+        history.add(request);
+        return request;
     }
 
     private TestRequest generateAnyRequest() {

@@ -8,6 +8,7 @@ import io.holdfast.protocol.sbe.RequestType;
 
 /** A decoded {@code Report} without its ExecID and time. */
 record TestReport(
+        int recipientId,
         int sessionId,
         long inboundSeqNum,
         ReportKind kind,
@@ -20,7 +21,8 @@ record TestReport(
         String clOrdId,
         String origClOrdId,
         String symbol,
-        String account) {
+        String account,
+        String attributes) {
 
     record Fill(long tradeId, long quantity, long price) {
         static final Fill NONE = new Fill(0, 0, 0);
@@ -51,8 +53,9 @@ record TestReport(
     }
 
     /** {@code orderId} replaces the report's own. */
-    static TestReport decodeReport(ReportDecoder report, long orderId) {
+    static TestReport decodeReport(int recipientId, ReportDecoder report, long orderId) {
         return new TestReport(
+                recipientId,
                 report.sessionId(),
                 report.inboundSeqNum(),
                 report.kind(),
@@ -73,13 +76,15 @@ record TestReport(
                 report.clOrdId(),
                 report.origClOrdId(),
                 report.symbol(),
-                report.account());
+                report.account(),
+                report.attributes());
     }
 
     /** An order that several bulk cancels cover may be reported with the reason of any of them. */
     TestReport normalizeReason() {
         Reason normalized = reason == Reason.DISCONNECT || reason == Reason.OPERATOR ? Reason.MASS_CANCEL : reason;
         return new TestReport(
+                recipientId,
                 sessionId,
                 inboundSeqNum,
                 kind,
@@ -92,7 +97,8 @@ record TestReport(
                 clOrdId,
                 origClOrdId,
                 symbol,
-                account);
+                account,
+                attributes);
     }
 
     /** Tells whether a sweep may write this report later than the command that caused it. */

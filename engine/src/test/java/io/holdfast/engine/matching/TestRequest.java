@@ -15,6 +15,7 @@ final class TestRequest {
     String origClOrdId = "";
     String symbol = "AAA";
     String account = "";
+    String attributes = "";
     char side = '1';
     OrderType orderType = OrderType.NONE;
     TimeInForce timeInForce = TimeInForce.DAY;
@@ -23,6 +24,8 @@ final class TestRequest {
     boolean isPossResend;
     long price;
     long quantity;
+    /** OrderID(37) as {@link MatchingFixture} numbers the orders, or 0. */
+    long orderNumber;
 
     TestRequest(RequestType type, int sessionId, String clOrdId) {
         this.type = type;
@@ -45,7 +48,8 @@ final class TestRequest {
     static TestRequest createReplace(int sessionId, String clOrdId, String origClOrdId, long quantity, long price) {
         return new TestRequest(RequestType.REPLACE, sessionId, clOrdId)
                 .withOrigClOrdId(origClOrdId)
-                .withTerms(quantity, price);
+                .withTerms(quantity, price)
+                .withTimeInForce(TimeInForce.UNCHANGED);
     }
 
     static TestRequest createStatus(int sessionId, String clOrdId) {
@@ -88,6 +92,16 @@ final class TestRequest {
         return this;
     }
 
+    TestRequest withAttributes(String attributes) {
+        this.attributes = attributes;
+        return this;
+    }
+
+    TestRequest withOrderNumber(long orderNumber) {
+        this.orderNumber = orderNumber;
+        return this;
+    }
+
     TestRequest withSide(char side) {
         this.side = side;
         return this;
@@ -109,7 +123,7 @@ final class TestRequest {
         return this;
     }
 
-    void encodeRequest(OrderRequestEncoder encoder, long inboundSeqNum) {
+    void encodeRequest(OrderRequestEncoder encoder, long inboundSeqNum, long orderId) {
         encoder.sessionId(sessionId)
                 .inboundSeqNum(inboundSeqNum)
                 .requestType(type)
@@ -121,10 +135,11 @@ final class TestRequest {
                 .timeInForce(timeInForce)
                 .price(price)
                 .quantity(quantity)
+                .orderId(orderId)
                 .clOrdId(clOrdId)
                 .origClOrdId(origClOrdId)
                 .symbol(symbol)
                 .account(account)
-                .attributes("");
+                .attributes(attributes);
     }
 }

@@ -5,7 +5,7 @@ import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 
 /**
- * Little-endian stores into a byte array. Agrona's buffers may be on or off the heap, so the compiler must reload
+ * Little-endian access to a byte array. Agrona's buffers may be on or off the heap, so the compiler must reload
  * every field after each of their accesses. After these stores it need not.
  */
 public final class ByteArrays {
@@ -13,6 +13,10 @@ public final class ByteArrays {
     private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
     private ByteArrays() {}
+
+    public static long getLong(byte[] bytes, int offset) {
+        return (long) LONGS.get(bytes, offset);
+    }
 
     public static void putInt(byte[] bytes, int offset, int value) {
         INTS.set(bytes, offset, value);

@@ -25,6 +25,9 @@ public final class HashIndex {
     public HashIndex(StateMemory memory, String name) {
         homeBuckets = new RecordTable(memory, name + ".buckets", BUCKET_SIZE);
         overflowBuckets = new RecordPool(memory, name + ".overflow", BUCKET_SIZE);
+        // Buckets are never merged, and those that the entries do not need take later entries without a split.
+        memory.addFreeByteSource(
+                () -> (getBucketCount() - 1 - 2L * getEntryCount() / ENTRIES_PER_BUCKET) * BUCKET_SIZE);
     }
 
     public int getEntryCount() {

@@ -7,10 +7,16 @@ public class RecordPool extends RecordTable {
     private static final int HEADER = 0;
     private static final int FIRST_FREE = 0;
     private static final int HIGHEST_RECORD = 4;
+    /** A lower bound, because an image of version 1 has free records and no count. No result depends on it. */
+    private static final int FREE_COUNT = 8;
+
     private static final int NEXT_FREE = 0;
 
+    /** {@code recordSize} is at least 16. */
+    @SuppressWarnings("this-escape") // The memory only keeps the supplier, which calls a final method.
     public RecordPool(StateMemory memory, String name, int recordSize) {
         super(memory, name, recordSize);
+        memory.addFreeByteSource(() -> (long) getInt(HEADER, FREE_COUNT) * recordSize);
     }
 
     /** Returns the positive handle of a zeroed record. */
@@ -20,6 +26,7 @@ public class RecordPool extends RecordTable {
             return addInt(HEADER, HIGHEST_RECORD, 1);
         }
         putInt(HEADER, FIRST_FREE, getInt(record, NEXT_FREE));
+        putInt(HEADER, FREE_COUNT, Math.max(0, getInt(HEADER, FREE_COUNT) - 1));
         putInt(record, NEXT_FREE, 0);
         return record;
     }
@@ -28,6 +35,7 @@ public class RecordPool extends RecordTable {
         clearRecord(record);
         putInt(record, NEXT_FREE, getInt(HEADER, FIRST_FREE));
         putInt(HEADER, FIRST_FREE, record);
+        addInt(HEADER, FREE_COUNT, 1);
     }
 
     /** Returns the highest handle ever allocated. */

@@ -20,6 +20,9 @@ public final class TextPool extends RecordTable {
     /** Word 0 counts the allocated words, and word n heads the free list of n-word texts. */
     private static final int FIRST_HANDLE = Text.MAX_WORD_COUNT + 1;
 
+    /** The second half of word 0. Like that of a {@link RecordPool}, the count is a lower bound. */
+    private static final int FREE_WORD_COUNT = 4;
+
     /** A text of up to 24 bytes, with its header. */
     private static final int TYPICAL_WORD_COUNT = 4;
 
@@ -27,6 +30,7 @@ public final class TextPool extends RecordTable {
 
     public TextPool(StateMemory memory, String name) {
         super(memory, name, Long.BYTES);
+        memory.addFreeByteSource(() -> (long) getInt(0, FREE_WORD_COUNT) * Long.BYTES);
     }
 
     /** Tells whether no text was ever added. */
@@ -43,6 +47,7 @@ public final class TextPool extends RecordTable {
         int handle = getInt(wordCount, 0);
         if (handle != 0) {
             putInt(wordCount, 0, getInt(handle, NEXT_FREE));
+            putInt(0, FREE_WORD_COUNT, Math.max(0, getInt(0, FREE_WORD_COUNT) - (1 + wordCount)));
         } else {
             handle = FIRST_HANDLE + addInt(0, 0, 1 + wordCount) - (1 + wordCount);
         }
@@ -64,6 +69,7 @@ public final class TextPool extends RecordTable {
             putInt(handle, OWNER, 0);
             putInt(handle, NEXT_FREE, getInt(wordCount, 0));
             putInt(wordCount, 0, handle);
+            addInt(0, FREE_WORD_COUNT, 1 + wordCount);
         }
     }
 

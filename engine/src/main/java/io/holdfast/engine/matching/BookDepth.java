@@ -1,0 +1,51 @@
+package io.holdfast.engine.matching;
+
+import org.agrona.collections.Int2IntHashMap;
+import org.agrona.collections.Long2LongHashMap;
+
+/** What {@link DepthIndex} knows about one side of one instrument: the live orders at the keys up to {@link #coveredKey}. */
+final class BookDepth {
+    /** Differs from that of every earlier instance, so that no order has to be visited when one is dropped. */
+    final int generation;
+
+    /** The definition whose tick size the keys have. */
+    final Instrument instrument;
+
+    final boolean isBuy;
+
+    /** The quantity by level key, in {@link QuantityTries}. */
+    final int totalTrie;
+
+    /** The same for each firm that has sent a FOK order with self-trade prevention. The missing value is 0. */
+    final Int2IntHashMap triesByFirm = new Int2IntHashMap(0);
+
+    // One list holds the orders that a barrier cancels together: those of a session that are GTC, or those that are
+    // not.
+    final Int2IntHashMap listHeads = new Int2IntHashMap(0);
+    final Long2LongHashMap listBarriers = new Long2LongHashMap(-1);
+
+    long coveredKey = -1;
+
+    /** No logically cancelled order is still in the book at a key up to this and up to {@link #coveredKey}. */
+    long cleanKey = Long.MAX_VALUE;
+
+    /** The count of barriers that the tries reflect. */
+    long barrierCount;
+
+    /** How many orders the scans have visited, which is what building it again would cost. */
+    long scannedOrderCount;
+
+    long updatesSinceQuery;
+
+    // Positions rise in time priority. Consecutive orders of one firm share one.
+    int lastPosition;
+    int lastFirmId;
+
+    BookDepth(int generation, Instrument instrument, boolean isBuy, int totalTrie, long barrierCount) {
+        this.generation = generation;
+        this.instrument = instrument;
+        this.isBuy = isBuy;
+        this.totalTrie = totalTrie;
+        this.barrierCount = barrierCount;
+    }
+}

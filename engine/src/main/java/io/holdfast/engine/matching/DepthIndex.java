@@ -1,0 +1,262 @@
+package io.holdfast.engine.matching;
+
+import io.holdfast.engine.matching.table.RecordTable;
+import io.holdfast.engine.memory.StateMemory;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps the quantities of the books that deep FOK orders have reached. It is a cache outside the replicated state: no
+ * result depends on what it holds, and a book without it costs one comparison. See journal/fill-or-kill.md.
+ */
+final class DepthIndex {
+    private static final int RECORD_SIZE = 16;
+    /** The other fields are valid, and the order is in its session's list, if this is its book's generation. */
+    private static final int GENERATION = 0;
+
+    private static final int NEXT_IN_LIST = 4;
+    private static final int POSITION = 8;
+    private static final int COUNTED_QUANTITY = 12;
+
+    /** Records exist for blocks of 2^6 consecutive order handles. */
+    private static final int BLOCK_BITS = 6;
+
+    /** A depth is dropped once its updates since the last query exceed its scanned orders by this count. */
+    private static final int MIN_UPDATES_BEFORE_DROP = 1024;
+
+    /** A bulk cancel of an eighth of a book drops its depth, because the rest is likely to follow. */
+    private static final int UPDATES_PER_BULK_REMOVAL = 8;
+
+    private static final BookDepth[] NO_DEPTHS = {};
+
+    final QuantityTries tries;
+
+    private final RecordTable records;
+    private final RecordTable blocks;
+    private final Orders orders;
+    private final Instruments instruments;
+    private final SessionPolicies policies;
+    private final CancelBarriers barriers;
+
+    private @Nullable BookDepth[] depths = NO_DEPTHS;
+    private int lastGeneration;
+    private int blockCount;
+
+    DepthIndex(
+            StateMemory cacheMemory,
+            Orders orders,
+            Instruments instruments,
+            SessionPolicies policies,
+            CancelBarriers barriers) {
+        this.tries = new QuantityTries(cacheMemory);
+        this.records = new RecordTable(cacheMemory, "matching.depth.orders", RECORD_SIZE);
+        this.blocks = new RecordTable(cacheMemory, "matching.depth.blocks", Integer.BYTES);
+        this.orders = orders;
+        this.instruments = instruments;
+        this.policies = policies;
+        this.barriers = barriers;
+    }
+
+    @Nullable
+    BookDepth findDepth(int instrumentIndex, boolean isBuy) {
+        int slot = toPairKey(instrumentIndex, isBuy);
+        return slot < depths.length ? depths[slot] : null;
+    }
+
+    /** Returns a depth that covers no key yet. */
+    BookDepth createDepth(int instrumentIndex, boolean isBuy) {
+        int slot = toPairKey(instrumentIndex, isBuy);
+        if (slot >= depths.length) {
+            depths = Arrays.copyOf(depths, 2 * slot);
+        }
+        BookDepth depth = new BookDepth(
+                ++lastGeneration,
+                instruments.getInstrument(instrumentIndex),
+                isBuy,
+                tries.createTrie(),
+                barriers.getAddedCount());
+        depths[slot] = depth;
+        return depth;
+    }
+
+    /** Required when order handles or firms change their meaning. */
+    void dropAllDepths() {
+        for (BookDepth depth : depths) {
+            if (depth != null) {
+                dropDepth(depth);
+            }
+        }
+        depths = NO_DEPTHS;
+    }
+
+    void dropDepthsWithOtherTickSize() {
+        for (BookDepth depth : depths) {
+            if (depth != null
+                    && depth.instrument.tickSize()
+                            != instruments
+                                    .getInstrument(depth.instrument.index())
+                                    .tickSize()) {
+                dropDepth(depth);
+            }
+        }
+    }
+
+    /** Called after {@code order} has joined the end of the level with {@code key}. */
+    void onOrderAdded(int sessionId, int order, long key) {
+        BookDepth depth = findOrderDepth(order);
+        if (depth != null && key <= depth.coveredKey) {
+            countOrder(depth, sessionId, order, key);
+            chargeUpdates(depth, 1);
+        }
+    }
+
+    /** Called while the order still has the price at which it rests. */
+    void onQuantityLowered(int order, int leavesQuantity) {
+        BookDepth depth = findOrderDepth(order);
+        if (depth != null && lowerQuantity(depth, order, leavesQuantity)) {
+            chargeUpdates(depth, 1);
+        }
+    }
+
+    /** Stops counting an order that a bulk operation has cancelled. It may drop {@code depth}. */
+    void removeCancelledOrder(BookDepth depth, int order) {
+        if (lowerQuantity(depth, order, 0)) {
+            chargeUpdates(depth, UPDATES_PER_BULK_REMOVAL);
+        }
+    }
+
+    /** Counts a live order behind all counted orders of its level. */
+    void countOrder(BookDepth depth, int sessionId, int order, long key) {
+        int record = findOrCreateRecord(order);
+        if (records.getInt(record, GENERATION) != depth.generation) {
+            addToList(depth, sessionId, order);
+        }
+        int firmId = policies.getFirmId(sessionId);
+        if (firmId != depth.lastFirmId) {
+            depth.lastFirmId = firmId;
+            depth.lastPosition++;
+        }
+        int quantity = orders.getLeavesQuantity(order);
+        records.putInt(record, POSITION, depth.lastPosition);
+        records.putInt(record, COUNTED_QUANTITY, quantity);
+        addToTries(depth, order, key, depth.lastPosition, quantity);
+    }
+
+    /** Adds what is counted of {@code order} to a new trie, under its level {@code key}. */
+    void copyByKey(BookDepth depth, int order, long key, int trie) {
+        int quantity = getCountedQuantity(depth, order);
+        if (quantity != 0) {
+            tries.addQuantity(trie, key, quantity);
+        }
+    }
+
+    /** Adds what is counted of {@code order} to a new nested trie. */
+    void copyByPosition(BookDepth depth, int order, int nestedTrie) {
+        copyByKey(depth, order, records.getInt(findOrCreateRecord(order), POSITION), nestedTrie);
+    }
+
+    /**
+     * Empties a session's list if a barrier has been added for it, and returns its first order or 0. The caller must pass
+     * each of its orders to {@link #purgeOrder}.
+     */
+    int takeListToPurge(BookDepth depth, int sessionId, boolean isGoodTillCancel) {
+        int listKey = toPairKey(sessionId, isGoodTillCancel);
+        int firstOrder = depth.listHeads.get(listKey);
+        if (firstOrder == 0
+                || barriers.findRunBarrier(sessionId, firstOrder, isGoodTillCancel)
+                        == depth.listBarriers.get(listKey)) {
+            return 0;
+        }
+        return depth.listHeads.remove(listKey);
+    }
+
+    /** Lists a live order again, and stops counting any other. Returns the next order. It may drop {@code depth}. */
+    int purgeOrder(BookDepth depth, int sessionId, int order) {
+        int record = findOrCreateRecord(order);
+        int nextOrder = records.getInt(record, NEXT_IN_LIST);
+        if (records.getInt(record, COUNTED_QUANTITY) != 0) {
+            if (!barriers.isCancelled(sessionId, order)) {
+                addToList(depth, sessionId, order);
+                return nextOrder;
+            }
+            depth.cleanKey = Math.min(depth.cleanKey, getLevelKey(depth, order) - 1);
+            removeCancelledOrder(depth, order);
+        }
+        records.putInt(record, GENERATION, 0);
+        return nextOrder;
+    }
+
+    private @Nullable BookDepth findOrderDepth(int order) {
+        return depths.length == 0 ? null : findDepth(orders.getInstrumentIndex(order), orders.isBuy(order));
+    }
+
+    private void addToList(BookDepth depth, int sessionId, int order) {
+        boolean isGoodTillCancel = orders.isGoodTillCancel(order);
+        int listKey = toPairKey(sessionId, isGoodTillCancel);
+        int nextOrder = depth.listHeads.put(listKey, order);
+        if (nextOrder == 0) {
+            depth.listBarriers.put(listKey, barriers.findRunBarrier(sessionId, order, isGoodTillCancel));
+        }
+        int record = findOrCreateRecord(order);
+        records.putInt(record, GENERATION, depth.generation);
+        records.putInt(record, NEXT_IN_LIST, nextOrder);
+    }
+
+    private boolean lowerQuantity(BookDepth depth, int order, int quantity) {
+        long key = getLevelKey(depth, order);
+        int countedQuantity = key <= depth.coveredKey ? getCountedQuantity(depth, order) : 0;
+        if (countedQuantity <= quantity) {
+            return false;
+        }
+        int record = findOrCreateRecord(order);
+        records.putInt(record, COUNTED_QUANTITY, quantity);
+        addToTries(depth, order, key, records.getInt(record, POSITION), quantity - countedQuantity);
+        return true;
+    }
+
+    private void addToTries(BookDepth depth, int order, long key, int position, int delta) {
+        boolean hasPositions = tries.addQuantity(depth.totalTrie, key, position, delta, false);
+        if (!depth.triesByFirm.isEmpty()) {
+            int firmTrie = depth.triesByFirm.get(policies.getFirmId(orders.getSessionId(order)));
+            if (firmTrie != 0) {
+                tries.addQuantity(firmTrie, key, position, delta, hasPositions);
+            }
+        }
+    }
+
+    /** Maintaining a depth that nobody queries never costs more than building it again. */
+    private void chargeUpdates(BookDepth depth, int updateCount) {
+        depth.updatesSinceQuery += updateCount;
+        if (depth.updatesSinceQuery - MIN_UPDATES_BEFORE_DROP > depth.scannedOrderCount) {
+            dropDepth(depth);
+        }
+    }
+
+    private void dropDepth(BookDepth depth) {
+        depths[toPairKey(depth.instrument.index(), depth.isBuy)] = null;
+        tries.discardTrie(depth.totalTrie);
+        depth.triesByFirm.forEachInt((_, trie) -> tries.discardTrie(trie));
+    }
+
+    private int getCountedQuantity(BookDepth depth, int order) {
+        int record = findOrCreateRecord(order);
+        return records.getInt(record, GENERATION) == depth.generation ? records.getInt(record, COUNTED_QUANTITY) : 0;
+    }
+
+    private long getLevelKey(BookDepth depth, int order) {
+        return depth.instrument.toLevelKey(depth.isBuy, orders.getPrice(order));
+    }
+
+    private int findOrCreateRecord(int order) {
+        int block = blocks.getInt(order >>> BLOCK_BITS, 0);
+        if (block == 0) {
+            block = ++blockCount;
+            blocks.putInt(order >>> BLOCK_BITS, 0, block);
+        }
+        return block << BLOCK_BITS | (order & ((1 << BLOCK_BITS) - 1));
+    }
+
+    private static int toPairKey(int index, boolean flag) {
+        return 2 * index + (flag ? 1 : 0);
+    }
+}

@@ -1,0 +1,217 @@
+package io.holdfast.engine.matching;
+
+import io.holdfast.protocol.sbe.Reason;
+import io.holdfast.protocol.sbe.SelfTradePolicy;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides a FOK order from the {@link DepthIndex}, after adding to the index what it lacks. It changes no replicated
+ * state, and relies on none changing between its steps.
+ */
+final class FillOrKillCheck {
+    /** What a pass over orders adds to the index. */
+    private enum Scan {
+        /** The barriers of one session. */
+        PURGE,
+        /** The taker's firm, at the covered keys. */
+        FIRM,
+        /** Further levels, until they hold the taker's quantity. */
+        LEVELS,
+        /** The positions within the level of the firm's first order. */
+        POSITIONS
+    }
+
+    private final MatchingState state;
+    private final Orders orders;
+    private final OrderBooks books;
+    private final DepthIndex index;
+    private final QuantityTries tries;
+    private final Taker taker;
+
+    private Scan scan = Scan.LEVELS;
+    /** The next order of the scan, or 0 between scans. */
+    private int scanOrder;
+
+    private long scanMaxKey;
+    private int purgeSessionId = SweepQueue.NO_SESSION;
+    private long missingQuantity;
+    // The nested tries that POSITIONS fills. The first is 0 if it exists already.
+    private int totalPositions;
+    private int firmPositions;
+
+    FillOrKillCheck(MatchingState state, Taker taker) {
+        this.state = state;
+        this.orders = state.orders;
+        this.books = state.books;
+        this.index = state.depthIndex;
+        this.tries = index.tries;
+        this.taker = taker;
+    }
+
+    /** Visits at most one order. Returns NONE if the taker fills, the reason to kill it, or null if it is undecided. */
+    @Nullable
+    Reason runStep() {
+        BookDepth depth = findDepth();
+        if (depth == null) {
+            depth = index.createDepth(orders.getInstrumentIndex(taker.order), taker.isMakerBuy);
+            scanOrder = 0;
+            purgeSessionId = SweepQueue.NO_SESSION;
+        }
+        if (scanOrder != 0) {
+            scanOrder = visitOrder(depth, scanOrder);
+            return null;
+        }
+        if (depth.barrierCount != state.barriers.getAddedCount()) {
+            depth.barrierCount = state.barriers.getAddedCount();
+            purgeSessionId = state.sweepQueue.getFirstSession();
+        }
+        if (purgeSessionId != SweepQueue.NO_SESSION) {
+            startPurge(depth);
+            return null;
+        }
+        depth.updatesSinceQuery = 0;
+        return decideOrStartScan(depth);
+    }
+
+    /** Tells whether logically cancelled orders may lie among the makers of the taker that was just decided. */
+    boolean mayCrossCancelledOrders() {
+        BookDepth depth = findDepth();
+        if (depth != null && state.sweepQueue.isEmpty()) {
+            depth.cleanKey = Long.MAX_VALUE;
+        }
+        return depth == null || depth.cleanKey < taker.maxMakerKey;
+    }
+
+    /** Called after the taker has removed every logically cancelled order within its limit. */
+    void onCancelledOrdersRemoved() {
+        BookDepth depth = findDepth();
+        if (depth != null) {
+            depth.cleanKey = Math.max(depth.cleanKey, taker.maxMakerKey);
+        }
+    }
+
+    private @Nullable BookDepth findDepth() {
+        return index.findDepth(orders.getInstrumentIndex(taker.order), taker.isMakerBuy);
+    }
+
+    /** Only a session with a pending sweep has logically cancelled orders. */
+    private void startPurge(BookDepth depth) {
+        scan = Scan.PURGE;
+        scanOrder = index.takeListToPurge(depth, purgeSessionId, false);
+        if (scanOrder == 0) {
+            scanOrder = index.takeListToPurge(depth, purgeSessionId, true);
+        }
+        if (scanOrder == 0) {
+            purgeSessionId = state.sweepQueue.getNextSession(purgeSessionId);
+        }
+    }
+
+    private @Nullable Reason decideOrStartScan(BookDepth depth) {
+        if (taker.selfTradePolicy != SelfTradePolicy.ALLOW && getFirmTrie(depth) == 0) {
+            depth.triesByFirm.put(taker.firmId, tries.createTrie());
+            startScan(Scan.FIRM, -1, depth.coveredKey);
+            return null;
+        }
+        long availableQuantity = sumForeignQuantity(depth, taker.maxMakerKey);
+        if (availableQuantity < taker.getQuantity() && depth.coveredKey < taker.maxMakerKey) {
+            missingQuantity = taker.getQuantity() - availableQuantity;
+            startScan(Scan.LEVELS, depth.coveredKey, taker.maxMakerKey);
+            depth.coveredKey = taker.maxMakerKey;
+            return null;
+        }
+        long ownKey = taker.stopsAtOwnOrder() ? tries.findFirstKey(getFirmTrie(depth), taker.maxMakerKey) : -1;
+        if (ownKey < 0 || sumForeignQuantity(depth, ownKey - 1) >= taker.getQuantity()) {
+            return decide(depth, availableQuantity, Reason.UNFILLED_REMAINDER);
+        }
+        return decideAtOwnLevel(depth, ownKey);
+    }
+
+    private @Nullable Reason decideAtOwnLevel(BookDepth depth, long ownKey) {
+        totalPositions = tries.getNestedTrie(depth.totalTrie, ownKey);
+        firmPositions = tries.getNestedTrie(getFirmTrie(depth), ownKey);
+        if (firmPositions == 0) {
+            totalPositions = totalPositions == 0 ? tries.createNestedTrie(depth.totalTrie, ownKey) : 0;
+            firmPositions = tries.createNestedTrie(getFirmTrie(depth), ownKey);
+            startScan(Scan.POSITIONS, ownKey - 1, ownKey);
+            return null;
+        }
+        long ownPosition = tries.findFirstKey(firmPositions, Long.MAX_VALUE);
+        long precedingQuantity =
+                sumForeignQuantity(depth, ownKey - 1) + tries.sumQuantities(totalPositions, ownPosition - 1);
+        return decide(depth, precedingQuantity, Reason.SELF_TRADE);
+    }
+
+    /** {@code availableQuantity} lies before the point at which {@code stopReason} would kill the taker. */
+    private Reason decide(BookDepth depth, long availableQuantity, Reason stopReason) {
+        long tradedQuantity = Math.min(availableQuantity, taker.getQuantity());
+        if (taker.isMarketOrder && tradedQuantity > 0 && exceedsNotionalLimit(depth, tradedQuantity)) {
+            return Reason.NOTIONAL_LIMIT;
+        }
+        return tradedQuantity == taker.getQuantity() ? Reason.NONE : stopReason;
+    }
+
+    /** The highest price is the first that a sell order reaches, and the last that a buy order reaches. */
+    private boolean exceedsNotionalLimit(BookDepth depth, long tradedQuantity) {
+        long maxPrice = state.policies.computeMaxPrice(taker.sessionId, taker.getQuantity());
+        long key = depth.instrument.toLevelKey(depth.isBuy, maxPrice);
+        return depth.isBuy ? sumForeignQuantity(depth, key - 1) > 0 : sumForeignQuantity(depth, key) < tradedQuantity;
+    }
+
+    /** Returns the quantity up to {@code maxKey} with which the taker may trade. */
+    private long sumForeignQuantity(BookDepth depth, long maxKey) {
+        int firmTrie = getFirmTrie(depth);
+        return tries.sumQuantities(depth.totalTrie, maxKey)
+                - (firmTrie == 0 ? 0 : tries.sumQuantities(firmTrie, maxKey));
+    }
+
+    private int getFirmTrie(BookDepth depth) {
+        return taker.selfTradePolicy == SelfTradePolicy.ALLOW ? 0 : depth.triesByFirm.get(taker.firmId);
+    }
+
+    private void startScan(Scan kind, long precedingKey, long maxKey) {
+        scan = kind;
+        scanMaxKey = maxKey;
+        scanOrder = precedingKey < 0
+                ? books.getFirstOrder(taker.makerBook, maxKey)
+                : books.getFirstOrderAbove(taker.makerBook, precedingKey, maxKey);
+    }
+
+    /** Returns the next order of the scan, or 0. */
+    private int visitOrder(BookDepth depth, int order) {
+        if (scan == Scan.PURGE) {
+            return index.purgeOrder(depth, purgeSessionId, order);
+        }
+        depth.scannedOrderCount++;
+        int nextOrder = books.getNextOrder(taker.makerBook, scanMaxKey, books.skipCancelledRun(order));
+        int sessionId = orders.getSessionId(order);
+        if (scan == Scan.LEVELS) {
+            return coverOrder(depth, sessionId, order, nextOrder);
+        }
+        boolean isOwnOrder = taker.isSelfTrade(sessionId);
+        if (scan == Scan.POSITIONS && totalPositions != 0) {
+            index.copyByPosition(depth, order, totalPositions);
+        }
+        if (scan == Scan.POSITIONS && isOwnOrder) {
+            index.copyByPosition(depth, order, firmPositions);
+        } else if (isOwnOrder) {
+            index.copyByKey(depth, order, books.getLevelKey(order), getFirmTrie(depth));
+        }
+        return nextOrder;
+    }
+
+    /** The scan ends early only between two levels, because a level is covered completely or not at all. */
+    private int coverOrder(BookDepth depth, int sessionId, int order, int nextOrder) {
+        long key = books.getLevelKey(order);
+        if (state.barriers.isCancelled(sessionId, order)) {
+            depth.cleanKey = Math.min(depth.cleanKey, key - 1);
+        } else {
+            index.countOrder(depth, sessionId, order, key);
+            missingQuantity -= taker.isSelfTrade(sessionId) ? 0 : orders.getLeavesQuantity(order);
+        }
+        if (missingQuantity <= 0 && nextOrder != 0 && orders.getPrice(nextOrder) != orders.getPrice(order)) {
+            depth.coveredKey = key;
+            return 0;
+        }
+        return nextOrder;
+    }
+}

@@ -1,0 +1,50 @@
+package io.holdfast.engine.matching;
+
+import io.holdfast.protocol.sbe.OrderType;
+import io.holdfast.protocol.sbe.SelfTradePolicy;
+
+/** The incoming order that is being matched, and the resting orders of the other side, the makers, that it may reach. */
+final class Taker {
+    /** 0 between two takers. */
+    int order;
+
+    int sessionId;
+    int firmId;
+    boolean isMarketOrder;
+    SelfTradePolicy selfTradePolicy = SelfTradePolicy.ALLOW;
+    boolean isMakerBuy;
+    int makerBook;
+    long maxMakerKey;
+
+    private final Orders orders;
+    private final SessionPolicies policies;
+
+    Taker(Orders orders, SessionPolicies policies) {
+        this.orders = orders;
+        this.policies = policies;
+    }
+
+    void setOrder(int sessionId, int order, Instrument instrument) {
+        this.order = order;
+        this.sessionId = sessionId;
+        firmId = policies.getFirmId(sessionId);
+        isMarketOrder = orders.getOrderType(order) == OrderType.MARKET;
+        selfTradePolicy = policies.getSelfTradePolicy(sessionId);
+        isMakerBuy = !orders.isBuy(order);
+        makerBook = instrument.getBook(isMakerBuy);
+        maxMakerKey = isMarketOrder ? Long.MAX_VALUE : instrument.toLevelKey(isMakerBuy, orders.getPrice(order));
+    }
+
+    int getQuantity() {
+        return orders.getQuantity(order);
+    }
+
+    /** Tells whether the taker's policy forbids a trade with an order of {@code makerSessionId}. */
+    boolean isSelfTrade(int makerSessionId) {
+        return selfTradePolicy != SelfTradePolicy.ALLOW && policies.getFirmId(makerSessionId) == firmId;
+    }
+
+    boolean stopsAtOwnOrder() {
+        return selfTradePolicy != SelfTradePolicy.ALLOW && selfTradePolicy != SelfTradePolicy.CANCEL_RESTING;
+    }
+}

@@ -1,0 +1,59 @@
+package io.holdfast.engine.matching.table;
+
+import io.holdfast.engine.memory.StateMemory;
+
+/** Stores {@link Attributes} in chains of records, each chain with one value of its user. Handle 0 is the empty one. */
+public final class AttributePool extends RecordPool {
+    static final int DATA_SIZE = 24;
+
+    private static final int NEXT_RECORD = 0;
+    private static final int USER_VALUE = 4;
+    private static final int DATA = 8;
+
+    public AttributePool(StateMemory memory, String name) {
+        super(memory, name, DATA + DATA_SIZE);
+    }
+
+    public int addAttributes(Attributes attributes) {
+        if (attributes.isEmpty()) {
+            return 0;
+        }
+        int handle = 0;
+        for (int index = (attributes.getFieldLength() - 1) / DATA_SIZE; index >= 0; index--) {
+            int record = allocateRecord();
+            putInt(record, NEXT_RECORD, handle);
+            for (int offset = 0; offset < DATA_SIZE; offset += Long.BYTES) {
+                putLong(record, DATA + offset, ByteArrays.getLong(attributes.field, index * DATA_SIZE + offset));
+            }
+            handle = record;
+        }
+        return handle;
+    }
+
+    /** Copies a value into {@code target} and returns {@code target}. */
+    public Attributes loadAttributes(int handle, Attributes target) {
+        target.length = handle == 0 ? 0 : (char) getInt(handle, DATA);
+        for (int record = handle, index = 0; record != 0; record = getInt(record, NEXT_RECORD), index++) {
+            for (int offset = 0; offset < DATA_SIZE; offset += Long.BYTES) {
+                ByteArrays.putLong(target.field, index * DATA_SIZE + offset, getLong(record, DATA + offset));
+            }
+        }
+        return target;
+    }
+
+    public void freeAttributes(int handle) {
+        for (int record = handle; record != 0; ) {
+            int nextRecord = getInt(record, NEXT_RECORD);
+            freeRecord(record);
+            record = nextRecord;
+        }
+    }
+
+    public int getUserValue(int handle) {
+        return getInt(handle, USER_VALUE);
+    }
+
+    public void setUserValue(int handle, int value) {
+        putInt(handle, USER_VALUE, value);
+    }
+}

@@ -1,0 +1,58 @@
+package io.holdfast.engine.matching.table;
+
+import static java.nio.ByteOrder.LITTLE_ENDIAN;
+
+import io.holdfast.protocol.Messages;
+import java.util.Arrays;
+import org.agrona.DirectBuffer;
+
+/** The opaque bytes that a request carries into its reports, held as their SBE field: the length, then the value. */
+public final class Attributes {
+    private static final int LENGTH_SIZE = Character.BYTES;
+
+    /** With room for the last record of an {@link AttributePool}, which is copied whole. */
+    final byte[] field = new byte[LENGTH_SIZE + Messages.MAX_ATTRIBUTES_LENGTH + AttributePool.DATA_SIZE];
+
+    /** Of the value. While it is 0, {@link #field} is stale. */
+    int length;
+
+    public boolean isEmpty() {
+        return length == 0;
+    }
+
+    public void clear() {
+        length = 0;
+    }
+
+    /** Reads the SBE field at {@code offset}. Returns false, and becomes empty, if it is too long or truncated. */
+    public boolean decodeField(DirectBuffer buffer, int offset) {
+        int available = buffer.capacity() - offset - LENGTH_SIZE;
+        length = available < 0 ? 0 : buffer.getChar(offset, LITTLE_ENDIAN);
+        if (length == 0) {
+            return true;
+        }
+        if (length > Math.min(available, Messages.MAX_ATTRIBUTES_LENGTH)) {
+            clear();
+            return false;
+        }
+        buffer.getBytes(offset, field, 0, getFieldLength());
+        // The pool stores the padding too, and replicated memory must not depend on earlier requests.
+        Arrays.fill(field, getFieldLength(), getFieldLength() + AttributePool.DATA_SIZE, (byte) 0);
+        return true;
+    }
+
+    /** Returns the offset at which the field ends. */
+    public int encodeField(byte[] bytes, int offset) {
+        if (isEmpty()) {
+            bytes[offset] = 0;
+            bytes[offset + 1] = 0;
+        } else {
+            System.arraycopy(field, 0, bytes, offset, getFieldLength());
+        }
+        return offset + getFieldLength();
+    }
+
+    int getFieldLength() {
+        return LENGTH_SIZE + length;
+    }
+}

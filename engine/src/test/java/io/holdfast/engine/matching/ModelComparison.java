@@ -1,0 +1,156 @@
+package io.holdfast.engine.matching;
+
+import static io.holdfast.engine.matching.MatchingFixture.SESSION_COUNT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.holdfast.engine.matching.TestReport.OrderState;
+import io.holdfast.protocol.ClusterVersion;
+import io.holdfast.protocol.Messages;
+import io.holdfast.protocol.sbe.Reason;
+import io.holdfast.protocol.sbe.RequestType;
+import io.holdfast.protocol.sbe.SelfTradePolicy;
+import io.holdfast.protocol.sbe.TimeInForce;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Stream;
+
+/** Runs the engine beside the {@link ReferenceModel}. Reports of bulk cancels may come late, so they are compared as sets. All others are compared in order. */
+final class ModelComparison {
+    final MatchingFixture fixture;
+    private final Random random;
+    private final ReferenceModel model = new ReferenceModel();
+    private final List<TestReport> actualReports = new ArrayList<>();
+    private final List<TestReport> actualBulkCancels = new ArrayList<>();
+    private final List<TestReport> expectedBulkCancels = new ArrayList<>();
+
+    /** {@code random} chooses the inputs that only version 2 has. */
+    ModelComparison(int quantum, Random random) {
+        this.random = random;
+        fixture = new MatchingFixture(quantum, /* maxCountedMakers= */ 1, ClusterVersion.V1);
+        for (int sessionId = 0; sessionId < SESSION_COUNT; sessionId++) {
+            defineSession(sessionId, TestPolicy.createUnlimited(sessionId, SelfTradePolicy.ALLOW));
+        }
+    }
+
+    void defineSession(int sessionId, TestPolicy policy) {
+        fixture.defineSession(sessionId, policy);
+        model.policies.put(sessionId, policy);
+    }
+
+    void activateVersion2() {
+        fixture.activateVersion(ClusterVersion.V2);
+        model.isVersion2 = true;
+    }
+
+    void setHalted(boolean isHalted) {
+        fixture.defineInstrument("AAA", 0, 1, 1, isHalted);
+        model.haltedSymbols.clear();
+        if (isHalted) {
+            model.haltedSymbols.add("AAA");
+        }
+    }
+
+    void closeDay() {
+        finishBackgroundWork();
+        fixture.engine.closeDay();
+        model.closeDay();
+    }
+
+    void cancelOnDisconnect(int sessionId) {
+        fixture.engine.cancelOnDisconnect(sessionId);
+        model.cancelOnDisconnect(sessionId);
+    }
+
+    void cancelFirmOrders(int firmId) {
+        fixture.engine.cancelFirmOrders(firmId);
+        model.cancelFirmOrders(firmId);
+    }
+
+    void applyRequest(TestRequest request) {
+        if (model.isVersion2) {
+            addVersion2Inputs(request);
+        }
+        addActualReports(fixture.submitRequests(request));
+        model.applyRequest(request, fixture.inboundSeqNum);
+        while (request.type == RequestType.MASS_STATUS && actualReports.stream().noneMatch(TestReport::isLast)) {
+            assertThat(fixture.engine.hasBackgroundWork()).isTrue();
+            addActualReports(fixture.runBackgroundStep());
+        }
+        compareReports();
+    }
+
+    /** The scan also lists the orders whose bulk cancel is not reported yet. */
+    void compareOpenOrders(int sessionId) {
+        addActualReports(fixture.submitRequests());
+        compareReports();
+        Stream<OrderState> unreportedOrders = expectedBulkCancels.stream()
+                .filter(cancel -> cancel.sessionId() == sessionId && !actualBulkCancels.contains(cancel))
+                .map(cancel -> cancel.order().toOpenState());
+        assertThat(fixture.scanOpenOrders(sessionId))
+                .map(TestReport::order)
+                .isEqualTo(Stream.concat(model.getOpenOrders(sessionId).stream(), unreportedOrders)
+                        .sorted(Comparator.comparingLong(OrderState::orderId))
+                        .toList());
+    }
+
+    void finishBackgroundWork() {
+        addActualReports(fixture.finishBackgroundWork());
+        compareReports();
+        assertThat(actualBulkCancels).containsExactlyInAnyOrderElementsOf(expectedBulkCancels);
+        actualBulkCancels.clear();
+        expectedBulkCancels.clear();
+        assertThat(fixture.engine.getRestingOrderCount()).isEqualTo(model.getRestingOrderCount());
+        assertThat(fixture.engine.getClOrdIdCount()).isEqualTo(model.getClOrdIdCount());
+    }
+
+    void addActualReports(List<TestReport> reports) {
+        partitionReports(reports, actualReports, actualBulkCancels);
+    }
+
+    private void addVersion2Inputs(TestRequest request) {
+        if (random.nextInt(3) == 0) {
+            request.withAttributes((random.nextLong() + "#".repeat(Messages.MAX_ATTRIBUTES_LENGTH))
+                    .substring(0, 1 + random.nextInt(Messages.MAX_ATTRIBUTES_LENGTH)));
+        }
+        if (request.type == RequestType.REPLACE && random.nextInt(3) == 0) {
+            request.withTimeInForce(TimeInForce.get((short) random.nextInt(3)));
+        }
+        if (random.nextInt(3) == 0) {
+            String clOrdId = request.type == RequestType.STATUS ? request.clOrdId : request.origClOrdId;
+            request.withOrderNumber(
+                    model.findOrderNumber(request.sessionId, clOrdId) + (random.nextInt(4) == 0 ? 1 : 0));
+        }
+        // The model has no credits, so only a session without an open-order limit may run out of them.
+        fixture.timestampNs += model.policies.get(request.sessionId).maxOpenOrders() == 0 ? 0 : 100_000_000;
+        fixture.restrictedSessionIds.clear();
+        model.restrictedSessionIds.clear();
+        if (random.nextInt(30) == 0) {
+            fixture.restrictedSessionIds.add(request.sessionId);
+            model.restrictedSessionIds.add(request.sessionId);
+        }
+    }
+
+    private void compareReports() {
+        List<TestReport> expectedReports = new ArrayList<>();
+        partitionReports(model.reports, expectedReports, expectedBulkCancels);
+        assertThat(actualReports).isEqualTo(expectedReports);
+        actualReports.clear();
+        model.reports.clear();
+    }
+
+    private void partitionReports(List<TestReport> reports, List<TestReport> ordered, List<TestReport> bulkCancels) {
+        long takerId = 0;
+        for (TestReport report : reports) {
+            takerId = report.execType() == '0' || report.execType() == '5'
+                    ? report.order().orderId()
+                    : takerId;
+            boolean isCancelledMaker = report.requestType() == RequestType.NONE
+                    && report.reason() == Reason.SELF_TRADE
+                    && report.order().orderId() != takerId;
+            (report.isFromBulkCancel() || (isCancelledMaker && model.isVersion2) ? bulkCancels : ordered)
+                    .add(report.normalizeReason());
+        }
+    }
+}
