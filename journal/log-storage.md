@@ -17,9 +17,8 @@ busy with builds. Times in microseconds.
 | O_DIRECT, appending | 289, 343, 301 | 1,017, 957, 695 |
 | buffered, appending | 496, 433, 481 | 1,299, 1,004, 1,905 |
 
-Prewriting halves the time, because the sync commits no file-system metadata. It doubles the bytes written until the
-first snapshot frees segments for reuse. Segments are 16 MiB, so that the first is ready soon after a start; zeros go out
-in 128 KiB writes, one per millisecond unless the spares run low.
+Prewriting halves the time, because the sync commits no file-system metadata. It doubles the bytes written. Segments
+are 16 MiB, so that the first is ready soon after a start; they are filled in 128 KiB writes, one per millisecond unless the spares run low.
 
 ## Layout
 
@@ -32,7 +31,7 @@ in 128 KiB writes, one per millisecond unless the spares run low.
   vote or an entry is stored with it. So a voter writes once, even if it hears the term before the request.
 - **Torn or corrupt?** One write is in flight, so a valid batch after an invalid one proves corruption. The position and a
   random log ID in each header keep recycled segments and payloads from passing for a batch. Damage to the very last
-  batch looks like a torn write; the disk is then an old disk, which the recovery gate covers.
+  batch looked like a torn write, until the change in [log-repair.md](log-repair.md).
 
 ## Measured
 

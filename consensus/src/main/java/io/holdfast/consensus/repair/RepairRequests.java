@@ -28,19 +28,21 @@ final class RepairRequests {
         dueTimesNs = new long[memberCount];
     }
 
-    /** Forgets all answers. The member that last supplied entries is asked first, so that a long gap is sent only once. */
+    /** Forgets all answers. */
     void restartRequests(long nowNs) {
         requestId = random.nextLong();
         startNs = nowNs;
-        for (int member = 0; member < results.length; member++) {
-            results[member] = RepairResult.UNKNOWN;
-            dueTimesNs[member] = lastSource == NO_MEMBER || lastSource == member ? nowNs : nowNs + RETRY_INTERVAL_NS;
-        }
+        Arrays.fill(results, RepairResult.UNKNOWN);
+        Arrays.fill(dueTimesNs, nowNs);
     }
 
+    /** The member that last supplied entries is asked first, so that a long gap is sent only once. */
     void sendRequests(LogGap gap, long nowNs) {
+        boolean asksAll = lastSource == NO_MEMBER
+                || results[lastSource] != RepairResult.UNKNOWN
+                || nowNs - startNs >= RETRY_INTERVAL_NS;
         for (int member = 0; member < results.length; member++) {
-            if (outbox.isConnected(member) && nowNs - dueTimesNs[member] >= 0) {
+            if ((asksAll || member == lastSource) && outbox.isConnected(member) && nowNs - dueTimesNs[member] >= 0) {
                 outbox.sendRepairRequest(member, requestId, gap.firstIndex(), gap.lastIndex(), gap.lastTerm());
                 dueTimesNs[member] = nowNs + RESPONSE_TIMEOUT_NS;
             }

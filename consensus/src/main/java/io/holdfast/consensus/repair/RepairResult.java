@@ -4,7 +4,7 @@ import io.holdfast.platform.link.MalformedMessageException;
 
 /** A member's answer to the request for an entry. */
 enum RepairResult {
-    /** It has not answered, or is still loading its state. */
+    /** It has not answered, or is still loading or repairing its own data. */
     UNKNOWN(0),
     /** The response carries the entry. */
     ENTRIES(1),

@@ -32,7 +32,8 @@ final class RepairServer {
                 new Request(member, request.requestId(), request.firstIndex(), request.lastIndex(), request.term()));
     }
 
-    void doWork() {
+    /** {@code isRepairExhausted} tells whether no peer has what this replica lacks itself. */
+    void doWork(boolean isRepairExhausted) {
         while (current != null || !requests.isEmpty()) {
             if (current == null) {
                 current = requests.remove();
@@ -41,7 +42,8 @@ final class RepairServer {
             if (!reader.continueRead()) {
                 return;
             }
-            RepairResult result = reader.getLength() > 0 ? RepairResult.ENTRIES : explainAbsence(current);
+            RepairResult result =
+                    reader.getLength() > 0 ? RepairResult.ENTRIES : explainAbsence(current, isRepairExhausted);
             outbox.sendRepairResponse(
                     current.member(),
                     current.requestId(),
@@ -53,13 +55,20 @@ final class RepairServer {
         }
     }
 
-    private RepairResult explainAbsence(Request request) {
+    /** DAMAGED can stop the other member, so it is the answer only if no load, replay or repair here can change it. */
+    private RepairResult explainAbsence(Request request, boolean isRepairExhausted) {
         if (snapshots.hasApplied(request.lastIndex())) {
             return RepairResult.APPLIED;
         }
         if (request.lastIndex() >= log.getBaseIndex() && !log.hasEntry(request.lastIndex(), request.term())) {
             return RepairResult.ABSENT;
         }
-        return snapshots.isLoading() ? RepairResult.UNKNOWN : RepairResult.DAMAGED;
+        boolean needsOnlyState = request.firstIndex() > request.lastIndex();
+        boolean mayApply = snapshots.getDamage() == null
+                && (needsOnlyState || request.lastIndex() <= log.getSnapshot().index());
+        boolean mayRepair = log.getGap() != null
+                && !isRepairExhausted
+                && (needsOnlyState || request.lastIndex() < log.getBaseIndex());
+        return snapshots.isLoading() || mayApply || mayRepair ? RepairResult.UNKNOWN : RepairResult.DAMAGED;
     }
 }

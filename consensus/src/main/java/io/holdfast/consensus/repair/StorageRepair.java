@@ -48,6 +48,9 @@ public final class StorageRepair {
     private long stopNs;
     private boolean isStopScheduled;
 
+    /** Whether every peer has answered that it has no copy of the gap. */
+    private boolean isExhausted;
+
     /** Whether the log counts as a replacement only until the gap is repaired, so that the others may elect without it. */
     private boolean isAbstaining;
 
@@ -112,7 +115,7 @@ public final class StorageRepair {
 
     /** {@code leaderIndex} is that of the current term's leader, or {@link ReplicatedLog#NO_NODE}. */
     public void doWork(int leaderIndex, long nowNs) {
-        server.doWork();
+        server.doWork(isExhausted);
         LogGap current = findGap();
         if (!Objects.equals(current, gap)) {
             startRepair(current, nowNs);
@@ -145,6 +148,7 @@ public final class StorageRepair {
 
     private void startRepair(@Nullable LogGap newGap, long nowNs) {
         gap = newGap;
+        isExhausted = false;
         isStopScheduled = false;
         reportNs = nowNs + FIRST_REPORT_DELAY_NS;
         stopAbstaining();
@@ -180,6 +184,7 @@ public final class StorageRepair {
 
     /** An entry that only a minority held may be uncommitted, and a leader of the others then replaces it. */
     private void onNoCopy(int leaderIndex, long nowNs) {
+        isExhausted = true;
         if (log.isAwaitingRepair() && !log.getHardState().isReplacement()) {
             isAbstaining = true;
             log.setReplacement(true);

@@ -77,7 +77,7 @@ class LogRepairTest {
         long lastIndex = commitEntries(5);
         forEachNode(SimulatedNode::kill);
         forEachMember(member -> StoredBatch.listBatches(getDisk(member)).stream()
-                .filter(batch -> batch.lastIndex() > 0 && batch.lastIndex() % memberCount != member)
+                .filter(batch -> batch.getLastIndex() > 0 && batch.getLastIndex() % memberCount != member)
                 .forEach(StoredBatch::corruptEntries));
 
         forEachNode(SimulatedNode::start);
@@ -188,6 +188,25 @@ class LogRepairTest {
         forEachNode(node -> assertThat(node.getStopReason().orElseThrow()).contains("state/snapshot-"));
         corruptSnapshot(0);
         forEachNode(SimulatedNode::start);
+        assertRepaired();
+    }
+
+    @Test
+    void waitsForSlowReplayOfTheOnlyIntactSnapshot() {
+        startCluster(3);
+        takeSnapshots(3);
+        commitEntries(40);
+        IntStream.of(0, 1).forEach(member -> cluster.getLog(member).requestSnapshot());
+        cluster.runFor(300 * MS);
+        forEachNode(SimulatedNode::kill);
+        IntStream.of(0, 1).forEach(this::corruptSnapshot);
+
+        forEachNode(SimulatedNode::start);
+        cluster.getStateMachine(2).isStuck = true;
+        cluster.runFor(5000 * MS);
+
+        assertThat(cluster.getLog(0).getDamage()).endsWith("waiting for matcher-2");
+        cluster.getStateMachine(2).isStuck = false;
         assertRepaired();
     }
 

@@ -56,7 +56,7 @@ class LogDamageTest extends LogStoreFixture {
                 if (store.getGap() != null) {
                     assertThat(store.isSuspended()).isTrue();
                     assertThat(store.getGap().location()).startsWith(batch.getPath());
-                    assertThat(store.getGap().lastIndex()).isEqualTo(batch.lastIndex());
+                    assertThat(store.getGap().lastIndex()).isEqualTo(batch.getLastIndex());
                     supplyLastMissingEntry();
                 }
                 assertLogIsWhole();

@@ -4,10 +4,12 @@ import io.holdfast.platform.DiskFile;
 import io.holdfast.platform.simulation.SimulatedDisk;
 import java.util.ArrayList;
 import java.util.List;
+import org.agrona.DirectBuffer;
 
-/** An intact batch on a simulated disk, which a test can damage. An empty one has the indexes 0. */
-public record StoredBatch(
-        SimulatedDisk disk, int segmentBytes, long position, int length, long firstIndex, long lastIndex) {
+/** An intact batch on a simulated disk, which a test can damage. */
+public record StoredBatch(SimulatedDisk disk, int segmentBytes, long position, int length, List<EntryId> entries) {
+    public record EntryId(long index, long term) {}
+
     private static final int ENTRY_BYTE_OFFSET = BatchWriter.DESCRIPTOR_LENGTH + Entries.HEADER_LENGTH - 1;
 
     /** Returns the batches from the log's start on. */
@@ -20,17 +22,8 @@ public record StoredBatch(
         List<StoredBatch> batches = new ArrayList<>();
         for (long position = checkpoint.startPosition(); position < limit; position += DiskFile.BLOCK_SIZE) {
             if (scanner.loadBatch(position, limit)) {
-                long firstIndex = 0;
-                long lastIndex = 0;
-                int end = scanner.getEntriesOffset() + scanner.getEntriesLength();
-                for (int offset = scanner.getEntriesOffset();
-                        offset < end;
-                        offset += Entries.getEncodedLength(scanner.getBuffer(), offset)) {
-                    lastIndex = Entries.getIndex(scanner.getBuffer(), offset);
-                    firstIndex = firstIndex == 0 ? lastIndex : firstIndex;
-                }
-                batches.add(new StoredBatch(
-                        disk, segmentBytes, position, scanner.getPaddedLength(), firstIndex, lastIndex));
+                batches.add(
+                        new StoredBatch(disk, segmentBytes, position, scanner.getPaddedLength(), listEntries(scanner)));
             }
         }
         return batches;
@@ -45,7 +38,12 @@ public record StoredBatch(
     }
 
     public boolean hasEntry(long index) {
-        return firstIndex <= index && index <= lastIndex;
+        return entries.stream().anyMatch(entry -> entry.index() == index);
+    }
+
+    /** Returns 0 for an empty batch. */
+    public long getLastIndex() {
+        return entries.isEmpty() ? 0 : entries.getLast().index();
     }
 
     public String getPath() {
@@ -65,5 +63,17 @@ public record StoredBatch(
 
     public void corruptEntries() {
         flipBit(ENTRY_BYTE_OFFSET);
+    }
+
+    private static List<EntryId> listEntries(BatchScanner scanner) {
+        List<EntryId> entries = new ArrayList<>();
+        DirectBuffer buffer = scanner.getBuffer();
+        int end = scanner.getEntriesOffset() + scanner.getEntriesLength();
+        for (int offset = scanner.getEntriesOffset();
+                offset < end;
+                offset += Entries.getEncodedLength(buffer, offset)) {
+            entries.add(new EntryId(Entries.getIndex(buffer, offset), Entries.getTerm(buffer, offset)));
+        }
+        return entries;
     }
 }

@@ -154,7 +154,7 @@ class Version1LogTest extends LogStoreFixture {
                 .votedFor((byte) 2)
                 .checksum(new Checksum().computeChecksum(bytes, Integer.BYTES, end));
         new SegmentFiles(disk, LIMITS).writeAndSync(bytes, bytes.capacity(), position);
-        batches.add(new StoredBatch(disk, LIMITS.segmentBytes(), position, bytes.capacity(), index, index));
+        batches.add(new StoredBatch(disk, LIMITS.segmentBytes(), position, bytes.capacity(), List.of()));
         return bytes.capacity();
     }
 }
