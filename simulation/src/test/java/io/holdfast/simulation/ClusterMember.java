@@ -1,26 +1,37 @@
 package io.holdfast.simulation;
 
+import io.holdfast.config.ClusterConfig;
 import io.holdfast.config.Metrics;
 import io.holdfast.matcher.MatcherNode;
 import io.holdfast.platform.Agent;
+import io.holdfast.platform.DataDirectory;
+import io.holdfast.platform.DataDirectoryException;
 import io.holdfast.platform.Environment;
 import io.holdfast.platform.NodeId;
+import io.holdfast.platform.UnsupportedVersionException;
 import io.holdfast.platform.simulation.SimulatedNode;
 import io.holdfast.platform.simulation.Simulator;
+import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.sbe.NodeState;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 
 /** One machine that runs a production matcher or gateway, through all its restarts. */
 abstract sealed class ClusterMember permits MatcherMember, GatewayMember {
-    private static final String FULL_DISK_MESSAGE = "No space left on device";
-
     final NodeId id;
     final SimulatedNode node;
     final ClusterPlan plan;
 
     private final RunReport report;
     private final List<Metrics> metricsByProcess = new ArrayList<>();
+    private final Set<StopCause> allowedStopCauses = EnumSet.noneOf(StopCause.class);
+    private int maxClusterVersion = ClusterVersion.LATEST;
+    private int damagedIdentityCount;
+    private long clockOffsetNs;
 
     ClusterMember(NodeId id, ClusterPlan plan, Simulator simulator, RunReport report) {
         this.id = id;
@@ -47,24 +58,53 @@ abstract sealed class ClusterMember permits MatcherMember, GatewayMember {
         return isActive() && metricsByProcess.getLast().getNodeState() == state;
     }
 
-    /** Starts a process unless one is running. Only a full disk may have made the previous one stop itself. */
+    final ClusterConfig getConfig() {
+        return plan.config().withMaxClusterVersion(maxClusterVersion);
+    }
+
+    /** Selects the release of the next process. */
+    final void setMaxClusterVersion(int version) {
+        maxClusterVersion = version;
+    }
+
+    final void setClockOffset(long offsetNs) {
+        node.shiftWallClock(offsetNs - clockOffsetNs);
+        clockOffsetNs = offsetNs;
+    }
+
+    final void allowStop(StopCause cause) {
+        allowedStopCauses.add(cause);
+    }
+
+    /** A start repairs one damaged copy of the identity from the other. */
+    final void onIdentityDamaged() {
+        if (++damagedIdentityCount > 1) {
+            allowStop(StopCause.LOST_IDENTITY);
+        }
+    }
+
+    /** Starts a process unless one is running. It fails the run if no fault explains a refusal or the last stop. */
     final void startIfStopped() {
-        if (!node.isRunning()) {
-            checkStopReason();
-            node.getDisk().setFull(false);
-            report.setNodeName(node.getName());
+        if (node.isRunning()) {
+            return;
+        }
+        checkStopReason();
+        node.getDisk().setFull(false);
+        report.setNodeName(node.getName());
+        try {
             node.start();
+            damagedIdentityCount = 0;
+        } catch (DataDirectoryException | UnsupportedVersionException | UncheckedIOException e) {
+            if (recordStop(e.toString()).equals(Optional.of(StopCause.LOST_IDENTITY))) {
+                // The operator does what the message says.
+                node.getDisk().removeFiles(DataDirectory.IDENTITY_FILE);
+                startIfStopped();
+            }
         }
     }
 
     final void checkStopReason() {
-        node.getStopReason().ifPresent(reason -> {
-            if (reason.contains(FULL_DISK_MESSAGE)) {
-                report.addCount("stops on a full disk", 1);
-            } else {
-                report.addFailure("unexpected stop: " + id + ": " + reason);
-            }
-        });
+        node.getStopReason().ifPresent(this::recordStop);
     }
 
     final long getGauge(String name) {
@@ -89,8 +129,19 @@ abstract sealed class ClusterMember permits MatcherMember, GatewayMember {
     }
 
     @Override
-    public final String toString() {
+    public String toString() {
         return id + (node.isRunning() ? " is " + metricsByProcess.getLast().getNodeState() : " is stopped");
+    }
+
+    private Optional<StopCause> recordStop(String reason) {
+        report.printTrace(() -> id + " had stopped: " + reason);
+        Optional<StopCause> cause = allowedStopCauses.stream()
+                .filter(allowed -> reason.contains(allowed.messagePart))
+                .findFirst();
+        cause.ifPresentOrElse(
+                allowed -> report.addCount(allowed.countName, 1),
+                () -> report.addFailure("unexpected stop: " + id + ": " + reason));
+        return cause;
     }
 
     private Metrics.Metric findMetric(String name) {

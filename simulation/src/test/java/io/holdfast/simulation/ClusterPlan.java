@@ -116,6 +116,10 @@ record ClusterPlan(
                 % config.gateways().size();
     }
 
+    long getFailureTimeoutNs() {
+        return config.matcherSettings().minFailureTimeout().toNanos();
+    }
+
     long getSequenceLease() {
         return config.matcherSettings().sequenceLease();
     }

@@ -3,42 +3,61 @@ package io.holdfast.simulation;
 import static io.holdfast.simulation.Durations.SECOND_NS;
 
 import io.holdfast.consensus.ReplicatedLog;
-import io.holdfast.platform.DataDirectoryException;
+import io.holdfast.platform.DataDirectory;
 import io.holdfast.platform.DiskFile;
 import io.holdfast.platform.simulation.SimulatedDisk;
+import io.holdfast.platform.simulation.SimulatedNode;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 
-/** Empties, restores and corrupts disks, within the limits in docs/simulation.md. */
+/** Empties, restores and damages disks, and always leaves one good copy of each record. See docs/simulation.md. */
 final class DiskDamage {
     /** How long a matcher must have served before its recovery counts as durable. It exceeds any disk latency. */
     private static final long RECOVERY_MARGIN_NS = SECOND_NS;
 
-    private static final long NOT_SERVING = -1;
+    /** Exceeds the length of a stored report, which has the same position on every matcher. */
+    private static final int MIN_REPORT_DISTANCE = 1024;
+
     private static final String JOURNAL_PATH = "journal";
     private static final int JOURNAL_MARK_OFFSET = 12;
+    private static final List<FileDamage> CORRUPTIONS =
+            List.of(FileDamage.FLIPPED_BIT, FileDamage.FLIPPED_BIT, FileDamage.BAD_BLOCK);
+    private static final List<FileDamage> LOSSES =
+            List.of(FileDamage.TRUNCATION, FileDamage.TRUNCATION, FileDamage.REMOVAL, FileDamage.DIRECTORY_REMOVAL);
 
-    /** A matcher whose disk may lack entries that it has acknowledged. */
+    /** A matcher whose disk may lack records that it has acknowledged. */
     private static final class Damage {
-        private FaultType type;
-        private long servingSinceNs = NOT_SERVING;
+        private final FaultType type;
+        private long servingSinceNs;
         private ReplicatedLog servingLog;
+
+        Damage(FaultType type) {
+            this.type = type;
+        }
     }
 
     private record Backup(SimulatedDisk.Image image, long journalMark) {}
 
     private final Simulation simulation;
     private final SimulatedCluster cluster;
+    private final FaultTimeline timeline;
     private final RandomGenerator random;
     private final Map<ClusterMember, Backup> backups = new LinkedHashMap<>();
     private final Map<MatcherMember, Damage> damages = new LinkedHashMap<>();
 
-    DiskDamage(Simulation simulation, RandomGenerator random) {
+    DiskDamage(Simulation simulation, FaultTimeline timeline, RandomGenerator random) {
         this.simulation = simulation;
+        this.timeline = timeline;
         this.random = random;
         cluster = simulation.cluster;
     }
@@ -49,93 +68,155 @@ final class DiskDamage {
         for (ClusterMember member : cluster.members) {
             if (!damages.containsKey(member) && (!backups.containsKey(member) || random.nextInt(6) == 0)) {
                 SimulatedDisk disk = member.node.getDisk();
-                backups.put(member, new Backup(disk.captureImage(), readJournalMark(disk)));
+                backups.put(
+                        member,
+                        new Backup(disk.captureImage(), readJournalMark(disk).orElse(Long.MAX_VALUE)));
             }
         }
     }
 
-    /** Of three matchers, one with an old disk is the whole minority, so nothing else may fail until it recovers. */
-    boolean allowsFaults() {
-        return cluster.matchers.size() > 3
-                || damages.values().stream()
-                        .allMatch(damage ->
-                                damage.type == FaultType.MATCHER_EMPTY_DISK || damage.servingSinceNs != NOT_SERVING);
-    }
-
-    /** A minority of the disks may be damaged at a time, and only one of them in a way that its matcher may not see. */
-    boolean canDamageMatcher(FaultType type, MatcherMember matcher, boolean isClusterIntact) {
-        if (damages.size() >= cluster.matchers.size() / 2 || damages.containsKey(matcher)) {
-            return false;
-        }
-        return type == FaultType.MATCHER_EMPTY_DISK
-                || (damages.values().stream().allMatch(damage -> damage.type == FaultType.MATCHER_EMPTY_DISK)
+    /** Returns whether a fault of {@code type} on its target, {@code matcher} or {@code gateway}, is within the limits. */
+    boolean allowsFault(FaultType type, MatcherMember matcher, GatewayMember gateway) {
+        return switch (type) {
+            case MATCHER_EMPTY_DISK, MATCHER_CORRUPT_FILE, MATCHER_LOST_FILE, MATCHER_READ_ERROR -> canDamage(matcher);
+            case MATCHER_OLD_DISK ->
+                canDamage(matcher)
                         && backups.containsKey(matcher)
-                        && (cluster.matchers.size() > 3 || isClusterIntact));
+                        && damages.values().stream().noneMatch(damage -> damage.type == type);
+            case ALL_MATCHERS_CORRUPT_RECORDS -> damages.isEmpty() && cluster.matchers.size() > 1;
+            case ALL_FOLLOWERS_DAMAGED_FILES ->
+                damages.isEmpty()
+                        && cluster.matchers.size() > 1
+                        && cluster.findLeader().filter(this::hasEveryEntry).isPresent();
+            case GATEWAY_OLD_DISK -> canRestoreGateway(gateway);
+            default -> true;
+        };
     }
 
-    void damageMatcher(FaultType type, MatcherMember matcher) {
-        damages.computeIfAbsent(matcher, _ -> new Damage()).type = type;
-        damageDisk(type, matcher);
+    /** Counts {@code member} as having lost data from now on. */
+    void recordDamage(FaultType type, ClusterMember member) {
+        backups.remove(member);
+        switch (member) {
+            case MatcherMember matcher -> damages.put(matcher, new Damage(type));
+            case GatewayMember gateway -> gateway.diskLossTimesNs.add(simulation.getBrokerTimeNs());
+        }
+    }
+
+    void emptyDisk(FaultType type, ClusterMember member, long durationNs) {
+        recordDamage(type, member);
+        timeline.stopMember(member, SimulatedNode::powerOff, durationNs);
+        member.node.getDisk().wipe();
+    }
+
+    void restoreBackup(FaultType type, ClusterMember member, long durationNs) {
+        timeline.stopMember(member, SimulatedNode::powerOff, durationNs);
+        member.node.getDisk().restoreImage(backups.get(member).image());
+        recordDamage(type, member);
+    }
+
+    void corruptFile(FaultType type, ClusterMember member, long durationNs) {
+        damageFile(type, Draws.drawValue(random, CORRUPTIONS), member, durationNs);
+    }
+
+    void loseFile(FaultType type, ClusterMember member, long durationNs) {
+        damageFile(type, Draws.drawValue(random, LOSSES), member, durationNs);
+    }
+
+    /** Flips a bit in a different report on each matcher, and in one of the files that each matcher keeps twice. */
+    void corruptRecordsOfAllMatchers(long durationNs) {
+        Map<String, List<Long>> positionsByPath = new HashMap<>();
+        for (MatcherMember matcher : cluster.matchers) {
+            prepareDamage(FaultType.ALL_MATCHERS_CORRUPT_RECORDS, FileDamage.FLIPPED_BIT, matcher, durationNs);
+            SimulatedDisk disk = matcher.node.getDisk();
+            FileDamage.drawPath(disk, path -> path.startsWith("state/reports-"), random)
+                    .ifPresent(path -> {
+                        long position = FileDamage.drawPosition(disk, path, random);
+                        List<Long> positions = positionsByPath.computeIfAbsent(path, _ -> new ArrayList<>());
+                        if (positions.stream().allMatch(other -> Math.abs(other - position) >= MIN_REPORT_DISTANCE)) {
+                            positions.add(position);
+                            applyDamage(FileDamage.FLIPPED_BIT, matcher, path, position);
+                        }
+                    });
+            damageRandomFile(
+                    FileDamage.FLIPPED_BIT, matcher, path -> path.endsWith(".copy") || disk.hasFile(path + ".copy"));
+        }
+    }
+
+    /** Damages any file of every matcher but the leader. A majority with a damaged log may need the operator. */
+    void damageFilesOfAllFollowers(MatcherMember leader, long durationNs) {
+        int damagedLogCount = 0;
+        for (MatcherMember matcher : cluster.matchers) {
+            if (matcher != leader) {
+                FileDamage damage = Draws.drawValue(random, random.nextBoolean() ? CORRUPTIONS : LOSSES);
+                String path = damageFile(FaultType.ALL_FOLLOWERS_DAMAGED_FILES, damage, matcher, durationNs);
+                boolean isWiped = matcher.node.getDisk().listAllFiles().isEmpty();
+                damagedLogCount += isWiped || path.startsWith("raft/") ? 1 : 0;
+            }
+        }
+        if (damagedLogCount > cluster.matchers.size() / 2) {
+            cluster.allowForcedRecovery();
+        }
+    }
+
+    private boolean canDamage(MatcherMember matcher) {
+        return damages.size() < cluster.matchers.size() / 2 && !damages.containsKey(matcher);
+    }
+
+    private boolean hasEveryEntry(MatcherMember leader) {
+        ReplicatedLog log = leader.getLog();
+        return cluster.matchers.stream()
+                .map(MatcherMember::getLog)
+                .allMatch(
+                        other -> other.getTerm() <= log.getTerm() && other.getDurableIndex() <= log.getDurableIndex());
     }
 
     /**
      * Excludes the one image that no mark can expose: the gateway has journaled since, and no later mark is committed.
      * A gateway writes a mark only after the previous one of its client epoch is committed.
      */
-    boolean canRestoreGateway(GatewayMember gateway) {
+    private boolean canRestoreGateway(GatewayMember gateway) {
         Backup backup = backups.get(gateway);
+        SimulatedDisk disk = gateway.node.getDisk();
         if (backup == null) {
             return false;
         }
-        SimulatedDisk disk = gateway.node.getDisk();
-        long mark = readJournalMark(disk);
+        long mark = readJournalMark(disk).orElse(0);
         boolean hasCommittedLaterMark = (int) mark > 1 && mark - 1 > backup.journalMark();
-        return hasCommittedLaterMark || getFileSize(disk, JOURNAL_PATH) <= DiskFile.BLOCK_SIZE;
+        return hasCommittedLaterMark
+                || !disk.hasFile(JOURNAL_PATH)
+                || disk.getFileSize(JOURNAL_PATH) <= DiskFile.BLOCK_SIZE;
     }
 
-    void damageGateway(FaultType type, GatewayMember gateway) {
-        gateway.diskLossTimesNs.add(simulation.getBrokerTimeNs());
-        damageDisk(type, gateway);
+    /** Returns the path of the file, or "" if the disk has none. */
+    private String damageFile(FaultType type, FileDamage damage, ClusterMember member, long durationNs) {
+        prepareDamage(type, damage, member, durationNs);
+        return damageRandomFile(damage, member, _ -> true);
     }
 
-    private void damageDisk(FaultType type, ClusterMember member) {
-        member.node.powerOff();
+    private void prepareDamage(FaultType type, FileDamage damage, ClusterMember member, long durationNs) {
+        recordDamage(type, member);
+        if (!damage.isMediaError() || member instanceof GatewayMember || random.nextBoolean()) {
+            timeline.stopMember(member, SimulatedNode::powerOff, durationNs);
+        }
+    }
+
+    private String damageRandomFile(FileDamage damage, ClusterMember member, Predicate<String> filter) {
         SimulatedDisk disk = member.node.getDisk();
-        Backup backup = backups.remove(member);
-        switch (type) {
-            case MATCHER_OLD_DISK, GATEWAY_OLD_DISK -> disk.restoreImage(backup.image());
-            case MATCHER_CORRUPT_FILE, GATEWAY_CORRUPT_FILE -> corruptFile(member);
-            default -> disk.wipe();
+        Optional<String> path = FileDamage.drawPath(disk, filter, random);
+        path.ifPresent(name -> applyDamage(damage, member, name, FileDamage.drawPosition(disk, name, random)));
+        return path.orElse("");
+    }
+
+    private void applyDamage(FileDamage damage, ClusterMember member, String path, long position) {
+        simulation.report.printTrace(() -> member.id + ": " + damage + " at byte " + position + " of " + path);
+        simulation.report.addCount("damage to " + path.replaceAll("[-0-9]+", ""), 1);
+        damage.applyTo(member.node.getDisk(), path, position, random);
+        if (path.startsWith(DataDirectory.IDENTITY_FILE)) {
+            member.onIdentityDamaged();
         }
     }
 
-    /** An operator replaces a data directory that its node refuses. */
-    private void corruptFile(ClusterMember member) {
-        SimulatedDisk disk = member.node.getDisk();
-        List<String> paths = disk.listAllFiles().stream()
-                .filter(path -> getFileSize(disk, path) > 0)
-                .toList();
-        if (paths.isEmpty()) {
-            return;
-        }
-        String path = paths.get(random.nextInt(paths.size()));
-        long size = getFileSize(disk, path);
-        long randomPosition = random.nextLong(size);
-        // Most of a block is padding, so half of the faults hit its first bytes.
-        long position = random.nextBoolean()
-                ? randomPosition
-                : Math.min(size - 1, randomPosition / DiskFile.BLOCK_SIZE * DiskFile.BLOCK_SIZE + random.nextInt(64));
-        simulation.report.printTrace(() -> "byte " + position + " of " + path + " is corrupt");
-        disk.corruptByte(path, position);
-        disk.setFull(false);
-        try {
-            member.plan.config().getDataDirectory(disk, member.id).open(() -> {});
-        } catch (DataDirectoryException e) {
-            disk.wipe();
-        }
-    }
-
-    /** A corrupt byte may lie unread for any time, so that damage stays until the end of the run. */
+    /** A damaged file may lie unread for any time, so that damage stays until the end of the run. */
     private boolean hasRecovered(MatcherMember matcher, Damage damage) {
         long nowNs = simulation.simulator.getNowNs();
         if (!matcher.isServing()) {
@@ -145,26 +226,21 @@ final class DiskDamage {
             damage.servingLog = matcher.getLog();
             damage.servingSinceNs = nowNs;
         }
-        return damage.type != FaultType.MATCHER_CORRUPT_FILE && nowNs - damage.servingSinceNs >= RECOVERY_MARGIN_NS;
+        boolean isLatent = damage.type != FaultType.MATCHER_EMPTY_DISK && damage.type != FaultType.MATCHER_OLD_DISK;
+        return !isLatent && nowNs - damage.servingSinceNs >= RECOVERY_MARGIN_NS;
     }
 
-    private static long readJournalMark(SimulatedDisk disk) {
+    /** Returns no mark if the journal is unreadable. */
+    private static OptionalLong readJournalMark(SimulatedDisk disk) {
         if (!disk.hasFile(JOURNAL_PATH)) {
-            return 0;
+            return OptionalLong.of(0);
         }
         try (DiskFile file = disk.openFile(JOURNAL_PATH)) {
             ByteBuffer mark = ByteBuffer.allocate(Long.BYTES).order(ByteOrder.LITTLE_ENDIAN);
             file.read(mark, JOURNAL_MARK_OFFSET);
-            return mark.getLong(0);
-        }
-    }
-
-    private static long getFileSize(SimulatedDisk disk, String path) {
-        if (!disk.hasFile(path)) {
-            return 0;
-        }
-        try (DiskFile file = disk.openFile(path)) {
-            return file.getSize();
+            return OptionalLong.of(mark.getLong(0));
+        } catch (UncheckedIOException e) {
+            return OptionalLong.empty();
         }
     }
 }

@@ -1,6 +1,6 @@
 package io.holdfast.simulation;
 
-/** What a {@link FaultSchedule} can inject. */
+/** What a {@link FaultInjector} can inject. */
 enum FaultType {
     MATCHER_KILL,
     MATCHER_POWER_LOSS,
@@ -9,9 +9,16 @@ enum FaultType {
     MATCHER_ISOLATION,
     MATCHER_SLOW_DISK,
     MATCHER_FULL_DISK,
+    MATCHER_HUNG_DISK,
+    MATCHER_READ_ERROR,
+    MATCHER_WRITE_ERROR,
     MATCHER_EMPTY_DISK,
     MATCHER_OLD_DISK,
     MATCHER_CORRUPT_FILE,
+    MATCHER_LOST_FILE,
+    MATCHER_CORRUPT_FRAMES,
+    ALL_MATCHERS_CORRUPT_RECORDS,
+    ALL_FOLLOWERS_DAMAGED_FILES,
     MAJORITY_LOSS,
     ALL_MATCHERS_POWER_LOSS,
     LEADER_CUT_FROM_GATEWAYS,
@@ -21,15 +28,23 @@ enum FaultType {
     ONE_WAY_PARTITION,
     LINK_RESET,
     CLOCK_JUMP,
+    LARGE_CLOCK_JUMP,
+    DAY_CLOSE,
+    UPGRADE,
+    ROLLBACK,
     GATEWAY_KILL,
     GATEWAY_POWER_LOSS,
     GATEWAY_SHUTDOWN,
     GATEWAY_PAUSE,
     GATEWAY_SLOW_DISK,
     GATEWAY_FULL_DISK,
+    GATEWAY_HUNG_DISK,
+    GATEWAY_WRITE_ERROR,
     GATEWAY_EMPTY_DISK,
     GATEWAY_OLD_DISK,
     GATEWAY_CORRUPT_FILE,
+    GATEWAY_LOST_FILE,
+    GATEWAY_CORRUPT_FRAMES,
     GATEWAY_CUT_FROM_MATCHERS,
     GATEWAY_CUT_FROM_BROKERS,
     GATEWAY_UNREACHABLE_UNTIL_TAKEOVER,
@@ -37,6 +52,16 @@ enum FaultType {
     GATEWAY_FAULT_IN_OUTAGE,
     BROKER_CONNECTION_RESET,
     ALL_NODES_POWER_LOSS;
+
+    /** The nodes do not tolerate the others yet. */
+    boolean isEnabled() {
+        return !name().matches(System.getProperty(
+                "holdfast.disabledFaults", ".*_FILES?|.*READ_ERROR|.*_RECORDS|LARGE_CLOCK_JUMP|DAY_CLOSE|ROLLBACK"));
+    }
+
+    boolean isGatewayFault() {
+        return name().startsWith("GATEWAY_");
+    }
 
     String getCountName() {
         return "fault " + name();

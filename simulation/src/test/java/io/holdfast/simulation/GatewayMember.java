@@ -24,12 +24,17 @@ final class GatewayMember extends ClusterMember {
         return gateway;
     }
 
+    /** Returns the pending notices and BusinessMessageRejects of the current process. */
+    long countLateResponses() {
+        return getCounter("gateway_pending_notices") + getCounter("gateway_unavailable_rejects");
+    }
+
     @Override
     Agent createAgent(Environment environment) {
         int maxBatchLength = Math.min(
                 Messages.MAX_BATCH_LENGTH,
                 plan.matcherOptions().logSizes().maxEntryLength() - Messages.LENGTH_PREFIX_SIZE);
-        gateway = new GatewayNode(plan.config(), id.index(), environment, plan.maxInFlightCount(), maxBatchLength);
+        gateway = new GatewayNode(getConfig(), id.index(), environment, plan.maxInFlightCount(), maxBatchLength);
         addMetrics(gateway.getMetrics().registry);
         return gateway;
     }

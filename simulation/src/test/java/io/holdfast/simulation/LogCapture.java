@@ -4,18 +4,14 @@ import ch.qos.logback.classic.Level;
 import ch.qos.logback.classic.Logger;
 import ch.qos.logback.classic.spi.ILoggingEvent;
 import ch.qos.logback.core.UnsynchronizedAppenderBase;
-import java.util.Set;
 import org.slf4j.LoggerFactory;
 
 /**
  * Routes the nodes' log to the run on the calling thread. Each statement counts as a path that was reached, and an
- * error, such as a sequence violation or a checksum mismatch, fails the run unless a corrupted file explains it.
+ * error, such as a sequence violation or a checksum mismatch, fails the run.
  */
 final class LogCapture extends UnsynchronizedAppenderBase<ILoggingEvent> {
-    private static final ThreadLocal<RunReport> CURRENT_REPORT = new ThreadLocal<>();
-
-    /** The sources of the errors that a node logs when it finds a corrupt file. */
-    private static final Set<String> CORRUPTION_LOGGERS = Set.of("LogRecovery", "RaftLog", "SnapshotServer");
+    private static final ThreadLocal<RunReport> CURRENT_REPORT = new InheritableThreadLocal<>();
 
     static {
         Logger logger = (Logger) LoggerFactory.getLogger("io.holdfast");
@@ -44,9 +40,7 @@ final class LogCapture extends UnsynchronizedAppenderBase<ILoggingEvent> {
         String source = event.getLoggerName().substring(event.getLoggerName().lastIndexOf('.') + 1);
         report.addCount("log " + source + ": " + event.getMessage(), 1);
         report.printTrace(() -> report.getNodeName() + " " + source + ": " + event.getFormattedMessage());
-        boolean isExpected = CORRUPTION_LOGGERS.contains(source)
-                && report.getCount(FaultType.MATCHER_CORRUPT_FILE.getCountName()) > 0;
-        if (event.getLevel().equals(Level.ERROR) && !isExpected) {
+        if (event.getLevel().equals(Level.ERROR)) {
             report.addFailure("error in the log: " + source + ": " + event.getFormattedMessage());
         }
     }

@@ -38,8 +38,14 @@ final class MatcherMember extends ClusterMember {
     }
 
     @Override
+    public String toString() {
+        String waitReason = node.isRunning() ? log.findWaitReason() : null;
+        return super.toString() + (waitReason == null ? "" : " (" + waitReason + ")");
+    }
+
+    @Override
     Agent createAgent(Environment environment) {
-        matcher = new MatcherNode(plan.config(), id.index(), environment, plan.matcherOptions(), this::createLog);
+        matcher = new MatcherNode(getConfig(), id.index(), environment, plan.matcherOptions(), this::createLog);
         addMetrics(matcher.getMetrics());
         return matcher;
     }

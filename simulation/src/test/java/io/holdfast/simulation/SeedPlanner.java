@@ -34,6 +34,9 @@ final class SeedPlanner {
     private static final List<Long> SEQUENCE_LEASES = List.of(64L, 256L, 4096L, 1L << 22);
     private static final Duration PROGRESS_TIMEOUT = Duration.ofSeconds(20);
 
+    /** No run lasts until this close of the day, so only a wrong clock can cause it. */
+    private static final Duration DISTANT_CLOSE = Duration.ofHours(1);
+
     private final RandomGenerator random;
     private final Duration loadDuration;
     private final boolean closesDay;
@@ -51,10 +54,10 @@ final class SeedPlanner {
                 defaults.maxPendingLogons(),
                 defaults.maxFailedLogonsPerMinute(),
                 defaults.sendingTimeTolerance(),
-                drawValue(List.of(Duration.ofSeconds(1), defaults.slowReaderTimeout())));
+                Draws.drawValue(random, List.of(Duration.ofSeconds(1), defaults.slowReaderTimeout())));
         ClusterConfig config = ClusterPlan.createConfig(
-                        drawValue(MATCHER_COUNTS),
-                        drawValue(List.of(1, 2, 2, 3)),
+                        Draws.drawValue(random, MATCHER_COUNTS),
+                        Draws.drawValue(random, List.of(1, 2, 2, 3)),
                         createMatcherSettings(),
                         gatewaySettings)
                 .withDefinitions(
@@ -67,9 +70,9 @@ final class SeedPlanner {
 
     LoadOptions createLoad(ClusterPlan plan) {
         SessionSettings sessions = new SessionSettings(
-                drawValue(List.of(1, 1, 2, 5, 30)),
+                Draws.drawValue(random, List.of(1, 1, 2, 5, 30)),
                 /* useBackup= */ random.nextInt(3) > 0,
-                Duration.ofMillis(drawValue(List.of(0, 300, 1500))),
+                Duration.ofMillis(Draws.drawValue(random, List.of(0, 300, 1500))),
                 /* nextExpectedRatio= */ 0.4,
                 /* gapFillRatio= */ 0.25);
         // The close of the day frees ClOrdIDs, so a duplicate would be a new order.
@@ -79,15 +82,15 @@ final class SeedPlanner {
                 /* resendRequesterCount= */ drawOneIn(6),
                 /* disconnectsPerSecond= */ drawOneIn(3) * random.nextDouble(2),
                 /* resetsPerSecond= */ drawOneIn(4) * random.nextDouble(4),
-                /* duplicateRatio= */ closesDay ? 0 : 0.03,
+                /* duplicateRatio= */ closesDay || random.nextInt(4) == 0 ? 0 : 0.03,
                 /* massRequestRatio= */ drawOneIn(2) * 0.03);
         return LoadOptions.builder(plan.createVenue())
                 .setSeed(random.nextLong())
-                .setRate(drawValue(List.of(10, 30, 30, 60, 60, 60, 150, 500)))
+                .setRate(Draws.drawValue(random, List.of(10, 30, 30, 60, 60, 60, 150, 500)))
                 .setWarmUp(Duration.ZERO)
                 .setDuration(loadDuration)
-                .setRestingOrderCount(drawValue(List.of(0, 0, 20, 300)))
-                .setTraffic(new TrafficShape(drawValue(List.of(1, 4, 30)), 0, 0))
+                .setRestingOrderCount(Draws.drawValue(random, List.of(0, 0, 20, 300)))
+                .setTraffic(new TrafficShape(Draws.drawValue(random, List.of(1, 4, 30)), 0, 0))
                 .setSessions(sessions)
                 .setMisbehavior(misbehavior)
                 .setAudit(new AuditSettings(1, Integer.MAX_VALUE, PROGRESS_TIMEOUT))
@@ -95,14 +98,14 @@ final class SeedPlanner {
     }
 
     private MatcherSettings createMatcherSettings() {
-        Instant closeTime =
-                Instant.EPOCH.plusNanos(SimulatedNode.START_EPOCH_NS + random.nextLong(loadDuration.toNanos()));
+        long closeOffsetNs = closesDay ? random.nextLong(loadDuration.toNanos()) : DISTANT_CLOSE.toNanos();
+        Instant closeTime = Instant.EPOCH.plusNanos(SimulatedNode.START_EPOCH_NS + closeOffsetNs);
         return new MatcherSettings(
-                drawValue(SEQUENCE_LEASES),
+                Draws.drawValue(random, SEQUENCE_LEASES),
                 MatcherSettings.DEFAULT.gatewayLostTimeout(),
-                Duration.ofMillis(drawValue(FAILURE_TIMEOUTS_MS)),
+                Duration.ofMillis(Draws.drawValue(random, FAILURE_TIMEOUTS_MS)),
                 MatcherSettings.DEFAULT.snapshotThresholdBytes(),
-                closesDay ? new TradingDay(LocalTime.ofInstant(closeTime, ZoneOffset.UTC), ZoneOffset.UTC) : null);
+                new TradingDay(LocalTime.ofInstant(closeTime, ZoneOffset.UTC), ZoneOffset.UTC));
     }
 
     /** A slow snapshot install lasts long enough for a fault to interrupt it. */
@@ -116,7 +119,7 @@ final class SeedPlanner {
                         sizes.cacheBytes(),
                         sizes.segmentBytes(),
                         sizes.snapshotThresholdBytes(),
-                        drawValue(List.of(1L << 20, sizes.snapshotBytesPerSecond()))),
+                        Draws.drawValue(random, List.of(1L << 20, sizes.snapshotBytesPerSecond()))),
                 small.linkOptions(),
                 small.deliveryLimits());
     }
@@ -124,11 +127,11 @@ final class SeedPlanner {
     private Simulator.Options createMachines() {
         Simulator.Options defaults = Simulator.Options.DEFAULT;
         return new Simulator.Options(
-                new Simulator.Delay(30_000, drawValue(List.of(100_000L, 200_000L, 2_000_000L))),
-                new Simulator.Delay(100_000, drawValue(List.of(200_000L, 500_000L, 3_000_000L))),
+                new Simulator.Delay(30_000, Draws.drawValue(random, List.of(100_000L, 200_000L, 2_000_000L))),
+                new Simulator.Delay(100_000, Draws.drawValue(random, List.of(200_000L, 500_000L, 3_000_000L))),
                 defaults.iterationDelay(),
-                drawValue(List.of(4096, 16_384, defaults.socketBufferBytes())),
-                drawValue(List.of(0.0, defaults.shortTransferProbability())));
+                Draws.drawValue(random, List.of(4096, 16_384, defaults.socketBufferBytes())),
+                Draws.drawValue(random, List.of(0.0, defaults.shortTransferProbability())));
     }
 
     /** The first session always trades. */
@@ -141,19 +144,17 @@ final class SeedPlanner {
                 /* resetAtEndOfDay= */ false,
                 random.nextInt(4) > 0
                         ? SelfTradePolicy.ALLOW
-                        : drawValue(List.of(
-                                SelfTradePolicy.CANCEL_INCOMING,
-                                SelfTradePolicy.CANCEL_RESTING,
-                                SelfTradePolicy.CANCEL_BOTH)),
+                        : Draws.drawValue(
+                                random,
+                                List.of(
+                                        SelfTradePolicy.CANCEL_INCOMING,
+                                        SelfTradePolicy.CANCEL_RESTING,
+                                        SelfTradePolicy.CANCEL_BOTH)),
                 random.nextInt(5) > 0 ? SessionLimits.NONE : new SessionLimits(20, 40, 30, 0, 0));
     }
 
     /** Returns 1 with probability {@code 1 / bound}, and otherwise 0. */
     private int drawOneIn(int bound) {
         return random.nextInt(bound) == 0 ? 1 : 0;
-    }
-
-    private <T> T drawValue(List<T> values) {
-        return values.get(random.nextInt(values.size()));
     }
 }

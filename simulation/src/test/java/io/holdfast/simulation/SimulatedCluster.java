@@ -4,17 +4,21 @@ import static io.holdfast.simulation.Durations.MILLISECOND_NS;
 import static io.holdfast.simulation.Durations.SECOND_NS;
 
 import io.holdfast.platform.simulation.Simulator;
+import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.sbe.NodeState;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.agrona.collections.Long2LongHashMap;
 
 /** The matchers and gateways of one run. */
 final class SimulatedCluster {
     private static final long RECOVERY_TIMEOUT_NS = 20 * SECOND_NS;
+    private static final long OPERATOR_DELAY_NS = 5 * SECOND_NS;
     private static final long POLL_INTERVAL_NS = 5 * MILLISECOND_NS;
 
     final List<MatcherMember> matchers = new ArrayList<>();
@@ -23,6 +27,8 @@ final class SimulatedCluster {
 
     private final Simulator simulator;
     private final RunReport report;
+    private boolean isForcedRecoveryAllowed;
+    private int expectedVersion = ClusterVersion.LATEST;
 
     SimulatedCluster(ClusterPlan plan, Simulator simulator, RunReport report) {
         this.simulator = simulator;
@@ -44,6 +50,16 @@ final class SimulatedCluster {
                 .max(Comparator.comparingLong(matcher -> matcher.getLog().getTerm()));
     }
 
+    /** Returns the largest minority of the matchers, which has the leader more often than not. */
+    List<MatcherMember> drawMinority(RandomGenerator random) {
+        return Stream.concat(
+                        findLeader().filter(_ -> random.nextBoolean()).stream(),
+                        Draws.drawSubset(random, matchers, matchers.size()).stream())
+                .distinct()
+                .limit(matchers.size() / 2)
+                .toList();
+    }
+
     /** Ends every fault that can be ended, and starts every node. */
     void repairAll() {
         simulator.getNetwork().healAll();
@@ -51,16 +67,35 @@ final class SimulatedCluster {
             member.node.resume();
             member.node.getDisk().setExtraLatencyNs(0);
             member.node.getDisk().setFull(false);
+            member.node.getDisk().getFaults().releaseOperations();
+            member.node.getDisk().getFaults().clearFailures();
+            member.setClockOffset(0);
             member.startIfStopped();
         }
     }
 
+    /** Declares that a majority may have lost log entries, all of which one other matcher still holds. */
+    void allowForcedRecovery() {
+        isForcedRecoveryAllowed = true;
+    }
+
+    void expectVersion(int version) {
+        expectedVersion = version;
+    }
+
+    boolean isServedBy(List<MatcherMember> servingMatchers) {
+        return findLeader().isPresent()
+                && servingMatchers.stream().allMatch(MatcherMember::isServing)
+                && gateways.stream().allMatch(gateway -> gateway.hasState(NodeState.READY));
+    }
+
     void waitUntilLive() {
-        waitUntil(
-                "the cluster is live",
-                () -> findLeader().isPresent()
-                        && matchers.stream().allMatch(MatcherMember::isServing)
-                        && gateways.stream().allMatch(gateway -> gateway.hasState(NodeState.READY)));
+        long forceTimeNs = simulator.getNowNs() + OPERATOR_DELAY_NS;
+        if (isForcedRecoveryAllowed) {
+            waitUntil("the operator acts", () -> isServedBy(matchers) || simulator.getNowNs() >= forceTimeNs);
+            forceRecoveryIfAdvised();
+        }
+        waitUntil("the cluster is live", () -> isServedBy(matchers));
     }
 
     /** Runs the simulation until {@code condition} holds, and throws AssertionError if it takes too long. */
@@ -109,6 +144,15 @@ final class SimulatedCluster {
         members.forEach(ClusterMember::reportCounters);
         if (report.getCount("metric malformed_commands") > 0) {
             report.addFailure("the engine skipped a malformed command");
+        }
+    }
+
+    private void forceRecoveryIfAdvised() {
+        if (matchers.stream().anyMatch(matcher -> matcher.toString().contains("force-recovery"))) {
+            report.printTrace(() -> "the operator forces the recovery: " + matchers);
+            report.addCount("forced recoveries", 1);
+            matchers.forEach(
+                    matcher -> matcher.node.execute(() -> matcher.getLog().forceRecovery()));
         }
     }
 }

@@ -3,6 +3,7 @@ package io.holdfast.simulation;
 import static io.holdfast.simulation.Durations.MILLISECOND_NS;
 import static io.holdfast.simulation.Durations.SECOND_NS;
 
+import io.holdfast.config.TradingDay;
 import io.holdfast.loadgen.broker.BrokerFleet;
 import io.holdfast.loadgen.broker.Phase;
 import io.holdfast.loadgen.check.CheckOptions;
@@ -39,6 +40,8 @@ final class Simulation {
     private final BrokerFleet fleet;
     private Clock brokerClock;
     private boolean mayDisconnectBrokers;
+    private boolean hasOperatorClosedDay;
+    private long maxClockOffsetNs;
 
     Simulation(long seed, ClusterPlan plan, LoadOptions load, boolean printsTrace) {
         this.plan = plan;
@@ -59,7 +62,15 @@ final class Simulation {
         SeedPlanner planner = new SeedPlanner(random);
         ClusterPlan plan = planner.createClusterPlan();
         Simulation simulation = new Simulation(seed, plan, planner.createLoad(plan), printsTrace);
-        simulation.runWithFaults(() -> new FaultSchedule(simulation, random).injectFaults());
+        simulation.runWithFaults(() -> {
+            if (plan.config().matchers().size() > 1
+                    && random.nextInt(6) == 0
+                    && Boolean.getBoolean("holdfast.faultyMinority")) {
+                new MinorityFaultSchedule(simulation, random).injectFaults();
+            } else {
+                FaultSchedule.injectFaults(simulation, random);
+            }
+        });
         return simulation;
     }
 
@@ -106,6 +117,27 @@ final class Simulation {
         fleet.addFault(new Fault(name, getBrokerTimeNs() - simulator.getNowNs(), 1));
     }
 
+    /** Declares that the clock of a gateway, or of a majority of the matchers, may be off by {@code offsetNs}. */
+    void allowClockError(long offsetNs) {
+        maxClockOffsetNs = Math.max(maxClockOffsetNs, offsetNs);
+    }
+
+    /** Does nothing if the brokers reuse ClOrdIDs, because a close frees those and a duplicate would be a new order. */
+    void closeDay(MatcherMember leader) {
+        if (load.misbehavior().duplicateRatio() == 0) {
+            hasOperatorClosedDay = true;
+            SimulatedOperator.closeDay(simulator, leader);
+        }
+    }
+
+    private boolean mayHaveClosedDay() {
+        TradingDay schedule = plan.config().matcherSettings().tradingDay();
+        long startNs = SimulatedNode.START_EPOCH_NS;
+        return hasOperatorClosedDay
+                || (schedule != null
+                        && schedule.getNextCloseNs(startNs) <= startNs + simulator.getNowNs() + maxClockOffsetNs);
+    }
+
     private void runPhases(Runnable injectFaults) {
         cluster.repairAll();
         cluster.waitUntilLive();
@@ -120,7 +152,7 @@ final class Simulation {
         cluster.compareReplicas();
     }
 
-    private void waitUntilPhase(Phase phase) {
+    void waitUntilPhase(Phase phase) {
         cluster.waitUntil("phase " + phase, () -> fleet.getPhase().hasReached(phase), PHASE_TIMEOUT_NS);
     }
 
@@ -133,7 +165,7 @@ final class Simulation {
         CheckOptions options = new CheckOptions(
                 mayExhaustLease ? Duration.ofNanos(simulator.getNowNs()) : CheckOptions.DEFAULT.responseTimeout(),
                 cluster.gateways.stream().anyMatch(gateway -> !gateway.diskLossTimesNs.isEmpty()),
-                plan.config().matcherSettings().tradingDay() != null);
+                mayHaveClosedDay());
         CheckResult result = HistoryChecker.checkRecordings(List.of(recording), options);
         result.examples().forEach(violation -> report.addFailure(violation.toString()));
         result.counts().forEach((counter, count) -> report.addCount("brokers " + counter, count));

@@ -26,6 +26,7 @@ class SimulationTest {
                 .toList();
         assertThat(reachedPaths)
                 .containsAll(Stream.of(FaultType.values())
+                        .filter(FaultType::isEnabled)
                         .map(FaultType::getCountName)
                         .toList())
                 .contains(

@@ -15,6 +15,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -192,10 +193,19 @@ public final class SimulatedDisk implements Disk {
 
     /** Removes, durably, every file whose path starts with {@code pathPrefix}. Open handles keep their content. */
     public void removeFiles(String pathPrefix) {
-        files.keySet().removeIf(path -> path.startsWith(pathPrefix));
-        durableFiles.keySet().removeIf(path -> path.startsWith(pathPrefix));
-        unsyncedOperations.replaceAll(operation ->
-                operation.addedPath() != null && operation.addedPath().startsWith(pathPrefix)
+        removeFilesIf(path -> path.startsWith(pathPrefix));
+    }
+
+    /** Like {@link #removeFiles}, for exactly one path. */
+    public void removeFile(String path) {
+        removeFilesIf(path::equals);
+    }
+
+    private void removeFilesIf(Predicate<String> isRemoved) {
+        files.keySet().removeIf(isRemoved);
+        durableFiles.keySet().removeIf(isRemoved);
+        unsyncedOperations.replaceAll(
+                operation -> operation.addedPath() != null && isRemoved.test(operation.addedPath())
                         ? new DirectoryOperation(operation.removedPath(), null, null)
                         : operation);
     }

@@ -1,0 +1,54 @@
+package io.holdfast.simulation;
+
+import io.holdfast.platform.simulation.SimulatedNode;
+import io.holdfast.platform.simulation.Simulator;
+import java.util.function.Consumer;
+
+/** Stops and pauses nodes, and schedules the repair of every fault for the end of the faults at the latest. */
+final class FaultTimeline {
+    private final Simulation simulation;
+    private final Simulator simulator;
+    private final long endNs;
+
+    FaultTimeline(Simulation simulation, long endNs) {
+        this.simulation = simulation;
+        this.endNs = endNs;
+        simulator = simulation.simulator;
+    }
+
+    boolean hasEnded() {
+        return simulator.getNowNs() >= endNs;
+    }
+
+    void scheduleRepair(long durationNs, Runnable repair) {
+        simulator.schedule(Math.clamp(endNs - simulator.getNowNs(), 0, durationNs), repair);
+    }
+
+    /** The checker excuses nothing for a fault of a matcher. */
+    void markFault(ClusterMember member, long outageNs) {
+        if (member instanceof GatewayMember) {
+            simulation.markGatewayFault(member.id.toString(), outageNs);
+        }
+    }
+
+    void stopMember(ClusterMember member, Consumer<SimulatedNode> stopAction, long durationNs) {
+        markFault(member, 0);
+        stopAction.accept(member.node);
+        scheduleRepair(durationNs, member::startIfStopped);
+    }
+
+    /** SIGTERM. A process that is still stopping when the faults end is restarted at once. */
+    void shutDownMember(ClusterMember member, long durationNs) {
+        markFault(member, 0);
+        member.node.execute(() -> member.requestShutdown(() -> simulator.schedule(0, () -> {
+            member.node.kill();
+            scheduleRepair(durationNs, member::startIfStopped);
+        })));
+    }
+
+    void pauseMember(ClusterMember member, long durationNs) {
+        markFault(member, durationNs);
+        member.node.pause();
+        scheduleRepair(durationNs, member.node::resume);
+    }
+}

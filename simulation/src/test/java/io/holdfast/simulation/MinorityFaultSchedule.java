@@ -1,0 +1,114 @@
+package io.holdfast.simulation;
+
+import static io.holdfast.simulation.Durations.MILLISECOND_NS;
+import static io.holdfast.simulation.Durations.SECOND_NS;
+
+import io.holdfast.loadgen.broker.Phase;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.random.RandomGenerator;
+
+/**
+ * Piles up faults on one minority of the matchers, and repairs none until the brokers have finished their audit. The
+ * healthy majority must hide each fault from the brokers, and must serve again after a restart of one of its own.
+ */
+final class MinorityFaultSchedule {
+    private static final long PERMANENT_NS = TimeUnit.DAYS.toNanos(1);
+
+    /** Exceeds the time after which a gateway gives a late response, so that each one has a single cause. */
+    private static final long FAULT_INTERVAL_NS = 1500 * MILLISECOND_NS;
+
+    private static final long RESTART_TIMEOUT_NS = 10 * SECOND_NS;
+
+    /** Those that leave the process running and reachable are listed more often, because they are harder to notice. */
+    private static final List<FaultType> FAULT_TYPES = List.of(
+            FaultType.MATCHER_POWER_LOSS,
+            FaultType.MATCHER_PAUSE,
+            FaultType.MATCHER_SLOW_DISK,
+            FaultType.MATCHER_FULL_DISK,
+            FaultType.MATCHER_HUNG_DISK,
+            FaultType.MATCHER_HUNG_DISK,
+            FaultType.MATCHER_HUNG_DISK,
+            FaultType.MATCHER_READ_ERROR,
+            FaultType.MATCHER_READ_ERROR,
+            FaultType.MATCHER_WRITE_ERROR,
+            FaultType.MATCHER_EMPTY_DISK,
+            FaultType.MATCHER_OLD_DISK,
+            FaultType.MATCHER_CORRUPT_FILE,
+            FaultType.MATCHER_LOST_FILE,
+            FaultType.MATCHER_CORRUPT_FRAMES,
+            FaultType.PARTITION,
+            FaultType.ONE_WAY_PARTITION,
+            FaultType.LARGE_CLOCK_JUMP,
+            FaultType.LARGE_CLOCK_JUMP);
+
+    private final Simulation simulation;
+    private final SimulatedCluster cluster;
+    private final RandomGenerator random;
+    private final List<MatcherMember> minority;
+    private final List<MatcherMember> majority;
+    private final FaultInjector injector;
+
+    MinorityFaultSchedule(Simulation simulation, RandomGenerator random) {
+        this.simulation = simulation;
+        this.random = random;
+        cluster = simulation.cluster;
+        minority = cluster.drawMinority(random);
+        majority = cluster.matchers.stream()
+                .filter(matcher -> !minority.contains(matcher))
+                .toList();
+        injector = new FaultInjector(simulation, new FaultTimeline(simulation, PERMANENT_NS), minority, random);
+    }
+
+    void injectFaults() {
+        simulation.report.printTrace(() -> "the faulty minority: " + minority);
+        long endNs =
+                simulation.simulator.getNowNs() + simulation.load.duration().toNanos();
+        while (simulation.simulator.getNowNs() < endNs) {
+            failMinorityMember();
+            if (random.nextInt(3) == 0) {
+                restartMajorityMember();
+            }
+        }
+        simulation.waitUntilPhase(Phase.DONE);
+        simulation.report.addCount("audits with a faulty minority", 1);
+    }
+
+    private void failMinorityMember() {
+        long lateResponseCount = countLateResponses();
+        FaultType type = Draws.drawValue(random, FAULT_TYPES);
+        MatcherMember matcher = Draws.drawValue(random, minority);
+        injector.injectFault(type, matcher, PERMANENT_NS);
+        if (random.nextInt(4) > 0) {
+            simulation.simulator.schedule(random.nextLong(SECOND_NS), matcher::startIfStopped);
+        }
+        simulation.simulator.runFor(FAULT_INTERVAL_NS);
+        if (countLateResponses() > lateResponseCount) {
+            simulation.report.addFailure("pending notices or rejects with a healthy majority, after " + type);
+        }
+    }
+
+    private void restartMajorityMember() {
+        MatcherMember matcher =
+                cluster.findLeader().filter(majority::contains).orElse(Draws.drawValue(random, majority));
+        simulation.report.printTrace(() -> "FAULT restart of the healthy " + matcher.id);
+        simulation.markGatewayLoss("restart");
+        matcher.node.kill();
+        matcher.startIfStopped();
+        if (!simulation.simulator.runUntil(matcher::isServing, RESTART_TIMEOUT_NS) && !isLedByMinority()) {
+            throw new AssertionError("the healthy majority does not serve: " + cluster.members);
+        }
+        simulation.simulator.runFor(FAULT_INTERVAL_NS);
+    }
+
+    /** Such a leader may serve although it is cut off from the restarted matcher. */
+    private boolean isLedByMinority() {
+        return cluster.findLeader().filter(minority::contains).isPresent();
+    }
+
+    private long countLateResponses() {
+        return cluster.gateways.stream()
+                .mapToLong(GatewayMember::countLateResponses)
+                .sum();
+    }
+}

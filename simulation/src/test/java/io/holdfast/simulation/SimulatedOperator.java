@@ -1,0 +1,72 @@
+package io.holdfast.simulation;
+
+import static io.holdfast.simulation.Durations.MILLISECOND_NS;
+
+import io.holdfast.platform.Agent;
+import io.holdfast.platform.Environment;
+import io.holdfast.platform.NodeId;
+import io.holdfast.platform.link.Link;
+import io.holdfast.platform.link.LinkHandler;
+import io.holdfast.platform.link.LinkTransport;
+import io.holdfast.platform.simulation.SimulatedNode;
+import io.holdfast.platform.simulation.Simulator;
+import io.holdfast.protocol.sbe.CloseDayEncoder;
+import io.holdfast.protocol.sbe.MessageHeaderEncoder;
+import io.holdfast.protocol.sbe.OperatorCommandEncoder;
+import org.agrona.DirectBuffer;
+import org.agrona.ExpandableArrayBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** One run of an operator's command, which sends one message to one matcher and ignores the reply. */
+final class SimulatedOperator implements Agent, LinkHandler {
+    private static final long TIMEOUT_NS = 500 * MILLISECOND_NS;
+
+    private final LinkTransport transport;
+    private final DirectBuffer message;
+    private boolean isSent;
+
+    private SimulatedOperator(Environment environment, MatcherMember matcher, DirectBuffer message) {
+        this.message = message;
+        transport = new LinkTransport(
+                environment,
+                new NodeId(NodeId.Kind.OPERATOR, 0),
+                matcher.getConfig().createCredentials());
+        transport.dial(matcher.id, matcher.getConfig().getOperatorAddress(matcher.id), this);
+    }
+
+    /** {@code holdfast close-day}. */
+    static void closeDay(Simulator simulator, MatcherMember leader) {
+        CloseDayEncoder closeDay = new CloseDayEncoder()
+                .wrapAndApplyHeader(new ExpandableArrayBuffer(), 0, new MessageHeaderEncoder())
+                .scheduledTimeNs(0);
+        OperatorCommandEncoder command = new OperatorCommandEncoder()
+                .wrapAndApplyHeader(new ExpandableArrayBuffer(), 0, new MessageHeaderEncoder())
+                .commandId(1)
+                .putPayload(closeDay.buffer(), 0, closeDay.limit());
+        DirectBuffer message = new UnsafeBuffer(command.buffer(), 0, command.limit());
+        SimulatedNode node =
+                simulator.addNode("operator", environment -> new SimulatedOperator(environment, leader, message));
+        node.start();
+        simulator.schedule(TIMEOUT_NS, node::kill);
+    }
+
+    @Override
+    public int doWork(long nowNs) {
+        int workCount = transport.doWork(nowNs);
+        transport.flushLinks();
+        return workCount;
+    }
+
+    @Override
+    public void onLinkOpened(Link link) {
+        isSent = isSent || link.offer(message, 0, message.capacity());
+    }
+
+    @Override
+    public boolean onMessage(Link link, DirectBuffer buffer, int offset, int length) {
+        return true;
+    }
+
+    @Override
+    public void onLinkClosed(Link link, String reason) {}
+}
