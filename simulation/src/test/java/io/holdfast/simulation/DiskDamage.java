@@ -146,7 +146,7 @@ final class DiskDamage {
     void damageFilesOfAllFollowers(MatcherMember leader, long durationNs) {
         int damagedLogCount = 0;
         for (MatcherMember matcher : cluster.matchers) {
-            if (matcher != leader) {
+            if (!matcher.equals(leader)) {
                 FileDamage damage = Draws.drawValue(random, random.nextBoolean() ? CORRUPTIONS : LOSSES);
                 String path = damageFile(FaultType.ALL_FOLLOWERS_DAMAGED_FILES, damage, matcher, durationNs);
                 boolean isWiped = matcher.node.getDisk().listAllFiles().isEmpty();

@@ -118,6 +118,9 @@ final class SimulatedCluster {
      * which fails the run.
      */
     void compareReplicas() {
+        waitUntil(
+                "cluster version " + expectedVersion + " is active",
+                () -> matchers.stream().allMatch(matcher -> matcher.getGauge("cluster_version") == expectedVersion));
         long index = matchers.stream()
                 .mapToLong(matcher -> matcher.getLog().getAppliedIndex())
                 .max()

@@ -13,6 +13,9 @@ import io.holdfast.loadgen.options.SessionSettings;
 import io.holdfast.loadgen.report.LoadResult;
 import io.holdfast.loadgen.report.ResultFormatter;
 import java.time.Duration;
+import java.time.LocalTime;
+import java.time.ZoneOffset;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -61,13 +64,14 @@ public final class ChaosCommand implements Runnable {
     @Override
     public void run() {
         System.out.println("Seed " + testbed.getSeed() + ": " + testbed.describeSize());
-        try (TemporaryCluster cluster = testbed.createCluster(SETTINGS)) {
+        try (TemporaryCluster cluster = testbed.createCluster(SETTINGS + formatDistantClose())) {
             try {
                 if (cluster.listMatchers().size() == 1) {
                     throw new IllegalArgumentException("--matchers is 1; expected 3, 5 or 7");
                 }
+                FaultFiles machines = new FaultFiles(cluster);
                 cluster.startAll();
-                runFaults(cluster);
+                runFaults(cluster, machines);
             } catch (CommandException e) {
                 cluster.keepDirectory();
                 throw new CommandException("seed %d failed: %s; the data and the logs are in %s"
@@ -79,7 +83,13 @@ public final class ChaosCommand implements Runnable {
         System.out.println("Seed " + testbed.getSeed() + " passed.");
     }
 
-    private void runFaults(TemporaryCluster cluster) {
+    /** Only a wrong clock can cause this close of the day, whose expiries the checker reports. */
+    private static String formatDistantClose() {
+        LocalTime closeTime = LocalTime.now(ZoneOffset.UTC).minusMinutes(5).truncatedTo(ChronoUnit.MINUTES);
+        return "[trading_day]\nclose_time = \"" + closeTime + "\"\ntime_zone = \"UTC\"\n";
+    }
+
+    private void runFaults(TemporaryCluster cluster, FaultFiles machines) {
         SplittableRandom random = new SplittableRandom(testbed.getSeed());
         // A lost gateway disk excuses repeated reports for the whole run, so half of the seeds have none.
         boolean losesGatewayDisks = random.nextBoolean();
@@ -87,7 +97,7 @@ public final class ChaosCommand implements Runnable {
         try (RelayNetwork network = new RelayNetwork(cluster);
                 ActiveLoad load = new ActiveLoad(planLoad(cluster, losesGatewayDisks))) {
             load.waitUntilTimed();
-            FaultInjector injector = new FaultInjector(cluster, load, network, disks, losesGatewayDisks);
+            FaultInjector injector = new FaultInjector(cluster, load, network, disks, machines, losesGatewayDisks);
             List<String> failures = new ArrayList<>();
             try {
                 runEpisodes(injector, random);

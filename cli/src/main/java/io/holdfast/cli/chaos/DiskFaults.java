@@ -1,7 +1,6 @@
 package io.holdfast.cli.chaos;
 
 import io.holdfast.cli.testbed.TemporaryCluster;
-import io.holdfast.platform.DataDirectory;
 import io.holdfast.platform.NodeId;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -10,6 +9,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.agrona.IoUtil;
@@ -19,13 +20,20 @@ final class DiskFaults {
     private static final int MAX_TORN_LENGTH = 300;
     private static final int SCAN_BLOCK_LENGTH = 64 * 1024;
 
+    /** Exceeds the length of a stored report. */
+    private static final int REPORT_STRIPE_LENGTH = 1024;
+
     /** What a node finds when it restarts. All but the first can lose confirmed data. */
     enum Kind {
         CURRENT,
         OLD,
         EMPTY,
         TORN,
-        CORRUPT
+        CORRUPT,
+        SHORT_FILE,
+        MISSING_FILE,
+        /** A report that no other matcher loses, so that all matchers may have this at once. */
+        CORRUPT_REPORT
     }
 
     private final TemporaryCluster cluster;
@@ -59,7 +67,10 @@ final class DiskFaults {
                     yield "an empty disk";
                 }
                 case TORN -> tearLastWrite(node, random);
-                case CORRUPT -> flipBit(node, random);
+                case CORRUPT -> corruptFile(drawFile(node, _ -> true, random), random);
+                case SHORT_FILE -> truncateFile(drawFile(node, _ -> true, random), random);
+                case MISSING_FILE -> removeFile(drawFile(node, _ -> true, random), random);
+                case CORRUPT_REPORT -> corruptReport(node, random);
             };
         } catch (IOException e) {
             throw new UncheckedIOException("cannot change " + directory + ": " + e, e);
@@ -81,19 +92,30 @@ final class DiskFaults {
         }
     }
 
-    /**
-     * A corrupt report is found only when it is read, perhaps episodes later, so only one matcher gets those. A node
-     * with a corrupt identity file refuses to start, which needs an operator.
-     */
-    private String flipBit(NodeId node, RandomGenerator random) throws IOException {
+    private Path drawFile(NodeId node, Predicate<String> nameFilter, RandomGenerator random) {
         List<Path> paths = cluster.listDataFiles(node).stream()
-                .filter(file -> file.toFile().length() > 0 && !file.endsWith(DataDirectory.IDENTITY_FILE))
-                .filter(file ->
-                        node.index() == 0 || !file.getFileName().toString().startsWith("reports-"))
+                .filter(file -> file.toFile().length() > 0
+                        && nameFilter.test(file.getFileName().toString()))
                 .toList();
-        Path path = paths.get(random.nextInt(paths.size()));
+        return paths.get(random.nextInt(paths.size()));
+    }
+
+    /** A report has the same offset on every matcher, so each one takes its own stripe, with a free one between. */
+    private String corruptReport(NodeId node, RandomGenerator random) throws IOException {
+        Path path = drawFile(node, name -> name.startsWith("reports-"), random);
+        long period = 2L * REPORT_STRIPE_LENGTH * cluster.listMatchers().size();
+        long offset = drawOffset(path, random) / period * period
+                + 2L * REPORT_STRIPE_LENGTH * node.index()
+                + random.nextInt(REPORT_STRIPE_LENGTH);
+        return offset < Files.size(path) ? flipBit(path, offset, random) : "its disk";
+    }
+
+    private static String corruptFile(Path path, RandomGenerator random) throws IOException {
+        return flipBit(path, drawOffset(path, random), random);
+    }
+
+    private static String flipBit(Path path, long offset, RandomGenerator random) throws IOException {
         try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "rw")) {
-            long offset = random.nextLong(Math.max(1, findDataEnd(file)));
             file.seek(offset);
             int value = file.read();
             file.seek(offset);
@@ -102,15 +124,37 @@ final class DiskFaults {
         }
     }
 
-    /** Returns the offset after the last byte that is not zero, because files are preallocated. */
+    private static String truncateFile(Path path, RandomGenerator random) throws IOException {
+        try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "rw")) {
+            file.setLength(drawOffset(path, random));
+            return "its disk, with " + path.getFileName() + " truncated to " + file.length() + " bytes";
+        }
+    }
+
+    private static String removeFile(Path path, RandomGenerator random) {
+        Path removedPath = random.nextInt(3) == 0 ? Objects.requireNonNull(path.getParent()) : path;
+        IoUtil.delete(removedPath.toFile(), false);
+        return "its disk, without " + removedPath.getFileName();
+    }
+
+    private static long drawOffset(Path path, RandomGenerator random) throws IOException {
+        try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "r")) {
+            return random.nextLong(Math.max(1, findDataEnd(file)));
+        }
+    }
+
+    /** Returns the offset after the data. The preallocated space that follows repeats one 8-byte word. */
     private static long findDataEnd(RandomAccessFile file) throws IOException {
         byte[] block = new byte[SCAN_BLOCK_LENGTH];
+        byte[] lastWord = new byte[(int) Math.min(Long.BYTES, file.length())];
+        file.seek(file.length() - lastWord.length);
+        file.readFully(lastWord);
         for (long endOffset = file.length(); endOffset > 0; endOffset -= block.length) {
             int length = (int) Math.min(block.length, endOffset);
             file.seek(endOffset - length);
             file.readFully(block, 0, length);
             for (int index = length - 1; index >= 0; index--) {
-                if (block[index] != 0) {
+                if (block[index] != lastWord[Math.floorMod(index - length, lastWord.length)]) {
                     return endOffset - length + index + 1;
                 }
             }

@@ -16,7 +16,13 @@ enum Episode {
     MAJORITY(EpisodeScript::loseMajority),
     ALL_NODES(EpisodeScript::killAllNodes),
     SNAPSHOT(EpisodeScript::failDuringSnapshot),
-    PARTITION(EpisodeScript::partitionLeader);
+    PARTITION(EpisodeScript::partitionLeader),
+    CORRUPTION(EpisodeScript::corruptAllMatchers),
+    HUNG_DISK(EpisodeScript::hangDisk),
+    IO_ERROR(EpisodeScript::failDisk),
+    CORRUPT_FRAMES(EpisodeScript::corruptFrames),
+    CLOCK(EpisodeScript::shiftClock),
+    UPGRADE(EpisodeScript::upgradeNodes);
 
     private final Consumer<EpisodeScript> script;
 

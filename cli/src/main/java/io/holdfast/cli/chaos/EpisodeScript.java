@@ -1,10 +1,12 @@
 package io.holdfast.cli.chaos;
 
 import io.holdfast.cli.Polling;
+import io.holdfast.cli.chaos.MachineFaults.DeviceState;
 import io.holdfast.platform.NodeId;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.random.RandomGenerator;
 
@@ -24,6 +26,12 @@ final class EpisodeScript {
     /** A process ends three times in five, because each kind of disk fault needs that. */
     private static final List<Outage> OUTAGES =
             List.of(Outage.SIGKILL, Outage.SIGKILL, Outage.SIGTERM, Outage.SIGSTOP, Outage.ISOLATION);
+
+    private static final List<DiskFaults.Kind> MINORITY_DISKS =
+            List.copyOf(EnumSet.complementOf(EnumSet.of(DiskFaults.Kind.CORRUPT_REPORT)));
+    private static final int MAX_CLOCK_OFFSET_HOURS = 240;
+    private static final int CORRUPT_FRAME_ROUND_COUNT = 5;
+    private static final Duration SNAPSHOT_TIME = Duration.ofSeconds(2);
 
     private final FaultInjector injector;
     private final RandomGenerator random;
@@ -85,10 +93,7 @@ final class EpisodeScript {
 
     /** Unsynced writes survive SIGKILL, so this is no power loss. */
     void killAllNodes() {
-        List<NodeId> nodes = new ArrayList<>(followers);
-        nodes.add(leader);
-        nodes.addAll(gateways);
-        Collections.shuffle(nodes, random);
+        List<NodeId> nodes = shuffleAllNodes();
         nodes.forEach(node -> injector.stopNode(node, Outage.SIGKILL, Duration.ZERO));
         restoreNodes(nodes, false);
     }
@@ -96,7 +101,7 @@ final class EpisodeScript {
     void failDuringSnapshot() {
         injector.takeSnapshots();
         Polling.sleepFor(Duration.ofMillis(random.nextInt(MAX_SNAPSHOT_DELAY_MS)));
-        failTogether(List.of(random.nextBoolean() ? leader : followers.getFirst()), MAX_OUTAGE_MS);
+        failTogether(List.of(drawLeaderOrFollower()), MAX_OUTAGE_MS);
     }
 
     /** Cuts the leader off from one follower, all followers, the gateways or everyone, in one direction or both. */
@@ -113,6 +118,95 @@ final class EpisodeScript {
         }
         Polling.sleepFor(drawDuration(MAX_OUTAGE_MS));
         injector.healNetwork(random.nextBoolean());
+    }
+
+    /** The snapshot makes the reports permanent: a restart writes the later ones again. */
+    void corruptAllMatchers() {
+        injector.takeSnapshots();
+        Polling.sleepFor(SNAPSHOT_TIME);
+        List<NodeId> matchers = injector.getCluster().listMatchers();
+        matchers.forEach(node -> injector.stopNode(node, Outage.SIGKILL, Duration.ZERO));
+        matchers.forEach(node -> injector.restoreNode(node, DiskFaults.Kind.CORRUPT_REPORT, random.nextLong()));
+    }
+
+    /** The healthy majority must serve while the disk hangs, also after a restart of one of its own. */
+    void hangDisk() {
+        NodeId node = drawLeaderOrFollower();
+        injector.setDeviceState(node, random.nextBoolean() ? DeviceState.HUNG : DeviceState.HUNG_SYNC);
+        Polling.sleepFor(drawDuration(MAX_OUTAGE_MS));
+        injector.waitUntilServing();
+        injector.restartNode(node.equals(leader) ? followers.getLast() : leader);
+        injector.waitUntilServing();
+        injector.setDeviceState(node, DeviceState.HEALTHY);
+    }
+
+    /** A matcher that cannot write must stop. One that cannot read may go on from memory. */
+    void failDisk() {
+        NodeId node = drawLeaderOrFollower();
+        DeviceState state =
+                drawItem(List.of(DeviceState.FAILING_READS, DeviceState.FAILING_WRITES, DeviceState.FAILING_SYNC));
+        injector.setDeviceState(node, state);
+        Polling.sleepFor(drawDuration(MAX_OUTAGE_MS));
+        if (state != DeviceState.FAILING_READS) {
+            injector.waitUntilStopped(node, "Input/output error");
+        }
+        injector.restartNode(node);
+        Polling.sleepFor(drawDuration(MAX_OUTAGE_MS));
+        injector.waitUntilServing();
+        injector.setDeviceState(node, DeviceState.HEALTHY);
+        injector.restartNode(node);
+    }
+
+    void corruptFrames() {
+        for (int round = 0; round < CORRUPT_FRAME_ROUND_COUNT; round++) {
+            injector.corruptLinks(drawItem(List.of(leader, followers.getFirst(), gateways.getFirst())), random);
+            Polling.sleepFor(drawDuration(MAX_SHORT_OUTAGE_MS));
+        }
+    }
+
+    /** The matcher with the wrong clock leads for a time. The checker compares TransactTime with the brokers' clock. */
+    void shiftClock() {
+        NodeId node = drawLeaderOrFollower();
+        injector.setClockOffset(
+                node, Duration.ofHours(random.nextInt(-MAX_CLOCK_OFFSET_HOURS, MAX_CLOCK_OFFSET_HOURS)));
+        if (!node.equals(leader)) {
+            injector.transferLeadership(node);
+        }
+        Polling.sleepFor(drawDuration(MAX_OUTAGE_MS));
+        injector.setClockOffset(node, Duration.ZERO);
+    }
+
+    /** Rolls every node to the next release. One is rolled back before the activation, and one after it, which must stop. */
+    void upgradeNodes() {
+        int oldVersion = injector.getMaxClusterVersion(leader);
+        List<NodeId> nodes = shuffleAllNodes();
+        nodes.subList(1, nodes.size()).forEach(node -> changeRelease(node, oldVersion + 1));
+        changeRelease(nodes.getLast(), oldVersion);
+        changeRelease(nodes.getFirst(), oldVersion + 1);
+        injector.waitUntilVersionActive(oldVersion);
+        changeRelease(nodes.getLast(), oldVersion + 1);
+        injector.waitUntilVersionActive(oldVersion + 1);
+
+        injector.restartWithRelease(nodes.getFirst(), oldVersion);
+        injector.waitUntilStopped(nodes.getFirst(), "upgrade this");
+        injector.restartWithRelease(nodes.getFirst(), oldVersion + 1);
+    }
+
+    private void changeRelease(NodeId node, int maxClusterVersion) {
+        injector.restartWithRelease(node, maxClusterVersion);
+        injector.waitUntilRecovered();
+    }
+
+    private NodeId drawLeaderOrFollower() {
+        return random.nextBoolean() ? leader : followers.getFirst();
+    }
+
+    private List<NodeId> shuffleAllNodes() {
+        List<NodeId> nodes = new ArrayList<>(followers);
+        nodes.add(leader);
+        nodes.addAll(gateways);
+        Collections.shuffle(nodes, random);
+        return nodes;
     }
 
     private void failTogether(List<NodeId> nodes, int maxOutageMs) {
@@ -134,7 +228,7 @@ final class EpisodeScript {
     private void restoreNodes(List<NodeId> nodes, boolean mayLoseDisks) {
         injector.healNetwork(random.nextBoolean());
         for (NodeId node : nodes) {
-            DiskFaults.Kind disk = mayLoseDisks ? drawItem(List.of(DiskFaults.Kind.values())) : DiskFaults.Kind.CURRENT;
+            DiskFaults.Kind disk = mayLoseDisks ? drawItem(MINORITY_DISKS) : DiskFaults.Kind.CURRENT;
             injector.restoreNode(node, disk, random.nextLong());
         }
     }

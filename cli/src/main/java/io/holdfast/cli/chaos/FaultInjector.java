@@ -4,6 +4,7 @@ import io.holdfast.cli.CommandException;
 import io.holdfast.cli.Polling;
 import io.holdfast.cli.local.Signal;
 import io.holdfast.cli.operator.ClusterStatus;
+import io.holdfast.cli.operator.NodeStatus;
 import io.holdfast.cli.operator.OperatorClient;
 import io.holdfast.cli.operator.Requests;
 import io.holdfast.cli.testbed.ActiveLoad;
@@ -16,6 +17,8 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
+import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
 
 /**
  * Injects, prints and marks each fault. After an episode it checks what the brokers' record cannot show: that no node
@@ -33,6 +36,7 @@ final class FaultInjector {
     private final ActiveLoad load;
     private final RelayNetwork network;
     private final DiskFaults disks;
+    private final FaultFiles machines;
     private final boolean losesGatewayDisks;
     private final Map<NodeId, Outage> outages = new HashMap<>();
     private final long startNs = System.nanoTime();
@@ -44,12 +48,14 @@ final class FaultInjector {
             ActiveLoad load,
             RelayNetwork network,
             DiskFaults disks,
+            FaultFiles machines,
             boolean losesGatewayDisks) {
         this.cluster = cluster;
         this.client = cluster.getNodes().getClient();
         this.load = load;
         this.network = network;
         this.disks = disks;
+        this.machines = machines;
         this.losesGatewayDisks = losesGatewayDisks;
     }
 
@@ -73,17 +79,34 @@ final class FaultInjector {
         printEvent("episode " + name + ", leader " + findLeader());
     }
 
-    void endEpisode() {
-        ClusterStatus status = Polling.pollUntil(this::getStatus, ClusterStatus::isEveryNodeServing, RECOVERY_TIMEOUT);
-        if (!status.isEveryNodeServing()) {
-            throw new CommandException("no recovery within " + RECOVERY_TIMEOUT.toSeconds() + " s: "
-                    + (status.findLeader().isEmpty() ? "there is no leader, " : "") + status.describeProblems());
-        }
+    /** Waits until every node serves and every session is logged on. */
+    void waitUntilRecovered() {
+        waitForStatus("recovery", this::isEveryNodeServing);
         cluster.listMatchers().forEach(cluster::waitUntilCaughtUp);
         load.waitUntilSynchronized();
+    }
+
+    /** Waits until the cluster commits new entries and every gateway is ready, whatever faults remain. */
+    void waitUntilServing() {
+        long startIndex = getCommitIndex(cluster.getNodes().getStatus());
+        waitForStatus(
+                "service by the healthy majority",
+                status -> status.canAcceptOrders() && getCommitIndex(status) > startIndex);
+    }
+
+    void waitUntilVersionActive(int version) {
+        waitForStatus(
+                "activation of cluster version " + version,
+                status -> status.nodes().stream()
+                        .filter(NodeStatus::isMatcher)
+                        .allMatch(node -> node.activeVersion() == version));
+    }
+
+    void endEpisode() {
+        waitUntilRecovered();
         Polling.sleepFor(SETTLE_TIME);
         long lossCount = load.getSessionLossCount() - initialSessionLossCount;
-        printEvent("  recovered in term " + status.getTerm() + ", " + lossCount + " connections lost");
+        printEvent("  recovered in term " + client.queryMatchers().getTerm() + ", " + lossCount + " connections lost");
         if (lossCount > 0 && !hasGatewayFailed) {
             throw new CommandException(lossCount + " connections were lost although no gateway failed");
         }
@@ -126,6 +149,50 @@ final class FaultInjector {
         }
     }
 
+    /** Waits until {@code node} has stopped itself, and checks that its log has {@code expectedReason}. */
+    void waitUntilStopped(NodeId node, String expectedReason) {
+        if (!Polling.waitUntil(() -> cluster.getNodes().findProcess(node).isEmpty(), RECOVERY_TIMEOUT)) {
+            throw new CommandException(node + " is still running; expected a stop with '" + expectedReason + "'");
+        }
+        if (!cluster.readLog(node).contains(expectedReason)) {
+            throw new CommandException(node + " has stopped, but its log lacks '" + expectedReason + "'");
+        }
+        printEvent("  " + node + " has stopped itself");
+    }
+
+    /** Restarts {@code node} on its disk, whether or not it has stopped itself. */
+    void restartNode(NodeId node) {
+        hasGatewayFailed |= node.kind() == NodeId.Kind.GATEWAY;
+        markFault("restart " + node, Duration.ZERO);
+        cluster.getNodes().stopNode(node);
+        cluster.startNode(node);
+    }
+
+    void setDeviceState(NodeId node, MachineFaults.DeviceState state) {
+        markFault("disk of " + node + ": " + state, Duration.ZERO);
+        machines.updateFaults(node, faults -> faults.withDeviceState(state));
+    }
+
+    void setClockOffset(NodeId node, Duration offset) {
+        markFault("clock of " + node + ": off by " + offset.toHours() + " h", Duration.ZERO);
+        machines.updateFaults(node, faults -> faults.withClockOffset(offset));
+    }
+
+    int getMaxClusterVersion(NodeId node) {
+        return machines.readFaults(node).maxClusterVersion();
+    }
+
+    void restartWithRelease(NodeId node, int maxClusterVersion) {
+        printEvent("  release of " + node + ": cluster versions through " + maxClusterVersion);
+        machines.updateFaults(node, faults -> faults.withMaxClusterVersion(maxClusterVersion));
+        restartNode(node);
+    }
+
+    void corruptLinks(NodeId node, RandomGenerator random) {
+        markFault("flip a bit on each link of " + node, Duration.ZERO);
+        network.corruptLinks(node, random);
+    }
+
     void blockTraffic(List<NodeId> senders, List<NodeId> receivers) {
         markFault("block " + senders + " to " + receivers, Duration.ZERO);
         network.blockTraffic(senders, receivers);
@@ -154,10 +221,22 @@ final class FaultInjector {
                 .forEach(matcher -> client.sendCommand(matcher, Requests.createTakeSnapshot(), "the snapshot"));
     }
 
+    private void waitForStatus(String description, Predicate<ClusterStatus> condition) {
+        ClusterStatus status = Polling.pollUntil(cluster.getNodes()::getStatus, condition, RECOVERY_TIMEOUT);
+        if (!condition.test(status)) {
+            throw new CommandException("no " + description + " within " + RECOVERY_TIMEOUT.toSeconds() + " s: "
+                    + (status.findLeader().isEmpty() ? "there is no leader, " : "") + status.describeProblems());
+        }
+    }
+
+    private static long getCommitIndex(ClusterStatus status) {
+        return status.nodes().stream().mapToLong(NodeStatus::commitIndex).max().orElse(0);
+    }
+
     /** Throws if a node has exited. */
-    private ClusterStatus getStatus() {
+    private boolean isEveryNodeServing(ClusterStatus status) {
         cluster.getNodes().getConfig().listNodes().forEach(cluster::getProcess);
-        return cluster.getNodes().getStatus();
+        return status.isEveryNodeServing();
     }
 
     private void markFault(String description, Duration gatewayOutage) {

@@ -7,8 +7,10 @@ import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.util.EnumSet;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.random.RandomGenerator;
 import org.agrona.CloseHelper;
 
 /** Forwards TCP connections from a free loopback port to one server. A blocked direction delays bytes and the close. */
@@ -25,6 +27,9 @@ final class Relay implements AutoCloseable {
     private final Set<Socket> sockets = ConcurrentHashMap.newKeySet();
     private final Set<Direction> blockedDirections = EnumSet.noneOf(Direction.class);
 
+    /** For each direction whose next bytes get a flipped bit, a random number that selects the bit. */
+    private final Map<Direction, Integer> bitSelectors = new ConcurrentHashMap<>();
+
     Relay(InetSocketAddress serverAddress) {
         this.serverAddress = new InetSocketAddress(serverAddress.getHostString(), serverAddress.getPort());
         try {
@@ -37,6 +42,11 @@ final class Relay implements AutoCloseable {
 
     int getPort() {
         return listener.getLocalPort();
+    }
+
+    void corruptNextBytes(RandomGenerator random) {
+        bitSelectors.put(
+                random.nextBoolean() ? Direction.TO_SERVER : Direction.TO_CLIENT, random.nextInt(Integer.MAX_VALUE));
     }
 
     synchronized void blockDirection(Direction direction) {
@@ -91,12 +101,21 @@ final class Relay implements AutoCloseable {
             for (int count = 0; count >= 0; ) {
                 target.getOutputStream().write(buffer, 0, count);
                 count = source.getInputStream().read(buffer);
+                flipBitIfDue(direction, buffer, count);
                 waitUntilUnblocked(direction);
             }
         } catch (IOException e) {
             waitUntilUnblocked(direction);
         }
         closeSocket(target);
+    }
+
+    private void flipBitIfDue(Direction direction, byte[] buffer, int count) {
+        Integer selector = count > 0 ? bitSelectors.remove(direction) : null;
+        if (selector != null) {
+            int index = selector / Byte.SIZE % count;
+            buffer[index] = (byte) (buffer[index] ^ (1 << (selector % Byte.SIZE)));
+        }
     }
 
     private synchronized void waitUntilUnblocked(Direction direction) {

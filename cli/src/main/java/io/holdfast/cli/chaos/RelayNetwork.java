@@ -6,6 +6,7 @@ import io.holdfast.config.ClusterConfig;
 import io.holdfast.platform.NodeId;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.random.RandomGenerator;
 
 /**
  * Partitions a local cluster without privileges. Each link gets a relay on loopback, and the dialing node is given the
@@ -58,6 +59,13 @@ final class RelayNetwork implements AutoCloseable {
                 link.relay().blockDirection(Relay.Direction.TO_CLIENT);
             }
         }
+    }
+
+    /** Flips one bit on each link of {@code node}. */
+    void corruptLinks(NodeId node, RandomGenerator random) {
+        links.stream()
+                .filter(link -> link.dialer().equals(node) || link.matcher().equals(node))
+                .forEach(link -> link.relay().corruptNextBytes(random));
     }
 
     boolean hasBlockedTraffic() {

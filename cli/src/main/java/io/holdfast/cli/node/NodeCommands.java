@@ -2,6 +2,7 @@ package io.holdfast.cli.node;
 
 import io.holdfast.cli.ConfigOption;
 import io.holdfast.cli.NodeNames;
+import io.holdfast.cli.chaos.FaultFileOption;
 import io.holdfast.cli.warmup.WarmUpThread;
 import io.holdfast.config.ClusterConfig;
 import io.holdfast.consensus.raft.RaftLog;
@@ -68,13 +69,17 @@ public final class NodeCommands {
         @Option(names = "--id", required = true, paramLabel = "N", description = "The gateway's ID, from 0.")
         private int index;
 
+        @Mixin
+        private final FaultFileOption faults = new FaultFileOption();
+
         @Override
         public Integer call() {
-            ClusterConfig config = options.configOption.readFile().config();
+            ClusterConfig config =
+                    faults.decorateConfig(options.configOption.readFile().config());
             NodeId nodeId = NodeNames.parseNode(config, NodeId.Kind.GATEWAY, "gateway-" + index);
             ClassPreloader.loadModules(List.of(Environment.class, Messages.class, FixMessage.class, GatewayNode.class));
             return NodeRunner.runNode(config, nodeId, options.dataDirectory, environment -> {
-                GatewayNode node = new GatewayNode(config, index, environment);
+                GatewayNode node = new GatewayNode(config, index, faults.decorateEnvironment(environment));
                 GatewayMetrics metrics = node.getMetrics();
                 WarmUpThread.startForGateway(config, () -> metrics.loggedOnSessions.getValue() > 0);
                 return new NodeRunner.Node(node, metrics.registry, node::requestShutdown);
@@ -91,14 +96,18 @@ public final class NodeCommands {
         @Option(names = "--id", required = true, paramLabel = "N", description = "The matcher's ID, from 0.")
         private int index;
 
+        @Mixin
+        private final FaultFileOption faults = new FaultFileOption();
+
         @Override
         public Integer call() {
-            ClusterConfig config = options.configOption.readFile().readDefinitions();
+            ClusterConfig config =
+                    faults.decorateConfig(options.configOption.readFile().readDefinitions());
             NodeId nodeId = NodeNames.parseNode(config, NodeId.Kind.MATCHER, "matcher-" + index);
             ClassPreloader.loadModules(
                     List.of(Environment.class, Messages.class, RaftLog.class, Engine.class, MatcherNode.class));
             return NodeRunner.runNode(config, nodeId, options.dataDirectory, environment -> {
-                MatcherNode node = new MatcherNode(config, index, environment);
+                MatcherNode node = new MatcherNode(config, index, faults.decorateEnvironment(environment));
                 WarmUpThread.startForMatcher(config);
                 return new NodeRunner.Node(node, node.getMetrics(), node::requestShutdown);
             });

@@ -1,0 +1,62 @@
+package io.holdfast.cli.chaos;
+
+import io.holdfast.platform.Clock;
+import io.holdfast.platform.Disk;
+import io.holdfast.platform.Environment;
+import io.holdfast.platform.Network;
+import io.holdfast.platform.Worker;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+
+/** Applies the current {@code faults} to the disk and the wall clock of {@code target}. */
+record FaultyEnvironment(Environment target, Supplier<MachineFaults> faults) implements Environment, Clock {
+    @Override
+    public Clock getClock() {
+        return this;
+    }
+
+    @Override
+    public long getNanoTime() {
+        return target.getClock().getNanoTime();
+    }
+
+    @Override
+    public long getEpochNanos() {
+        return target.getClock().getEpochNanos() + faults.get().clockOffsetNs();
+    }
+
+    @Override
+    public Disk getDisk() {
+        return new FaultyDisk(target.getDisk(), faults);
+    }
+
+    @Override
+    public Network getNetwork() {
+        return target.getNetwork();
+    }
+
+    @Override
+    public RandomGenerator getRandom() {
+        return target.getRandom();
+    }
+
+    @Override
+    public long getMaxHeapBytes() {
+        return target.getMaxHeapBytes();
+    }
+
+    @Override
+    public Worker createWorker(String name) {
+        return target.createWorker(name);
+    }
+
+    @Override
+    public void requestWakeUp(long deadlineNs) {
+        target.requestWakeUp(deadlineNs);
+    }
+
+    @Override
+    public void stopNode(String reason) {
+        target.stopNode(reason);
+    }
+}
