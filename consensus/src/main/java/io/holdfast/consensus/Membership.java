@@ -64,7 +64,8 @@ public record Membership(int memberCount) {
         return Math.max(1, memberCount / 2 - 1);
     }
 
-    private static int findMembersAtLeast(long[] values, long minValue) {
+    /** Returns the members whose element of {@code values} is at least {@code minValue}. */
+    public static int findMembersAtLeast(long[] values, long minValue) {
         int memberSet = 0;
         for (int member = 0; member < values.length; member++) {
             memberSet |= values[member] >= minValue ? toSet(member) : 0;

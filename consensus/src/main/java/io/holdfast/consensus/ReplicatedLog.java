@@ -67,9 +67,12 @@ public interface ReplicatedLog extends Agent, LinkHandler {
      */
     void onClientWitness(int clientIndex, long term, long index, long fenceTerm, boolean isRegistered);
 
-    /** For a gateway that does not fence. */
-    default void onClientWitness(int clientIndex, long term, long index) {
-        onClientWitness(clientIndex, term, index, getTerm(), term > 0);
+    /**
+     * Tells whether a committed entry may be confirmed to a client that is no gateway. One old disk cannot lose it once a
+     * gateway has seen it, or more than a bare majority holds it.
+     */
+    default boolean isConfirmable(long index) {
+        return true;
     }
 
     /** Opens the recovery gate on an operator's command, which accepts the loss of entries that only absent disks hold. */

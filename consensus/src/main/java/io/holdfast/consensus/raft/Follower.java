@@ -163,18 +163,13 @@ final class Follower {
         if (index < 0 || append.term() <= 0) {
             throw new MalformedMessageException("Append has previousIndex " + index + " and term " + append.term());
         }
-        for (int offset = start; offset < end; offset += Entries.getEncodedLength(buffer, offset)) {
-            int maxLength = Math.min(
-                    end - offset - Entries.HEADER_LENGTH, replica.config.sizes().maxEntryLength());
-            index++;
-            if (maxLength < 0
-                    || Integer.compareUnsigned(Entries.getPayloadLength(buffer, offset), maxLength) > 0
-                    || Entries.getIndex(buffer, offset) != index
-                    || Entries.getTerm(buffer, offset) < term
-                    || Entries.getTerm(buffer, offset) > append.term()) {
-                throw new MalformedMessageException("Append has a malformed entry at index " + index);
-            }
-            term = Entries.getTerm(buffer, offset);
-        }
+        Entries.validateEntries(
+                buffer,
+                start,
+                end,
+                index,
+                term,
+                append.term(),
+                replica.config.sizes().maxEntryLength());
     }
 }

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class HandoverPolicy {
     /** A saturated leader always lags its followers, which deliver no reports, and so would any successor. */
-    private static final int APPLY_LAG_FACTOR = 5;
+    private static final int APPLY_LAG_TIMEOUTS = 100;
 
     /** A snapshot costs a third of the throughput for seconds, and no follower writes one meanwhile. */
     private static final int SNAPSHOT_LAG_TIMEOUTS = 6;
@@ -69,11 +69,11 @@ final class HandoverPolicy {
         if (applyStallNs > limitNs) {
             return "its state machine has stalled while a follower's is ahead";
         }
-        if (isWritingSnapshot
-                && applyLagNs > SNAPSHOT_LAG_TIMEOUTS * replica.config.timing().minTimeoutNs()) {
+        long timeoutNs = replica.config.timing().minTimeoutNs();
+        if (isWritingSnapshot && applyLagNs > SNAPSHOT_LAG_TIMEOUTS * timeoutNs) {
             return "its snapshot slows its state machine";
         }
-        return applyLagNs > APPLY_LAG_FACTOR * limitNs ? "its state machine lags behind a follower's" : null;
+        return applyLagNs > APPLY_LAG_TIMEOUTS * timeoutNs ? "its state machine lags behind a follower's" : null;
     }
 
     /** Returns {@code targetIndex} if it can lead, or for NO_NODE the follower with the most gateways and entries. */

@@ -167,6 +167,14 @@ final class Leader {
         }
     }
 
+    /** Tells whether all members, or a quorum and one more, held the entry at the last {@link #advanceCommitIndex}. */
+    boolean hasSpareCopy(long index) {
+        int holderSet = Membership.findMembersAtLeast(durableIndexes, index);
+        return replica.isLeading()
+                && (replica.membership.isQuorumWithout(holderSet, 1)
+                        || replica.membership.getComplement(holderSet) == 0);
+    }
+
     int doWork(int clientCount, boolean isWritingSnapshot, long nowNs) {
         int workCount = replicateEntries(nowNs);
         // Also before the term's first entry is applied: after a restart, a follower may have less log to replay.

@@ -56,7 +56,7 @@ public record RaftConfig(
         }
 
         long getStatusIntervalNs() {
-            return 3 * minTimeoutNs;
+            return Math.clamp(50_000_000, minTimeoutNs, 3 * minTimeoutNs);
         }
 
         /** Returns the silence after which a member counts as unreachable. */
@@ -66,12 +66,13 @@ public record RaftConfig(
 
         /** Returns how long a follower must do better than the leader before it yields, and when a write has stalled. */
         long getYieldTimeoutNs() {
-            return 20 * minTimeoutNs;
+            // A gateway answers in place of the leader after a fixed time, whatever the machine.
+            return Math.clamp(400_000_000, 2 * minTimeoutNs, 20 * minTimeoutNs);
         }
 
         /** Returns how long restarted members wait for the absent ones before they proceed without them. */
         long getAbsenceTimeoutNs() {
-            return 50 * minTimeoutNs;
+            return Math.clamp(1_000_000_000, 4 * minTimeoutNs, 50 * minTimeoutNs);
         }
     }
 

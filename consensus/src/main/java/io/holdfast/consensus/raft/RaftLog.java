@@ -238,6 +238,15 @@ public final class RaftLog implements ReplicatedLog {
     }
 
     @Override
+    public boolean isConfirmable(long index) {
+        LogPosition witnessed = witnesses.getPosition();
+        // Without running gateways, no bare majority passes the gate.
+        return clientCount == 0
+                || (witnessed.getIndex() >= index && witnessed.getTerm() <= getCommitTerm())
+                || leader.hasSpareCopy(index);
+    }
+
+    @Override
     public void forceRecovery() {
         repair.acceptDataLoss();
         gate.forceRecovery();

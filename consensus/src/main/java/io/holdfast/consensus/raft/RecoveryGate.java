@@ -90,15 +90,6 @@ final class RecoveryGate {
         }
     }
 
-    /** Starts over as a replacement, after the replica has lost its data. */
-    void close() {
-        isClosed = true;
-        hasEvidence = false;
-        isForced = false;
-        targetTerm = 0;
-        replica.log.setReplacement(true);
-    }
-
     /** Evidence stays valid when its members leave. Later evidence replaces it, since it may require less. */
     void doWork(long nowNs) {
         LogPosition position = isClosed ? evidence.findPosition(isReplacement(), isForced, nowNs) : null;

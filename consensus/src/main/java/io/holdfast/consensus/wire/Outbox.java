@@ -71,16 +71,6 @@ public final class Outbox {
         return link == null ? Integer.MAX_VALUE : link.getQueuedBytes();
     }
 
-    public void closeLinks(String reason) {
-        for (int member = 0; member < links.length; member++) {
-            Link link = links[member];
-            if (link != null) {
-                link.close(reason);
-                links[member] = null;
-            }
-        }
-    }
-
     /** Returns the encoder to fill before {@link #broadcastStatus}. */
     public StatusEncoder startStatus() {
         return status.wrapAndApplyHeader(buffer, 0, header);

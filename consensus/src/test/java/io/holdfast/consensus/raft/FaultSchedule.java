@@ -167,14 +167,12 @@ final class FaultSchedule {
         node.getDisk().getFaults().clearFailures();
         boolean mayBeOld = oldDiskMembers.cardinality() < new Membership(cluster.size).getToleratedOldDiskCount();
         List<String> paths = node.getDisk().listAllFiles();
-        int kind = random.nextInt(3);
+        int kind = random.nextInt(4);
         if (kind == 0 && mayBeOld && backups[member] != null) {
             node.getDisk().restoreImage(backups[member]);
             oldDiskMembers.set(member);
-        } else if (kind == 1 && mayBeOld && !paths.isEmpty()) {
-            // Damage to the last batch looks like a torn write, which makes the disk an old one.
-            corruptFile(node.getDisk(), pickRandom(paths));
-            oldDiskMembers.set(member);
+        } else if (kind < 3 && !paths.isEmpty()) {
+            damageFile(node.getDisk(), pickRandom(paths));
         } else {
             cluster.wipeDisk(member);
         }
@@ -182,13 +180,16 @@ final class FaultSchedule {
         startNode(node);
     }
 
-    private void corruptFile(SimulatedDisk disk, String path) {
-        try (DiskFile file = disk.openFile(path)) {
-            if (file.getSize() > 0) {
-                long position = random.nextLong(file.getSize());
-                disk.corruptByte(
-                        path, random.nextBoolean() ? position : position / DiskFile.BLOCK_SIZE * DiskFile.BLOCK_SIZE);
-            }
+    private void damageFile(SimulatedDisk disk, String path) {
+        long size = disk.getFileSize(path);
+        int kind = size == 0 ? 0 : random.nextInt(6);
+        long position = random.nextLong(Math.max(size, 1));
+        switch (kind) {
+            case 0 -> disk.removeFiles(path);
+            case 1 -> disk.removeFiles("raft/");
+            case 2 -> disk.truncateFile(path, position);
+            case 3 -> disk.corruptByte(path, position / DiskFile.BLOCK_SIZE * DiskFile.BLOCK_SIZE);
+            default -> disk.corruptByte(path, position);
         }
     }
 

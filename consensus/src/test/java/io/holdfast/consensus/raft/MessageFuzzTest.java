@@ -9,6 +9,8 @@ import io.holdfast.consensus.sbe.ChunkEncoder;
 import io.holdfast.consensus.sbe.ChunkRequestEncoder;
 import io.holdfast.consensus.sbe.HandoverEncoder;
 import io.holdfast.consensus.sbe.MessageHeaderEncoder;
+import io.holdfast.consensus.sbe.RepairRequestEncoder;
+import io.holdfast.consensus.sbe.RepairResponseEncoder;
 import io.holdfast.consensus.sbe.SnapshotOfferEncoder;
 import io.holdfast.consensus.sbe.SnapshotRefusalEncoder;
 import io.holdfast.consensus.sbe.SnapshotRequestEncoder;
@@ -32,8 +34,10 @@ class MessageFuzzTest {
         StatusEncoder.BLOCK_LENGTH, AppendEncoder.BLOCK_LENGTH, AppendAcceptedEncoder.BLOCK_LENGTH,
         AppendRejectedEncoder.BLOCK_LENGTH, VoteRequestEncoder.BLOCK_LENGTH, VoteGrantedEncoder.BLOCK_LENGTH,
         HandoverEncoder.BLOCK_LENGTH, SnapshotRequestEncoder.BLOCK_LENGTH, SnapshotOfferEncoder.BLOCK_LENGTH,
-        SnapshotRefusalEncoder.BLOCK_LENGTH, ChunkRequestEncoder.BLOCK_LENGTH, ChunkEncoder.BLOCK_LENGTH
+        SnapshotRefusalEncoder.BLOCK_LENGTH, ChunkRequestEncoder.BLOCK_LENGTH, ChunkEncoder.BLOCK_LENGTH,
+        RepairRequestEncoder.BLOCK_LENGTH, RepairResponseEncoder.BLOCK_LENGTH
     };
+    private static final int[] TEMPLATE_IDS = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 15, 16};
 
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3, 4, 5, 6})
@@ -63,8 +67,8 @@ class MessageFuzzTest {
     }
 
     private static UnsafeBuffer createMessage(RandomGenerator random, long term, long lastIndex) {
-        int templateId = 1 + random.nextInt(BLOCK_LENGTHS.length);
-        int blockLength = BLOCK_LENGTHS[templateId - 1];
+        int typeIndex = random.nextInt(BLOCK_LENGTHS.length);
+        int blockLength = BLOCK_LENGTHS[typeIndex];
         UnsafeBuffer buffer = new UnsafeBuffer(new byte[256]);
         long[] values = {0, 1, -1, term, term, lastIndex, lastIndex + 1, Long.MIN_VALUE, random.nextInt(1000)};
         for (int offset = 0; offset < buffer.capacity(); offset += Long.BYTES) {
@@ -73,7 +77,7 @@ class MessageFuzzTest {
         new MessageHeaderEncoder()
                 .wrap(buffer, 0)
                 .blockLength(blockLength)
-                .templateId(templateId)
+                .templateId(TEMPLATE_IDS[typeIndex])
                 .schemaId(MessageHeaderEncoder.SCHEMA_ID)
                 .version(MessageHeaderEncoder.SCHEMA_VERSION);
         int length = random.nextBoolean() ? MessageHeaderEncoder.ENCODED_LENGTH + blockLength : random.nextInt(256);

@@ -185,6 +185,25 @@ class RecoveryGateTest {
     }
 
     @Test
+    void confirmsEntryOfBareMajorityOnlyAfterGatewayHasSeenIt() {
+        SimulatedCluster cluster = SimulatedCluster.startLoaded(1, 3);
+        RaftLog leader = cluster.getLog(cluster.findLeader());
+        leader.setReachableClientCount(SimulatedGateways.COUNT);
+        long indexOnAll = leader.getCommitIndex();
+        cluster.waitForCommits();
+        assertThat(leader.isConfirmable(indexOnAll)).isTrue();
+        cluster.getNode(cluster.findFollower(1)).kill();
+        cluster.waitForCommits();
+        long indexOnTwo = leader.getCommitIndex();
+        cluster.waitForCommits();
+        assertThat(leader.isConfirmable(indexOnTwo)).isFalse();
+
+        cluster.gateways.startAll();
+
+        cluster.waitUntil("the entry may be confirmed", () -> leader.isConfirmable(indexOnTwo));
+    }
+
+    @Test
     void waitsForLeaderOfThreeWhenOnlyOtherCopyIsLost() {
         SimulatedCluster cluster = SimulatedCluster.startLoaded(1, 3);
         SimulatedNode leader = cluster.getNode(cluster.findLeader());

@@ -1,0 +1,127 @@
+package io.holdfast.simulation;
+
+import static io.holdfast.simulation.Durations.MILLISECOND_NS;
+import static io.holdfast.simulation.Durations.SECOND_NS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.holdfast.config.GatewaySettings;
+import io.holdfast.config.MatcherSettings;
+import io.holdfast.platform.simulation.SimulatedDisk;
+import io.holdfast.platform.simulation.SimulatedNetwork;
+import io.holdfast.platform.simulation.Simulator;
+import io.holdfast.protocol.sbe.NodeState;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import org.agrona.collections.Long2LongHashMap;
+import org.junit.jupiter.api.Test;
+
+/**
+ * The leader commits an order with one follower while the other lags. Then the leader is gone, and that follower returns
+ * on an older disk. Only the gateway can keep the two from going on without the order.
+ */
+class OldDiskScenarioTest {
+    private final ClusterPlan plan =
+            Scenarios.createPlan(ClusterPlan.createConfig(3, 1, MatcherSettings.DEFAULT, GatewaySettings.DEFAULT)
+                    .withDefinitions(List.of(ClusterPlan.createSession(0)), ClusterPlan.createInstruments(1)));
+    private final Simulator simulator = new Simulator(1, plan.machines());
+    private final SimulatedNetwork network = simulator.getNetwork();
+    private final RunReport report = new RunReport(simulator, false);
+    private final GatewayMember gateway = new GatewayMember(0, plan, simulator, report);
+    private final ScriptedBroker broker =
+            new ScriptedBroker(simulator, plan.createVenue().brokers().getFirst());
+    private final Long2LongHashMap entryHashes = new Long2LongHashMap(0);
+    private final List<MatcherMember> matchers;
+    private final MatcherMember leader;
+    private final MatcherMember restored;
+    private final MatcherMember lagging;
+    private final SimulatedDisk.Image backup;
+
+    OldDiskScenarioTest() {
+        matchers = IntStream.range(0, 3)
+                .mapToObj(index -> new MatcherMember(index, plan, simulator, report, entryHashes))
+                .toList();
+        matchers.forEach(MatcherMember::startIfStopped);
+        gateway.startIfStopped();
+        waitUntil(() -> gateway.hasState(NodeState.READY));
+        broker.logOn(true);
+        simulator.runFor(3 * SECOND_NS);
+        List<MatcherMember> leaderLast = matchers.stream()
+                .sorted(Comparator.comparing(matcher -> matcher.hasState(NodeState.LEADER)))
+                .toList();
+        restored = leaderLast.get(0);
+        lagging = leaderLast.get(1);
+        leader = leaderLast.get(2);
+        backup = restored.node.getDisk().captureImage();
+        network.partition(leader.node, lagging.node);
+    }
+
+    @Test
+    void waitsForOrderThatOnlyPreviousGatewayProcessSaw() {
+        sendOrder();
+        assertThat(broker.listMessages("150=0")).hasSize(1);
+
+        leader.node.powerOff();
+        simulator.getNodes().stream()
+                .filter(node -> node.getName().equals("broker"))
+                .forEach(network::isolate);
+        gateway.node.powerOff();
+        gateway.startIfStopped();
+        restartOnBackup();
+
+        assertThat(simulator.runUntil(this::isOtherMemberElected, 3 * SECOND_NS))
+                .isFalse();
+        network.heal(leader.node, lagging.node);
+        leader.startIfStopped();
+        waitUntil(() -> lagging.getGauge("resting_orders") == 1 && gateway.hasState(NodeState.READY));
+    }
+
+    @Test
+    void withholdsReportThatArrivesFromOldLeaderAfterElection() {
+        network.blockDirection(leader.node, gateway.node);
+        network.silenceConnections(restored.node, gateway.node);
+        sendOrder();
+        leader.node.pause();
+        // The gateway never accepts the order's entry, so the others may replace it.
+        entryHashes.clear();
+        restartOnBackup();
+        waitUntil(this::isOtherMemberElected);
+
+        network.blockDirection(restored.node, gateway.node);
+        network.blockDirection(lagging.node, gateway.node);
+        network.heal(leader.node, gateway.node);
+        simulator.runFor(20 * MILLISECOND_NS);
+        assertThat(broker.listMessages("150=0")).isEmpty();
+
+        network.healAll();
+        simulator.runFor(SECOND_NS);
+        assertThat(broker.listMessages("150=0")).hasSize(1);
+        assertThat(gateway.hasState(NodeState.READY)).isTrue();
+    }
+
+    private void sendOrder() {
+        broker.sendMessage("D", "11=A|55=SYM0|54=1|38=10|40=2|44=5");
+        simulator.runFor(20 * MILLISECOND_NS);
+    }
+
+    private void restartOnBackup() {
+        restored.node.kill();
+        restored.node.getDisk().restoreImage(backup);
+        restored.startIfStopped();
+    }
+
+    private boolean isOtherMemberElected() {
+        return restored.getLog().getLeaderIndex() == restored.id.index()
+                || lagging.getLog().getLeaderIndex() == lagging.id.index();
+    }
+
+    private void waitUntil(BooleanSupplier condition) {
+        assertThat(simulator.runUntil(condition, 10 * SECOND_NS))
+                .as(() -> matchers.stream()
+                        .map(matcher -> matcher + ": " + matcher.getLog().findWaitReason())
+                        .toList()
+                        .toString())
+                .isTrue();
+    }
+}
