@@ -52,6 +52,11 @@ final class ReportRouter implements ReportSink {
     }
 
     @Override
+    public long countRetainedReports(int sessionId) {
+        return streams.getLastReportIndex(sessionId) + 1 - streams.getFirstReportIndex(sessionId);
+    }
+
+    @Override
     public void prefetchStream(int sessionId, PrefetchQueue queue) {
         streams.prefetchStream(sessionId, queue);
         directory.prefetchRow(sessionId, queue);

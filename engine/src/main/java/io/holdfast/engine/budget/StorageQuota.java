@@ -2,7 +2,7 @@ package io.holdfast.engine.budget;
 
 import io.holdfast.engine.memory.LongTable;
 import io.holdfast.engine.memory.StateMemory;
-import io.holdfast.engine.session.ReportStreams;
+import java.util.function.IntToLongFunction;
 
 /** How many retained reports a session may have before its new orders are refused. A SetStorageQuota changes it. */
 public final class StorageQuota {
@@ -11,11 +11,11 @@ public final class StorageQuota {
     /** The distance from UNLIMITED, so that a region of zeros means no quota. */
     private final LongTable reduction;
 
-    private final ReportStreams streams;
+    private final IntToLongFunction retainedReportCounts;
 
-    public StorageQuota(StateMemory memory, ReportStreams streams) {
+    public StorageQuota(StateMemory memory, IntToLongFunction retainedReportCounts) {
         this.reduction = new LongTable(memory, "budget.quota", 1);
-        this.streams = streams;
+        this.retainedReportCounts = retainedReportCounts;
     }
 
     public long getMaxReportCount() {
@@ -29,7 +29,7 @@ public final class StorageQuota {
 
     /** Each request causes at least one report, so this measures the memory and the disk that a session takes. */
     public long countRetainedReports(int sessionId) {
-        return streams.getLastReportIndex(sessionId) + 1 - streams.getFirstReportIndex(sessionId);
+        return retainedReportCounts.applyAsLong(sessionId);
     }
 
     public boolean isRestricted(int sessionId) {

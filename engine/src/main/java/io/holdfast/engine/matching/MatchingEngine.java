@@ -1,16 +1,17 @@
 package io.holdfast.engine.matching;
 
+import io.holdfast.engine.budget.StorageQuota;
 import io.holdfast.engine.memory.PrefetchQueue;
 import io.holdfast.engine.memory.StateMemory;
 import io.holdfast.protocol.sbe.CommandOutcome;
 import io.holdfast.protocol.sbe.DefineInstrumentDecoder;
 import io.holdfast.protocol.sbe.DefineInstrumentEncoder;
 import io.holdfast.protocol.sbe.DefineSessionDecoder;
+import io.holdfast.protocol.sbe.DefinitionConflict;
 import io.holdfast.protocol.sbe.OrderRequestDecoder;
 import io.holdfast.protocol.sbe.Reason;
 import java.util.Arrays;
 import java.util.Objects;
-import java.util.function.IntPredicate;
 
 /**
  * The deterministic matching state machine: the same calls on the same {@link StateMemory} give the same reports.
@@ -33,6 +34,7 @@ public final class MatchingEngine {
     private static final int RECLAIMED_RECORDS_PER_ORDER = 4;
 
     private final MatchingState state;
+    private final StorageQuota quota;
     private final ReportWriter reports;
     private final OrderMatcher matcher;
     private final SweepScheduler sweeps;
@@ -48,27 +50,20 @@ public final class MatchingEngine {
     private Request request;
     private boolean isRequestUnanswered;
 
+    /** {@code memory} is new or restored from a snapshot. */
     public MatchingEngine(StateMemory memory, ReportSink sink) {
-        this(memory, sink, _ -> false);
+        this(memory, sink, QUANTUM, MAX_COUNTED_MAKERS);
     }
 
-    /**
-     * @param memory is new or restored from a snapshot
-     * @param isRestricted tells from replicated state whether a session's new orders are refused for the storage budget
-     */
-    public MatchingEngine(StateMemory memory, ReportSink sink, IntPredicate isRestricted) {
-        this(memory, sink, isRestricted, QUANTUM, MAX_COUNTED_MAKERS);
-    }
-
-    MatchingEngine(StateMemory memory, ReportSink sink, IntPredicate isRestricted, int quantum, int maxCountedMakers) {
+    MatchingEngine(StateMemory memory, ReportSink sink, int quantum, int maxCountedMakers) {
+        quota = new StorageQuota(memory, sink::countRetainedReports);
         this.quantum = quantum;
         state = new MatchingState(memory);
         reports = new ReportWriter(state, sink);
         OrderCloser closer = new OrderCloser(state, reports);
         sweeps = new SweepScheduler(memory, state, closer, reports, quantum);
         matcher = new OrderMatcher(state, closer, sweeps, reports, maxCountedMakers);
-        handler =
-                new RequestHandler(state, new RequestValidator(state, isRestricted), closer, matcher, sweeps, reports);
+        handler = new RequestHandler(state, new RequestValidator(state, quota), closer, matcher, sweeps, reports);
         reclaimer = new MemoryReclaimer(memory, state);
         scanner = new OpenOrderScanner(state, reclaimer, reports);
         prefetcher = new RequestPrefetcher(state, sink);
@@ -90,6 +85,15 @@ public final class MatchingEngine {
         CommandOutcome outcome = state.instruments.defineInstrument(definition);
         state.depthIndex.dropDepthsWithOtherTickSize();
         return outcome;
+    }
+
+    /** Checks a definition, as if {@code addedCount} new instruments preceded it, and changes nothing. */
+    public DefinitionConflict findInstrumentConflict(DefineInstrumentDecoder definition, int addedCount) {
+        return state.instruments.findConflict(definition, addedCount);
+    }
+
+    public boolean hasInstrument(DefineInstrumentDecoder definition) {
+        return state.instruments.hasInstrument(definition);
     }
 
     public int getInstrumentCount() {
@@ -255,6 +259,10 @@ public final class MatchingEngine {
     /** Includes the orders of a bulk cancel until they are reported. */
     public boolean hasRestingOrders(int sessionId) {
         return state.sessionOrders.getOrderCount(sessionId) != 0;
+    }
+
+    public StorageQuota getStorageQuota() {
+        return quota;
     }
 
     public long getLastOrderId() {

@@ -9,6 +9,11 @@ public interface ReportSink {
     /** The bytes are valid only during the call, which must not re-enter the {@link MatchingEngine}. */
     void onReport(int sessionId, DirectBuffer buffer, int offset, int length);
 
+    /** Returns how many of the reports that the session has caused are still stored. It is replicated state. */
+    default long countRetainedReports(int sessionId) {
+        return 0;
+    }
+
     /** Queues the first cache lines that a report for {@code sessionId} will need. */
     default void prefetchStream(int sessionId, PrefetchQueue queue) {}
 

@@ -1,9 +1,9 @@
 package io.holdfast.engine.matching;
 
+import io.holdfast.engine.budget.StorageQuota;
 import io.holdfast.protocol.sbe.OrderType;
 import io.holdfast.protocol.sbe.Reason;
 import io.holdfast.protocol.sbe.RequestType;
-import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Returns the first reason to refuse a request, or NONE. {@code instrument} is null for an unknown symbol. */
@@ -11,10 +11,10 @@ final class RequestValidator {
     private final MatchingState state;
     private final Orders orders;
     private final SessionPolicies policies;
-    private final IntPredicate isRestricted;
+    private final StorageQuota quota;
 
-    RequestValidator(MatchingState state, IntPredicate isRestricted) {
-        this.isRestricted = isRestricted;
+    RequestValidator(MatchingState state, StorageQuota quota) {
+        this.quota = quota;
         this.state = state;
         this.orders = state.orders;
         this.policies = state.policies;
@@ -136,6 +136,6 @@ final class RequestValidator {
         if (policies.exceedsNotionalLimit(request.sessionId, request.price, request.quantity)) {
             return Reason.NOTIONAL_LIMIT;
         }
-        return isRestricted.test(request.sessionId) ? Reason.STORAGE_BUDGET : Reason.NONE;
+        return quota.isRestricted(request.sessionId) ? Reason.STORAGE_BUDGET : Reason.NONE;
     }
 }

@@ -23,10 +23,8 @@ import io.holdfast.protocol.sbe.RequestType;
 import io.holdfast.protocol.sbe.SelfTradePolicy;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.zip.CRC32;
 import org.agrona.DirectBuffer;
@@ -44,7 +42,6 @@ final class MatchingFixture {
 
     private static final int CHUNK_SIZE = 4096;
 
-    final Set<Integer> restrictedSessionIds = new HashSet<>();
     MatchingEngine engine;
     /** The log time. Each request adds 1. */
     long timestampNs;
@@ -213,7 +210,7 @@ final class MatchingFixture {
     }
 
     private MatchingEngine createEngine() {
-        return new MatchingEngine(memory, this::onReport, restrictedSessionIds::contains, quantum, maxCountedMakers);
+        return new MatchingEngine(memory, this::onReport, quantum, maxCountedMakers);
     }
 
     private void onReport(int sessionId, DirectBuffer encoded, int offset, int length) {

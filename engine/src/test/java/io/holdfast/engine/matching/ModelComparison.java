@@ -124,12 +124,8 @@ final class ModelComparison {
         }
         // The model has no credits, so only a session without an open-order limit may run out of them.
         fixture.timestampNs += model.policies.get(request.sessionId).maxOpenOrders() == 0 ? 0 : 100_000_000;
-        fixture.restrictedSessionIds.clear();
-        model.restrictedSessionIds.clear();
-        if (random.nextInt(30) == 0) {
-            fixture.restrictedSessionIds.add(request.sessionId);
-            model.restrictedSessionIds.add(request.sessionId);
-        }
+        model.isBudgetUsedUp = random.nextInt(30) == 0;
+        fixture.engine.getStorageQuota().setMaxReportCount(model.isBudgetUsedUp ? 0 : Long.MAX_VALUE);
     }
 
     private void compareReports() {

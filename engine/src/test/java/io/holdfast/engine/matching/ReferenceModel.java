@@ -26,9 +26,9 @@ final class ReferenceModel {
 
     final Map<Integer, TestPolicy> policies = new HashMap<>();
     final Set<String> haltedSymbols = new HashSet<>();
-    final Set<Integer> restrictedSessionIds = new HashSet<>();
     final List<TestReport> reports = new ArrayList<>();
     boolean isVersion2;
+    boolean isBudgetUsedUp;
 
     /** In time priority. */
     private final List<Order> restingOrders = new ArrayList<>();
@@ -353,7 +353,7 @@ final class ReferenceModel {
                         hasTerms && policy.maxQuantity() != 0 && request.quantity > policy.maxQuantity()),
                 Map.entry(Reason.NOTIONAL_LIMIT, hasTerms && exceedsNotional(policy, request.price, request.quantity)),
                 Map.entry(Reason.QUANTITY_NOT_ABOVE_FILLED, !isVersion2 && isFilledByReplace),
-                Map.entry(Reason.STORAGE_BUDGET, hasTerms && restrictedSessionIds.contains(request.sessionId)),
+                Map.entry(Reason.STORAGE_BUDGET, hasTerms && isBudgetUsedUp),
                 Map.entry(
                         Reason.OPEN_ORDER_LIMIT,
                         isNew

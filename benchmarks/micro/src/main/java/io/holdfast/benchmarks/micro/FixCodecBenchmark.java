@@ -92,9 +92,7 @@ public class FixCodecBenchmark {
     public int decodeOrder() {
         int length = FixFramer.findFrame(order, 0, order.capacity());
         boolean isValid = message.parse(order, 0, length) && validator.validate(message, VERSION) == null;
-        int result = isValid
-                ? translator.translate(message, VERSION, 0, 1, Reason.NONE, output, 0)
-                : RequestTranslator.REJECTED;
+        int result = isValid ? translator.translate(message, 0, 1, Reason.NONE, output, 0) : RequestTranslator.REJECTED;
         if (result == RequestTranslator.REJECTED) {
             throw new IllegalStateException("the benchmark's order is invalid: length=" + length);
         }
@@ -106,7 +104,7 @@ public class FixCodecBenchmark {
     public int encodeReport() {
         timeNs += 1_000;
         writer.begin(output, 0, session, reportEncoder.getMsgType(report, 0, VERSION), NUMBER, timeNs);
-        reportEncoder.writeBody(writer, report, 0, VERSION);
+        reportEncoder.writeFields(writer, report, 0, VERSION, null);
         return writer.finish();
     }
 
