@@ -80,10 +80,6 @@ public final class FixSession {
                 || (message.getFlag(Tags.POSS_DUP_FLAG) && message.getLong(Tags.MSG_SEQ_NUM) < logon.seqNum());
     }
 
-    public boolean isResentFromEarlierConnection(FixMessage message) {
-        return isStaleRequest(message);
-    }
-
     /** Answers the Logon, with a Logout if it cannot be accepted, and starts the recovery of both directions. */
     public void answerLogon() {
         long replySeqNum = host.getNextOutboundSeqNum();

@@ -19,9 +19,7 @@ public interface SessionHost extends GapQueueBudget {
     void resendMessages(long beginSeqNum, long endSeqNum);
 
     /** Tells whether a range given to {@link #resendMessages} is unfinished. */
-    default boolean isResending() {
-        return false;
-    }
+    boolean isResending();
 
     /** Tells whether a request still waits for its first response. */
     boolean hasUnansweredRequests();

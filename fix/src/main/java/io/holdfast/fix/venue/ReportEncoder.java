@@ -33,14 +33,6 @@ public final class ReportEncoder {
     private final StoredText refMsgType = new StoredText();
     private final StoredText refId = new StoredText();
 
-    /**
-     * Marks a drop copy with the SenderCompID of the session that owns the order. It is written as OnBehalfOfCompID(115),
-     * a header field that is valid on every message in every version, so call this before {@link #writeBody}.
-     */
-    public static void markDropCopy(FixWriter writer, String originCompId) {
-        writer.putText(Tags.ON_BEHALF_OF_COMP_ID, originCompId);
-    }
-
     public int getMsgType(DirectBuffer buffer, int offset, FixVersion version) {
         return switch (wrapMessage(buffer, offset)) {
             case ReportDecoder.TEMPLATE_ID -> getReportMsgType(version);

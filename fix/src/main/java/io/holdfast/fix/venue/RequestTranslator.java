@@ -130,7 +130,9 @@ public final class RequestTranslator {
 
     private Reason encodeOrderTerms(FixMessage message, long quantity, boolean isReplace) {
         OrderType orderType = FieldValues.parseOrderType(message.getChar(Tags.ORD_TYPE));
-        TimeInForce timeInForce = FieldValues.parseTimeInForce(message.getChar(Tags.TIME_IN_FORCE));
+        TimeInForce timeInForce = isReplace && !message.hasField(Tags.TIME_IN_FORCE)
+                ? TimeInForce.UNCHANGED
+                : FieldValues.parseTimeInForce(message.getChar(Tags.TIME_IN_FORCE));
         if (timeInForce == null) {
             // The order type stays NONE, so the reject echoes no terms instead of a TimeInForce that was not sent.
             return Reason.UNSUPPORTED_TIME_IN_FORCE;

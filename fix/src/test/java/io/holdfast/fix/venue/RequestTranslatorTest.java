@@ -151,7 +151,7 @@ class RequestTranslatorTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"D, '', DAY", "G, 59=0|, DAY"})
+    @CsvSource({"D, '', DAY", "G, '', UNCHANGED", "G, 59=0|, DAY"})
     void defaultsTimeInForceOnlyForNewOrder(String msgType, String field, TimeInForce expected) {
         translateRequest(msgType, ORDER + field, Reason.NONE);
         assertThat(StoredMessages.decodeRequest(buffer).timeInForce()).isEqualTo(expected);
