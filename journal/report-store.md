@@ -54,13 +54,20 @@ own files, so no deterministic step reads the disk. The snapshot's list of files
 | Scan the streams in steps, rewrite on a worker, index on disk | Built. It needs 8 bytes of heap per retained report while it runs. |
 
 A drop copy could have received copies only from its first Logon on. But a firm that connects its drop copy a minute
-after its first order expects that order. It keeps the usual two days instead.
+after its first order expects that order. It keeps the usual retained days instead.
 
-## Corrupt records
+## Retention by time
 
-A restart does not read the segments: that would add a pass over the whole day, and one bad record on each replica
-would make all of them discard their data at once. A snapshot from a peer is read in full, because its chunk checksums
-are computed from whatever the source's disk returns.
+Keeping "the day that just closed" let two closes in a row, or a weekend's scheduled closes, remove fills that a broker had
+not reconciled. Counting more closes fails the same way, so each close now records its log time and store position, and
+reclaims the days that ended at least the retention time ago. Reclaiming only at a close keeps it out of trading hours,
+at the price of up to one more day.
+
+The index stays in memory: at 8.06 bytes and 9 million reports a day, six days are 435 MB where two were 145 MB (computed).
+Moving closed days' index to disk would save that, but puts a second kind of file under repair and a disk read before each
+old resend. It was not built.
+
+[report-repair.md](report-repair.md) covers damaged records.
 
 ## Measurements
 

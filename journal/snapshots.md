@@ -15,7 +15,7 @@ Only the last was built; the others were rejected on paper.
 | `fork` | Not safe in a JVM, and absent from the simulator. |
 | Snapshots on followers only | The leader needs one too, to truncate its log and to serve an empty peer. |
 | Versioned records and an incremental serialiser | Every table needs its own encoder, decoder and version rule, and a restore rebuilds every hash table. |
-| Copy-on-write image of paged memory | One mechanism for all tables, and a restore is a bulk copy. The price: the image is tied to the tables' layout, so a layout change needs a new format version. |
+| Copy-on-write image of paged memory | One mechanism for all tables, and a restore is a bulk copy. The price: the image is tied to the tables' layout, so a layout change needs a new layout version of its region. |
 
 ## Design
 

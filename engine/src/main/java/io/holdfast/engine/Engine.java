@@ -2,10 +2,14 @@ package io.holdfast.engine;
 
 import io.holdfast.engine.memory.ChunkAllocator;
 import io.holdfast.engine.session.SessionSummary;
+import io.holdfast.engine.store.PositionRange;
+import io.holdfast.engine.store.RecordSource;
+import io.holdfast.engine.store.StoreRepairer;
 import io.holdfast.platform.Agent;
 import io.holdfast.platform.Clock;
 import io.holdfast.platform.Environment;
 import io.holdfast.platform.FileExtent;
+import io.holdfast.platform.SnapshotCheck;
 import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.DefineInstrumentEncoder;
@@ -40,12 +44,13 @@ public final class Engine implements Agent {
         this.environment = environment;
         this.clock = environment.getClock();
         this.lifecycle = new StateLifecycle(environment, config, listener, allocator, environment::createWorker);
-        this.reader = new ReportReader(environment.getDisk(), lifecycle.getReadWorkers(), config, listener);
+        this.reader = new ReportReader(environment, lifecycle.getReadWorkers(), config);
     }
 
     @Override
     public int doWork(long nowNs) {
-        return lifecycle.doWork(nowNs);
+        reader.sendDelayedResponses(nowNs);
+        return lifecycle.doWork(nowNs) + lifecycle.scrubAndRepair(nowNs);
     }
 
     /**
@@ -71,7 +76,7 @@ public final class Engine implements Agent {
         return getActiveVersion() >= ClusterVersion.MIN_SERVED;
     }
 
-    /** Captures the state between two entries. One snapshot runs at a time. */
+    /** Captures the state between two entries. One snapshot runs at a time. No extents mean that it failed its read-back. */
     public void startSnapshot(long index, Consumer<List<FileExtent>> onDurable) {
         lifecycle.startSnapshot(index, onDurable);
     }
@@ -86,14 +91,31 @@ public final class Engine implements Agent {
         lifecycle.discardState(onDiscarded);
     }
 
-    /** Loads {@code snapshot}, or the initial state if it is empty, and removes every other file of the state. */
-    public void restoreSnapshot(List<FileExtent> snapshot, Consumer<Boolean> onRestored) {
-        lifecycle.restoreSnapshot(snapshot, /* verifiesRecords= */ false, onRestored);
+    /**
+     * Loads {@code snapshot} and removes every other file of the state, or loads the initial state if it is empty. Damaged
+     * report segments count as intact, and are repaired afterwards. With any other result, no file has changed.
+     */
+    public void loadSnapshot(List<FileExtent> snapshot, Consumer<SnapshotCheck> onLoaded) {
+        lifecycle.loadSnapshot(snapshot, onLoaded);
     }
 
-    /** Like {@link #restoreSnapshot}, but also fails for a corrupt record, which a peer may have sent unknowingly. */
-    public void installSnapshot(List<FileExtent> snapshot, Consumer<Boolean> onRestored) {
-        lifecycle.restoreSnapshot(snapshot, /* verifiesRecords= */ true, onRestored);
+    /** Checks the files of a peer's {@code snapshot} at {@code stagedPaths}, and repairs them from the local ones. */
+    public void verifySnapshot(
+            List<FileExtent> snapshot, List<String> stagedPaths, Consumer<SnapshotCheck> onVerified) {
+        lifecycle.verifySnapshot(snapshot, stagedPaths, onVerified);
+    }
+
+    public StoreRepairer getStoreRepairer() {
+        return lifecycle.getRepairer();
+    }
+
+    /** Reads what a peer's repair asks for. */
+    public void readRecords(PositionRange range, long reclaimPass, Consumer<RecordSource.Response> onRead) {
+        lifecycle.getRecordSource().readRecords(getState().store, range, reclaimPass, onRead);
+    }
+
+    public StorageCounters getStorageCounters() {
+        return lifecycle.getCounters();
     }
 
     /** Returns 0 if the client never registered. */
@@ -127,6 +149,11 @@ public final class Engine implements Agent {
     /** Returns 0 for a session that is unknown or has never logged on. */
     public int getSessionEpoch(int sessionId) {
         return getState().sessions.getEpoch(sessionId);
+    }
+
+    /** Returns the number after the last one that the session's committed records cover. */
+    public long getNextSeqNum(int sessionId) {
+        return getState().sessions.getNextSeqNum(sessionId);
     }
 
     /** Returns the gateway at which a defined session is logged on, or -1. */

@@ -14,7 +14,7 @@ import java.util.function.Function;
  * Sizes of an engine. Only the store's segment size and the snapshot's block size must be equal on all replicas.
  *
  * @param operationsPerStep the requests plus reports after which {@code applyEntry} yields
- * @param maxMessagesPerRead at most 120, so that a ResendBatch stays within 64 KiB
+ * @param maxMessagesPerRead how many reports one read of the store or one page holds at most
  * @param runsWarmUp whether the constructor runs {@link EngineWarmUp}, which only an engine in real time needs
  * @param maxClusterVersion the highest version that a log entry or a snapshot may activate
  */
@@ -58,7 +58,7 @@ public record EngineConfig(
                 new StoreConfig(64 * MIB, 512 * MIB, 64 * MIB, 128 * KIB),
                 new SnapshotConfig(128 * KIB, 180 * MIB, 512 * MIB),
                 600,
-                120,
+                180,
                 /* runsWarmUp= */ true);
     }
 

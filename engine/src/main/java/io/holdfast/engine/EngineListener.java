@@ -28,6 +28,9 @@ public interface EngineListener extends SessionListener {
     /** A stored record failed its checksum and was not served. The node must recover from its peers. */
     default void onStorageCorrupt(String description) {}
 
+    /** The snapshot image is damaged, so a new snapshot must replace it. */
+    default void onSnapshotDamaged() {}
+
     /** The closed day's files are obsolete, and are deleted once a later snapshot is retained. */
     default void onDayReclaimed() {}
 }

@@ -12,6 +12,7 @@ import io.holdfast.protocol.sbe.MessageHeaderEncoder;
 import io.holdfast.protocol.sbe.ResendBatchEncoder;
 import io.holdfast.protocol.sbe.ResendItemEncoder;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.agrona.ExpandableArrayBuffer;
 import org.agrona.MutableDirectBuffer;
 import org.jspecify.annotations.Nullable;
@@ -23,7 +24,7 @@ final class ReadSlot implements Worker.Task {
 
     private final MessageBatch messages;
     private final Worker worker;
-    private final EngineListener listener;
+    private final Consumer<Runnable> delayResponse;
     private final long[] seqNums;
     private final long[] reportIndexes;
     private final boolean[] possResendFlags;
@@ -35,10 +36,10 @@ final class ReadSlot implements Worker.Task {
     private final ResendBatchEncoder batch = new ResendBatchEncoder();
     private @Nullable Runnable onLoaded;
 
-    ReadSlot(MessageBatch messages, int maxMessageCount, Worker worker, EngineListener listener) {
+    ReadSlot(MessageBatch messages, int maxMessageCount, Worker worker, Consumer<Runnable> delayResponse) {
         this.messages = messages;
         this.worker = worker;
-        this.listener = listener;
+        this.delayResponse = delayResponse;
         this.seqNums = new long[maxMessageCount];
         this.reportIndexes = new long[maxMessageCount];
         this.possResendFlags = new boolean[maxMessageCount];
@@ -58,9 +59,11 @@ final class ReadSlot implements Worker.Task {
             }
         }
         onLoaded = () -> {
-            deliverReports(sessionId, fromIndex, consumer);
-            onLoaded = null;
-            onDone.run();
+            if (!deferIfDamaged(state, onDone)) {
+                deliverReports(sessionId, fromIndex, consumer);
+                onLoaded = null;
+                onDone.run();
+            }
         };
         worker.submit(this);
     }
@@ -72,12 +75,16 @@ final class ReadSlot implements Worker.Task {
         FetchStatus status = getResendStatus(state, request);
         messages.clear();
         long nextSeqNum = status == FetchStatus.OK ? resolveResend(state, request) : fromSeqNum;
+        Runnable sendNotYet = () ->
+                consumer.onMessage(reply, 0, encodeResendBatch(fetchId, sessionId, FetchStatus.NOT_YET, fromSeqNum, 0));
         onLoaded = () -> {
-            int length = messages.getCorruption() == null
-                    ? encodeResendBatch(fetchId, sessionId, status, nextSeqNum, messages.getMessageCount())
-                    : encodeResendBatch(fetchId, sessionId, FetchStatus.NOT_YET, fromSeqNum, 0);
-            consumer.onMessage(reply, 0, length);
-            onLoaded = null;
+            if (!deferIfDamaged(state, sendNotYet)) {
+                consumer.onMessage(
+                        reply,
+                        0,
+                        encodeResendBatch(fetchId, sessionId, status, nextSeqNum, messages.getMessageCount()));
+                onLoaded = null;
+            }
         };
         if (messages.needsDiskRead()) {
             worker.submit(this);
@@ -93,11 +100,17 @@ final class ReadSlot implements Worker.Task {
 
     @Override
     public void onComplete() {
-        String corruption = messages.getCorruption();
-        if (corruption != null) {
-            listener.onStorageCorrupt(corruption);
-        }
         Objects.requireNonNull(onLoaded).run();
+    }
+
+    /** Starts the repair of a damaged record. The caller retries on {@code respond}, which is delayed to pace that. */
+    private boolean deferIfDamaged(EngineState state, Runnable respond) {
+        if (messages.isDamaged()) {
+            state.store.markDamagedRecord(messages.getDamagedLocator());
+            delayResponse.accept(respond);
+            onLoaded = null;
+        }
+        return messages.isDamaged();
     }
 
     private static FetchStatus getResendStatus(EngineState state, FetchResendDecoder request) {
@@ -128,7 +141,7 @@ final class ReadSlot implements Worker.Task {
     }
 
     private void deliverReports(int sessionId, long fromIndex, ReportConsumer consumer) {
-        boolean isConsuming = messages.getCorruption() == null;
+        boolean isConsuming = true;
         for (int i = 0; i < messages.getMessageCount() && isConsuming; i++) {
             isConsuming = consumer.onReport(
                     sessionId, fromIndex + i, messages.getBuffer(), messages.getOffset(i), messages.getLength(i));

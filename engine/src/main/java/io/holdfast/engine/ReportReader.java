@@ -4,14 +4,17 @@ import static io.holdfast.protocol.Messages.HEADER_LENGTH;
 
 import io.holdfast.engine.store.Locator;
 import io.holdfast.engine.store.MessageBatch;
-import io.holdfast.platform.Disk;
+import io.holdfast.platform.Clock;
+import io.holdfast.platform.Environment;
 import io.holdfast.platform.Worker;
 import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.FetchOpenOrdersDecoder;
 import io.holdfast.protocol.sbe.FetchStatus;
 import io.holdfast.protocol.sbe.MessageHeaderEncoder;
 import io.holdfast.protocol.sbe.OpenOrdersEncoder;
+import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Queue;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
 import org.agrona.MutableDirectBuffer;
@@ -26,22 +29,35 @@ final class ReportReader {
     private static final int MAX_SCANS_PER_PAGE = 8;
     private static final int MAX_ITEM_LENGTH = Messages.LENGTH_PREFIX_SIZE + Messages.MAX_REQUEST_LENGTH;
 
+    private static final long DAMAGED_READ_DELAY_NS = 10_000_000;
+
+    private record DelayedResponse(long dueNs, Runnable respond) {}
+
+    private final Queue<DelayedResponse> delayedResponses = new ArrayDeque<>();
+    private final Clock clock;
     private final int maxMessagesPerRead;
     private final List<ReadSlot> slots;
     private final MutableDirectBuffer report = new UnsafeBuffer(new byte[Messages.MAX_REQUEST_LENGTH]);
     private final MutableDirectBuffer openOrders = new ExpandableArrayBuffer();
     private int openOrdersLength;
 
-    ReportReader(Disk disk, List<Worker> workers, EngineConfig config, EngineListener listener) {
+    ReportReader(Environment environment, List<Worker> workers, EngineConfig config) {
+        this.clock = environment.getClock();
         int messageCount = config.maxMessagesPerRead();
         this.maxMessagesPerRead = messageCount;
         this.slots = workers.stream()
                 .map(worker -> new ReadSlot(
-                        new MessageBatch(disk, config.store().segmentSize(), messageCount),
+                        new MessageBatch(environment.getDisk(), config.store().segmentSize(), messageCount),
                         messageCount,
                         worker,
-                        listener))
+                        this::delayResponse))
                 .toList();
+    }
+
+    void sendDelayedResponses(long nowNs) {
+        while (!delayedResponses.isEmpty() && delayedResponses.element().dueNs <= nowNs) {
+            delayedResponses.remove().respond.run();
+        }
     }
 
     static boolean isInMemory(EngineState state, int sessionId, long reportIndex) {
@@ -113,6 +129,10 @@ final class ReportReader {
                     (_, source, sourceOffset, length) -> addOpenOrder(source, sourceOffset, length));
         } while (cursor != 0 && ++scanCount < MAX_SCANS_PER_PAGE);
         return cursor;
+    }
+
+    private void delayResponse(Runnable respond) {
+        delayedResponses.add(new DelayedResponse(clock.getNanoTime() + DAMAGED_READ_DELAY_NS, respond));
     }
 
     private void addOpenOrder(DirectBuffer buffer, int offset, int length) {

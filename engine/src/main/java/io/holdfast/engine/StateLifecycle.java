@@ -4,23 +4,25 @@ import io.holdfast.engine.memory.ChunkAllocator;
 import io.holdfast.engine.memory.StateMemory;
 import io.holdfast.engine.session.RetainedReportScan;
 import io.holdfast.engine.snapshot.SnapshotFiles;
-import io.holdfast.engine.snapshot.SnapshotReader;
 import io.holdfast.engine.snapshot.SnapshotWriter;
+import io.holdfast.engine.store.RecordSource;
 import io.holdfast.engine.store.ReportStore;
+import io.holdfast.engine.store.RetainedRecords;
 import io.holdfast.engine.store.SegmentCompactor;
-import io.holdfast.engine.store.SegmentVerifier;
+import io.holdfast.engine.store.StoreRepairer;
 import io.holdfast.platform.Agent;
 import io.holdfast.platform.CallbackTask;
 import io.holdfast.platform.Disk;
 import io.holdfast.platform.Environment;
 import io.holdfast.platform.FileExtent;
+import io.holdfast.platform.ScrubCounters;
+import io.holdfast.platform.SnapshotCheck;
 import io.holdfast.platform.Worker;
-import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -40,6 +42,11 @@ final class StateLifecycle implements Agent {
     private final Worker writeWorker;
     private final List<Worker> readWorkers;
     private final Worker snapshotWorker;
+    private final StorageCounters counters = new StorageCounters(new ScrubCounters(), new ScrubCounters());
+    private final RecordSource recordSource;
+    private final StoreRepairer repairer;
+    private final StorageScrubber scrubber;
+    private final SnapshotLoader loader;
     private EngineState state;
     private EntryApplier applier;
     private @Nullable SnapshotWriter snapshotWriter;
@@ -65,7 +72,32 @@ final class StateLifecycle implements Agent {
                 .mapToObj(index -> workerFactory.apply("report-reader-" + index))
                 .toList();
         this.snapshotWorker = workerFactory.apply("snapshot");
+        this.recordSource = new RecordSource(disk, config.store(), workerFactory.apply("report-repair"));
+        this.repairer =
+                new StoreRepairer(environment, config.store(), recordSource, snapshotWorker, counters.reports());
+        this.scrubber = new StorageScrubber(environment, config, snapshotWorker, counters, listener::onSnapshotDamaged);
         setState(createState(new StateMemory(allocator)));
+        this.loader = new SnapshotLoader(disk, config, allocator, this::createState, state.memory.getRegionNames());
+    }
+
+    StorageCounters getCounters() {
+        return counters;
+    }
+
+    RecordSource getRecordSource() {
+        return recordSource;
+    }
+
+    StoreRepairer getRepairer() {
+        return repairer;
+    }
+
+    /** The scrub pauses for a snapshot, which uses the same worker and the same disk. */
+    int scrubAndRepair(long nowNs) {
+        if (snapshotWriter == null) {
+            scrubber.doWork(state.store, nowNs);
+        }
+        return repairer.doWork(nowNs);
     }
 
     EngineState getState() {
@@ -93,7 +125,7 @@ final class StateLifecycle implements Agent {
             throw new IllegalStateException("a snapshot is already running: index=" + index);
         }
         List<FileExtent> existing = lastSnapshot;
-        if (!existing.isEmpty() && index == lastSnapshotIndex) {
+        if (!existing.isEmpty() && index == lastSnapshotIndex && !scrubber.isImageDamaged()) {
             // Writing the image again would change a file that the log may be sending to a peer.
             submitTask(snapshotWorker, () -> {}, () -> onDurable.accept(existing));
             return;
@@ -105,25 +137,34 @@ final class StateLifecycle implements Agent {
             compactor = null;
             lastSnapshot = store.applyCompaction(extents);
             lastSnapshotIndex = index;
+            scrubber.setImage(lastSnapshot.getFirst());
             onDurable.accept(lastSnapshot);
         };
-        SegmentCompactor newCompactor = new SegmentCompactor(
-                disk,
-                snapshotWorker,
-                config.store(),
-                store,
-                new RetainedReportScan(state.directory, state.streams, store.getSegments()),
-                index,
-                listener::onStorageCorrupt);
+        SegmentCompactor newCompactor =
+                new SegmentCompactor(disk, snapshotWorker, config.store(), store, createScanFactory(state), index);
         compactor = newCompactor;
+        Consumer<FileExtent> onImageDurable = image -> {
+            extents.addFirst(image);
+            store.startSync(() -> {
+                newCompactor.startCompaction(finishSnapshot);
+                environment.requestWakeUp(environment.getClock().getNanoTime());
+            });
+        };
+        Consumer<String> onImageDamaged = damage -> {
+            LOG.warn("The new snapshot is not used, because {}", damage);
+            snapshotWriter = null;
+            compactor = null;
+            onDurable.accept(List.of());
+        };
         snapshotWriter = new SnapshotWriter(
-                environment, snapshotWorker, allocator, config.snapshot(), state.memory, index, image -> {
-                    extents.addFirst(image);
-                    store.startSync(() -> {
-                        newCompactor.startCompaction(finishSnapshot);
-                        environment.requestWakeUp(environment.getClock().getNanoTime());
-                    });
-                });
+                environment,
+                snapshotWorker,
+                allocator,
+                config.snapshot(),
+                state.memory,
+                index,
+                onImageDurable,
+                onImageDamaged);
     }
 
     /** Deletes after the running reads, so that they still find their segments. */
@@ -146,6 +187,7 @@ final class StateLifecycle implements Agent {
         compactor = null;
         snapshotWriter = null;
         lastSnapshot = List.of();
+        scrubber.abortPass();
         setState(createState(new StateMemory(allocator)));
         Runnable releaseOldState = () -> {
             if (oldWriter != null) {
@@ -159,20 +201,24 @@ final class StateLifecycle implements Agent {
         submitTask(writeWorker, oldState.store::closeFile, drainReadWorkers);
     }
 
-    /** The caller starts no other discard or restore before {@code onRestored}. */
-    void restoreSnapshot(List<FileExtent> snapshot, boolean verifiesRecords, Consumer<Boolean> onRestored) {
+    /** The caller starts no other discard or load before {@code onLoaded}. */
+    void loadSnapshot(List<FileExtent> snapshot, Consumer<SnapshotCheck> onLoaded) {
         List<FileExtent> extents = List.copyOf(snapshot);
-        AtomicReference<@Nullable EngineState> result = new AtomicReference<>();
-        discardState(() -> submitTask(snapshotWorker, () -> result.set(loadState(extents, verifiesRecords)), () -> {
-            EngineState restored = result.get();
+        discardState(() -> computeInBackground(() -> loader.loadState(extents), result -> {
+            EngineState restored = result.state();
             if (restored != null) {
                 freeState(state);
                 setState(restored);
                 lastSnapshot = extents;
                 lastSnapshotIndex = restored.venue.getAppliedIndex();
+                scrubber.setImage(extents.isEmpty() ? null : extents.getFirst());
             }
-            onRestored.accept(restored != null);
+            onLoaded.accept(result.check());
         }));
+    }
+
+    void verifySnapshot(List<FileExtent> snapshot, List<String> stagedPaths, Consumer<SnapshotCheck> onVerified) {
+        computeInBackground(() -> loader.verifyStagedFiles(snapshot, stagedPaths), onVerified);
     }
 
     /** Frees the state. No task may be running, and nothing may be called afterwards. */
@@ -180,29 +226,13 @@ final class StateLifecycle implements Agent {
         freeState(state);
     }
 
-    /** Runs on the snapshot worker. Returns null if a file is corrupt or missing. */
-    private @Nullable EngineState loadState(List<FileExtent> snapshot, boolean verifiesRecords) {
-        StateMemory memory = new StateMemory(allocator);
-        try {
-            if (!snapshot.isEmpty()) {
-                new SnapshotReader(allocator, config.snapshot(), memory).readImage(disk, snapshot.getFirst());
-            }
-            EngineState loaded = createState(memory);
-            List<FileExtent> segments = snapshot.stream().skip(1).toList();
-            loaded.store.recoverFiles(segments);
-            if (verifiesRecords) {
-                SegmentVerifier verifier = new SegmentVerifier(disk, config.store());
-                for (FileExtent segment : segments) {
-                    verifier.verifySegment(segment);
-                }
-            }
-            SnapshotFiles.deleteOtherFiles(disk, snapshot);
-            return loaded;
-        } catch (IOException e) {
-            LOG.warn("Snapshot cannot be restored: {}", e.getMessage());
-            memory.free();
-            return null;
-        }
+    private <T> void computeInBackground(Supplier<T> work, Consumer<T> onComplete) {
+        List<T> result = new ArrayList<>();
+        submitTask(snapshotWorker, () -> result.add(work.get()), () -> onComplete.accept(result.getFirst()));
+    }
+
+    private static RetainedRecords.Factory createScanFactory(EngineState state) {
+        return range -> new RetainedReportScan(state.directory, state.streams, state.runs, range);
     }
 
     private EngineState createState(StateMemory memory) {
@@ -211,6 +241,7 @@ final class StateLifecycle implements Agent {
 
     private void setState(EngineState newState) {
         state = newState;
+        repairer.setStore(newState.store, createScanFactory(newState));
         applier = new EntryApplier(
                 newState,
                 new StepBudget(newState.venue, config.operationsPerStep(), this::isBackPressured),

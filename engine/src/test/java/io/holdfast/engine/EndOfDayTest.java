@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.holdfast.platform.DiskFile;
 import io.holdfast.platform.FileExtent;
-import io.holdfast.platform.simulation.SimulatedDisk;
 import io.holdfast.protocol.sbe.Flag;
 import io.holdfast.protocol.sbe.Reason;
 import io.holdfast.protocol.sbe.SessionStateDecoder;
@@ -142,35 +141,15 @@ class EndOfDayTest {
         fixture.node.getDisk().corruptByte(uncompactedSnapshot.get(1).path(), 100);
 
         assertThat(fixture.takeSnapshot()).contains(uncompactedSnapshot.get(1));
-        assertThat(fixture.listener.events).containsOnlyOnce("corrupt");
+        assertThat(fixture.engine.getStorageCounters().reports().getUnrepairedCount())
+                .isOne();
     }
 
     @Test
-    void refusesToInstallAnyCorruptByte() {
-        scatterUndeliveredReports();
-        List<FileExtent> snapshot = fixture.takeSnapshot();
-        for (FileExtent extent : List.of(snapshot.get(1), snapshot.getLast())) {
-            for (long position = 0; position < extent.length(); position += 1 + position / 64) {
-                SimulatedDisk.Image intact = fixture.node.getDisk().captureImage();
-                fixture.node.getDisk().corruptByte(extent.path(), position);
-                assertThat(fixture.installSnapshot(snapshot))
-                        .as("%s at %d", extent, position)
-                        .isFalse();
-                fixture.node.powerOff();
-                fixture.node.getDisk().restoreImage(intact);
-                fixture.node.start();
-            }
-        }
-        assertThat(fixture.installSnapshot(snapshot)).isTrue();
-    }
-
-    @Test
-    void keepsOneClosedDayForUnusedDropCopyAndNothingForDisabledOne() {
+    void keepsOneClosedDayForUnusedDropCopy() {
         TestSession trader = fixture.addSession("F");
         TestSession unused = fixture.addSession("F", definition -> definition.dropCopy(Flag.TRUE));
         TestSession away = fixture.addSession("F", definition -> definition.dropCopy(Flag.TRUE));
-        TestSession disabled = fixture.addSession(
-                "F", definition -> definition.dropCopy(Flag.TRUE).enabled(Flag.FALSE));
         trader.logOn(PRIMARY);
         away.logOn(PRIMARY);
         away.close(0, 0);
@@ -182,7 +161,6 @@ class EndOfDayTest {
 
         assertThat(unused.resendAll()).containsExactly("1=5", "2=6", "3=7", "4=8");
         assertThat(away.readStoredReports()).hasSize(8);
-        assertThat(disabled.getReports()).isEmpty();
     }
 
     /** Returns a session with 80 undelivered reports, spread over the segments of a reclaimed day. */

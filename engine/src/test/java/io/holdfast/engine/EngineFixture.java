@@ -11,6 +11,8 @@ import static io.holdfast.engine.TestMessages.encodeVenue;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.holdfast.platform.FileExtent;
+import io.holdfast.platform.IoPacer;
+import io.holdfast.platform.SnapshotCheck;
 import io.holdfast.platform.simulation.SimulatedNode;
 import io.holdfast.platform.simulation.Simulator;
 import io.holdfast.protocol.ClusterVersion;
@@ -124,16 +126,28 @@ final class EngineFixture {
         return snapshot;
     }
 
-    boolean restoreSnapshot(List<FileExtent> snapshot) {
-        CompletableFuture<Boolean> result = new CompletableFuture<>();
-        engine.restoreSnapshot(snapshot, result::complete);
+    SnapshotCheck loadSnapshot(List<FileExtent> snapshot) {
+        CompletableFuture<SnapshotCheck> result = new CompletableFuture<>();
+        engine.loadSnapshot(snapshot, result::complete);
         return waitFor(result);
     }
 
+    boolean restoreSnapshot(List<FileExtent> snapshot) {
+        return loadSnapshot(snapshot) instanceof SnapshotCheck.Intact;
+    }
+
+    /** Restores {@code snapshot}, and returns whether a scrub then finds all of its bytes intact. */
     boolean installSnapshot(List<FileExtent> snapshot) {
-        CompletableFuture<Boolean> result = new CompletableFuture<>();
-        engine.installSnapshot(snapshot, result::complete);
-        return waitFor(result);
+        return restoreSnapshot(snapshot) && scrubFiles() == 0;
+    }
+
+    /** Runs at least one whole pass of the scrub, and returns how much damage it has found. */
+    long scrubFiles() {
+        StorageCounters counters = engine.getStorageCounters();
+        long damagedCount =
+                counters.reports().getDamagedCount() + counters.image().getDamagedCount();
+        runFor(IoPacer.SCRUB_PAUSE_NS * 3 / 2);
+        return counters.reports().getDamagedCount() + counters.image().getDamagedCount() - damagedCount;
     }
 
     <T> T waitFor(CompletableFuture<T> result) {
@@ -146,7 +160,7 @@ final class EngineFixture {
         simulator.runFor(durationNs);
     }
 
-    private void waitUntil(BooleanSupplier condition) {
+    void waitUntil(BooleanSupplier condition) {
         node.execute(() -> {});
         assertThat(simulator.runUntil(condition, TimeUnit.SECONDS.toNanos(60)))
                 .as("stop reason: %s", node.getStopReason())

@@ -63,11 +63,6 @@ final class RecordingListener implements EngineListener {
     }
 
     @Override
-    public void onStorageCorrupt(String description) {
-        events.add("corrupt");
-    }
-
-    @Override
     public void onDayReclaimed() {
         events.add("reclaimed");
     }

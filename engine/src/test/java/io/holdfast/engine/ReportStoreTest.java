@@ -62,7 +62,8 @@ class ReportStoreTest {
 
         assertThat(batch.status()).isEqualTo(FetchStatus.NOT_YET);
         assertThat(batch.itemsLength()).isZero();
-        assertThat(fixture.listener.events).containsExactly("corrupt");
+        assertThat(fixture.engine.getStorageCounters().reports().getUnrepairedCount())
+                .isOne();
     }
 
     @Test

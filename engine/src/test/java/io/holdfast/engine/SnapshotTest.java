@@ -2,8 +2,8 @@ package io.holdfast.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.holdfast.platform.DiskFile;
 import io.holdfast.platform.FileExtent;
+import io.holdfast.platform.SnapshotCheck;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -12,7 +12,6 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 class SnapshotTest {
     static LongStream getSeeds() {
@@ -46,7 +45,8 @@ class SnapshotTest {
             fixture.replayLog();
             assertThat(workload.observeState()).isEqualTo(expected);
         }
-        assertThat(fixture.listener.events).doesNotContain("corrupt");
+        assertThat(fixture.engine.getStorageCounters().reports().getDamagedCount())
+                .isZero();
     }
 
     @ParameterizedTest
@@ -61,13 +61,13 @@ class SnapshotTest {
         FileExtent extent = snapshot.get(extentIndex);
         fixture.node.getDisk().corruptByte(extent.path(), random.nextLong(extent.length()));
 
-        if (fixture.restoreSnapshot(snapshot)) {
-            assertThat(extentIndex).isPositive();
+        if (fixture.loadSnapshot(snapshot) instanceof SnapshotCheck.Intact) {
             for (TestSession session : workload.sessions) {
                 List<ByteBuffer> reports = session.readStoredReports();
                 List<ByteBuffer> expected = workload.getRetainedReports(session);
-                boolean isCorruptionReported = fixture.listener.events.contains("corrupt");
-                assertThat(reports).isEqualTo(isCorruptionReported ? expected.subList(0, reports.size()) : expected);
+                boolean isDamageFound =
+                        fixture.engine.getStorageCounters().reports().getDamagedCount() > 0;
+                assertThat(reports).isEqualTo(isDamageFound ? expected.subList(0, reports.size()) : expected);
                 session.resendAll();
             }
         } else {
@@ -75,23 +75,17 @@ class SnapshotTest {
         }
     }
 
-    @ParameterizedTest
-    @ValueSource(ints = {0, 1})
-    void refusesTruncatedOrMissingFile(int extentIndex) {
+    @Test
+    void refusesMissingImageAndKeepsSegments() {
         EngineFixture fixture = new EngineFixture(5);
         new RandomWorkload(fixture, 5).runSteps(10);
         List<FileExtent> snapshot = fixture.takeSnapshot();
-        FileExtent extent = snapshot.get(extentIndex);
         assertThat(fixture.restoreSnapshot(snapshot.subList(0, 1))).isFalse();
-        try (DiskFile file = fixture.node.getDisk().openFile(extent.path())) {
-            file.truncate(extent.length() - 1);
-        }
-        assertThat(fixture.restoreSnapshot(snapshot)).isFalse();
-        fixture.node.getDisk().deleteFile(extent.path());
+        fixture.node.getDisk().deleteFile(snapshot.getFirst().path());
         assertThat(fixture.restoreSnapshot(snapshot)).isFalse();
 
         assertThat(fixture.restoreSnapshot(List.of())).isTrue();
-        assertThat(fixture.node.getDisk().listAllFiles()).isEmpty();
+        assertThat(fixture.node.getDisk().listAllFiles()).isEqualTo(getPaths(snapshot.subList(1, snapshot.size())));
     }
 
     @Test

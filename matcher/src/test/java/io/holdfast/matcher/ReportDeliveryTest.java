@@ -189,7 +189,7 @@ class ReportDeliveryTest {
     }
 
     @Test
-    void aSnapshotWithACorruptRecordIsFetchedAgainFromAnotherPeer() {
+    void aCorruptRecordInAnInstalledSnapshotIsFetchedFromAnotherPeer() {
         gateway.submitOrders(0, epoch, 2, 8 * MANY_ORDERS);
         int source = (leader + 1) % TestCluster.MATCHER_COUNT;
         int target = (leader + 2) % TestCluster.MATCHER_COUNT;
@@ -199,6 +199,7 @@ class ReportDeliveryTest {
         cluster.getNode(target).getDisk().wipe();
         cluster.getNode(target).start();
         cluster.waitUntil(() -> cluster.getMatcher(target).getMetrics().getNodeState() == NodeState.FOLLOWER);
+        cluster.simulator.runFor(3 * SECOND_NS);
 
         assertThat(readFirstSegment(target)).isEqualTo(readFirstSegment(leader));
     }

@@ -54,11 +54,6 @@ public final class DayReclaimer {
         return segments.isReclaiming();
     }
 
-    public void startPass() {
-        segments.startReclaimPass(segments.getDayStartPosition());
-        moveToSession(0);
-    }
-
     public void startPass(long timestampNs) {
         segments.startReclaimPass(retention.closeDay(timestampNs));
         moveToSession(0);

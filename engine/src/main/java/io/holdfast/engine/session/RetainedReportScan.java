@@ -1,42 +1,68 @@
 package io.holdfast.engine.session;
 
 import io.holdfast.engine.store.Locator;
+import io.holdfast.engine.store.PositionRange;
 import io.holdfast.engine.store.RetainedRecords;
-import io.holdfast.engine.store.SegmentTable;
 import java.util.function.LongConsumer;
 
-/** Lists the reports that the last reclaim pass has kept. It changes no state, and is void once another pass starts. */
+/** Lists the reports and local messages in a range that a resend or an audit can still read. It changes no state. */
 public final class RetainedReportScan implements RetainedRecords {
-    private static final int VISITS_PER_STEP = 512;
+    private static final int VISITS_PER_STEP = 256;
 
     private final SessionDirectory directory;
     private final ReportStreams streams;
-    private final SegmentTable segments;
+    private final SequenceRuns runs;
+    private final PositionRange range;
     private int sessionId;
     private long reportIndex;
+    private long run;
 
-    public RetainedReportScan(SessionDirectory directory, ReportStreams streams, SegmentTable segments) {
+    public RetainedReportScan(
+            SessionDirectory directory, ReportStreams streams, SequenceRuns runs, PositionRange range) {
         this.directory = directory;
         this.streams = streams;
-        this.segments = segments;
+        this.runs = runs;
+        this.range = range;
     }
 
     @Override
     public boolean scanLocators(LongConsumer consumer) {
         for (int count = 0; count < VISITS_PER_STEP && directory.hasSession(sessionId); count++) {
-            reportIndex = Math.max(reportIndex, streams.getFirstReportIndex(sessionId));
-            if (isBelowReclaimPosition()) {
-                consumer.accept(streams.getLocator(sessionId, reportIndex++));
-            } else {
+            if (!visitReport(consumer) && !visitRun(consumer)) {
                 sessionId++;
                 reportIndex = 0;
+                run = 0;
             }
         }
         return !directory.hasSession(sessionId);
     }
 
-    private boolean isBelowReclaimPosition() {
-        return reportIndex <= streams.getLastReportIndex(sessionId)
-                && Locator.getPosition(streams.getLocator(sessionId, reportIndex)) < segments.getReclaimPosition();
+    /** Returns false if the session has no further report in the range. */
+    private boolean visitReport(LongConsumer consumer) {
+        reportIndex = reportIndex == 0
+                ? streams.findReportIndex(sessionId, range.getFirstRecordPosition())
+                : Math.max(reportIndex, streams.getFirstReportIndex(sessionId));
+        if (reportIndex > streams.getLastReportIndex(sessionId)
+                || Locator.getPosition(streams.getLocator(sessionId, reportIndex)) >= range.end()) {
+            return false;
+        }
+        passIfInRange(streams.getLocator(sessionId, reportIndex++), consumer);
+        return true;
+    }
+
+    /** Returns false if the session has no further local message in the range. */
+    private boolean visitRun(LongConsumer consumer) {
+        run = Math.max(run, runs.getFirstRun(sessionId));
+        if (run >= runs.getEndRun(sessionId) || runs.isLocalMessageReclaimed(range.end() - 1)) {
+            return false;
+        }
+        runs.findLocalMessage(sessionId, run++).ifPresent(locator -> passIfInRange(locator, consumer));
+        return true;
+    }
+
+    private void passIfInRange(long locator, LongConsumer consumer) {
+        if (range.overlapsRecord(locator)) {
+            consumer.accept(locator);
+        }
     }
 }

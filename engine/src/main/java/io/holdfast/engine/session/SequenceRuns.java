@@ -5,6 +5,7 @@ import io.holdfast.engine.memory.LongTable;
 import io.holdfast.engine.memory.StateMemory;
 import io.holdfast.engine.store.Locator;
 import io.holdfast.engine.store.SegmentTable;
+import java.util.OptionalLong;
 
 /** Each session's MsgSeqNum ranges that map to consecutive reports or to one stored local message, in rising order. */
 public final class SequenceRuns {
@@ -121,6 +122,17 @@ public final class SequenceRuns {
         return (int) (run - start);
     }
 
+    boolean isLocalMessageReclaimed(long position) {
+        return position < segments.getReclaimPosition();
+    }
+
+    /** Returns the locator of the run's local message, unless it is reclaimed or the run holds reports. */
+    OptionalLong findLocalMessage(int sessionId, long run) {
+        return getField(sessionId, run, COUNT_AND_FLAG) == 0 && countReclaimed(sessionId, run) == 0
+                ? OptionalLong.of(getField(sessionId, run, TARGET))
+                : OptionalLong.empty();
+    }
+
     /** Returns the first run that ends after {@code seqNum}. */
     private long findRun(int sessionId, long seqNum) {
         long low = getFirstRun(sessionId);
@@ -139,7 +151,7 @@ public final class SequenceRuns {
     private long countReclaimed(int sessionId, long run) {
         long target = getField(sessionId, run, TARGET);
         if (getField(sessionId, run, COUNT_AND_FLAG) == 0) {
-            return Locator.getPosition(target) < segments.getReclaimPosition() ? 1 : 0;
+            return isLocalMessageReclaimed(Locator.getPosition(target)) ? 1 : 0;
         }
         return Math.clamp(streams.getFirstReportIndex(sessionId) - target, 0, getLength(sessionId, run));
     }
@@ -158,11 +170,11 @@ public final class SequenceRuns {
         return getField(sessionId, run, FIRST_SEQ_NUM) + getLength(sessionId, run);
     }
 
-    private long getFirstRun(int sessionId) {
+    long getFirstRun(int sessionId) {
         return firstValidRuns.getValue(sessionId, 0);
     }
 
-    private long getEndRun(int sessionId) {
+    long getEndRun(int sessionId) {
         return elements.getEndIndex(sessionId) / RUN_SIZE;
     }
 

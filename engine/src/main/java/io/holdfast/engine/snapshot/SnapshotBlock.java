@@ -1,18 +1,22 @@
 package io.holdfast.engine.snapshot;
 
-import java.io.IOException;
+import io.holdfast.platform.DiskFile;
+import io.holdfast.platform.UnsupportedVersionException;
 import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;
+import org.agrona.BufferUtil;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
-/** One checksummed block of a snapshot file: a header, then entries that each hold a region's name or one page. */
+/**
+ * One checksummed block of a snapshot file: a header, then entries that each hold one page or a region's name. A name's
+ * address is the region's layout version, negated. Every version keeps the block size, checksum, magic and version fields.
+ */
 final class SnapshotBlock {
-    /** The address of an entry that holds the region's name. */
-    static final long NAME_ADDRESS = -1;
+    static final int FIRST_VERSION = 1;
 
     private static final int MAGIC = 0x4E53_4648;
-    private static final int VERSION = 1;
+    private static final int VERSION = 2;
     private static final int CHECKSUM_OFFSET = 0;
     private static final int MAGIC_OFFSET = 4;
     private static final int VERSION_OFFSET = 8;
@@ -41,6 +45,25 @@ final class SnapshotBlock {
         void onEntry(int regionIndex, long address, DirectBuffer buffer, int offset, int length);
     }
 
+    /** Returns a block that is aligned for direct I/O. */
+    static SnapshotBlock allocateBlock(int size) {
+        return new SnapshotBlock(BufferUtil.allocateDirectAligned(size, DiskFile.BLOCK_SIZE));
+    }
+
+    ByteBuffer getBytes() {
+        return bytes.clear();
+    }
+
+    void fillWithZeros() {
+        buffer.setMemory(0, buffer.capacity(), (byte) 0);
+    }
+
+    void xorBlock(SnapshotBlock other) {
+        for (int offset = 0; offset < buffer.capacity(); offset += Long.BYTES) {
+            buffer.putLong(offset, buffer.getLong(offset) ^ other.buffer.getLong(offset));
+        }
+    }
+
     void clear() {
         usedSize = HEADER_SIZE;
     }
@@ -65,23 +88,41 @@ final class SnapshotBlock {
         buffer.putInt(BLOCK_NUMBER_OFFSET, blockNumber);
         buffer.putInt(IS_LAST_OFFSET, isLast ? 1 : 0);
         buffer.putLong(LOG_INDEX_OFFSET, logIndex);
-        buffer.putInt(CHECKSUM_OFFSET, computeChecksum());
-        return bytes.clear();
+        writeChecksum();
+        return getBytes();
     }
 
-    /** Checks the block against the values that it was sealed with, and passes on its entries. */
-    void readEntries(long logIndex, int blockNumber, boolean isLast, EntryHandler handler) throws IOException {
-        if (buffer.getInt(CHECKSUM_OFFSET) != computeChecksum() || buffer.getInt(MAGIC_OFFSET) != MAGIC) {
-            throw new IOException("checksum mismatch in snapshot block " + blockNumber);
+    void writeChecksum() {
+        buffer.putInt(CHECKSUM_OFFSET, computeChecksum());
+    }
+
+    boolean hasValidChecksum() {
+        return buffer.getInt(CHECKSUM_OFFSET) == computeChecksum();
+    }
+
+    boolean hasMagic() {
+        return buffer.getInt(MAGIC_OFFSET) == MAGIC;
+    }
+
+    /** Compares the header with the values that the block must have been sealed with. */
+    boolean hasHeader(long logIndex, int blockNumber, boolean isLast) {
+        return hasMagic()
+                && buffer.getLong(LOG_INDEX_OFFSET) == logIndex
+                && buffer.getInt(BLOCK_NUMBER_OFFSET) == blockNumber
+                && (buffer.getInt(IS_LAST_OFFSET) != 0) == isLast;
+    }
+
+    /** Throws if this release cannot read the version. */
+    int getSupportedVersion(String path) {
+        int version = buffer.getInt(VERSION_OFFSET);
+        if (version != FIRST_VERSION && version != VERSION) {
+            throw new UnsupportedVersionException("the file " + path, version, FIRST_VERSION, VERSION);
         }
-        if (buffer.getInt(VERSION_OFFSET) != VERSION) {
-            throw new IOException("snapshot format version is " + buffer.getInt(VERSION_OFFSET) + ", not " + VERSION);
-        }
-        if (buffer.getLong(LOG_INDEX_OFFSET) != logIndex
-                || buffer.getInt(BLOCK_NUMBER_OFFSET) != blockNumber
-                || (buffer.getInt(IS_LAST_OFFSET) != 0) != isLast) {
-            throw new IOException("snapshot block " + blockNumber + " belongs to another file or position");
-        }
+        return version;
+    }
+
+    /** The block must be intact. */
+    void readEntries(EntryHandler handler) {
         for (int offset = HEADER_SIZE; offset < buffer.getInt(USED_SIZE_OFFSET); ) {
             int length = buffer.getInt(offset + ENTRY_LENGTH_OFFSET);
             handler.onEntry(

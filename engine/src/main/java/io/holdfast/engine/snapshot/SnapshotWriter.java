@@ -11,6 +11,7 @@ import io.holdfast.platform.DiskFile;
 import io.holdfast.platform.Environment;
 import io.holdfast.platform.FileExtent;
 import io.holdfast.platform.Worker;
+import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -34,6 +35,7 @@ public final class SnapshotWriter implements Agent, Worker.Task {
     private final SnapshotConfig config;
     private final long logIndex;
     private final Consumer<FileExtent> onDurable;
+    private final Consumer<String> onDamaged;
     private final long writeIntervalNs;
     private final MemoryCapture capture;
     private final List<Chunk> chunks = new ArrayList<>();
@@ -48,8 +50,10 @@ public final class SnapshotWriter implements Agent, Worker.Task {
     // Only the worker thread changes these.
     private @Nullable DiskFile file;
     private int writtenBlockCount;
+    private final SnapshotBlock parityBlock;
+    private @Nullable String damage;
 
-    /** Captures {@code memory} as it is now. */
+    /** Captures {@code memory} as it is now. {@code onDamaged} is called if the device does not return what was written. */
     public SnapshotWriter(
             Environment environment,
             Worker worker,
@@ -57,7 +61,9 @@ public final class SnapshotWriter implements Agent, Worker.Task {
             SnapshotConfig config,
             StateMemory memory,
             long logIndex,
-            Consumer<FileExtent> onDurable) {
+            Consumer<FileExtent> onDurable,
+            Consumer<String> onDamaged) {
+        this.onDamaged = onDamaged;
         this.environment = environment;
         this.worker = worker;
         this.allocator = allocator;
@@ -66,11 +72,17 @@ public final class SnapshotWriter implements Agent, Worker.Task {
         this.onDurable = onDurable;
         this.writeIntervalNs = TimeUnit.SECONDS.toNanos(config.blockSize()) / config.bytesPerSecond();
         this.nextWriteNs = environment.getClock().getNanoTime();
+        this.parityBlock = takeFreeBlock();
         this.currentBlock = takeFreeBlock();
         List<String> names = memory.getRegionNames();
         for (int regionIndex = 0; regionIndex < names.size(); regionIndex++) {
             byte[] name = names.get(regionIndex).getBytes(StandardCharsets.UTF_8);
-            addEntry(regionIndex, SnapshotBlock.NAME_ADDRESS, new UnsafeBuffer(name), 0, name.length);
+            addEntry(
+                    regionIndex,
+                    -StateLayout.getLayoutVersion(names.get(regionIndex)),
+                    new UnsafeBuffer(name),
+                    0,
+                    name.length);
         }
         this.capture = memory.startCapture((regionIndex, address, buffer, offset) ->
                 addEntry(regionIndex, address, buffer, offset, PagedRegion.PAGE_SIZE));
@@ -104,12 +116,20 @@ public final class SnapshotWriter implements Agent, Worker.Task {
             boolean isLast = isLastTask && i == taskBlocks.size() - 1;
             file.write(taskBlocks.get(i).sealBlock(logIndex, writtenBlockCount, isLast), getWrittenSize());
             writtenBlockCount++;
+            parityBlock.xorBlock(taskBlocks.get(i));
+            if (isLast || (writtenBlockCount + 1) % ImageFile.GROUP_BLOCK_COUNT == 0) {
+                parityBlock.writeChecksum();
+                file.write(parityBlock.getBytes(), getWrittenSize());
+                writtenBlockCount++;
+                parityBlock.fillWithZeros();
+            }
         }
         if (isLastTask) {
             file.sync();
             closeFile();
             environment.getDisk().syncDirectory(SegmentFormat.DIRECTORY);
             environment.getDisk().syncDirectory("");
+            verifyImage();
         }
     }
 
@@ -119,7 +139,11 @@ public final class SnapshotWriter implements Agent, Worker.Task {
         taskBlocks.clear();
         if (isLastTask && !isAborted) {
             free();
-            onDurable.accept(new FileExtent(SnapshotFiles.getPath(logIndex), getWrittenSize()));
+            if (damage == null) {
+                onDurable.accept(getImage());
+            } else {
+                onDamaged.accept(damage);
+            }
         }
     }
 
@@ -141,6 +165,20 @@ public final class SnapshotWriter implements Agent, Worker.Task {
     public void free() {
         chunks.forEach(allocator::freeChunk);
         chunks.clear();
+    }
+
+    /** The previous snapshot and the log are deleted next, and no peer has these bytes. */
+    private void verifyImage() {
+        try {
+            new ImageFile(environment.getDisk(), config)
+                    .repairImage(getImage(), getImage().path());
+        } catch (IOException e) {
+            damage = e.getMessage();
+        }
+    }
+
+    private FileExtent getImage() {
+        return new FileExtent(SnapshotFiles.getPath(logIndex), getWrittenSize());
     }
 
     private void submitDueBlocks(long nowNs) {

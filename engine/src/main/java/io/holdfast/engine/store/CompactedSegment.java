@@ -26,16 +26,8 @@ final class CompactedSegment {
         this.recordCount = Math.clamp(readField(SegmentFormat.HEADER_SIZE), 0, file.getSize() / ENTRY_SIZE);
     }
 
-    long getRecordCount() {
-        return recordCount;
-    }
-
-    long readLocator(long entryIndex) {
-        return readField(INDEX_OFFSET + entryIndex * ENTRY_SIZE);
-    }
-
-    long readOffset(long entryIndex) {
-        return readField(INDEX_OFFSET + entryIndex * ENTRY_SIZE + Long.BYTES);
+    static long getEntryOffset(long entryIndex) {
+        return INDEX_OFFSET + entryIndex * ENTRY_SIZE;
     }
 
     /** Returns the record's offset, or NOT_FOUND. The search starts after the previous result, as reads mostly do. */
@@ -43,10 +35,10 @@ final class CompactedSegment {
         long low = 0;
         long high = recordCount - 1;
         for (long entryIndex = Math.min(nextEntryIndex, high); low <= high; entryIndex = (low + high) >> 1) {
-            long candidate = readLocator(entryIndex);
+            long candidate = readField(getEntryOffset(entryIndex));
             if (candidate == locator) {
                 nextEntryIndex = entryIndex + 1;
-                return readOffset(entryIndex);
+                return readField(getEntryOffset(entryIndex) + Long.BYTES);
             } else if (candidate < locator) {
                 low = entryIndex + 1;
             } else {

@@ -44,6 +44,10 @@ final class MemoryTail {
     }
 
     void setWrittenPosition(long position) {
+        if (position < writtenPosition || position > endPosition) {
+            throw new IllegalStateException(
+                    "writtenPosition " + position + " is outside " + writtenPosition + " to " + endPosition);
+        }
         writtenPosition = position;
     }
 
@@ -84,6 +88,11 @@ final class MemoryTail {
             target.putBytes(offset + done, getChunk(from).getBuffer(), toChunkOffset(from), count);
             done += count;
         }
+    }
+
+    /** Overwrites bytes within one chunk. */
+    void putBytes(long position, byte[] source, int offset, int length) {
+        getChunk(position).getBuffer().putBytes(toChunkOffset(position), source, offset, length);
     }
 
     void free() {

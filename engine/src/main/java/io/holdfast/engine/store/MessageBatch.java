@@ -4,6 +4,7 @@ import io.holdfast.platform.Disk;
 import io.holdfast.platform.DiskFile;
 import io.holdfast.platform.FileExtent;
 import io.holdfast.protocol.Messages;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -25,7 +26,7 @@ public final class MessageBatch {
     private final RecordFormat format = new RecordFormat();
     private int messageCount;
     private boolean needsDiskRead;
-    private @Nullable String corruption;
+    private long damagedLocator = RecordFormat.NO_RECORD;
 
     public MessageBatch(Disk disk, int segmentSize, int maxMessageCount) {
         this.disk = disk;
@@ -41,7 +42,7 @@ public final class MessageBatch {
     public void clear() {
         messageCount = 0;
         needsDiskRead = false;
-        corruption = null;
+        damagedLocator = RecordFormat.NO_RECORD;
     }
 
     public void addMessage(ReportStore store, long locator) {
@@ -65,9 +66,13 @@ public final class MessageBatch {
         return needsDiskRead;
     }
 
-    /** Returns a description of the first corrupt record, or null. With one, no message of the batch may be used. */
-    public @Nullable String getCorruption() {
-        return corruption;
+    /** Returns whether a record is corrupt, absent or unreadable. Then no message of the batch may be used. */
+    public boolean isDamaged() {
+        return damagedLocator != RecordFormat.NO_RECORD;
+    }
+
+    public long getDamagedLocator() {
+        return damagedLocator;
     }
 
     public int getMessageCount() {
@@ -89,30 +94,32 @@ public final class MessageBatch {
     /** Blocks, so it runs on a worker. */
     public void readFromDisk() {
         int index = 0;
-        while (index < messageCount && corruption == null) {
+        while (index < messageCount && !isDamaged()) {
             index = isOnDisk[index] ? readSegment(index) : index + 1;
         }
     }
 
     /** Reads the record at {@code first} and its successors in the same segment, and returns the index after them. */
     private int readSegment(int first) {
+        // Opening a missing file would create it.
+        if (!disk.hasFile(getPath(first))) {
+            damagedLocator = locators[first];
+            return first;
+        }
+        int index = first;
         try (DiskFile file = disk.openFile(getPath(first))) {
             CompactedSegment compacted = compactedFiles[first] == null ? null : new CompactedSegment(file);
-            int index = first;
-            while (isOnDiskIn(index, getSegmentIndex(first)) && corruption == null) {
+            while (isOnDiskIn(index, getSegmentIndex(first)) && !isDamaged()) {
                 index = compacted == null ? readNeighbours(file, index) : readCompactedRecord(file, compacted, index);
             }
-            return index;
+        } catch (UncheckedIOException e) {
+            damagedLocator = locators[index];
         }
+        return index;
     }
 
     private int readCompactedRecord(DiskFile file, CompactedSegment segment, int index) {
-        long offset = segment.findOffset(locators[index]);
-        int size = RecordFormat.getSize(locators[index]);
-        boolean isRead = offset != CompactedSegment.NOT_FOUND
-                && offset < file.getSize()
-                && file.read(windowBytes.clear().limit(size), offset) == size;
-        loadMessage(index, 0, isRead);
+        readRecord(file, segment.findOffset(locators[index]), index);
         return index + 1;
     }
 
@@ -129,19 +136,37 @@ public final class MessageBatch {
             }
             end = nextEnd;
         }
-        int readSize = file.read(windowBytes.clear().limit((int) (end - start)), start % segmentSize);
-        for (int index = first; index < next && corruption == null; index++) {
-            loadMessage(index, (int) (getPosition(index) - start), readSize == end - start);
+        boolean isRead = tryRead(file, start % segmentSize, (int) (end - start));
+        for (int index = first; index < next && !isDamaged(); index++) {
+            if (isRead) {
+                loadMessage(index, (int) (getPosition(index) - start), true);
+            } else {
+                readRecord(file, getPosition(index) % segmentSize, index);
+            }
         }
         return next;
+    }
+
+    private void readRecord(DiskFile file, long offset, int index) {
+        loadMessage(
+                index,
+                0,
+                offset >= 0 && offset < file.getSize() && tryRead(file, offset, RecordFormat.getSize(locators[index])));
+    }
+
+    private boolean tryRead(DiskFile file, long offset, int length) {
+        try {
+            return file.read(windowBytes.clear().limit(length), offset) == length;
+        } catch (UncheckedIOException e) {
+            return false;
+        }
     }
 
     private void loadMessage(int index, int windowOffset, boolean isRead) {
         if (isRead && format.isIntact(window, windowOffset, locators[index])) {
             messages.putBytes(getOffset(index), window, windowOffset + RecordFormat.HEADER_SIZE, getLength(index));
         } else {
-            corruption =
-                    "corrupt record in " + getPath(index) + " at segment offset " + getPosition(index) % segmentSize;
+            damagedLocator = locators[index];
         }
     }
 

@@ -9,6 +9,7 @@ import org.agrona.concurrent.UnsafeBuffer;
 final class RecordFormat {
     static final int HEADER_SIZE = 8;
     static final int MAX_SIZE = HEADER_SIZE + Messages.MAX_REQUEST_LENGTH;
+    static final long NO_RECORD = -1;
     private static final int CHECKSUM_OFFSET = 0;
     private static final int LENGTH_OFFSET = 4;
 
@@ -18,7 +19,11 @@ final class RecordFormat {
         return HEADER_SIZE + Locator.getMessageLength(locator);
     }
 
-    static int getMessageLength(DirectBuffer source, int offset) {
+    static long getEndPosition(long locator) {
+        return Locator.getPosition(locator) + getSize(locator);
+    }
+
+    private static int getMessageLength(DirectBuffer source, int offset) {
         return source.getInt(offset + LENGTH_OFFSET);
     }
 
@@ -32,8 +37,20 @@ final class RecordFormat {
         return checksum;
     }
 
+    /** Returns the locator of the intact record of {@code position} at {@code offset}, or NO_RECORD. */
+    long findRecord(UnsafeBuffer source, int offset, long position) {
+        int length = offset + HEADER_SIZE <= source.capacity() ? getMessageLength(source, offset) : 0;
+        if (length <= 0 || length > Messages.MAX_REQUEST_LENGTH) {
+            return NO_RECORD;
+        }
+        long locator = Locator.packLocator(position, length);
+        return isIntact(source, offset, locator) ? locator : NO_RECORD;
+    }
+
     boolean isIntact(UnsafeBuffer source, int offset, long locator) {
-        return getMessageLength(source, offset) == Locator.getMessageLength(locator)
+        return Locator.getMessageLength(locator) > 0
+                && offset + getSize(locator) <= source.capacity()
+                && getMessageLength(source, offset) == Locator.getMessageLength(locator)
                 && source.getInt(offset + CHECKSUM_OFFSET) == computeChecksum(source, offset, locator);
     }
 

@@ -3,6 +3,7 @@ package io.holdfast.engine.store;
 import io.holdfast.engine.memory.ChunkAllocator;
 import io.holdfast.engine.memory.PrefetchQueue;
 import io.holdfast.engine.memory.StateMemory;
+import io.holdfast.platform.CallbackTask;
 import io.holdfast.platform.Disk;
 import io.holdfast.platform.DiskFile;
 import io.holdfast.platform.FileExtent;
@@ -13,16 +14,22 @@ import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.agrona.BitUtil;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** An append-only sequence of messages. Every replica gives a message the same {@link Locator}. */
 public final class ReportStore {
+    private static final Logger LOG = LoggerFactory.getLogger(ReportStore.class);
     private static final DirectBuffer PADDING = new UnsafeBuffer(new byte[RecordFormat.MAX_SIZE]);
 
+    final DamagedSlices damagedSlices = new DamagedSlices();
     private final Disk disk;
+    private final Worker writeWorker;
     private final StoreConfig config;
     private final SegmentTable segments;
     private final MemoryTail tail;
@@ -43,6 +50,7 @@ public final class ReportStore {
     public ReportStore(
             StateMemory memory, ChunkAllocator allocator, Disk disk, Worker writeWorker, StoreConfig config) {
         this.disk = disk;
+        this.writeWorker = writeWorker;
         this.config = config;
         this.segments = new SegmentTable(memory, config.segmentSize());
         long endPosition = segments.getEndPosition();
@@ -105,9 +113,33 @@ public final class ReportStore {
 
     /** Returns the extents that a snapshot of the present state needs, before {@link #applyCompaction}. */
     public List<FileExtent> getExtents() {
-        return segments.streamLiveSegments()
-                .mapToObj(index -> new FileExtent(SegmentFormat.getPath(index), segments.getSegmentLength(index)))
-                .toList();
+        return getExtents(segments.getEndPosition());
+    }
+
+    /** Returns the current files, each up to where the records that start in it are on disk whole. */
+    public List<FileExtent> getWrittenExtents() {
+        long endPosition = Math.max(
+                Math.max(restoredPosition, writer.getSyncedPosition()),
+                tail.getWrittenPosition() - RecordFormat.MAX_SIZE);
+        return applyCompaction(getExtents(endPosition));
+    }
+
+    /** Returns false for a file that has been reclaimed or compacted since it was listed. */
+    public boolean isCurrentFile(String path) {
+        long segmentIndex = SegmentFormat.parseSegmentIndex(path);
+        return segments.isLive(segmentIndex) && path.equals(getPath(segmentIndex));
+    }
+
+    /** Queues the repair of a record that a read has found damaged, ahead of what a scrub has found. */
+    public void markDamagedRecord(long locator) {
+        markDamaged(RecordFormat.getEndPosition(locator) - 1, true);
+        markDamaged(Locator.getPosition(locator), true);
+    }
+
+    /** Queues the repair of the slice of {@code file} at {@code offset}. */
+    public void markDamagedSlice(FileExtent file, long offset) {
+        long segmentStart = SegmentFormat.parseSegmentIndex(file.path()) * config.segmentSize();
+        markDamaged(segmentStart + (SegmentFormat.isCompacted(file.path()) ? 0 : offset), false);
     }
 
     public long getLiveBytes() {
@@ -131,7 +163,10 @@ public final class ReportStore {
         writer.requestSync(onSynced);
     }
 
-    /** Checks each live segment's size and header, truncates it to the restored state and loads the last block. */
+    /**
+     * Truncates each live segment to the restored state, and queues the repair of what it lacks. It changes nothing if it
+     * throws, which it does for a segment of an unknown version too.
+     */
     public void recoverFiles(List<FileExtent> extents) throws IOException {
         for (FileExtent extent : extents) {
             long index = SegmentFormat.parseSegmentIndex(extent.path());
@@ -143,13 +178,9 @@ public final class ReportStore {
             throw new IOException("the snapshot's segments are not those that its image names: " + extents);
         }
         for (FileExtent extent : extents) {
-            if (!disk.hasFile(extent.path())) {
-                throw new IOException("segment is missing: " + extent.path());
-            }
-            try (DiskFile file = disk.openFile(extent.path())) {
-                recoverSegment(file, extent);
-            }
+            SegmentFormat.checkVersion(readBytes(extent.path(), 0, SegmentFormat.HEADER_SIZE), extent.path());
         }
+        extents.forEach(this::recoverSegment);
     }
 
     /** Starts no more writes. */
@@ -184,23 +215,97 @@ public final class ReportStore {
         compactedPass = pass;
     }
 
-    private void recoverSegment(DiskFile file, FileExtent extent) throws IOException {
-        long index = SegmentFormat.parseSegmentIndex(extent.path());
+    /** Names the file and the segment offset of {@code position}. */
+    String describePosition(long position) {
+        return getPath(position / config.segmentSize()) + " at offset " + position % config.segmentSize();
+    }
+
+    /** Returns the bytes between two positions, with zeros for those that are not in memory. */
+    byte[] copyTail(long startPosition, long endPosition) {
+        byte[] bytes = new byte[(int) (endPosition - startPosition)];
+        long from = Math.max(startPosition, tail.getStartPosition());
+        long to = Math.min(endPosition, tail.getEndPosition());
+        if (from < to) {
+            tail.getBytes(from, new UnsafeBuffer(bytes), (int) (from - startPosition), (int) (to - from));
+        }
+        return bytes;
+    }
+
+    /**
+     * Writes a repaired slice in turn with the appends, which may share its last block. Returns false if their bytes in that
+     * block have left the memory.
+     */
+    boolean tryRewriteSlice(PositionRange range, RecordSet records, SegmentPatcher patcher, Runnable onWritten) {
+        byte[] blocks = records.encodeBlocks(range, config.segmentSize());
+        byte[] laterBytes = copyTail(range.end(), range.start() + blocks.length);
+        if (laterBytes.length > 0 && range.end() < tail.getStartPosition()) {
+            return false;
+        }
+        System.arraycopy(laterBytes, 0, blocks, blocks.length - laterBytes.length, laterBytes.length);
+        // The tail starts with the restored last block, which the next append writes again.
+        long tailStart = tail.getStartPosition();
+        if (tailStart < restoredPosition && tailStart >= range.start() && tailStart < range.end()) {
+            tail.putBytes(tailStart, blocks, (int) (tailStart - range.start()), (int) (restoredPosition - tailStart));
+        }
+        String path = SegmentFormat.getPath(range.start() / config.segmentSize());
+        writeWorker.submit(new CallbackTask(
+                () -> patcher.writeBlocks(path, range.start() % config.segmentSize(), blocks), onWritten));
+        return true;
+    }
+
+    private List<FileExtent> getExtents(long endPosition) {
+        return segments.streamLiveSegments()
+                .mapToObj(index -> new FileExtent(
+                        SegmentFormat.getPath(index),
+                        Math.min(config.segmentSize(), endPosition - index * config.segmentSize())))
+                .filter(extent -> extent.length() > 0)
+                .toList();
+    }
+
+    private String getPath(long segmentIndex) {
+        FileExtent compactedFile = findCompactedFile(segmentIndex);
+        return compactedFile == null ? SegmentFormat.getPath(segmentIndex) : compactedFile.path();
+    }
+
+    /** A compacted file is repaired as one slice. */
+    private void markDamaged(long position, boolean isReadWaiting) {
+        int sliceSize =
+                findCompactedFile(position / config.segmentSize()) == null ? config.writeSize() : config.segmentSize();
+        boolean isFirst = damagedSlices.isEmpty();
+        if (damagedSlices.addSlice(position - position % sliceSize, isReadWaiting) && isFirst) {
+            LOG.warn("Repairing {}, which is corrupt, absent or unreadable", describePosition(position));
+        }
+    }
+
+    private void recoverSegment(FileExtent extent) {
         long length = extent.length();
-        ByteBuffer header = ByteBuffer.allocate(SegmentFormat.HEADER_SIZE);
-        file.read(header, 0);
-        if (file.getSize() < length || !header.flip().equals(SegmentFormat.encodeHeader(index, config.segmentSize()))) {
-            throw new IOException("segment is truncated, corrupt or of another format version: " + extent.path()
-                    + ", expected length " + length);
+        long fileSize = 0;
+        if (disk.hasFile(extent.path())) {
+            try (DiskFile file = disk.openFile(extent.path())) {
+                fileSize = file.getSize();
+                if (fileSize > BitUtil.align(length, DiskFile.BLOCK_SIZE)) {
+                    file.truncate(BitUtil.align(length, DiskFile.BLOCK_SIZE));
+                }
+            }
         }
-        if (file.getSize() > length) {
-            file.truncate(length);
+        for (long offset = fileSize; offset < length; offset += config.writeSize() - offset % config.writeSize()) {
+            markDamagedSlice(extent, offset);
         }
-        ByteBuffer lastBlock = ByteBuffer.allocate((int) (length % DiskFile.BLOCK_SIZE));
-        if (lastBlock.hasRemaining() && !SegmentFormat.isCompacted(extent.path())) {
-            file.read(lastBlock, length - lastBlock.capacity());
-            tail.appendBytes(new UnsafeBuffer(lastBlock), 0, lastBlock.capacity());
+        int lastBlockLength = SegmentFormat.isCompacted(extent.path()) ? 0 : (int) (length % DiskFile.BLOCK_SIZE);
+        if (lastBlockLength > 0) {
+            tail.appendBytes(
+                    new UnsafeBuffer(readBytes(extent.path(), length - lastBlockLength, lastBlockLength)),
+                    0,
+                    lastBlockLength);
         }
+    }
+
+    /** Returns zeros for the bytes that are absent or unreadable, which a repair replaces. */
+    private ByteBuffer readBytes(String path, long offset, int length) {
+        FileWindow window = new FileWindow(disk, 0);
+        window.selectFile(path);
+        return ByteBuffer.wrap(window.getBuffer().byteArray(), window.loadBytes(offset), length)
+                .slice();
     }
 
     private void startSegment() {

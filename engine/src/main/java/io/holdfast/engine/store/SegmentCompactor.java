@@ -3,12 +3,11 @@ package io.holdfast.engine.store;
 import io.holdfast.platform.Disk;
 import io.holdfast.platform.FileExtent;
 import io.holdfast.platform.Worker;
-import java.io.IOException;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import java.util.function.Consumer;
 import org.agrona.collections.LongArrayList;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  * replica and take effect with that snapshot, so a crash before it is retained only leaves files to delete.
  */
 public final class SegmentCompactor {
+    private static final int MESSAGES_PER_READ = 128;
+
     private final Disk disk;
     private final Worker worker;
     private final StoreConfig config;
@@ -23,11 +24,11 @@ public final class SegmentCompactor {
     private final RetainedRecords records;
     private final long logIndex;
     private final long pass;
-    private final Consumer<String> onCorruption;
     private final NavigableMap<Long, LongArrayList> locatorsBySegment = new TreeMap<>();
     private Runnable onDone = () -> {};
     private boolean isScanning;
     private boolean isAborted;
+    private boolean hasSkippedSegment;
 
     /** Must be created in the state that the snapshot at {@code logIndex} captures. */
     public SegmentCompactor(
@@ -35,16 +36,15 @@ public final class SegmentCompactor {
             Worker worker,
             StoreConfig config,
             ReportStore store,
-            RetainedRecords records,
-            long logIndex,
-            Consumer<String> onCorruption) {
+            RetainedRecords.Factory scanFactory,
+            long logIndex) {
         this.disk = disk;
         this.worker = worker;
         this.config = config;
         this.store = store;
-        this.records = records;
+        this.records =
+                scanFactory.createScan(new PositionRange(0, store.getSegments().getReclaimPosition()));
         this.logIndex = logIndex;
-        this.onCorruption = onCorruption;
         this.pass = store.getSegments().getFinishedPass();
     }
 
@@ -86,7 +86,9 @@ public final class SegmentCompactor {
     private void compactNextSegment() {
         Map.Entry<Long, LongArrayList> entry = locatorsBySegment.pollFirstEntry();
         if (entry == null) {
-            store.setCompactedPass(pass);
+            if (!hasSkippedSegment) {
+                store.setCompactedPass(pass);
+            }
             onDone.run();
         } else {
             worker.submit(new RewriteTask(entry.getKey(), entry.getValue()));
@@ -98,7 +100,7 @@ public final class SegmentCompactor {
         private final LongArrayList locators;
         private final @Nullable FileExtent source;
         private @Nullable FileExtent result;
-        private String corruption = "";
+        private final MessageBatch batch = new MessageBatch(disk, config.segmentSize(), MESSAGES_PER_READ);
 
         RewriteTask(long segmentIndex, LongArrayList locators) {
             this.segmentIndex = segmentIndex;
@@ -109,11 +111,48 @@ public final class SegmentCompactor {
         @Override
         public void run() {
             long[] sortedLocators = locators.longStream().sorted().distinct().toArray();
-            try {
-                result = new SegmentRewrite(disk, config, source, sortedLocators).writeFile(logIndex);
-            } catch (IOException e) {
-                corruption = String.valueOf(e.getMessage());
+            FileExtent file = new FileExtent(
+                    SegmentFormat.getCompactedPath(logIndex, segmentIndex),
+                    CompactedSegmentWriter.computeFileLength(sortedLocators));
+            // The retained records of a closed day only become fewer, so an equal length means equal records.
+            if (source != null
+                    && (source.length() == file.length() || source.path().equals(file.path()))) {
+                result = source;
+            } else if (tryWriteFile(file, sortedLocators)) {
+                disk.syncDirectory(SegmentFormat.DIRECTORY);
+                result = file;
+            } else {
+                disk.deleteFile(file.path());
             }
+        }
+
+        /** Returns false if a record is damaged. */
+        private boolean tryWriteFile(FileExtent file, long[] sortedLocators) {
+            RecordFormat format = new RecordFormat();
+            UnsafeBuffer record = new UnsafeBuffer(new byte[RecordFormat.MAX_SIZE]);
+            try (CompactedSegmentWriter writer = new CompactedSegmentWriter(disk, config, file.path())) {
+                writer.writeIndex(segmentIndex, sortedLocators);
+                for (int start = 0; start < sortedLocators.length; start += MESSAGES_PER_READ) {
+                    readBatch(sortedLocators, start);
+                    if (batch.isDamaged()) {
+                        return false;
+                    }
+                    for (int i = 0; i < batch.getMessageCount(); i++) {
+                        format.encodeRecord(record, sortedLocators[start + i], batch.getBuffer(), batch.getOffset(i));
+                        writer.onRecord(sortedLocators[start + i], record, 0);
+                    }
+                }
+                writer.finishFile(file.length());
+                return true;
+            }
+        }
+
+        private void readBatch(long[] sortedLocators, int start) {
+            batch.clear();
+            for (int i = start; i < Math.min(start + MESSAGES_PER_READ, sortedLocators.length); i++) {
+                batch.addStoredMessage(sortedLocators[i], source);
+            }
+            batch.readFromDisk();
         }
 
         @Override
@@ -122,7 +161,9 @@ public final class SegmentCompactor {
                 return;
             }
             if (result == null) {
-                onCorruption.accept(corruption);
+                // The segment stays as it is, and the next snapshot compacts it.
+                hasSkippedSegment = true;
+                store.markDamagedRecord(batch.getDamagedLocator());
             } else {
                 store.setCompactedFile(segmentIndex, result);
             }

@@ -1,5 +1,6 @@
 package io.holdfast.engine.store;
 
+import io.holdfast.platform.UnsupportedVersionException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Locale;
@@ -15,7 +16,10 @@ public final class SegmentFormat {
     private static final Pattern PATH_PATTERN =
             Pattern.compile("(?:" + PATH_PREFIX + "|" + COMPACTED_PATH_PREFIX + "[0-9]{18}-)([0-9]{12})\\.dat");
     private static final long MAGIC = 0x5354_5250_5246_4448L;
+    /** The header has no checksum, so a later version must differ in two bits at least: one bit means damage. */
     private static final int VERSION = 1;
+
+    private static final int VERSION_OFFSET = 8;
 
     private SegmentFormat() {}
 
@@ -40,6 +44,14 @@ public final class SegmentFormat {
     static long parseSegmentIndex(String path) {
         Matcher matcher = PATH_PATTERN.matcher(path);
         return matcher.matches() ? Long.parseLong(matcher.group(1)) : -1;
+    }
+
+    /** Throws if {@code header} is that of another format version. Any other difference is damage. */
+    static void checkVersion(ByteBuffer header, String path) {
+        int version = header.order(ByteOrder.LITTLE_ENDIAN).getInt(VERSION_OFFSET);
+        if (header.getLong(0) == MAGIC && Integer.bitCount(version ^ VERSION) > 1) {
+            throw new UnsupportedVersionException("the file " + path, version, VERSION, VERSION);
+        }
     }
 
     static ByteBuffer encodeHeader(long segmentIndex, int segmentSize) {

@@ -88,10 +88,11 @@ public final class SegmentTable {
         return Math.min(segmentSize, getEndPosition() - segmentIndex * segmentSize);
     }
 
+    boolean isLive(long segmentIndex) {
+        return segmentIndex >= getSweptSegmentCount() || markPasses.getValue(segmentIndex, 0) >= getFinishedPass();
+    }
+
     LongStream streamLiveSegments() {
-        long sweptCount = getSweptSegmentCount();
-        long finishedPass = getFinishedPass();
-        return LongStream.range(0, Math.ceilDiv(getEndPosition(), segmentSize))
-                .filter(index -> index >= sweptCount || markPasses.getValue(index, 0) >= finishedPass);
+        return LongStream.range(0, Math.ceilDiv(getEndPosition(), segmentSize)).filter(this::isLive);
     }
 }

@@ -18,6 +18,7 @@ final class SegmentWriter implements Worker.Task {
     private boolean isTaskRunning;
     private boolean isStopped;
     private long syncPosition;
+    private long syncedPosition;
     private @Nullable Runnable onSynced;
 
     // The running task: it writes taskBytes at taskPosition, and then syncs if isSyncTask.
@@ -44,6 +45,10 @@ final class SegmentWriter implements Worker.Task {
     void requestSync(Runnable onSynced) {
         this.syncPosition = tail.getEndPosition();
         this.onSynced = onSynced;
+    }
+
+    long getSyncedPosition() {
+        return syncedPosition;
     }
 
     void doWork() {
@@ -90,6 +95,7 @@ final class SegmentWriter implements Worker.Task {
         Runnable callback = onSynced;
         if (isSyncTask && callback != null && !isStopped) {
             onSynced = null;
+            syncedPosition = syncPosition;
             callback.run();
         }
         doWork();

@@ -8,8 +8,8 @@ import io.holdfast.protocol.sbe.DefineVenueEncoder;
 
 /**
  * Imports the configured instruments and sessions into a new cluster, and then defines the venue. A new leader starts
- * again from the first row, and the engine skips the rows whose fingerprint it holds. A leader with another schedule
- * or a larger lease defines the venue again.
+ * again from the first row, and the engine skips the rows whose fingerprint it holds. A leader with another schedule,
+ * another report retention or a larger lease defines the venue again.
  */
 final class DefinitionImport implements LeaderTask {
     /** One step runs in cold code on the leader and on every follower, so it is small. */
@@ -20,6 +20,7 @@ final class DefinitionImport implements LeaderTask {
     private final Engine engine;
     private final CommandWriter writer;
     private final long scheduleFingerprint;
+    private final long reportRetentionNs;
     private int nextRowIndex;
 
     DefinitionImport(ClusterConfig config, Engine engine, Proposer proposer) {
@@ -28,6 +29,7 @@ final class DefinitionImport implements LeaderTask {
         writer = new CommandWriter(proposer);
         TradingDay tradingDay = config.matcherSettings().tradingDay();
         scheduleFingerprint = tradingDay == null ? 0 : tradingDay.getFingerprint();
+        reportRetentionNs = config.matcherSettings().storage().reportRetention().toNanos();
     }
 
     @Override
@@ -48,15 +50,15 @@ final class DefinitionImport implements LeaderTask {
                     .wrapAndApplyHeader(writer.buffer, 0, writer.header)
                     .sequenceLease(config.matcherSettings().sequenceLease())
                     .scheduleFingerprint(scheduleFingerprint)
-                    .reportRetentionNs(
-                            config.matcherSettings().storage().reportRetention().toNanos());
+                    .reportRetentionNs(reportRetentionNs);
             writer.submitFixedCommand(DefineVenueEncoder.BLOCK_LENGTH);
         }
     }
 
     private boolean isVenueCurrent() {
         return engine.getSequenceLease() >= config.matcherSettings().sequenceLease()
-                && engine.getScheduleFingerprint() == scheduleFingerprint;
+                && engine.getScheduleFingerprint() == scheduleFingerprint
+                && engine.getReportRetentionNs() == reportRetentionNs;
     }
 
     private void submitRows(int endRowIndex) {

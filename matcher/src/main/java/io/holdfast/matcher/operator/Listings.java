@@ -9,7 +9,6 @@ import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.CommandOutcome;
 import io.holdfast.protocol.sbe.FetchResendDecoder;
 import io.holdfast.protocol.sbe.FetchResendEncoder;
-import io.holdfast.protocol.sbe.FetchStatus;
 import io.holdfast.protocol.sbe.MessageHeaderDecoder;
 import io.holdfast.protocol.sbe.MessageHeaderEncoder;
 import io.holdfast.protocol.sbe.ReportDeliveryEncoder;
@@ -78,6 +77,8 @@ final class Listings {
         if (refuseSessionRequest(link, commandId, sessionId, cursor)) {
             return true;
         }
+        boolean isAtEnd =
+                engine.getSessionEpoch(sessionId) == 0 || Math.max(1, cursor) >= engine.getNextSeqNum(sessionId);
         fetchEncoder
                 .wrapAndApplyHeader(item, 0, headerEncoder)
                 .sessionId(sessionId)
@@ -86,15 +87,15 @@ final class Listings {
                 .toSeqNum(Long.MAX_VALUE);
         return engine.fetchResend(
                 fetchDecoder.wrapAndApplyHeader(item, 0, headerDecoder),
-                (buffer, offset, _) -> sendResendBatch(link, commandId, buffer, offset));
+                (buffer, offset, _) -> sendResendBatch(link, commandId, isAtEnd, buffer, offset));
     }
 
-    /** NOT_YET from a serving replica means that the cursor is past the last number. */
-    private void sendResendBatch(Link link, long commandId, DirectBuffer buffer, int offset) {
+    /** A batch that met a damaged record is empty and keeps the cursor, so the client asks again. */
+    private void sendResendBatch(Link link, long commandId, boolean isAtEnd, DirectBuffer buffer, int offset) {
         if (!refuseRequest(link, commandId, 0)) {
             DirectBuffer items = new UnsafeBuffer();
             resendBatch.wrapAndApplyHeader(buffer, offset, headerDecoder).wrapItems(items);
-            long nextCursor = resendBatch.status() == FetchStatus.OK ? resendBatch.nextSeqNum() : 0;
+            long nextCursor = isAtEnd ? 0 : resendBatch.nextSeqNum();
             OperatorReplies.sendPage(link, commandId, nextCursor, items, items.capacity());
         }
     }

@@ -4,6 +4,7 @@ import io.holdfast.consensus.Role;
 import io.holdfast.consensus.StateMachine;
 import io.holdfast.engine.Engine;
 import io.holdfast.platform.FileExtent;
+import io.holdfast.platform.SnapshotCheck;
 import io.holdfast.protocol.sbe.NodeState;
 import java.util.List;
 import java.util.function.Consumer;
@@ -102,22 +103,18 @@ public final class Replica implements StateMachine {
     }
 
     @Override
-    public void restoreSnapshot(List<FileExtent> snapshot, Consumer<Boolean> onRestored) {
-        engine.restoreSnapshot(snapshot, startRestore(onRestored));
+    public void loadSnapshot(List<FileExtent> snapshot, Consumer<SnapshotCheck> onLoaded) {
+        setRestored(false);
+        engine.loadSnapshot(snapshot, check -> {
+            setRestored(check instanceof SnapshotCheck.Intact);
+            onLoaded.accept(check);
+        });
     }
 
     @Override
-    public void installSnapshot(List<FileExtent> snapshot, Consumer<Boolean> onRestored) {
-        engine.installSnapshot(snapshot, startRestore(onRestored));
-    }
-
-    /** Stops serving, and returns the callback that resumes it. */
-    private Consumer<Boolean> startRestore(Consumer<Boolean> onRestored) {
-        setRestored(false);
-        return succeeded -> {
-            setRestored(succeeded);
-            onRestored.accept(succeeded);
-        };
+    public void verifySnapshot(
+            List<FileExtent> snapshot, List<String> stagedPaths, Consumer<SnapshotCheck> onVerified) {
+        engine.verifySnapshot(snapshot, stagedPaths, onVerified);
     }
 
     private void setRestored(boolean restored) {

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.holdfast.cli.operator.Requests;
 import io.holdfast.platform.NodeId;
+import io.holdfast.systemtests.fixture.CommandRun;
 import io.holdfast.systemtests.fixture.FixClient;
 import io.holdfast.systemtests.fixture.ReceivedMessage;
 import io.holdfast.systemtests.fixture.TestCluster;
@@ -94,6 +95,28 @@ class TradingDayTest {
                 broker.expectMessage("150=C");
             }
             broker.expectNoOtherMessage();
+        }
+    }
+
+    @Test
+    void keepsDeliveredReportsForResendAndAuditHoweverOftenDayCloses() {
+        try (FixClient broker = cluster.logOnNewSession(0)) {
+            ReceivedMessage report =
+                    broker.expectResponse(formatBuy("KEPT", symbol, 1, "5") + GOOD_TILL_CANCEL, "150=0");
+            TestCluster.waitUntil(
+                    "the delivery",
+                    () -> cluster.findSession(broker.getSession()).backlogCount() == 0);
+
+            for (int dayCount = 0; dayCount < 4; dayCount++) {
+                closeDayAndWait();
+            }
+
+            assertThat(broker.expectResponse("35=2|7=2|16=2", "43=Y").getContent())
+                    .isEqualTo(report.getContent());
+            assertThat(CommandRun.runCommand(
+                                    cluster, "audit", broker.getSession().senderCompId())
+                            .assertExitCode(0))
+                    .contains("|11=KEPT|");
         }
     }
 

@@ -1,0 +1,184 @@
+package io.holdfast.engine;
+
+import io.holdfast.engine.snapshot.ImageFile;
+import io.holdfast.engine.store.ReportStore;
+import io.holdfast.engine.store.SegmentScanner;
+import io.holdfast.platform.Environment;
+import io.holdfast.platform.FileExtent;
+import io.holdfast.platform.IoPacer;
+import io.holdfast.platform.Worker;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Reads the report segments and the snapshot image in paced passes, so that damage is found while other copies exist. */
+final class StorageScrubber {
+    private static final Logger LOG = LoggerFactory.getLogger(StorageScrubber.class);
+
+    private final EngineConfig config;
+    private final Worker worker;
+    private final ImageFile imageFile;
+    private final SegmentScanner scanner;
+    private final StorageCounters counters;
+    private final Runnable requestSnapshot;
+    private final IoPacer pacer;
+    private final Queue<FileScrub> pass = new ArrayDeque<>();
+    private @Nullable FileExtent image;
+    private boolean isImageDamaged;
+    private boolean isTaskRunning;
+    private boolean isPauseDue;
+
+    /** {@code worker} also writes the images, so a repair never meets a file that is replaced. */
+    StorageScrubber(
+            Environment environment,
+            EngineConfig config,
+            Worker worker,
+            StorageCounters counters,
+            Runnable requestSnapshot) {
+        this.config = config;
+        this.worker = worker;
+        this.imageFile = new ImageFile(environment.getDisk(), config.snapshot());
+        this.scanner = new SegmentScanner(environment.getDisk(), config.store());
+        this.counters = counters;
+        this.requestSnapshot = requestSnapshot;
+        this.pacer = new IoPacer(environment, IoPacer.SCRUB_BYTES_PER_SECOND);
+    }
+
+    boolean isImageDamaged() {
+        return isImageDamaged;
+    }
+
+    void setImage(@Nullable FileExtent newImage) {
+        if (isImageDamaged) {
+            counters.image().onRepaired();
+        }
+        isImageDamaged = false;
+        image = newImage;
+        pass.removeIf(ImageScrub.class::isInstance);
+    }
+
+    /** Drops the pass over the files of a discarded state. */
+    void abortPass() {
+        setImage(null);
+        pass.clear();
+        isPauseDue = false;
+    }
+
+    void doWork(ReportStore store, long nowNs) {
+        if (isTaskRunning || !pacer.isDue(nowNs)) {
+            return;
+        }
+        if (!pass.isEmpty()) {
+            isTaskRunning = true;
+            pacer.onTransferred(pass.element().stepSize, nowNs);
+            worker.submit(pass.element());
+        } else if (isPauseDue) {
+            isPauseDue = false;
+            pacer.pause(IoPacer.SCRUB_PAUSE_NS, nowNs);
+        } else {
+            isPauseDue = true;
+            startPass(store);
+        }
+    }
+
+    private void startPass(ReportStore store) {
+        if (isImageDamaged) {
+            requestSnapshot.run();
+        } else if (image != null) {
+            pass.add(new ImageScrub(image));
+        }
+        for (FileExtent extent : store.getWrittenExtents()) {
+            pass.add(new SegmentScrub(store, extent));
+        }
+    }
+
+    /** The steps over one file. Its result is void once it has left the pass. */
+    private abstract class FileScrub implements Worker.Task {
+        final FileExtent extent;
+        final int stepSize;
+        long offset;
+
+        FileScrub(FileExtent extent, int stepSize) {
+            this.extent = extent;
+            this.stepSize = stepSize;
+        }
+
+        /** Returns false if the rest of the file needs no check. */
+        abstract boolean applyResult(long byteCount);
+
+        @Override
+        public void onComplete() {
+            isTaskRunning = false;
+            if (equals(pass.peek())) {
+                boolean isContinued = applyResult(Math.min(stepSize, extent.length() - offset));
+                offset += stepSize;
+                if (!isContinued || offset >= extent.length()) {
+                    pass.remove();
+                }
+            }
+        }
+    }
+
+    private final class SegmentScrub extends FileScrub {
+        private final ReportStore store;
+        private boolean isIntact;
+
+        SegmentScrub(ReportStore store, FileExtent extent) {
+            super(extent, config.store().writeSize());
+            this.store = store;
+        }
+
+        @Override
+        public void run() {
+            isIntact = scanner.isSliceIntact(extent, extent.path(), offset);
+        }
+
+        @Override
+        boolean applyResult(long byteCount) {
+            if (!store.isCurrentFile(extent.path())) {
+                return false;
+            }
+            counters.reports().onScrubbed(byteCount);
+            if (!isIntact) {
+                store.markDamagedSlice(extent, offset);
+            }
+            return true;
+        }
+    }
+
+    private final class ImageScrub extends FileScrub {
+        private boolean isBlockRepaired;
+        private @Nullable String damage;
+
+        ImageScrub(FileExtent extent) {
+            super(extent, config.snapshot().blockSize());
+        }
+
+        @Override
+        public void run() {
+            try {
+                isBlockRepaired = imageFile.repairBlock(extent, (int) (offset / stepSize));
+            } catch (IOException e) {
+                damage = e.getMessage();
+            }
+        }
+
+        @Override
+        boolean applyResult(long byteCount) {
+            counters.image().onScrubbed(byteCount);
+            if (damage != null) {
+                LOG.warn("A new snapshot must replace the image, because {}", damage);
+                isImageDamaged = true;
+                counters.image().onDamaged();
+                requestSnapshot.run();
+            } else if (isBlockRepaired) {
+                counters.image().onDamaged();
+                counters.image().onRepaired();
+            }
+            return damage == null;
+        }
+    }
+}

@@ -1,0 +1,76 @@
+package io.holdfast.engine.snapshot;
+
+import io.holdfast.protocol.ClusterVersion;
+import java.util.Collection;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/**
+ * The layout version of each state region, and the cluster version from which an image must hold it. A change to a
+ * region's fields raises its layout version, and needs a migration from the earlier one. StateLayoutTest enforces this.
+ */
+public final class StateLayout {
+    private record Region(int layoutVersion, int sinceClusterVersion) {}
+
+    /** What a region that is not listed has. */
+    private static final Region UNRELEASED_REGION = new Region(1, ClusterVersion.LATEST);
+
+    private static final Map<String, Region> REGIONS = new TreeMap<>();
+
+    static {
+        addRegions(new Region(1, ClusterVersion.V1), """
+                checksum-history clients directory.definitions directory.firms directory.rows
+                directory.sender-comp-ids matching.barriers matching.cancelSweeps matching.clOrdIds.buckets
+                matching.clOrdIds.overflow matching.clOrdIds.seed matching.clOrdIds.texts matching.counters
+                matching.instruments matching.levelNodes matching.levels matching.orders matching.reclaimer
+                matching.sessions matching.statusJobs matching.statusQueues matching.sweepQueue
+                matching.symbolBarriers matching.symbolBarriers.buckets matching.symbolBarriers.overflow
+                matching.texts reclaim-cursor report-streams.free-nodes report-streams.lists report-streams.nodes
+                sequence-runs.first-valid sequence-runs.free-nodes sequence-runs.lists sequence-runs.nodes sessions
+                store.header store.mark-passes venue
+                """);
+    }
+
+    private StateLayout() {}
+
+    public static boolean isListed(String regionName) {
+        return REGIONS.containsKey(regionName);
+    }
+
+    public static int getLayoutVersion(String regionName) {
+        return REGIONS.getOrDefault(regionName, UNRELEASED_REGION).layoutVersion;
+    }
+
+    /**
+     * Describes the first reason why this release would misread an image.
+     *
+     * @param imageLayouts the layout version of each region of the image
+     * @param clusterVersion the image's active cluster version
+     * @param regionNames the regions that this release uses
+     */
+    public static Optional<String> findMismatch(
+            Map<String, Integer> imageLayouts, int clusterVersion, Collection<String> regionNames) {
+        for (Map.Entry<String, Integer> entry : imageLayouts.entrySet()) {
+            String name = entry.getKey();
+            if (!regionNames.contains(name)) {
+                return Optional.of("has the unknown region " + name);
+            }
+            if (entry.getValue() != getLayoutVersion(name)) {
+                return Optional.of("has layout version " + entry.getValue() + " of the region " + name + ", expected "
+                        + getLayoutVersion(name));
+            }
+        }
+        return regionNames.stream()
+                .filter(name -> !imageLayouts.containsKey(name)
+                        && REGIONS.getOrDefault(name, UNRELEASED_REGION).sinceClusterVersion <= clusterVersion)
+                .findFirst()
+                .map(name -> "lacks the region " + name + " of cluster version " + clusterVersion);
+    }
+
+    private static void addRegions(Region region, String names) {
+        for (String name : names.strip().split("\\s+", -1)) {
+            REGIONS.put(name, region);
+        }
+    }
+}

@@ -1,0 +1,59 @@
+package io.holdfast.engine.store;
+
+import io.holdfast.platform.ScrubCounters;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
+import java.util.Set;
+
+/** The queue of the slices of one replica's store that wait for a repair, each known by its first position. */
+final class DamagedSlices {
+    private final SequencedSet<Long> queue = new LinkedHashSet<>();
+    /** Repaired slices that lack only records that nothing refers to. A scrub would report them in every pass. */
+    private final Set<Long> sparseSlices = new HashSet<>();
+
+    private ScrubCounters counters = new ScrubCounters();
+
+    /** A store is restored on a worker, so it reports to the event loop's counters only from this call on. */
+    void setCounters(ScrubCounters newCounters) {
+        counters = newCounters;
+        queue.forEach(_ -> counters.onDamaged());
+    }
+
+    boolean isEmpty() {
+        return queue.isEmpty();
+    }
+
+    /** Returns the first slice and moves it to the end, so that one that cannot be repaired yet blocks no other. */
+    long rotateQueue() {
+        long slice = queue.getFirst();
+        queue.addLast(slice);
+        return slice;
+    }
+
+    /** Returns whether the damage is new. */
+    boolean addSlice(long slice, boolean isReadWaiting) {
+        boolean isNew = (isReadWaiting || !sparseSlices.contains(slice)) && queue.add(slice);
+        if (isNew) {
+            counters.onDamaged();
+        }
+        if (isNew && isReadWaiting) {
+            queue.addFirst(slice);
+        }
+        return isNew;
+    }
+
+    void removeSlice(long slice, boolean isSparse) {
+        queue.remove(slice);
+        counters.onRepaired();
+        if (isSparse) {
+            sparseSlices.add(slice);
+        }
+    }
+
+    void clear() {
+        while (!queue.isEmpty()) {
+            removeSlice(queue.getFirst(), false);
+        }
+    }
+}

@@ -1,0 +1,72 @@
+package io.holdfast.engine.store;
+
+import static io.holdfast.platform.DiskFile.BLOCK_SIZE;
+
+import io.holdfast.platform.Disk;
+import io.holdfast.platform.DiskFile;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import org.agrona.BufferUtil;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/**
+ * A sliding view of a file that may be damaged: bytes that are absent or unreadable appear as zeros. It reads the device,
+ * because the page cache would hide damage, and its read-ahead would delay the log's fsync. It blocks.
+ */
+final class FileWindow {
+    private final Disk disk;
+    private final ByteBuffer alignedBytes;
+    private final UnsafeBuffer buffer;
+    private String path = "";
+    private long startOffset;
+    private long endOffset;
+    private long fileSize;
+
+    /** One read holds {@code size} bytes and the records that cross their ends. */
+    FileWindow(Disk disk, int size) {
+        this.disk = disk;
+        this.alignedBytes = BufferUtil.allocateDirectAligned(size + 2 * BLOCK_SIZE, BLOCK_SIZE);
+        this.buffer = new UnsafeBuffer(new byte[alignedBytes.capacity()]);
+    }
+
+    void selectFile(String newPath) {
+        path = newPath;
+        endOffset = 0;
+        fileSize = 0;
+    }
+
+    UnsafeBuffer getBuffer() {
+        return buffer;
+    }
+
+    /** Returns the size at the last read. */
+    long getFileSize() {
+        return fileSize;
+    }
+
+    /** Makes the buffer hold the size of a largest record from {@code offset} on, and returns its index there. */
+    int loadBytes(long offset) {
+        if (offset < startOffset || offset + RecordFormat.MAX_SIZE > endOffset) {
+            startOffset = offset - offset % BLOCK_SIZE;
+            endOffset = startOffset + buffer.capacity();
+            buffer.setMemory(0, buffer.capacity(), (byte) 0);
+            if (disk.hasFile(path) && !tryRead(0, buffer.capacity())) {
+                for (int index = 0; index < buffer.capacity(); index += BLOCK_SIZE) {
+                    tryRead(index, BLOCK_SIZE);
+                }
+            }
+        }
+        return (int) (offset - startOffset);
+    }
+
+    private boolean tryRead(int index, int length) {
+        try (DiskFile file = disk.openDirectFile(path)) {
+            fileSize = file.getSize();
+            int readLength = file.read(alignedBytes.clear().limit(length), startOffset + index);
+            buffer.putBytes(index, alignedBytes, 0, readLength);
+            return true;
+        } catch (UncheckedIOException e) {
+            return false;
+        }
+    }
+}

@@ -1,0 +1,70 @@
+package io.holdfast.engine.store;
+
+import io.holdfast.platform.CallbackTask;
+import io.holdfast.platform.Disk;
+import io.holdfast.platform.Worker;
+import java.util.function.Consumer;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the intact records that this replica has in memory or on disk, also while it has no usable snapshot image. */
+public final class RecordSource {
+    /**
+     * The answer to a peer.
+     *
+     * @param loss names the file, if this replica must have the first record of the range and has no intact copy
+     */
+    @SuppressWarnings("ArrayRecordComponent")
+    public record Response(byte[] encodedRecords, @Nullable String loss) {}
+
+    private final int segmentSize;
+    private final Worker worker;
+    private final SegmentScanner scanner;
+
+    public RecordSource(Disk disk, StoreConfig config, Worker worker) {
+        this.segmentSize = config.segmentSize();
+        this.worker = worker;
+        this.scanner = new SegmentScanner(disk, config);
+    }
+
+    /** Serves a peer's {@link MissingRecord}. {@code onRead} runs after this call. */
+    public void readRecords(ReportStore store, PositionRange range, long reclaimPass, Consumer<Response> onRead) {
+        // A replica that is behind will still compute the record, and one that is ahead may have reclaimed it.
+        boolean mustHaveRecord = range.start() < store.getSegments().getEndPosition()
+                && store.getSegments().getFinishedPass() <= reclaimPass;
+        RecordSet records = new RecordSet();
+        startRead(store, range, records, _ -> scanner.readLocalRecords(range, records), () -> {
+            boolean isLost = mustHaveRecord && records.findGap(range.start()) == range.start();
+            onRead.accept(new Response(records.encodeRecords(), isLost ? store.describePosition(range.start()) : null));
+        });
+    }
+
+    /** Adds the memory tail's records in {@code range} to {@code records}, and runs {@code readFiles}, on the worker. */
+    void startRead(
+            ReportStore store,
+            PositionRange range,
+            RecordSet records,
+            Consumer<SegmentScanner> readFiles,
+            Runnable onRead) {
+        boolean isCompacted = store.findCompactedFile(range.start() / segmentSize) != null;
+        long tailPosition = range.getFirstRecordPosition();
+        byte[] tailBytes =
+                isCompacted ? new byte[0] : store.copyTail(tailPosition, range.end() + RecordFormat.MAX_SIZE);
+        Runnable readRecords = () -> {
+            scanBytes(new UnsafeBuffer(tailBytes), tailPosition, records);
+            readFiles.accept(scanner);
+        };
+        worker.submit(new CallbackTask(readRecords, onRead));
+    }
+
+    private static void scanBytes(UnsafeBuffer bytes, long startPosition, RecordHandler handler) {
+        RecordFormat format = new RecordFormat();
+        for (int offset = 0; offset < bytes.capacity(); offset++) {
+            long locator = format.findRecord(bytes, offset, startPosition + offset);
+            if (locator != RecordFormat.NO_RECORD) {
+                handler.onRecord(locator, bytes, offset);
+                offset += RecordFormat.getSize(locator) - 1;
+            }
+        }
+    }
+}

@@ -1,0 +1,149 @@
+package io.holdfast.engine.store;
+
+import io.holdfast.platform.Disk;
+import io.holdfast.platform.FileExtent;
+import java.nio.ByteBuffer;
+
+/** Finds the damage and the intact records in segment files. It blocks, and an instance belongs to one worker. */
+public final class SegmentScanner {
+    private final Disk disk;
+    private final int segmentSize;
+    private final int sliceSize;
+    private final RecordFormat format = new RecordFormat();
+    private final FileWindow records;
+    private final FileWindow index;
+
+    public SegmentScanner(Disk disk, StoreConfig config) {
+        this.disk = disk;
+        this.segmentSize = config.segmentSize();
+        this.sliceSize = config.writeSize();
+        this.records = new FileWindow(disk, sliceSize);
+        this.index = new FileWindow(disk, 0);
+    }
+
+    /**
+     * Checks the slice of {@code extent} at {@code offset}, a multiple of the write size, in the file at {@code path}.
+     * In a compacted file, a slice stands for the same share of the records.
+     */
+    public boolean isSliceIntact(FileExtent extent, String path, long offset) {
+        long segmentIndex = SegmentFormat.parseSegmentIndex(extent.path());
+        long endOffset = Math.min(offset + sliceSize, extent.length());
+        selectFile(path);
+        if (offset == 0 && !hasHeader(segmentIndex)) {
+            return false;
+        }
+        if (SegmentFormat.isCompacted(extent.path())) {
+            return areEntriesIntact(offset, endOffset, extent.length()) && index.getFileSize() >= extent.length();
+        }
+        long segmentStart = segmentIndex * segmentSize;
+        long gapPosition =
+                scanRecords(new PositionRange(segmentStart + offset, segmentStart + endOffset), (_, _, _) -> {});
+        long gapOffset = gapPosition - segmentStart;
+        return (gapOffset >= endOffset || isPadding(gapOffset)) && records.getFileSize() >= endOffset;
+    }
+
+    /** Passes on the intact records that overlap {@code range}, from every local file of its segment. */
+    void readLocalRecords(PositionRange range, RecordHandler handler) {
+        for (String name : disk.listFiles(SegmentFormat.DIRECTORY)) {
+            String path = SegmentFormat.DIRECTORY + "/" + name;
+            if (SegmentFormat.parseSegmentIndex(path) == range.start() / segmentSize) {
+                readRecords(path, range, handler);
+            }
+        }
+    }
+
+    /** Passes on the intact records of one file that overlap {@code range}. */
+    void readRecords(String path, PositionRange range, RecordHandler handler) {
+        selectFile(path);
+        if (SegmentFormat.isCompacted(path)) {
+            scanEntries(range, handler);
+        } else {
+            scanRecords(range, handler);
+        }
+    }
+
+    private void selectFile(String path) {
+        records.selectFile(path);
+        index.selectFile(path);
+    }
+
+    private boolean hasHeader(long segmentIndex) {
+        return ByteBuffer.wrap(records.getBuffer().byteArray(), records.loadBytes(0), SegmentFormat.HEADER_SIZE)
+                .equals(SegmentFormat.encodeHeader(segmentIndex, segmentSize));
+    }
+
+    /**
+     * Returns the first position in or after {@code range} that no intact record covers. A checksum includes its record's
+     * position, so trying each byte finds the next record after damage.
+     */
+    private long scanRecords(PositionRange range, RecordHandler handler) {
+        long segmentStart = range.start() - range.start() % segmentSize;
+        long firstPosition = segmentStart + SegmentFormat.HEADER_SIZE;
+        long gapPosition = Math.max(firstPosition, range.start());
+        for (long position = Math.max(firstPosition, range.getFirstRecordPosition()); position < range.end(); ) {
+            int offset = records.loadBytes(position - segmentStart);
+            long locator = format.findRecord(records.getBuffer(), offset, position);
+            if (locator == RecordFormat.NO_RECORD) {
+                position++;
+                continue;
+            }
+            if (range.overlapsRecord(locator)) {
+                handler.onRecord(locator, records.getBuffer(), offset);
+                gapPosition = position <= gapPosition ? RecordFormat.getEndPosition(locator) : gapPosition;
+            }
+            position = RecordFormat.getEndPosition(locator);
+        }
+        return gapPosition;
+    }
+
+    /** A full segment ends with fewer zeros than the next record needed. */
+    private boolean isPadding(long offset) {
+        boolean isPadding = segmentSize - offset < RecordFormat.MAX_SIZE;
+        for (long next = offset; isPadding && next < segmentSize; next++) {
+            isPadding = records.getBuffer().getByte(records.loadBytes(next)) == 0;
+        }
+        return isPadding;
+    }
+
+    /** Trusts neither the record count nor the order of the entries: the index ends at the first intact record. */
+    private void scanEntries(PositionRange range, RecordHandler handler) {
+        index.loadBytes(0);
+        long fileSize = index.getFileSize();
+        long indexEnd = fileSize;
+        for (long entryOffset = CompactedSegment.INDEX_OFFSET;
+                entryOffset < indexEnd;
+                entryOffset += CompactedSegment.ENTRY_SIZE) {
+            long locator = readIndexField(entryOffset);
+            if ((indexEnd == fileSize || range.overlapsRecord(locator)) && isEntryIntact(entryOffset)) {
+                long recordOffset = readIndexField(entryOffset + Long.BYTES);
+                indexEnd = Math.min(indexEnd, recordOffset);
+                if (range.overlapsRecord(locator)) {
+                    handler.onRecord(locator, records.getBuffer(), records.loadBytes(recordOffset));
+                }
+            }
+        }
+    }
+
+    private boolean areEntriesIntact(long offset, long endOffset, long fileLength) {
+        long count = readIndexField(SegmentFormat.HEADER_SIZE);
+        long firstRecordOffset = readIndexField(CompactedSegment.INDEX_OFFSET + Long.BYTES);
+        boolean isIntact = count >= 0
+                && count < fileLength
+                && firstRecordOffset == (count == 0 ? 0 : CompactedSegment.getEntryOffset(count));
+        for (long entry = count * offset / fileLength; isIntact && entry < count * endOffset / fileLength; entry++) {
+            isIntact = isEntryIntact(CompactedSegment.getEntryOffset(entry));
+        }
+        return isIntact;
+    }
+
+    private boolean isEntryIntact(long entryOffset) {
+        long recordOffset = readIndexField(entryOffset + Long.BYTES);
+        return recordOffset > entryOffset
+                && recordOffset < index.getFileSize()
+                && format.isIntact(records.getBuffer(), records.loadBytes(recordOffset), readIndexField(entryOffset));
+    }
+
+    private long readIndexField(long offset) {
+        return index.getBuffer().getLong(index.loadBytes(offset));
+    }
+}

@@ -1,0 +1,97 @@
+package io.holdfast.engine.store;
+
+import io.holdfast.platform.FileExtent;
+import java.util.Arrays;
+import org.agrona.collections.LongArrayList;
+import org.jspecify.annotations.Nullable;
+
+/** One attempt to collect the records of a damaged slice: which ones the state needs, and which have been found. */
+final class SliceRepair {
+    final long slice;
+    final PositionRange range;
+    final @Nullable FileExtent compactedFile;
+    final RecordSet records = new RecordSet();
+
+    private final ReportStore store;
+    private final long reclaimPass;
+    private final long firstRecordPosition;
+    /** Every byte of it belongs to a needed record. Around it lie reclaimed records and the segment's padding. */
+    private final PositionRange denseRange;
+
+    private final @Nullable RetainedRecords references;
+    private final LongArrayList scannedLocators = new LongArrayList();
+    private long[] referencedLocators = {};
+    private int foundLocatorCount;
+
+    SliceRepair(ReportStore store, StoreConfig config, long slice, RetainedRecords.Factory scanFactory) {
+        SegmentTable segments = store.getSegments();
+        long segmentStart = slice - slice % config.segmentSize();
+        long segmentEnd = segmentStart + config.segmentSize();
+        this.store = store;
+        this.slice = slice;
+        this.reclaimPass = segments.getFinishedPass();
+        this.compactedFile = store.findCompactedFile(slice / config.segmentSize());
+        this.range = compactedFile == null
+                ? new PositionRange(slice, Math.min(slice + config.writeSize(), segments.getEndPosition()))
+                : new PositionRange(segmentStart, segmentEnd);
+        this.firstRecordPosition = Math.max(range.start(), segmentStart + SegmentFormat.HEADER_SIZE);
+        this.denseRange = new PositionRange(
+                Math.max(firstRecordPosition, segments.getReclaimPosition()),
+                Math.min(range.end(), segmentEnd - RecordFormat.MAX_SIZE));
+        boolean isDense = range.start() >= segments.getReclaimPosition() && range.end() == denseRange.end();
+        this.references = isDense ? null : scanFactory.createScan(range);
+    }
+
+    /** Does a bounded step, and returns true once the referenced records are known. */
+    boolean scanReferences() {
+        return references == null || references.scanLocators(scannedLocators::addLong);
+    }
+
+    /** Runs on the scanner's worker. */
+    void readLocalRecords(SegmentScanner scanner) {
+        referencedLocators = scannedLocators.longStream().sorted().distinct().toArray();
+        if (compactedFile == null) {
+            scanner.readLocalRecords(range, records);
+        } else {
+            scanner.readRecords(compactedFile.path(), range, records);
+        }
+    }
+
+    /** A compacted file has no room for the reclaimed records that a peer may still hold. */
+    void addRecords(byte[] encodedRecords) {
+        RecordSet.decodeRecords(encodedRecords, (locator, buffer, offset) -> {
+            if (compactedFile == null
+                    ? range.overlapsRecord(locator)
+                    : Arrays.binarySearch(referencedLocators, locator) >= 0) {
+                records.onRecord(locator, buffer, offset);
+            }
+        });
+    }
+
+    @Nullable
+    MissingRecord findMissingRecord() {
+        while (foundLocatorCount < referencedLocators.length
+                && records.hasRecord(referencedLocators[foundLocatorCount])) {
+            foundLocatorCount++;
+        }
+        if (foundLocatorCount < referencedLocators.length) {
+            return describeRecord(Locator.getPosition(referencedLocators[foundLocatorCount]));
+        }
+        long gapPosition = records.findGap(denseRange.start());
+        return gapPosition < denseRange.end() ? describeRecord(gapPosition) : null;
+    }
+
+    /** Returns whether an uncompacted slice has bytes that are neither records nor padding. */
+    boolean isSparse() {
+        long gapPosition = records.findGap(firstRecordPosition);
+        return compactedFile == null
+                && gapPosition < range.end()
+                && (gapPosition <= denseRange.end() || records.hasRecordAfter(gapPosition));
+    }
+
+    private MissingRecord describeRecord(long position) {
+        long endPosition = Math.min(range.end(), position + MissingRecord.MAX_RANGE_LENGTH);
+        return new MissingRecord(
+                new PositionRange(position, endPosition), reclaimPass, store.describePosition(position));
+    }
+}

@@ -1,0 +1,43 @@
+package io.holdfast.engine.store;
+
+import io.holdfast.platform.Disk;
+import io.holdfast.platform.FileExtent;
+import java.io.IOException;
+
+/** Makes sure that a segment from a peer can replace the local one without the loss of an intact record. It blocks. */
+public final class StagedSegmentVerifier {
+    private final StoreConfig config;
+    private final SegmentScanner scanner;
+    private final SegmentPatcher patcher;
+
+    public StagedSegmentVerifier(Disk disk, StoreConfig config) {
+        this.config = config;
+        this.scanner = new SegmentScanner(disk, config);
+        this.patcher = new SegmentPatcher(disk, config);
+    }
+
+    /**
+     * Copies local records over the damaged ones, and leaves those that neither side has to a repair after the install.
+     * Throws for a damaged compacted file, of which only its source knows the records, and which that source repairs.
+     */
+    public void verifySegment(FileExtent extent, String stagedPath) throws IOException {
+        long segmentStart = SegmentFormat.parseSegmentIndex(extent.path()) * config.segmentSize();
+        if (segmentStart < 0) {
+            throw new IOException("not the path of a report segment: " + extent.path());
+        }
+        for (long offset = 0; offset < extent.length(); offset += config.writeSize()) {
+            if (scanner.isSliceIntact(extent, stagedPath, offset)) {
+                continue;
+            }
+            if (SegmentFormat.isCompacted(extent.path())) {
+                throw new IOException(extent.path() + " is damaged");
+            }
+            long endOffset = Math.min(offset + config.writeSize(), extent.length());
+            PositionRange range = new PositionRange(segmentStart + offset, segmentStart + endOffset);
+            RecordSet records = new RecordSet();
+            scanner.readRecords(stagedPath, range, records);
+            scanner.readLocalRecords(range, records);
+            patcher.writeBlocks(stagedPath, offset, records.encodeBlocks(range, config.segmentSize()));
+        }
+    }
+}

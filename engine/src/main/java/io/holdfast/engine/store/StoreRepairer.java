@@ -1,0 +1,160 @@
+package io.holdfast.engine.store;
+
+import io.holdfast.platform.CallbackTask;
+import io.holdfast.platform.Disk;
+import io.holdfast.platform.Environment;
+import io.holdfast.platform.FileExtent;
+import io.holdfast.platform.IoPacer;
+import io.holdfast.platform.ScrubCounters;
+import io.holdfast.platform.Worker;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Repairs a store's damaged slices, one at a time. It collects the intact local records, lets its caller fetch the others,
+ * and writes the slice only once it has every needed one.
+ */
+public final class StoreRepairer {
+    private static final Logger LOG = LoggerFactory.getLogger(StoreRepairer.class);
+    private static final long BYTES_PER_SECOND = 64 << 20;
+    private static final long RETRY_DELAY_NS = 50_000_000;
+    private static final String TEMPORARY_PATH = SegmentFormat.DIRECTORY + "/repair.tmp";
+
+    private enum Phase {
+        SCANNING,
+        READING,
+        FETCHING,
+        WRITING
+    }
+
+    private final Environment environment;
+    private final StoreConfig config;
+    private final RecordSource source;
+    private final Worker compactionWorker;
+    private final SegmentPatcher patcher;
+    private final IoPacer pacer;
+    private final ScrubCounters counters;
+    private @Nullable Target target;
+    private @Nullable SliceRepair repair;
+    private @Nullable MissingRecord missingRecord;
+    private Phase phase = Phase.SCANNING;
+
+    private record Target(ReportStore store, RetainedRecords.Factory scanFactory) {}
+
+    public StoreRepairer(
+            Environment environment,
+            StoreConfig config,
+            RecordSource source,
+            Worker compactionWorker,
+            ScrubCounters counters) {
+        this.counters = counters;
+        this.environment = environment;
+        this.config = config;
+        this.source = source;
+        this.compactionWorker = compactionWorker;
+        this.patcher = new SegmentPatcher(environment.getDisk(), config);
+        this.pacer = new IoPacer(environment, BYTES_PER_SECOND);
+    }
+
+    /** Abandons the repairs of the previous store. */
+    public void setStore(ReportStore store, RetainedRecords.Factory scanFactory) {
+        if (target != null) {
+            target.store.damagedSlices.clear();
+        }
+        store.damagedSlices.setCounters(counters);
+        target = new Target(store, scanFactory);
+        endRepair();
+    }
+
+    /** Returns the record that the running repair waits for, or null. */
+    public @Nullable MissingRecord getMissingRecord() {
+        return missingRecord;
+    }
+
+    /** Takes the records that a peer's {@link RecordSource} has encoded. */
+    public void addRecords(byte[] encodedRecords) {
+        if (target != null && repair != null && phase == Phase.FETCHING) {
+            repair.addRecords(encodedRecords);
+            fetchOrWrite(target.store, repair);
+        }
+    }
+
+    /** Gives up on the missing record until its slice has its next turn. */
+    public void postponeRepair(long nowNs) {
+        endRepair();
+        pacer.pause(RETRY_DELAY_NS, nowNs);
+    }
+
+    public int doWork(long nowNs) {
+        if (target == null || target.store.damagedSlices.isEmpty()) {
+            return 0;
+        }
+        ReportStore store = target.store;
+        if (repair == null && pacer.isDue(nowNs)) {
+            long slice = store.damagedSlices.rotateQueue();
+            if (!store.getSegments().isLive(slice / config.segmentSize())) {
+                store.damagedSlices.removeSlice(slice, false);
+                return 1;
+            }
+            pacer.onTransferred(config.writeSize(), nowNs);
+            repair = new SliceRepair(store, config, slice, target.scanFactory);
+            phase = Phase.SCANNING;
+        }
+        SliceRepair current = repair;
+        if (current == null || phase != Phase.SCANNING) {
+            return 0;
+        }
+        if (current.scanReferences()) {
+            phase = Phase.READING;
+            source.startRead(store, current.range, current.records, current::readLocalRecords, () -> {
+                if (current.equals(repair)) {
+                    fetchOrWrite(store, current);
+                }
+            });
+        }
+        return 1;
+    }
+
+    private void fetchOrWrite(ReportStore store, SliceRepair current) {
+        missingRecord = current.findMissingRecord();
+        phase = missingRecord == null ? Phase.WRITING : Phase.FETCHING;
+        if (missingRecord != null) {
+            return;
+        }
+        Runnable onWritten = () -> finishRepair(store, current);
+        FileExtent compactedFile = current.compactedFile;
+        if (compactedFile != null) {
+            compactionWorker.submit(new CallbackTask(() -> replaceFile(compactedFile, current.records), onWritten));
+        } else if (!store.tryRewriteSlice(current.range, current.records, patcher, onWritten)) {
+            endRepair();
+        }
+    }
+
+    private void finishRepair(ReportStore store, SliceRepair finished) {
+        if (finished.equals(repair)) {
+            store.damagedSlices.removeSlice(finished.slice, finished.isSparse());
+            endRepair();
+            if (store.damagedSlices.isEmpty()) {
+                LOG.info("Repaired {}; no damaged report is left", store.describePosition(finished.slice));
+            }
+        }
+    }
+
+    private void endRepair() {
+        repair = null;
+        missingRecord = null;
+    }
+
+    /** Runs on the worker. The file keeps the path and the length under which the snapshot lists it. */
+    private void replaceFile(FileExtent file, RecordSet records) {
+        Disk disk = environment.getDisk();
+        try (CompactedSegmentWriter writer = new CompactedSegmentWriter(disk, config, TEMPORARY_PATH)) {
+            writer.writeIndex(SegmentFormat.parseSegmentIndex(file.path()), records.getLocators());
+            records.forEachRecord(writer);
+            writer.finishFile(file.length());
+        }
+        disk.renameFile(TEMPORARY_PATH, file.path());
+        disk.syncDirectory(SegmentFormat.DIRECTORY);
+    }
+}

@@ -1,0 +1,287 @@
+package io.holdfast.engine;
+
+import static io.holdfast.engine.EngineFixture.PRIMARY;
+import static io.holdfast.engine.TestMessages.encodeCloseDay;
+import static io.holdfast.engine.TestMessages.encodeTick;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.holdfast.engine.store.MissingRecord;
+import io.holdfast.engine.store.RecordSource;
+import io.holdfast.engine.store.SegmentFormat;
+import io.holdfast.engine.store.StoreRepairer;
+import io.holdfast.platform.DiskFile;
+import io.holdfast.platform.FileExtent;
+import io.holdfast.platform.SnapshotCheck;
+import io.holdfast.platform.simulation.SimulatedDisk;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Engines with the same log, between which the test carries the requests for records. */
+class ReportRepairTest {
+    private final Member damaged = new Member();
+    private final Member peer = new Member();
+
+    static LongStream getSeeds() {
+        return LongStream.range(0, 20);
+    }
+
+    @Test
+    void findsAndRepairsEveryFlippedBit() {
+        List.of(damaged, peer).forEach(Member::reclaimDay);
+        List.of(damaged, peer).forEach(member -> member.executeTrades(3));
+        List<FileExtent> snapshot = damaged.fixture.takeSnapshot();
+        assertThat(snapshot.get(1).path()).matches(SegmentFormat::isCompacted);
+
+        for (FileExtent extent : List.of(snapshot.get(1), snapshot.get(snapshot.size() - 2), snapshot.getLast())) {
+            ByteBuffer expected = damaged.readFile(extent);
+            for (long distance = 0; distance < extent.length(); distance += 1 + distance / 8) {
+                for (long position : List.of(distance, extent.length() - 1 - distance)) {
+                    damaged.disk.flipBit(extent.path(), position, (int) (distance % 8));
+                    assertThat(damaged.fixture.restoreSnapshot(snapshot)).isTrue();
+
+                    assertThat(damaged.fixture.scrubFiles())
+                            .as("%s at %d", extent, position)
+                            .isPositive();
+                    damaged.repairFrom(peer);
+                    assertThat(damaged.readFile(extent)).isEqualTo(expected);
+                }
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @MethodSource("getSeeds")
+    void repairsAnyDamageDurablyWhileTradingContinues(long seed) {
+        SplittableRandom random = new SplittableRandom(seed);
+        for (int round = 0; round < 4; round++) {
+            if (random.nextBoolean()) {
+                List.of(damaged, peer).forEach(Member::reclaimDay);
+            }
+            if (random.nextBoolean()) {
+                peer.fixture.takeSnapshot();
+            }
+            List<FileExtent> snapshot = damaged.fixture.takeSnapshot();
+            damaged.damageFile(snapshot.get(random.nextInt(1, snapshot.size() - 1)), random);
+            damaged.damageFile(snapshot.getLast(), random);
+            damaged.restart(snapshot);
+            List.of(damaged, peer).forEach(member -> member.absent.sendOrders(1 + (int) seed * 3));
+
+            assertThat(damaged.fixture.scrubFiles() + damaged.countUnrepaired()).isPositive();
+            damaged.repairFrom(peer);
+            List.of(damaged, peer).forEach(member -> member.executeTrades(1));
+            damaged.restart(snapshot);
+            damaged.fixture.replayLog();
+
+            assertThat(damaged.absent.readStoredReports()).isEqualTo(peer.absent.getReports());
+            assertThat(damaged.busy.readStoredReports()).isEqualTo(peer.busy.readStoredReports());
+            assertThat(damaged.busy.resendAll()).isEqualTo(peer.busy.resendAll());
+        }
+    }
+
+    @Test
+    void mergesCopiesWithDifferentDamageInOneBlock() {
+        Member third = new Member();
+        List<Member> members = List.of(damaged, peer, third);
+        FileExtent segment = damaged.fixture.takeSnapshot().get(1);
+        ByteBuffer expected = damaged.readFile(segment);
+        for (int index = 0; index < members.size(); index++) {
+            members.get(index).fixture.takeSnapshot();
+            members.get(index).disk.flipBit(segment.path(), 100 + 500 * index, 0);
+            members.get(index).disk.flipBit(segment.path(), 100 + 500 * ((index + 1) % 3), 0);
+        }
+
+        damaged.fixture.scrubFiles();
+        damaged.repairFrom(peer, third);
+
+        assertThat(damaged.readFile(segment)).isEqualTo(expected);
+    }
+
+    @Test
+    void compactsDamagedSegmentOnceItIsRepaired() {
+        FileExtent segment = damaged.fixture.takeSnapshot().get(1);
+        damaged.disk.flipBit(segment.path(), 100, 0);
+        List.of(damaged, peer).forEach(Member::reclaimDay);
+        assertThat(peer.fixture.takeSnapshot()).doesNotContain(segment);
+        assertThat(damaged.fixture.takeSnapshot()).contains(segment);
+
+        damaged.repairFrom(peer);
+        damaged.fixture.applyCommands(encodeTick());
+
+        assertThat(damaged.fixture.takeSnapshot()).doesNotContain(segment);
+        assertThat(damaged.absent.readStoredReports()).isEqualTo(peer.absent.getReports());
+    }
+
+    @Test
+    void doesNotCallRecordLostOnPeerThatIsBehindOrHasReclaimedIt() {
+        List<FileExtent> snapshot = damaged.fixture.takeSnapshot();
+        peer.fixture.takeSnapshot();
+        List.of(damaged, peer)
+                .forEach(member -> member.disk.flipBit(snapshot.get(1).path(), 5000, 0));
+        damaged.fixture.scrubFiles();
+        MissingRecord missing = damaged.fixture.engine.getStoreRepairer().getMissingRecord();
+        assertThat(peer.readRecords(missing).loss()).contains(snapshot.get(1).path());
+
+        peer.reclaimDay();
+        assertThat(peer.readRecords(missing).loss()).isNull();
+        peer.restart(List.of());
+        assertThat(peer.readRecords(missing).loss()).isNull();
+    }
+
+    @Test
+    void needsNoPeerForReclaimedRecord() {
+        FileExtent segment = damaged.fixture.takeSnapshot().get(1);
+        damaged.disk.flipBit(segment.path(), 5000, 0);
+        damaged.reclaimDay();
+
+        assertThat(damaged.fixture.scrubFiles()).isOne();
+        assertThat(damaged.countUnrepaired()).isZero();
+        assertThat(damaged.fixture.scrubFiles()).isZero();
+    }
+
+    @Test
+    void servesRecordsWithoutUsableImage() {
+        List<FileExtent> snapshot = peer.fixture.takeSnapshot();
+        peer.disk.removeFiles(snapshot.getFirst().path());
+        assertThat(peer.fixture.restoreSnapshot(snapshot)).isFalse();
+        damaged.disk.removeFiles(damaged.fixture.takeSnapshot().get(1).path());
+
+        damaged.restart(snapshot);
+        damaged.repairFrom(peer);
+
+        assertThat(damaged.readFile(snapshot.get(1))).isEqualTo(peer.readFile(snapshot.get(1)));
+    }
+
+    @Test
+    void keepsLastCopyWhenInstallingSnapshotWithDamagedRecord() {
+        peer.fixture.takeSnapshot();
+        List<FileExtent> snapshot = damaged.fixture.takeSnapshot();
+        damaged.disk.flipBit(snapshot.get(1).path(), 100, 0);
+
+        assertThat(peer.installFrom(damaged, snapshot)).isEqualTo(SnapshotCheck.INTACT);
+
+        assertThat(peer.fixture.scrubFiles()).isZero();
+        assertThat(peer.absent.readStoredReports()).isEqualTo(peer.absent.getReports());
+    }
+
+    @Test
+    void refusesToInstallDamagedCompactedFile() {
+        damaged.reclaimDay();
+        List<FileExtent> snapshot = damaged.fixture.takeSnapshot();
+        FileExtent compacted = snapshot.get(1);
+        for (long position = 0; position < compacted.length(); position += 1 + position / 64) {
+            damaged.disk.flipBit(compacted.path(), position, 7);
+            assertThat(peer.installFrom(damaged, snapshot))
+                    .as("at %d", position)
+                    .isInstanceOf(SnapshotCheck.Damaged.class);
+            damaged.disk.flipBit(compacted.path(), position, 7);
+        }
+        assertThat(peer.installFrom(damaged, snapshot)).isEqualTo(SnapshotCheck.INTACT);
+    }
+
+    /** An engine with several segments, over which the undelivered reports of one session are spread. */
+    private static final class Member {
+        final EngineFixture fixture = new EngineFixture(4);
+        final SimulatedDisk disk = fixture.node.getDisk();
+        final TestSession absent = fixture.addSession("F");
+        final TestSession busy = fixture.addSession("G");
+
+        Member() {
+            absent.logOn(PRIMARY);
+            busy.logOn(PRIMARY);
+            executeTrades(5);
+        }
+
+        void executeTrades(int roundCount) {
+            for (int round = 0; round < roundCount; round++) {
+                for (TestSession session : List.of(absent, busy)) {
+                    session.sendOrders(session.equals(busy) ? 25 : 1, TestSession.BUY, 1);
+                    session.sendOrders(session.equals(busy) ? 25 : 1, TestSession.SELL, 1);
+                }
+                int reportCount = busy.getReports().size();
+                busy.sendBusinessReject(
+                        fixture.engine.getSessionSummary(busy.sessionId).nextOutboundSeqNum(), reportCount);
+                busy.sendWatermark(reportCount, reportCount);
+            }
+        }
+
+        void reclaimDay() {
+            for (int count = 0; count < 2; count++) {
+                fixture.applyCommands(encodeCloseDay(0));
+                fixture.finishBackgroundWork();
+            }
+        }
+
+        void restart(List<FileExtent> snapshot) {
+            fixture.node.powerOff();
+            fixture.node.start();
+            assertThat(fixture.restoreSnapshot(snapshot)).isTrue();
+        }
+
+        void damageFile(FileExtent extent, SplittableRandom random) {
+            long position = random.nextLong(extent.length());
+            switch (random.nextInt(4)) {
+                case 0 -> disk.flipBit(extent.path(), position, random.nextInt(8));
+                case 1 -> disk.markBadBlock(extent.path(), position);
+                case 2 -> disk.truncateFile(extent.path(), position);
+                default -> disk.removeFiles(extent.path());
+            }
+        }
+
+        long countUnrepaired() {
+            return fixture.engine.getStorageCounters().reports().getUnrepairedCount();
+        }
+
+        void repairFrom(Member... peers) {
+            StoreRepairer repairer = fixture.engine.getStoreRepairer();
+            while (countUnrepaired() > 0) {
+                fixture.waitUntil(() -> countUnrepaired() == 0 || repairer.getMissingRecord() != null);
+                MissingRecord missing = repairer.getMissingRecord();
+                if (missing != null) {
+                    List.of(peers)
+                            .forEach(source -> repairer.addRecords(
+                                    source.readRecords(missing).encodedRecords()));
+                    assertThat(repairer.getMissingRecord()).isNotEqualTo(missing);
+                }
+            }
+        }
+
+        RecordSource.Response readRecords(MissingRecord missing) {
+            CompletableFuture<RecordSource.Response> response = new CompletableFuture<>();
+            fixture.engine.readRecords(missing.range(), missing.reclaimPass(), response::complete);
+            return fixture.waitFor(response);
+        }
+
+        SnapshotCheck installFrom(Member source, List<FileExtent> snapshot) {
+            List<String> stagedPaths = new ArrayList<>();
+            for (FileExtent extent : snapshot) {
+                stagedPaths.add("incoming/" + stagedPaths.size());
+                try (DiskFile file = disk.openFile(stagedPaths.getLast())) {
+                    file.write(source.readFile(extent), 0);
+                    file.sync();
+                }
+            }
+            CompletableFuture<SnapshotCheck> check = new CompletableFuture<>();
+            fixture.engine.verifySnapshot(snapshot, stagedPaths, check::complete);
+            if (!(fixture.waitFor(check) instanceof SnapshotCheck.Intact)) {
+                return check.join();
+            }
+            snapshot.forEach(extent -> disk.renameFile(stagedPaths.removeFirst(), extent.path()));
+            return fixture.loadSnapshot(snapshot);
+        }
+
+        ByteBuffer readFile(FileExtent extent) {
+            ByteBuffer bytes = ByteBuffer.allocate((int) extent.length());
+            try (DiskFile file = disk.openFile(extent.path())) {
+                file.read(bytes, 0);
+            }
+            return bytes.flip();
+        }
+    }
+}

@@ -1,0 +1,86 @@
+package io.holdfast.engine;
+
+import static io.holdfast.engine.TestMessages.encodeCloseDay;
+import static io.holdfast.engine.TestMessages.encodeItems;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.holdfast.protocol.ClusterVersion;
+import io.holdfast.protocol.sbe.DefineVenueEncoder;
+import io.holdfast.protocol.sbe.MessageHeaderEncoder;
+import java.util.concurrent.TimeUnit;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.junit.jupiter.api.Test;
+
+/** Each trading day here has two delivered reports: an order's acknowledgement and its expiry. */
+class ReportRetentionTest {
+    private EngineFixture fixture;
+    private TestSession session;
+
+    @Test
+    void keepsDayUntilFirstCloseAfterRetentionTime() {
+        startVenue(ClusterVersion.V2);
+        for (int hour : new int[] {0, 0, 0, 1, 24, 48, 72, 95}) {
+            assertThat(tradeAndClose(hour)).isEqualTo(1);
+        }
+        assertThat(fixture.restoreSnapshot(fixture.takeSnapshot())).isTrue();
+
+        assertThat(tradeAndClose(96)).as("the expiry after the third close").isEqualTo(6);
+        assertThat(tradeAndClose(97)).isEqualTo(8);
+    }
+
+    @Test
+    void keepsClosingDayHoweverLongItWas() {
+        startVenue(ClusterVersion.V2);
+        tradeAndClose(0);
+
+        assertThat(tradeAndClose(500)).isEqualTo(2);
+        assertThat(tradeAndClose(500)).isEqualTo(2);
+    }
+
+    @Test
+    void appliesChangedRetentionAtNextClose() {
+        startVenue(ClusterVersion.V2);
+        tradeAndClose(0);
+        setRetentionHours(0);
+        assertThat(tradeAndClose(0)).isEqualTo(2);
+
+        setRetentionHours(96);
+        assertThat(tradeAndClose(1)).isEqualTo(2);
+    }
+
+    @Test
+    void reclaimsAtSecondCloseUnderVersionOne() {
+        startVenue(ClusterVersion.V1);
+
+        assertThat(tradeAndClose(0)).isEqualTo(1);
+        assertThat(tradeAndClose(0)).isEqualTo(2);
+    }
+
+    private void startVenue(int clusterVersion) {
+        fixture = new EngineFixture(1, EngineConfig.forSimulation(), clusterVersion);
+        session = fixture.addSession("F");
+        session.logOn(EngineFixture.PRIMARY);
+        setRetentionHours(96);
+    }
+
+    private void setRetentionHours(int hours) {
+        byte[] command = TestMessages.encodeVenue(EngineFixture.LEASE);
+        new DefineVenueEncoder()
+                .wrapAndApplyHeader(new UnsafeBuffer(command), 0, new MessageHeaderEncoder())
+                .reportRetentionNs(TimeUnit.HOURS.toNanos(hours));
+        fixture.applyCommands(command);
+    }
+
+    /** Returns the index of the first report that the close has kept. */
+    private long tradeAndClose(int hour) {
+        session.sendOrders(1);
+        fixture.log.add(encodeItems(encodeCloseDay(0)));
+        UnsafeBuffer entry = new UnsafeBuffer(fixture.log.getLast());
+        long timestampNs = EngineFixture.getTimestampNs(fixture.log.size()) + TimeUnit.HOURS.toNanos(hour);
+        assertThat(fixture.engine.applyEntry(fixture.log.size(), timestampNs, entry, 0, entry.capacity()))
+                .isTrue();
+        fixture.finishBackgroundWork();
+        session.sendWatermark(session.getReports().size(), session.getReports().size());
+        return fixture.engine.getFirstReportIndex(session.sessionId);
+    }
+}

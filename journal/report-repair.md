@@ -1,0 +1,57 @@
+# Repairing reports and snapshot images
+
+## Problem
+
+A matcher that read one corrupt report discarded its log and state. With one flipped bit in a different report on each of
+three matchers, a single resend erased the venue, although every record had two good copies. An unknown file version took the
+same path. `DamagedStateFilesTest` reproduces both.
+
+## Reports
+
+Every replica gives a record the same position, and its checksum includes that position. So any copy verifies itself, and
+trying each byte offset finds the next record behind damage without an index.
+
+| option | verdict |
+| --- | --- |
+| Install a peer's snapshot | Moves gigabytes for one record, and never ends when every peer has some damage. |
+| Copy the disk block or the file from a peer | Fails when the copies have different damage in one block, or the peer has compacted the segment. Not built. |
+| Fetch only the record that a read asks for | A scrub does not know where the records of a destroyed range were. Not built. |
+| Keep fetched records in a side file | One more format, which snapshots would have to carry. Not built. |
+| Ask for the intact records of a range, merge the answers, rewrite the slice | Built. |
+
+- A slice is written only when every needed record is in hand, and from verified records alone. Patching a block that was
+  just read would write zeros over good records after a transient read error.
+- A compacted file is local to its replica, so it is rebuilt whole and renamed. It is padded to its old length, because the
+  snapshot lists that.
+- Damage in a reclaimed record needs no peer, and the peers may have dropped it. Below the reclaim position, and in a
+  segment's last 512 bytes, where padding looks like a lost record, the index decides what is needed.
+- "I have no copy" counts only from a peer that has applied that far and has not finished a later reclaim pass. Otherwise a
+  lagging follower would stop the venue over a report that nobody needs.
+- The first matcher to learn of a loss tells the others, which would otherwise wait for it for ever.
+- A restart still does not read the segments, which would add a pass over all retained days. The scrub starts at once instead.
+
+## Images
+
+Members snapshot in turns, so their images are of different entries: even an idle cluster's were at 917, 917 and 918. Under
+load the order of pages differs too. No peer has the bytes of a damaged block.
+
+| option | verdict |
+| --- | --- |
+| Fetch the block from a peer | Works only for equal images, which is rare. Not built. |
+| Snapshot at one index in one page order | Every member would write at once, and copied pages would wait for the scan. Not built. |
+| Keep the previous image and its log | Doubles both on disk. Not built. |
+| One XOR block per 32 | Built. It adds 3.1% to a large image, and also helps a cluster of one. |
+
+What is left: two damaged blocks within one group, in the image of every matcher, while all are stopped. They then wait, and
+delete nothing.
+
+A new image is read back before the log goes, in direct reads of 128 KiB, which [background-io.md](background-io.md) found
+harmless. New segments are left to the scrub: peers hold the same bytes, and reading them would more than double that I/O.
+
+## Versions
+
+A segment header has no checksum, so a flipped bit in its version looks like a newer release. A second header format was
+not worth that: a version one bit away is damage, and any other stops the node, which loses nothing.
+
+Layout versions are in one table, not at each region's constructor, so that the table is also the record of which regions each
+cluster version has. A renamed region then fails a test instead of reading as zeros.

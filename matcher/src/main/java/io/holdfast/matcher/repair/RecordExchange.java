@@ -1,0 +1,239 @@
+package io.holdfast.matcher.repair;
+
+import io.holdfast.engine.Engine;
+import io.holdfast.engine.store.MissingRecord;
+import io.holdfast.engine.store.PositionRange;
+import io.holdfast.engine.store.StoreRepairer;
+import io.holdfast.platform.Environment;
+import io.holdfast.platform.NodeId;
+import io.holdfast.platform.link.Link;
+import io.holdfast.platform.link.LinkHandler;
+import io.holdfast.platform.link.MalformedMessageException;
+import io.holdfast.protocol.Messages;
+import io.holdfast.protocol.sbe.FetchRecordsDecoder;
+import io.holdfast.protocol.sbe.FetchRecordsEncoder;
+import io.holdfast.protocol.sbe.Flag;
+import io.holdfast.protocol.sbe.MessageHeaderDecoder;
+import io.holdfast.protocol.sbe.MessageHeaderEncoder;
+import io.holdfast.protocol.sbe.RecordLostDecoder;
+import io.holdfast.protocol.sbe.RecordLostEncoder;
+import io.holdfast.protocol.sbe.StoredRecordsDecoder;
+import io.holdfast.protocol.sbe.StoredRecordsEncoder;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import org.agrona.DirectBuffer;
+import org.agrona.ExpandableArrayBuffer;
+import org.agrona.MutableDirectBuffer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Asks every peer for the record that the engine's repair is missing, and answers the peers' requests. It needs neither a
+ * leader nor a majority. A record is lost only if every other member says, in one round, that it has lost it too.
+ */
+public final class RecordExchange implements LinkHandler {
+    private static final Logger LOG = LoggerFactory.getLogger(RecordExchange.class);
+    private static final long ROUND_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(1);
+    private static final long WARNING_INTERVAL_NS = TimeUnit.SECONDS.toNanos(10);
+
+    private final MessageHeaderDecoder headerDecoder = new MessageHeaderDecoder();
+    private final MessageHeaderEncoder headerEncoder = new MessageHeaderEncoder();
+    private final MutableDirectBuffer output = new ExpandableArrayBuffer();
+    private final Map<Integer, Peer> connectedPeers = new TreeMap<>();
+    private final Environment environment;
+    private final Engine engine;
+    private final StoreRepairer repairer;
+    private final List<NodeId> otherMembers;
+    private final boolean stopsOnLoss;
+    private @Nullable Round round;
+    private long nextWarningNs = Long.MIN_VALUE;
+
+    public RecordExchange(Environment environment, Engine engine, int selfIndex, int memberCount, boolean stopsOnLoss) {
+        this.environment = environment;
+        this.engine = engine;
+        this.repairer = engine.getStoreRepairer();
+        this.otherMembers = IntStream.range(0, memberCount)
+                .filter(index -> index != selfIndex)
+                .mapToObj(NodeId::ofMatcher)
+                .toList();
+        this.stopsOnLoss = stopsOnLoss;
+    }
+
+    public static Class<?>[] getMessageTypes() {
+        return new Class<?>[] {FetchRecordsDecoder.class, StoredRecordsDecoder.class, RecordLostDecoder.class};
+    }
+
+    @Override
+    public void onLinkOpened(Link link) {
+        connectedPeers.put(link.getPeer().index(), new Peer(link));
+    }
+
+    @Override
+    public void onLinkClosed(Link link, String reason) {
+        connectedPeers.remove(link.getPeer().index());
+    }
+
+    @Override
+    public boolean onMessage(Link link, DirectBuffer buffer, int offset, int length) {
+        Peer peer = Objects.requireNonNull(connectedPeers.get(link.getPeer().index()));
+        switch (Messages.getTemplateId(buffer, offset)) {
+            case FetchRecordsDecoder.TEMPLATE_ID ->
+                serveRequest(peer, new FetchRecordsDecoder().wrapAndApplyHeader(buffer, offset, headerDecoder));
+            case StoredRecordsDecoder.TEMPLATE_ID ->
+                applyResponse(peer, new StoredRecordsDecoder().wrapAndApplyHeader(buffer, offset, headerDecoder));
+            default -> applyLoss(peer, new RecordLostDecoder().wrapAndApplyHeader(buffer, offset, headerDecoder));
+        }
+        return true;
+    }
+
+    public void doWork(long nowNs) {
+        MissingRecord missing = repairer.getMissingRecord();
+        if (missing == null) {
+            round = null;
+            return;
+        }
+        if (round == null || !round.missing.equals(missing)) {
+            round = new Round(missing, nowNs + ROUND_TIMEOUT_NS);
+        }
+        boolean isResponseExpected = false;
+        for (Peer peer : connectedPeers.values()) {
+            if (peer.pendingRound == null && !round.askedMembers.get(peer.index)) {
+                sendRequest(peer, round);
+            }
+            isResponseExpected |= peer.pendingRound != null;
+        }
+        if (!isResponseExpected || nowNs >= round.deadlineNs) {
+            endRound(round, nowNs);
+        }
+    }
+
+    private void sendRequest(Peer peer, Round current) {
+        int length = new FetchRecordsEncoder()
+                .wrapAndApplyHeader(output, 0, headerEncoder)
+                .position(current.missing.range().start())
+                .endPosition(current.missing.range().end())
+                .reclaimPass(current.missing.reclaimPass())
+                .limit();
+        if (peer.link.offer(output, 0, length)) {
+            peer.pendingRound = current;
+            current.askedMembers.set(peer.index);
+        }
+    }
+
+    private void applyResponse(Peer peer, StoredRecordsDecoder response) {
+        Round answered = peer.pendingRound;
+        if (answered == null || answered.missing.range().start() != response.position()) {
+            throw new MalformedMessageException("StoredRecords answers no request: position=" + response.position());
+        }
+        peer.pendingRound = null;
+        answered.membersWithoutCopy.set(peer.index, response.isFinal() == Flag.TRUE);
+        byte[] records = new byte[response.recordsLength()];
+        response.getRecords(records, 0, records.length);
+        repairer.addRecords(records);
+    }
+
+    private void endRound(Round ended, long nowNs) {
+        round = null;
+        repairer.postponeRepair(nowNs);
+        List<NodeId> awaitedMembers = otherMembers.stream()
+                .filter(member -> !ended.membersWithoutCopy.get(member.index()))
+                .toList();
+        if (awaitedMembers.isEmpty() && stopsOnLoss) {
+            announceLoss(ended.missing.range().start());
+            environment.stopNode(describeLoss(ended.missing.description()));
+        } else if (nowNs >= nextWarningNs) {
+            nextWarningNs = nowNs + WARNING_INTERVAL_NS;
+            if (awaitedMembers.isEmpty()) {
+                LOG.error("Reads of a report wait, because {}", describeLoss(ended.missing.description()));
+            } else {
+                LOG.warn(
+                        "The repair of {} waits for an intact copy from {}",
+                        ended.missing.description(),
+                        awaitedMembers);
+            }
+        }
+    }
+
+    /** Without this, the other members would wait for the answer of this one, which has stopped. */
+    private void announceLoss(long position) {
+        int length = new RecordLostEncoder()
+                .wrapAndApplyHeader(output, 0, headerEncoder)
+                .position(position)
+                .limit();
+        for (Peer peer : connectedPeers.values()) {
+            peer.link.offer(output, 0, length);
+            peer.link.flush();
+        }
+    }
+
+    private void serveRequest(Peer peer, FetchRecordsDecoder request) {
+        PositionRange range = new PositionRange(request.position(), request.endPosition());
+        if (peer.isBeingServed || !MissingRecord.isValidRange(range)) {
+            throw new MalformedMessageException("FetchRecords is unexpected or has an invalid range: " + range);
+        }
+        peer.isBeingServed = true;
+        engine.readRecords(range, request.reclaimPass(), response -> {
+            peer.isBeingServed = false;
+            peer.servedPosition = range.start();
+            peer.servedLoss = response.loss();
+            int length = new StoredRecordsEncoder()
+                    .wrapAndApplyHeader(output, 0, headerEncoder)
+                    .position(range.start())
+                    .isFinal(Messages.toFlag(response.loss() != null))
+                    .putRecords(response.encodedRecords(), 0, response.encodedRecords().length)
+                    .limit();
+            if (!peer.link.offer(output, 0, length)) {
+                peer.link.close("the send buffer has no space for StoredRecords");
+            }
+        });
+    }
+
+    private void applyLoss(Peer peer, RecordLostDecoder notice) {
+        if (stopsOnLoss && peer.servedLoss != null && peer.servedPosition == notice.position()) {
+            environment.stopNode(describeLoss(peer.servedLoss));
+        }
+    }
+
+    private static String describeLoss(String location) {
+        return "no matcher has an intact copy of the report in " + location + "; restore that file from a backup";
+    }
+
+    /** One request to each member for one missing record. */
+    private static final class Round {
+        final MissingRecord missing;
+        final long deadlineNs;
+        final BitSet askedMembers = new BitSet();
+        final BitSet membersWithoutCopy = new BitSet();
+
+        Round(MissingRecord missing, long deadlineNs) {
+            this.missing = missing;
+            this.deadlineNs = deadlineNs;
+        }
+    }
+
+    /** One link, with at most one unanswered request in each direction. */
+    private static final class Peer {
+        final Link link;
+        final int index;
+
+        @Nullable
+        Round pendingRound;
+
+        boolean isBeingServed;
+        long servedPosition;
+
+        @Nullable
+        String servedLoss;
+
+        Peer(Link link) {
+            this.link = link;
+            this.index = link.getPeer().index();
+        }
+    }
+}

@@ -1,0 +1,110 @@
+package io.holdfast.matcher;
+
+import static io.holdfast.matcher.TestCluster.MATCHER_COUNT;
+import static io.holdfast.matcher.TestCluster.SECOND_NS;
+import static io.holdfast.matcher.TestCluster.listRange;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.holdfast.platform.DiskFile;
+import io.holdfast.platform.simulation.SimulatedNode;
+import java.nio.ByteBuffer;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Damaged reports from before the snapshot, which no log can regenerate. */
+class RecordExchangeTest {
+    private static final int ORDER_COUNT = 3000;
+    private static final String SEGMENT = "state/reports-000000000000.dat";
+
+    private final TestCluster cluster = new TestCluster();
+    private final ScriptedGateway gateway = cluster.addRegisteredGateway(0);
+    private final int epoch = gateway.logOn(0, 1);
+    private ByteBuffer expectedSegment;
+
+    @BeforeEach
+    void storeReports() {
+        gateway.submitOrders(0, epoch, 2, ORDER_COUNT);
+        // Includes the cancels of the session, whose gateway is silent from now on.
+        cluster.simulator.runFor(5 * SECOND_NS);
+        expectedSegment = readSegment(cluster.getNode(0));
+    }
+
+    @Test
+    void repairsDifferentRecordOnEveryMatcher() {
+        for (int index = 0; index < MATCHER_COUNT; index++) {
+            cluster.getNode(index).getDisk().flipBit(SEGMENT, 100 + 500 * index, 0);
+            gateway.subscribe(index, 0, epoch, 1);
+        }
+
+        for (int index = 0; index < MATCHER_COUNT; index++) {
+            gateway.waitForReport(index, 0, ORDER_COUNT);
+            assertThat(gateway.listReportIndexes(index, 0).subList(0, ORDER_COUNT))
+                    .isEqualTo(listRange(1, ORDER_COUNT));
+        }
+        assertRepairedDurably();
+    }
+
+    @Test
+    void repairsMissingAndShortFilesAfterPowerLoss() {
+        cluster.getNodes().forEach(SimulatedNode::powerOff);
+        cluster.getNode(0).getDisk().removeFiles(SEGMENT);
+        cluster.getNode(1).getDisk().truncateFile(SEGMENT, 9000);
+        cluster.getNode(2).getDisk().markBadBlock(SEGMENT, 0);
+        cluster.getNodes().forEach(SimulatedNode::start);
+
+        cluster.simulator.runFor(5 * SECOND_NS);
+
+        assertRepairedDurably();
+    }
+
+    @Test
+    void waitsForAbsentMatcherWithLastCopy() {
+        cluster.getNode(2).kill();
+        cluster.getNode(0).getDisk().flipBit(SEGMENT, 100, 0);
+        cluster.getNode(1).getDisk().flipBit(SEGMENT, 100, 1);
+        cluster.simulator.runFor(10 * SECOND_NS);
+
+        cluster.getNode(2).start();
+        cluster.simulator.runFor(2 * SECOND_NS);
+
+        assertRepairedDurably();
+    }
+
+    @Test
+    void stopsEveryMatcherWithFileNameWhenNoCopyIsLeft() {
+        cluster.getNodes().forEach(node -> node.getDisk().flipBit(SEGMENT, 100, 0));
+        ByteBuffer damagedSegment = readSegment(cluster.getNode(0));
+        List<List<String>> expectedFiles = listFiles();
+
+        cluster.simulator.runFor(5 * SECOND_NS);
+
+        for (SimulatedNode node : cluster.getNodes()) {
+            assertThat(node.getStopReason()).get().asString().contains("no matcher has an intact copy", SEGMENT);
+            assertThat(readSegment(node)).isEqualTo(damagedSegment);
+        }
+        assertThat(listFiles()).isEqualTo(expectedFiles);
+    }
+
+    private void assertRepairedDurably() {
+        for (SimulatedNode node : cluster.getNodes()) {
+            assertThat(node.getStopReason()).isEmpty();
+            node.powerOff();
+            assertThat(readSegment(node)).isEqualTo(expectedSegment);
+        }
+    }
+
+    private List<List<String>> listFiles() {
+        return cluster.getNodes().stream()
+                .map(node -> node.getDisk().listAllFiles())
+                .toList();
+    }
+
+    private static ByteBuffer readSegment(SimulatedNode node) {
+        try (DiskFile file = node.getDisk().openFile(SEGMENT)) {
+            ByteBuffer content = ByteBuffer.allocate((int) file.getSize());
+            file.read(content, 0);
+            return content.flip();
+        }
+    }
+}
