@@ -39,10 +39,15 @@ final class SimulatedOperator implements Agent, LinkHandler {
         CloseDayEncoder closeDay = new CloseDayEncoder()
                 .wrapAndApplyHeader(new ExpandableArrayBuffer(), 0, new MessageHeaderEncoder())
                 .scheduledTimeNs(0);
+        commitCommand(simulator, leader, new UnsafeBuffer(closeDay.buffer(), 0, closeDay.limit()));
+    }
+
+    /** Asks {@code leader} to commit {@code payload}, which holds exactly one command. */
+    static void commitCommand(Simulator simulator, MatcherMember leader, DirectBuffer payload) {
         OperatorCommandEncoder command = new OperatorCommandEncoder()
                 .wrapAndApplyHeader(new ExpandableArrayBuffer(), 0, new MessageHeaderEncoder())
                 .commandId(1)
-                .putPayload(closeDay.buffer(), 0, closeDay.limit());
+                .putPayload(payload, 0, payload.capacity());
         DirectBuffer message = new UnsafeBuffer(command.buffer(), 0, command.limit());
         SimulatedNode node =
                 simulator.addNode("operator", environment -> new SimulatedOperator(environment, leader, message));

@@ -91,6 +91,10 @@ final class Simulation {
         report.addCount("simulated milliseconds", simulator.getNowNs() / MILLISECOND_NS);
     }
 
+    Recording getRecording() {
+        return fleet.getRecording();
+    }
+
     long getUnansweredCount() {
         return fleet.getProgress().unsettledCount();
     }

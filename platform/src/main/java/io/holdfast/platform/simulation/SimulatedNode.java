@@ -7,6 +7,7 @@ import io.holdfast.platform.Environment;
 import io.holdfast.platform.simulation.Simulator.Delay;
 import java.time.Instant;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +28,7 @@ public final class SimulatedNode {
     private final SimulatedDisk disk;
     private @Nullable SimulatedProcess process;
     private @Nullable String stopReason;
+    private OptionalLong maxHeapBytes = OptionalLong.empty();
     private long wallClockOffsetNs;
     private boolean isPoweredOn = true;
 
@@ -116,9 +118,18 @@ public final class SimulatedNode {
         wallClockOffsetNs += deltaNs;
     }
 
+    /** Replaces the default of {@link Environment#getMaxHeapBytes}. */
+    public void setMaxHeapBytes(long byteCount) {
+        maxHeapBytes = OptionalLong.of(byteCount);
+    }
+
     @Override
     public String toString() {
         return name;
+    }
+
+    OptionalLong getMaxHeapBytes() {
+        return maxHeapBytes;
     }
 
     int getIndex() {

@@ -64,6 +64,11 @@ final class SimulatedProcess implements Environment, Clock, Network {
     }
 
     @Override
+    public long getMaxHeapBytes() {
+        return node.getMaxHeapBytes().orElse(Environment.super.getMaxHeapBytes());
+    }
+
+    @Override
     public Worker createWorker(String name) {
         SimulatedWorker worker = new SimulatedWorker(simulator, this, name);
         workers.add(worker);
