@@ -107,6 +107,7 @@ class OldDiskScenarioTest {
 
     private void restartOnBackup() {
         restored.node.kill();
+        network.resetConnections(restored.node, gateway.node);
         restored.node.getDisk().restoreImage(backup);
         restored.startIfStopped();
     }
@@ -118,10 +119,7 @@ class OldDiskScenarioTest {
 
     private void waitUntil(BooleanSupplier condition) {
         assertThat(simulator.runUntil(condition, 10 * SECOND_NS))
-                .as(() -> matchers.stream()
-                        .map(matcher -> matcher + ": " + matcher.getLog().findWaitReason())
-                        .toList()
-                        .toString())
+                .as(matchers::toString)
                 .isTrue();
     }
 }

@@ -15,6 +15,9 @@ final class HandoverPolicy {
     /** A snapshot costs a third of the throughput for seconds, and no follower writes one meanwhile. */
     private static final int SNAPSHOT_LAG_TIMEOUTS = 6;
 
+    /** A handover to a follower that has just become unreachable stops all entries until it times out. */
+    private static final int MAX_SILENT_STATUS_INTERVALS = 3;
+
     private final Replica replica;
     private final Applier applier;
     private final ReplicationStream[] streams;
@@ -92,7 +95,8 @@ final class HandoverPolicy {
 
     private boolean isEligible(ReplicationStream stream, long nowNs) {
         Peer peer = stream.peer;
-        return peer.isHeard(nowNs)
+        return peer.isHeardWithin(
+                        MAX_SILENT_STATUS_INTERVALS * replica.config.timing().getStatusIntervalNs(), nowNs)
                 && peer.leaderIndex == replica.config.selfIndex()
                 && !peer.isGated
                 && peer.isFitToLead

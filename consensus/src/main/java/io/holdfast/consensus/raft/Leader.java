@@ -129,7 +129,9 @@ final class Leader {
             return false;
         }
         isHandoverSent = false;
-        handoverDeadlineNs = nowNs + config.timing().getContactTimeoutNs();
+        handoverDeadlineNs = nowNs
+                + Math.min(
+                        config.timing().getContactTimeoutNs(), config.timing().getYieldTimeoutNs());
         LOG.info("matcher-{} hands over to matcher-{}: {}", config.selfIndex(), successor.peer.index, reason);
         return true;
     }

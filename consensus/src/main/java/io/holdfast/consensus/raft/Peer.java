@@ -70,6 +70,10 @@ final class Peer {
 
     /** Tells whether the status is recent. The other fields mean nothing otherwise. */
     boolean isHeard(long nowNs) {
-        return hasStatus && nowNs - receivedNs < contactTimeoutNs;
+        return isHeardWithin(contactTimeoutNs, nowNs);
+    }
+
+    boolean isHeardWithin(long timeoutNs, long nowNs) {
+        return hasStatus && nowNs - receivedNs < timeoutNs;
     }
 }
