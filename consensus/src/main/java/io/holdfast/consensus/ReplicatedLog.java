@@ -1,6 +1,7 @@
 package io.holdfast.consensus;
 
 import io.holdfast.platform.Agent;
+import io.holdfast.platform.ScrubCounters;
 import io.holdfast.platform.link.LinkHandler;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
@@ -80,6 +81,16 @@ public interface ReplicatedLog extends Agent, LinkHandler {
 
     /** Makes a snapshot due now instead of at the next size threshold. */
     void requestSnapshot();
+
+    /** Returns a sentence that names a damaged file which no peer has repaired yet, or null. */
+    default @Nullable String getDamage() {
+        return null;
+    }
+
+    /** Returns the counts of checked, damaged and repaired log data. */
+    default ScrubCounters getScrubCounters() {
+        return new ScrubCounters();
+    }
 
     /** Starts to report durations, if this implementation measures them. */
     default void setTimers(LogTimers timers) {}

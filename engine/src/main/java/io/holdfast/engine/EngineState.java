@@ -19,6 +19,7 @@ final class EngineState {
     final VenueState venue;
     final ClientTable clients;
     final SessionDirectory directory;
+    final StagedDefinitions stagedDefinitions;
     final ReportStreams streams;
     final SequenceRuns runs;
     final SessionTable sessions;
@@ -33,6 +34,7 @@ final class EngineState {
         this.venue = new VenueState(memory);
         this.clients = new ClientTable(memory);
         this.directory = new SessionDirectory(memory);
+        this.stagedDefinitions = new StagedDefinitions(memory);
         this.streams = new ReportStreams(memory);
         this.runs = new SequenceRuns(memory, streams, store.getSegments());
         this.sessions = new SessionTable(memory, directory, streams);

@@ -49,7 +49,9 @@ final class EntryApplier {
             if (templateId == ActivateVersionDecoder.TEMPLATE_ID) {
                 activateVersion(buffer, commandOffset);
             } else if (templateId != RequestBatchDecoder.TEMPLATE_ID) {
-                commands.applyCommand(templateId, timestampNs, buffer, commandOffset, commandLength);
+                if (!commands.applyCommand(templateId, timestampNs, buffer, commandOffset, commandLength)) {
+                    return false;
+                }
             } else if (!batches.applyBatch(timestampNs, buffer, commandOffset, commandLength, offset + length)) {
                 return false;
             }

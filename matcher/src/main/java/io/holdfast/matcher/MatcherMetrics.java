@@ -5,6 +5,7 @@ import io.holdfast.consensus.LogTimers;
 import io.holdfast.consensus.ReplicatedLog;
 import io.holdfast.engine.Engine;
 import io.holdfast.engine.EngineCounters;
+import io.holdfast.matcher.repair.ScrubMetrics;
 import io.holdfast.matcher.replica.GatewayLiveness;
 import io.holdfast.matcher.replica.Replica;
 import io.holdfast.matcher.replica.StallDetector;
@@ -46,6 +47,10 @@ final class MatcherMetrics {
                         "replication_seconds",
                         "From the proposal of an entry until a majority has stored it; sampled."),
                 addTimer("leader_silence_seconds", "The gap between two messages of the leader.")));
+        samplers.add(
+                new ScrubMetrics(metrics, "reports", engine.getStorageCounters().reports())::updateMetrics);
+        samplers.add(new ScrubMetrics(
+                metrics, "snapshot", engine.getStorageCounters().image())::updateMetrics);
         addGauge("leader", "1 if this matcher is the leader.", () -> replica.isLeader() ? 1 : 0);
         addGauge("term", "The current term.", log::getTerm);
         addGauge("commit_index", "The highest entry known to be committed.", log::getCommitIndex);
@@ -70,6 +75,7 @@ final class MatcherMetrics {
         addGauge("cl_ord_ids", "ClOrdIDs in use.", () -> counters.clOrdIdCount());
         addGauge("state_bytes", "Memory of the replicated state.", () -> counters.stateBytes());
         addGauge("report_store_bytes", "Disk space of the report store.", () -> counters.storeBytes());
+        samplers.add(new ScrubMetrics(metrics, "log", log.getScrubCounters()));
         addCounter("order_requests", "Order requests applied.", () -> counters.orderRequestCount());
         addCounter("reports", "Reports computed.", () -> counters.reportCount());
         addCounter("malformed_commands", "Log commands that were skipped.", () -> counters.malformedMessageCount());

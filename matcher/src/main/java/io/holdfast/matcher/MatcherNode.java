@@ -15,6 +15,7 @@ import io.holdfast.matcher.leader.LeaderTasks;
 import io.holdfast.matcher.operator.NodeControl;
 import io.holdfast.matcher.operator.OperatorService;
 import io.holdfast.matcher.operator.StatusReporter;
+import io.holdfast.matcher.repair.RecordExchange;
 import io.holdfast.matcher.replica.ChecksumGuard;
 import io.holdfast.matcher.replica.GatewayLiveness;
 import io.holdfast.matcher.replica.Proposer;
@@ -48,6 +49,7 @@ public final class MatcherNode implements Agent {
     private final Proposer proposer;
     private final GatewayLiveness liveness;
     private final ChecksumGuard checksumGuard;
+    private final RecordExchange recordExchange;
     private final LeaderTasks leaderTasks;
     private final GatewayOutput gatewayOutput;
     private final OperatorService operators;
@@ -82,6 +84,12 @@ public final class MatcherNode implements Agent {
         proposer = new Proposer(
                 log, options.logSizes().maxEntryLength(), engine::isVersionServed, environment.getClock(), metrics);
         liveness = new GatewayLiveness(gatewayCount, environment.getClock().getNanoTime());
+        recordExchange = new RecordExchange(
+                environment,
+                engine,
+                index,
+                matcherCount,
+                config.matcherSettings().storage().stopsOnLostReport());
         checksumGuard = new ChecksumGuard(index, matcherCount, environment::stopNode);
         leaderTasks = new LeaderTasks(
                 config, environment, engine, proposer, liveness, peerVersions::getCommonVersion, log::getAgreedTimeNs);
@@ -89,6 +97,7 @@ public final class MatcherNode implements Agent {
         NodeControl control = new NodeControl(index, matcherCount, replica, log, logTransport::setMatcherAddress);
         stallDetector = new StallDetector(log, environment.getClock().getNanoTime());
         StatusReporter status = new StatusReporter(engine, replica, log, config.maxClusterVersion());
+        status.addNoteSource(log::getDamage);
         status.addNoteSource(log::findWaitReason);
         status.addNoteSource(() -> replica.isServing() ? stallDetector.getStallReason() : null);
         operators = new OperatorService(engine, replica, status, proposer, control, environment.getRandom());
@@ -96,6 +105,7 @@ public final class MatcherNode implements Agent {
         shutdown = new Shutdown(log, index, matcherCount);
 
         MatcherLinks matcherLinks = new MatcherLinks(log);
+        matcherLinks.addService(recordExchange, RecordExchange.getMessageTypes());
         matcherLinks.addService(checksumGuard, ChecksumVoteDecoder.class);
         router.setHandler(NodeId.Kind.MATCHER, matcherLinks);
         router.setHandler(NodeId.Kind.GATEWAY, new GatewayInput(gatewayOutput, replica, log, proposer, liveness));
@@ -137,6 +147,7 @@ public final class MatcherNode implements Agent {
         workCount += gatewayOutput.doWork(nowNs);
         workCount += engine.doWork(nowNs);
         log.setReachableClientCount(liveness.countReachableGateways());
+        recordExchange.doWork(nowNs);
         checksumGuard.pollTimer(nowNs, replica.isServing());
         stallDetector.pollLog(nowNs);
         matcherMetrics.pollTimer(nowNs);
@@ -242,12 +253,8 @@ public final class MatcherNode implements Agent {
         }
 
         @Override
-        public void onStorageCorrupt(String description) {
-            if (log instanceof RaftLog raftLog) {
-                raftLog.reportCorruption(description);
-            } else {
-                environment.stopNode(description);
-            }
+        public void onSnapshotDamaged() {
+            log.requestSnapshot();
         }
 
         @Override

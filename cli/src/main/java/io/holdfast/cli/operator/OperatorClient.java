@@ -193,7 +193,7 @@ public final class OperatorClient implements AutoCloseable {
     }
 
     /** Requests each page when the stream reaches it. */
-    private Stream<DirectBuffer> streamItems(NodeId node, LongFunction<NodeRequest> pageRequest) {
+    Stream<DirectBuffer> streamItems(NodeId node, LongFunction<NodeRequest> pageRequest) {
         return Stream.iterate(
                         readPage(node, pageRequest.apply(0)),
                         Objects::nonNull,

@@ -66,7 +66,7 @@ public final class InstrumentsFile {
         return BigDecimal.valueOf(price).divide(PRICE_SCALE).toPlainString();
     }
 
-    private static Map<String, String> toRow(InstrumentDefinition instrument) {
+    public static Map<String, String> toRow(InstrumentDefinition instrument) {
         String tickSize = formatPrice(instrument.tickSize());
         Map<String, String> row = FORMAT.createRow(instrument.symbol(), tickSize, instrument.lotSize());
         CsvFormat.putOptional(row, "min_price", formatPrice(instrument.minPrice()), tickSize);

@@ -134,10 +134,12 @@ public final class RaftLog implements ReplicatedLog {
     }
 
     /** Describes damage to the log or the snapshot that is not yet repaired, or returns null. */
+    @Override
     public @Nullable String getDamage() {
         return repair.getDamage();
     }
 
+    @Override
     public ScrubCounters getScrubCounters() {
         return log.getCounters();
     }
