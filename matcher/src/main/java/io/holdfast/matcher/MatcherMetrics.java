@@ -75,7 +75,7 @@ final class MatcherMetrics {
         addGauge("cl_ord_ids", "ClOrdIDs in use.", () -> counters.clOrdIdCount());
         addGauge("state_bytes", "Memory of the replicated state.", () -> counters.stateBytes());
         addGauge("report_store_bytes", "Disk space of the report store.", () -> counters.storeBytes());
-        samplers.add(new ScrubMetrics(metrics, "log", log.getScrubCounters()));
+        samplers.add(new ScrubMetrics(metrics, "log", log.getScrubCounters())::updateMetrics);
         addCounter("order_requests", "Order requests applied.", () -> counters.orderRequestCount());
         addCounter("reports", "Reports computed.", () -> counters.reportCount());
         addCounter("malformed_commands", "Log commands that were skipped.", () -> counters.malformedMessageCount());

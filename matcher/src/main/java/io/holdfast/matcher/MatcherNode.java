@@ -100,7 +100,7 @@ public final class MatcherNode implements Agent {
         status.addNoteSource(log::getDamage);
         status.addNoteSource(log::findWaitReason);
         status.addNoteSource(() -> replica.isServing() ? stallDetector.getStallReason() : null);
-        operators = new OperatorService(engine, replica, status, proposer, control, environment.getRandom());
+        operators = new OperatorService(engine, replica, status, log, proposer, control, environment.getRandom());
         matcherMetrics = new MatcherMetrics(metrics, engine, replica, log, liveness, stallDetector);
         shutdown = new Shutdown(log, index, matcherCount);
 
@@ -148,6 +148,7 @@ public final class MatcherNode implements Agent {
         workCount += engine.doWork(nowNs);
         log.setReachableClientCount(liveness.countReachableGateways());
         recordExchange.doWork(nowNs);
+        operators.sendResults();
         checksumGuard.pollTimer(nowNs, replica.isServing());
         stallDetector.pollLog(nowNs);
         matcherMetrics.pollTimer(nowNs);

@@ -1,5 +1,6 @@
 package io.holdfast.matcher.operator;
 
+import io.holdfast.consensus.ReplicatedLog;
 import io.holdfast.engine.Engine;
 import io.holdfast.engine.MessageValidator;
 import io.holdfast.matcher.replica.MessageChecker;
@@ -64,6 +65,7 @@ public final class OperatorService implements LinkHandler {
             Engine engine,
             Replica replica,
             StatusReporter status,
+            ReplicatedLog log,
             Proposer proposer,
             NodeControl control,
             RandomGenerator random) {
@@ -71,7 +73,7 @@ public final class OperatorService implements LinkHandler {
         this.replica = replica;
         this.status = status;
         this.control = control;
-        pendingCommands = new PendingCommands(proposer, random.nextLong());
+        pendingCommands = new PendingCommands(log, proposer, random.nextLong());
         listings = new Listings(engine, replica);
     }
 
@@ -122,6 +124,10 @@ public final class OperatorService implements LinkHandler {
 
     public void onCommandApplied(long commandId, CommandOutcome outcome) {
         pendingCommands.onCommandApplied(commandId, outcome);
+    }
+
+    public void sendResults() {
+        pendingCommands.sendResults();
     }
 
     public void onEntryApplied(long term) {

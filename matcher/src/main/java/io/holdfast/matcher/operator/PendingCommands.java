@@ -1,12 +1,15 @@
 package io.holdfast.matcher.operator;
 
+import io.holdfast.consensus.ReplicatedLog;
 import io.holdfast.matcher.replica.Proposer;
 import io.holdfast.platform.link.Link;
 import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.CommandOutcome;
 import io.holdfast.protocol.sbe.OperatorCommandEncoder;
+import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Queue;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /** The operator commands that are in the log and not yet answered. */
@@ -18,15 +21,20 @@ final class PendingCommands {
 
     private record PendingCommand(Link link, long operatorCommandId, long term) {}
 
+    private record Result(PendingCommand command, CommandOutcome outcome, long logIndex) {}
+
     private final Map<Long, PendingCommand> commandsById = new LinkedHashMap<>();
     private final OperatorCommandEncoder encoder = new OperatorCommandEncoder();
+    private final Queue<Result> results = new ArrayDeque<>();
+    private final ReplicatedLog log;
     private final Proposer proposer;
     private long nextCommandId;
     private long entryNumber;
     private int entryCommandCount;
 
     /** Operators choose their IDs independently, so the log gets other ones, from a random {@code firstCommandId}. */
-    PendingCommands(Proposer proposer, long firstCommandId) {
+    PendingCommands(ReplicatedLog log, Proposer proposer, long firstCommandId) {
+        this.log = log;
         this.proposer = proposer;
         nextCommandId = firstCommandId;
     }
@@ -38,7 +46,7 @@ final class PendingCommands {
             entryCommandCount = 0;
         }
         encoder.wrap(command, Messages.HEADER_LENGTH).commandId(nextCommandId);
-        if (commandsById.size() == MAX_PENDING_COUNT
+        if (commandsById.size() + results.size() == MAX_PENDING_COUNT
                 || entryCommandCount == MAX_COMMANDS_PER_ENTRY
                 || !proposer.appendCommand(command, 0, command.capacity())) {
             return false;
@@ -51,7 +59,15 @@ final class PendingCommands {
     void onCommandApplied(long commandId, CommandOutcome outcome) {
         PendingCommand command = commandsById.remove(commandId);
         if (command != null) {
-            OperatorReplies.sendResult(command.link(), command.operatorCommandId(), outcome);
+            results.add(new Result(command, outcome, outcome == CommandOutcome.OK ? log.getCommitIndex() : 0));
+        }
+    }
+
+    /** Sends the results in order. That of a change waits until the log allows it to be confirmed. */
+    void sendResults() {
+        while (!results.isEmpty() && log.isConfirmable(results.element().logIndex())) {
+            Result result = results.remove();
+            OperatorReplies.sendResult(result.command().link(), result.command().operatorCommandId(), result.outcome());
         }
     }
 
