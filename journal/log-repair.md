@@ -46,6 +46,11 @@ first entry. A member with a gap of its own still serves from its fragments, so 
 Elections got no new rule. A member with a gap is suspended, as during a snapshot install. One that has lost its end, or
 whose gap no peer can fill, is a replacement, so the others can elect without it if the entry was never committed.
 
+## Measured
+
+Three matchers on one busy machine, each without a different 16 MiB segment of a log of 55,000 entries: they fetched
+4,600 to 6,400 entries each, and were whole 0.5 to 0.8 s after finding the gap, the opening of their links included.
+
 ## What failed
 
 `RepairSimulationTest` damages all members down to one copy of each entry, and cuts their power during the repair. Seed

@@ -6,9 +6,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Reads all segments at start-up, and finds the intact entries and the end of the log. It blocks and changes nothing. */
 final class SegmentScan {
+    private static final Logger LOG = LoggerFactory.getLogger(SegmentScan.class);
     private static final int READ_AHEAD_CHUNKS = 32;
     private static final long NONE = -1;
 
@@ -171,15 +174,25 @@ final class SegmentScan {
         return headerBatchEnd > blankPosition ? headerPosition : blankPosition;
     }
 
-    /** Once version 1 has reused a segment, a torn write looks like damage, so an invalid last batch counts as torn. */
     private long findVersion1WritePosition() {
-        boolean isLastBatchDamaged = checkpoint.startPosition() < limits.segmentBytes()
-                && scanner.loadHeader(lastBatchEnd, limit)
-                && blankPosition == NONE
-                && scanner.countBlankSectors(BlankPattern.VERSION_1, lastBatchEnd, getUnpaddedLength(), limit) == 0;
-        return isLastBatchDamaged || !files.hasFullSize(lastBatchEnd / limits.segmentBytes())
+        return !files.hasFullSize(lastBatchEnd / limits.segmentBytes()) || isLastVersion1BatchDamaged()
                 ? findUnusedSegmentPosition()
                 : lastBatchEnd;
+    }
+
+    /** Once version 1 has reused a segment, a torn write of several sectors looks like damage, and counts as torn. */
+    private boolean isLastVersion1BatchDamaged() {
+        // Blank space shows that an interrupted migration has already found the write torn.
+        if (blankPosition != NONE || !scanner.loadHeader(lastBatchEnd, limit)) {
+            return false;
+        }
+        LOG.warn("The last batch, in {}, is torn or damaged", files.describePosition(lastBatchEnd));
+        int length = scanner.getEntriesOffset()
+                + scanner.getEntriesLength()
+                - scanner.getDescriptor().offset();
+        return length <= BlankPattern.SECTOR_BYTES
+                || (checkpoint.startPosition() < limits.segmentBytes()
+                        && scanner.countBlankSectors(BlankPattern.VERSION_1, lastBatchEnd, length, limit) == 0);
     }
 
     /** Skips the damaged or missing segment, so that the next start finds the same damage. */
@@ -190,12 +203,6 @@ final class SegmentScan {
     private boolean loadDescriptorBefore(long position) {
         return scanner.loadTrailer(position)
                 || (headerBatchEnd == position && scanner.loadHeader(headerPosition, limit) && !scanner.isVersion1());
-    }
-
-    private int getUnpaddedLength() {
-        return scanner.getEntriesOffset()
-                + scanner.getEntriesLength()
-                - scanner.getDescriptor().offset();
     }
 
     private long getFirstIndex() {
