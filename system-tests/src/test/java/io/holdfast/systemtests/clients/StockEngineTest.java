@@ -38,6 +38,7 @@ class StockEngineTest {
     @AutoClose
     private final FixClient seller = cluster.logOnNewSession(1);
 
+    private final List<TestSession> sessions = new ArrayList<>();
     private final List<Broker> brokers = new ArrayList<>();
 
     private interface EngineFactory {
@@ -104,9 +105,44 @@ class StockEngineTest {
         tradeThroughFailures((session, address) -> new QuickFixCppEngine(directory, session, address));
     }
 
+    @Test
+    void philadelphiaTradesThroughLeaderKillAndTakeoverWithGapsOnBothSides() throws Exception {
+        List<PhiladelphiaEngine> engines = new ArrayList<>();
+        startBrokers((session, address) -> {
+            engines.add(new PhiladelphiaEngine(session, address, cluster.getFixAddress(1)));
+            return engines.getLast();
+        });
+        tradeThroughLeaderKill();
+        TestCluster.waitUntil(
+                "the watermarks",
+                () -> sessions.stream()
+                        .allMatch(session -> cluster.findSession(session).backlogCount() == 0));
+
+        engines.forEach(PhiladelphiaEngine::loseMessage);
+        cluster.getNodes().pauseNode(NodeId.ofGateway(0));
+        brokers.forEach(broker -> sellToBroker(broker, "S2"));
+        cluster.getNodes().killNode(NodeId.ofGateway(0));
+
+        for (Broker broker : brokers) {
+            broker.engine().waitUntilLoggedOn(2);
+            broker.engine().expectMessage(broker.getPartialFillFields() + "|11=A2|14=20");
+            broker.engine().expectResponse(formatStatus("A2", broker.symbol()), broker.getStatusFields() + "|14=20");
+            broker.engine().expectResponse(formatReplace("A4", "A2", broker.symbol(), 40, "5.5"), "150=5");
+        }
+        finishTrading();
+    }
+
     private void tradeThroughFailures(EngineFactory factory) throws Exception {
+        startBrokers(factory);
+        tradeThroughLeaderKill();
+        tradeThroughGatewayRestart();
+        finishTrading();
+    }
+
+    private void startBrokers(EngineFactory factory) throws Exception {
         for (String beginString : BEGIN_STRINGS) {
             TestSession session = cluster.addSession("begin_string=" + beginString);
+            sessions.add(session);
             StockEngine engine = factory.startEngine(session, cluster.getFixAddress(0));
             brokers.add(new Broker(engine, cluster.allocateSymbol(), beginString.equals("FIX.4.2")));
         }
@@ -114,8 +150,9 @@ class StockEngineTest {
             broker.engine().waitUntilLoggedOn(1);
             sendEveryRequestType(broker);
         }
-        tradeThroughLeaderKill();
-        tradeThroughGatewayRestart();
+    }
+
+    private void finishTrading() throws InterruptedException {
         for (Broker broker : brokers) {
             cancelAllOrders(broker);
             broker.engine().assertNoSessionMessage("3", "5");
@@ -139,8 +176,9 @@ class StockEngineTest {
         engine.expectResponse(formatBuy("A", symbol, 10, "5"), "150=8|103=6");
         engine.expectResponse(formatBuy("D", "UNKNOWN", 10, "5"), "150=8|103=1");
         engine.expectResponse(formatBuy("E", symbol, 10, "5.001"), "150=8");
+        engine.expectResponse(formatBuy("E2", symbol, 10, "5") + "|18=G", "150=8");
         engine.expectResponse(formatCancel("F", "unknown", symbol), "35=9|102=1");
-        engine.expectResponse(formatReplace("A3", "A2", symbol, 10, "5.5"), "35=9|434=2");
+        engine.expectResponse(formatReplace("A3", "A2", symbol, 50, "5.501"), "35=9|434=2");
         engine.expectResponse(formatStatus("unknown", symbol), broker.getStatusFields() + "|39=8");
         engine.expectResponse(formatMassCancel("G", "530=1|55=UNKNOWN"), broker.isFix42() ? "150=8" : "35=r|531=0");
         engine.expectResponse("35=e|324=Q|55=" + symbol + "|263=0", "35=j|380=3");

@@ -88,15 +88,16 @@ class OrderEntryTest {
     }
 
     @Test
-    void reportsReplaceBeforeItsFillsAndRefusesReplaceToCumQty() {
+    void reportsReplaceBeforeItsFillsAndEndsOrderAtReplaceToCumQty() {
         seller.expectResponse(formatSell("S", symbol, 4, "6"), "150=0");
         buyer.expectResponse(formatBuy("A", symbol, 10, "5"), "150=0");
 
         buyer.expectResponse(formatReplace("A2", "A", symbol, 10, "6"), "150=5");
         buyer.expectMessage("150=F|11=A2|14=4");
 
-        ReceivedMessage reject = buyer.expectResponse(formatReplace("A3", "A2", symbol, 4, "6"), "35=9|434=2|39=1");
+        ReceivedMessage reject = buyer.expectResponse(formatReplace("A3", "A2", symbol, 9, "6.001"), "35=9|434=2|39=1");
         assertThat(reject.fields()).containsKeys(37, 11, 41, 102);
+        buyer.expectResponse(formatReplace("A4", "A2", symbol, 4, "6"), "150=5|39=2|38=4|151=0");
     }
 
     @Test
