@@ -1,6 +1,7 @@
 package io.holdfast.engine;
 
 import io.holdfast.engine.session.SessionDirectory;
+import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.sbe.CancelFirmOrdersDecoder;
 import io.holdfast.protocol.sbe.ClientLostDecoder;
 import io.holdfast.protocol.sbe.CloseDayDecoder;
@@ -12,6 +13,7 @@ import io.holdfast.protocol.sbe.MessageHeaderDecoder;
 import io.holdfast.protocol.sbe.OperatorCommandDecoder;
 import io.holdfast.protocol.sbe.RegisterClientDecoder;
 import io.holdfast.protocol.sbe.SetSequenceNumbersDecoder;
+import io.holdfast.protocol.sbe.SetStorageQuotaDecoder;
 import io.holdfast.protocol.sbe.TickDecoder;
 import io.holdfast.protocol.sbe.VerifyChecksumDecoder;
 import org.agrona.DirectBuffer;
@@ -44,6 +46,8 @@ final class CommandApplier {
                 registerClient(new RegisterClientDecoder().wrapAndApplyHeader(buffer, offset, header));
             case ClientLostDecoder.TEMPLATE_ID ->
                 applyClientLoss(new ClientLostDecoder().wrapAndApplyHeader(buffer, offset, header));
+            case SetStorageQuotaDecoder.TEMPLATE_ID ->
+                setStorageQuota(new SetStorageQuotaDecoder().wrapAndApplyHeader(buffer, offset, header));
             case VerifyChecksumDecoder.TEMPLATE_ID ->
                 verifyChecksum(new VerifyChecksumDecoder().wrapAndApplyHeader(buffer, offset, header));
             case OperatorCommandDecoder.TEMPLATE_ID -> applyOperatorCommand(timestampNs, buffer, offset);
@@ -85,15 +89,24 @@ final class CommandApplier {
     }
 
     private void runBackgroundStep(long timestampNs) {
+        // A session can keep a sweep pending for ever, so version 2 waits only for the close itself.
+        boolean mayReclaim = state.version.isAtLeast(ClusterVersion.V2)
+                ? !state.matching.isClosingDay()
+                : !state.matching.hasBackgroundWork();
         if (state.matching.hasBackgroundWork()) {
             budget.chargeOperations(OPERATIONS_PER_SCAN);
             state.matching.runBackgroundStep(timestampNs);
-        } else if (state.reclaimer.isRunning()) {
+        }
+        if (mayReclaim && state.reclaimer.isRunning()) {
             budget.chargeOperations(OPERATIONS_PER_SCAN);
             if (state.reclaimer.runStep()) {
                 listener.onDayReclaimed();
             }
         }
+    }
+
+    private void setStorageQuota(SetStorageQuotaDecoder command) {
+        state.matching.getStorageQuota().setMaxReportCount(command.maxReportCount());
     }
 
     private void registerClient(RegisterClientDecoder command) {
