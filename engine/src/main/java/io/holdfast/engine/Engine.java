@@ -1,5 +1,6 @@
 package io.holdfast.engine;
 
+import io.holdfast.engine.budget.StorageQuota;
 import io.holdfast.engine.memory.ChunkAllocator;
 import io.holdfast.engine.session.SessionSummary;
 import io.holdfast.engine.store.PositionRange;
@@ -276,6 +277,16 @@ public final class Engine implements Agent {
     /** While this holds, the leader proposes Ticks, each of which does one bounded step. */
     public boolean hasBackgroundWork() {
         return getState().hasBackgroundWork();
+    }
+
+    /** Tells whether the background work still has reports to write. */
+    public boolean hasPendingSweeps() {
+        return getState().matching.hasPendingSweeps();
+    }
+
+    /** The result is valid until the next restore. */
+    public StorageQuota getStorageQuota() {
+        return getState().matching.getStorageQuota();
     }
 
     /** Returns the index of the last finished entry. */
