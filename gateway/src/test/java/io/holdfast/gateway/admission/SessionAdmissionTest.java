@@ -1,0 +1,208 @@
+package io.holdfast.gateway.admission;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.holdfast.config.SessionLimits;
+import io.holdfast.gateway.fixture.SbeMessages;
+import io.holdfast.gateway.fixture.ScriptedMatcher;
+import io.holdfast.protocol.Messages;
+import io.holdfast.protocol.sbe.BudgetStateDecoder;
+import io.holdfast.protocol.sbe.BudgetStateEncoder;
+import io.holdfast.protocol.sbe.MessageHeaderDecoder;
+import io.holdfast.protocol.sbe.Reason;
+import io.holdfast.protocol.sbe.ReportDecoder;
+import io.holdfast.protocol.sbe.ReportEncoder;
+import io.holdfast.protocol.sbe.ReportKind;
+import io.holdfast.protocol.sbe.RequestType;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class SessionAdmissionTest {
+    private static final int SESSION_ID = 9;
+    private static final int WORK_RATE = 100_000;
+    private static final long MILLISECOND_NS = 1_000_000L;
+    private static final long SECOND_NS = 1000 * MILLISECOND_NS;
+    private static final int MAX_ATTEMPT_COUNT = 1_000_000;
+    private static final SessionLimits LIMITS = new SessionLimits(100, 0, 0, 0, 0);
+
+    private final StorageRestrictions restrictions = new StorageRestrictions();
+    private final SessionAdmission admission = new SessionAdmission(SESSION_ID, restrictions);
+    private long nowNs = -1000 * SECOND_NS;
+
+    @Test
+    void readsAtTheGrantedRate() {
+        readMessages();
+
+        int messageCount = 0;
+        for (long endNs = nowNs + SECOND_NS; nowNs < endNs; ) {
+            nowNs += 25_000;
+            messageCount += readMessages();
+        }
+
+        assertThat(messageCount).isEqualTo(WORK_RATE);
+        assertThat(admission.getFloodText()).isNull();
+    }
+
+    @Test
+    void savesOnlyOneBurstWhileIdle() {
+        readMessages();
+        nowNs += 60 * SECOND_NS;
+
+        assertThat(readMessages()).isEqualTo(WorkPacer.MIN_BURST_WORK);
+    }
+
+    @Test
+    void readsWithoutLimitWhileNoLeaderGrantsARate() {
+        receiveFills(1, 100_000);
+
+        assertThat(admission.canReadMessage(0, nowNs)).isTrue();
+    }
+
+    @Test
+    void chargesBothReportsOfATradeToTheTakerAndNothingToTheMaker() {
+        readMessages();
+        receiveFills(1, 5_000);
+        assertThat(measureWaitMs()).isEqualTo(101);
+
+        readMessages();
+        receiveFills(2, 5_000);
+        assertThat(measureWaitMs()).isEqualTo(1);
+    }
+
+    @Test
+    void dropsADebtAfterTheMaximumWait() {
+        receiveFills(1, 500_000);
+
+        assertThat(measureWaitMs()).isEqualTo(WorkPacer.MAX_WAIT_NS / MILLISECOND_NS);
+    }
+
+    @Test
+    void admitsCancelsWhileOrdersAreThrottledAndEndsAFloodAfterTenThousandRefusals() {
+        assertThat(countUntilFlooding(() -> admitRequest(RequestType.NEW_ORDER)))
+                .isEqualTo(100 + 10_001);
+        assertThat(admission.getFloodText()).contains("rate limit");
+        assertThat(admitRequest(RequestType.CANCEL)).isEqualTo(Reason.NONE);
+    }
+
+    @Test
+    void givesANewConnectionOnlyTheAllowanceThatTimeHasRestored() {
+        countUntilFlooding(() -> admission.onSessionReply(nowNs));
+        assertThat(admission.canLogOn(nowNs + SECOND_NS)).isFalse();
+
+        nowNs += 1010 * MILLISECOND_NS;
+        assertThat(admission.canLogOn(nowNs)).isTrue();
+        admission.onLogon(nowNs);
+
+        assertThat(countUntilFlooding(() -> admission.onSessionReply(nowNs))).isEqualTo(97);
+    }
+
+    @Test
+    void endsAFloodOfRequestsThatTheMatchersRefuse() {
+        ReportDecoder refusal = createReport(report -> report.inboundSeqNum(2).reason(Reason.CAPACITY_EXHAUSTED));
+
+        assertThat(countUntilFlooding(() -> admission.onReport(refusal, nowNs))).isEqualTo(250_001);
+    }
+
+    @Test
+    void doesNotChargeARequestThatExpiredInAnOutage() {
+        ReportDecoder expiry = createReport(report -> report.inboundSeqNum(2).reason(Reason.EXPIRED));
+
+        countUntilFlooding(() -> admission.onReport(expiry, nowNs));
+
+        assertThat(admission.getFloodText()).isNull();
+    }
+
+    @Test
+    void storesFewAnswersForARestrictedSessionUntilTheRestrictionLapses() {
+        restrictSessions(false, (byte) 0, (byte) 0b10);
+
+        assertThat(IntStream.range(0, 1000)
+                        .filter(_ -> admission.canStoreAnswer(nowNs))
+                        .count())
+                .isEqualTo(SessionAdmission.RESTRICTED_BURST_COUNT);
+        assertThat(admitRequest(RequestType.STATUS)).isEqualTo(Reason.STORAGE_BUDGET);
+
+        nowNs += SECOND_NS;
+        assertThat(IntStream.range(0, 1000).allMatch(_ -> admission.canStoreAnswer(nowNs)))
+                .isTrue();
+    }
+
+    @Test
+    void ignoresTheRestrictionOfOtherSessions() {
+        restrictSessions(false, (byte) 0xFF, (byte) 0b1111_1101);
+
+        assertThat(IntStream.range(0, 1000).allMatch(_ -> admission.canStoreAnswer(nowNs)))
+                .isTrue();
+    }
+
+    @Test
+    void admitsOnlyCancelsWhenStorageIsExhaustedAndBoundsTheirRejects() {
+        restrictSessions(true);
+        ReportDecoder reject = createReport(
+                report -> report.inboundSeqNum(2).kind(ReportKind.CANCEL_REJECT).reason(Reason.UNKNOWN_ORDER));
+
+        assertThat(admitRequest(RequestType.NEW_ORDER)).isEqualTo(Reason.STORAGE_BUDGET);
+        assertThat(admitRequest(RequestType.CANCEL)).isEqualTo(Reason.NONE);
+        assertThat(admitRequest(RequestType.MASS_CANCEL)).isEqualTo(Reason.NONE);
+        assertThat(countUntilFlooding(() -> admission.onReport(reject, nowNs))).isEqualTo(10_000);
+    }
+
+    @Test
+    void keepsEveryLogoutTextWithinTheLimitOfText() {
+        assertThat(Waste.values()).allMatch(waste -> waste.logoutText.length() < 64);
+    }
+
+    private Reason admitRequest(RequestType type) {
+        return admission.admitRequest(type, false, LIMITS, nowNs);
+    }
+
+    private int readMessages() {
+        int messageCount = 0;
+        for (; admission.canReadMessage(WORK_RATE, nowNs); messageCount++) {
+            admission.onMessage();
+        }
+        return messageCount;
+    }
+
+    private long measureWaitMs() {
+        long startNs = nowNs;
+        while (!admission.canReadMessage(WORK_RATE, nowNs)) {
+            nowNs += MILLISECOND_NS;
+        }
+        return (nowNs - startNs) / MILLISECOND_NS;
+    }
+
+    private int countUntilFlooding(Runnable attempt) {
+        int attemptCount = 0;
+        for (; admission.getFloodText() == null && attemptCount < MAX_ATTEMPT_COUNT; attemptCount++) {
+            attempt.run();
+        }
+        return attemptCount;
+    }
+
+    /** Acknowledges order 1, and then fills {@code orderId}. */
+    private void receiveFills(long orderId, int fillCount) {
+        admission.onReport(createReport(report -> report.inboundSeqNum(2)), nowNs);
+        ReportDecoder fill = createReport(report -> report.execType((byte) 'F').orderId(orderId));
+        IntStream.range(0, fillCount).forEach(_ -> admission.onReport(fill, nowNs));
+    }
+
+    private void restrictSessions(boolean isExhausted, byte... sessionBits) {
+        restrictions.onBudgetState(
+                new BudgetStateDecoder()
+                        .wrapAndApplyHeader(
+                                SbeMessages.encodeMessage(
+                                        new BudgetStateEncoder(),
+                                        state -> state.exhausted(Messages.toFlag(isExhausted))
+                                                .putRestrictedSessions(sessionBits, 0, sessionBits.length)),
+                                0,
+                                new MessageHeaderDecoder()),
+                nowNs);
+    }
+
+    private static ReportDecoder createReport(Consumer<ReportEncoder> setFields) {
+        return new ReportDecoder()
+                .wrapAndApplyHeader(ScriptedMatcher.encodeReport(1, "X", setFields), 0, new MessageHeaderDecoder());
+    }
+}

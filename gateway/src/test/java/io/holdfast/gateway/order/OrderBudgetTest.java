@@ -1,0 +1,66 @@
+package io.holdfast.gateway.order;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import org.agrona.concurrent.UnsafeBuffer;
+import org.junit.jupiter.api.Test;
+
+class OrderBudgetTest {
+    private static final long MAX_BYTES = 12 << 20;
+    private static final int FLOOD_COUNT = 1_000_000;
+
+    private final OrderTable table = new OrderTable(1, MAX_BYTES);
+    private final OrderCache heavyCache = new OrderCache(table);
+    private final OrderCache lightCache = new OrderCache(table);
+    private final OrderState state = new OrderState();
+    private final UnsafeBuffer clOrdId = new UnsafeBuffer(new byte[Long.BYTES]);
+
+    @Test
+    void stopsTheHeaviestSessionAtTwoThirdsAndAdmitsItAgainAfterACancel() {
+        long orderCount = 0;
+        while (heavyCache.hasCapacity()) {
+            putOrder(heavyCache, orderCount++, false);
+        }
+
+        assertThat(orderCount).isCloseTo(table.getMaxOpenOrderCount() * 2 / 3, within(1L));
+        assertThat(heavyCache.hasDroppedOrders()).isFalse();
+        assertThat(lightCache.hasCapacity()).isTrue();
+
+        putOrder(heavyCache, 0, true);
+        assertThat(heavyCache.hasCapacity()).isTrue();
+    }
+
+    @Test
+    void dropsOnlyTheOrdersOfASessionThatBringsTooManyFromAnotherGateway() {
+        for (int index = 0; index < FLOOD_COUNT; index++) {
+            putOrder(heavyCache, index, false);
+        }
+        long key = putOrder(lightCache, 0, false);
+
+        assertThat(table.getSizeBytes()).isLessThanOrEqualTo(MAX_BYTES);
+        assertThat(heavyCache.hasDroppedOrders()).isTrue();
+        assertThat(lightCache.containsOrder(key)).isTrue();
+
+        heavyCache.releaseOrders();
+        assertThat(table.getOpenOrderCount()).isEqualTo(1);
+    }
+
+    @Test
+    void dropsFinishedOrdersEarlyInsteadOfGrowing() {
+        long key = putOrder(lightCache, 0, false);
+        for (int index = 0; index < FLOOD_COUNT; index++) {
+            putOrder(heavyCache, index, true);
+        }
+
+        assertThat(table.getSizeBytes()).isLessThanOrEqualTo(MAX_BYTES);
+        assertThat(lightCache.containsOrder(key)).isTrue();
+    }
+
+    private long putOrder(OrderCache cache, long index, boolean isFinished) {
+        clOrdId.putLong(0, index);
+        long key = cache.computeKey(clOrdId, 0, Long.BYTES);
+        cache.putOrder(key, state, isFinished, 0);
+        return key;
+    }
+}

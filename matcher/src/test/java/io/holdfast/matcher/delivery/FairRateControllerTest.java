@@ -1,0 +1,61 @@
+package io.holdfast.matcher.delivery;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class FairRateControllerTest {
+    private static final int STEPS_PER_SECOND = 1000;
+    private static final long STEP_NS = 1_000_000L;
+
+    private final FairRateController controller = new FairRateController(0);
+    private long nowNs;
+
+    @ParameterizedTest(name = "{0}")
+    @CsvSource({
+        "an idle leader gives one session its spare time, 1000000, 0, 1, 600000",
+        "at peak flow a session gets the base rate, 400000, 170000, 1, 120000",
+        "a slow leader grants less, 100000, 20000, 1, 70000",
+        "several greedy sessions share what is left, 400000, 170000, 4, 47500",
+        "without a greedy session the next one starts at the base rate, 1000000, 1000, 0, 120000",
+        "many small sessions that overload the leader are not held back, 400000, 500000, 0, 40000"
+    })
+    void convergesToTheFairRate(String description, int capacity, int otherRate, int greedyCount, int expectedRate) {
+        runLoad(capacity, otherRate, greedyCount, 3 * STEPS_PER_SECOND);
+
+        assertThat(controller.getSessionWorkRate()).as(description).isCloseTo(expectedRate, withinPercentage(5));
+    }
+
+    @Test
+    void lowersTheRateWhileAnEntryWaitsForTheDisk() {
+        for (int step = 0; step < STEPS_PER_SECOND; step++) {
+            controller.finishIteration(true, step * STEP_NS);
+        }
+
+        assertThat(controller.getSessionWorkRate()).isEqualTo(FairRateController.MIN_RATE);
+    }
+
+    @Test
+    void keepsHalfOfThePeakFlowThroughOneLongStall() {
+        controller.finishIteration(true, 0);
+        controller.finishIteration(false, 200 * STEP_NS);
+
+        assertThat(controller.getSessionWorkRate()).isGreaterThan(100_000);
+    }
+
+    /** Each step has one busy iteration and one idle one. Rates are in reports per second. */
+    private void runLoad(int capacity, int otherRate, int greedyCount, int stepCount) {
+        for (int step = 0; step < stepCount; step++) {
+            long rate = Math.min(capacity, otherRate + greedyCount * controller.getSessionWorkRate());
+            for (long count = rate / STEPS_PER_SECOND; count > 0; count--) {
+                controller.countReport();
+            }
+            controller.finishIteration(false, nowNs);
+            controller.finishIteration(false, nowNs + STEP_NS * rate / capacity);
+            nowNs += STEP_NS;
+        }
+    }
+}

@@ -1,0 +1,67 @@
+package io.holdfast.systemtests.features;
+
+import static io.holdfast.systemtests.fixture.Orders.formatBuy;
+import static io.holdfast.systemtests.fixture.Orders.formatCancel;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.holdfast.systemtests.fixture.FixClient;
+import io.holdfast.systemtests.fixture.ReceivedMessage;
+import io.holdfast.systemtests.fixture.SharedCluster;
+import io.holdfast.systemtests.fixture.TestCluster;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Brokers that keep sending what the venue refuses. */
+@ExtendWith(SharedCluster.class)
+class FloodTest {
+    private static final int ALLOWANCE = 10_000;
+    private static final int BATCH_SIZE = 500;
+
+    private final TestCluster cluster;
+    private final String symbol;
+
+    FloodTest(TestCluster cluster) {
+        this.cluster = cluster;
+        symbol = cluster.allocateSymbol();
+    }
+
+    @Test
+    void logsOutASessionThatIgnoresItsRateLimitAndLetsItCancelAfterTheNextLogon() {
+        try (FixClient broker = cluster.logOnNewSession(0, "max_orders_per_second=100")) {
+            IntFunction<String> orders = index -> formatBuy("A" + index, symbol, 1, "5");
+            assertThat(floodUntilLogout(broker, orders, "above the rate limit")).isGreaterThan(ALLOWANCE);
+
+            broker.logOnWithReset(cluster.getFixAddress(0));
+            broker.expectResponse(formatCancel("C", "A0", symbol), "150=4");
+
+            assertThat(floodUntilLogout(broker, orders, "Flooding")).isLessThan(ALLOWANCE / 2);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"35=1|112=ping", "35=D|11=incomplete"})
+    void logsOutASessionThatFloodsWithMessagesThatTheGatewayAnswers(String message) {
+        try (FixClient broker = cluster.logOnNewSession(1)) {
+            assertThat(floodUntilLogout(broker, _ -> message, "session-level")).isGreaterThan(ALLOWANCE - BATCH_SIZE);
+        }
+    }
+
+    /** Returns the number of answers before the Logout. */
+    private static int floodUntilLogout(FixClient broker, IntFunction<String> requests, String expectedText) {
+        for (int index = 0; index < 3 * ALLOWANCE; index++) {
+            if (index % BATCH_SIZE == 0) {
+                IntStream.range(index, index + BATCH_SIZE).mapToObj(requests).forEach(broker::sendMessage);
+            }
+            ReceivedMessage answer = broker.expectMessage("49=VENUE");
+            if (answer.hasFields("35=5")) {
+                assertThat(answer.getValue(58)).contains(expectedText);
+                return index;
+            }
+        }
+        throw new AssertionError("the session is still logged on after " + 3 * ALLOWANCE + " requests");
+    }
+}
