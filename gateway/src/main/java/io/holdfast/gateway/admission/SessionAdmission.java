@@ -71,15 +71,15 @@ public final class SessionAdmission {
 
     /**
      * Charges a request to the limits, and returns the reason to refuse it, or NONE. A refusal for STORAGE_BUDGET must
-     * not be stored. A resend after a Logon is not new traffic, so no rate limit applies to it.
+     * not be stored. A stale request is not new traffic, so no rate limit applies to it.
      */
-    public Reason admitRequest(RequestType type, boolean isResent, SessionLimits limits, long nowNs) {
+    public Reason admitRequest(RequestType type, boolean isStale, SessionLimits limits, long nowNs) {
         boolean isCancel = type == RequestType.CANCEL || type == RequestType.MASS_CANCEL;
         if (!isCancel && !canStoreAnswer(nowNs)) {
             guard.chargeWaste(Waste.STORAGE_REFUSAL, nowNs);
             return Reason.STORAGE_BUDGET;
         }
-        if (isResent) {
+        if (isStale) {
             return type == RequestType.NEW_ORDER || type == RequestType.REPLACE ? Reason.RESENT_UNSEEN : Reason.NONE;
         }
         if (isCancel

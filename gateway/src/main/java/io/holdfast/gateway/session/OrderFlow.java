@@ -83,7 +83,7 @@ final class OrderFlow {
     boolean addRequest(FixMessage message, FixVersion version, Reason refusal, long arrivalNs, FixSession protocol) {
         int offset = queue.reserveRequest();
         int length = translator.translate(
-                message, version, entry.getSessionId(), grant.sessionEpoch(), refusal, queue.getBuffer(), offset);
+                message, entry.getSessionId(), grant.sessionEpoch(), refusal, queue.getBuffer(), offset);
         if (length < 0) {
             protocol.rejectMessage(message, translator.getRejectReason(), translator.getRefTag());
             return false;
@@ -160,9 +160,9 @@ final class OrderFlow {
     }
 
     /** Charges the request to the session's limits, and returns the gateway's own reason to refuse it, or NONE. */
-    Reason findRefusal(RequestType type, boolean isResent, OrderCache orders) {
+    Reason findRefusal(RequestType type, boolean isStale, OrderCache orders) {
         Reason refusal =
-                admission.admitRequest(type, isResent, entry.getDefinition().limits(), clock.getNowNs());
+                admission.admitRequest(type, isStale, entry.getDefinition().limits(), clock.getNowNs());
         if (refusal == Reason.NONE && type == RequestType.NEW_ORDER && !orders.hasCapacity()) {
             refusal = Reason.CAPACITY_EXHAUSTED;
         }

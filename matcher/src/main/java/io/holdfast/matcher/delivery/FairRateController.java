@@ -6,15 +6,17 @@ package io.holdfast.matcher.delivery;
  * journal/session-isolation.md.
  */
 final class FairRateController {
-    /** Half of the venue's peak flow, with room to catch up after a stall. Only a saturated loop grants less. */
+    /** Half of the venue's peak flow, with room to catch up after a stall. */
     static final int BASE_RATE = 120_000;
 
     static final int MIN_RATE = 10_000;
 
-    /** Rates above the base get only the time that the other sessions' bursts do not need. */
+    /** A rate above the base gets only the time that the other sessions' bursts do not need. */
     private static final double SPARE_UTILIZATION = 0.6;
 
+    // A rate up to the base holds until the loop is saturated, or all sessions together are 25% above the venue's peak.
     private static final double MAX_UTILIZATION = 0.9;
+    private static final int MAX_TOTAL_RATE = 220_000;
 
     /** When many sessions overload the loop together, holding back those below this part of the work gains little. */
     private static final double MIN_SHARE = 0.1;
@@ -71,11 +73,12 @@ final class FairRateController {
         double utilization = (double) busyNs / intervalNs;
         double totalRate = reportCount * 1e9 / intervalNs;
         double spareRate = Math.min(scaleRate(SPARE_UTILIZATION / utilization), totalRate * MAX_STEP_FACTOR);
-        double baseRate = Math.min(scaleRate(MAX_UTILIZATION / utilization), BASE_RATE);
+        double baseFactor = Math.min(MAX_UTILIZATION / utilization, MAX_TOTAL_RATE / totalRate);
+        double baseRate = Math.min(scaleRate(baseFactor), BASE_RATE);
         rate = (int) Math.max(Math.max(spareRate, baseRate), Math.max(MIN_RATE, totalRate * MIN_SHARE));
     }
 
     private double scaleRate(double factor) {
-        return rate * Math.min(factor, MAX_STEP_FACTOR);
+        return rate * Math.clamp(factor, 1 / MAX_STEP_FACTOR, MAX_STEP_FACTOR);
     }
 }

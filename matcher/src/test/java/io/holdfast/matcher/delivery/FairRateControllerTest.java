@@ -17,9 +17,10 @@ class FairRateControllerTest {
     @ParameterizedTest(name = "{0}")
     @CsvSource({
         "an idle leader gives one session its spare time, 1000000, 0, 1, 600000",
-        "at peak flow a session gets the base rate, 400000, 170000, 1, 120000",
+        "beside half of the peak flow a session gets the base rate, 270000, 85000, 1, 120000",
+        "beside the peak flow it gets a quarter of that flow, 270000, 175000, 1, 45000",
         "a slow leader grants less, 100000, 20000, 1, 70000",
-        "several greedy sessions share what is left, 400000, 170000, 4, 47500",
+        "several greedy sessions share what is left, 270000, 100000, 4, 30000",
         "without a greedy session the next one starts at the base rate, 1000000, 1000, 0, 120000",
         "many small sessions that overload the leader are not held back, 400000, 500000, 0, 40000"
     })
