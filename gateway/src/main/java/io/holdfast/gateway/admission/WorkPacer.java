@@ -2,7 +2,8 @@ package io.holdfast.gateway.admission;
 
 /**
  * Keeps the work that one session causes, counted in reports, at the rate that the leader grants. What a request costs
- * is known only from its reports, so the credit can become a debt.
+ * is known only from its reports, so the credit can become a debt. The time since the last refill pays for it first,
+ * so one large order after a quiet period causes no wait.
  */
 final class WorkPacer {
     /** About a millisecond of the leader's time. */

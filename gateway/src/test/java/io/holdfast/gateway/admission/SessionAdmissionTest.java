@@ -72,6 +72,7 @@ class SessionAdmissionTest {
 
     @Test
     void dropsADebtAfterTheMaximumWait() {
+        readMessages();
         receiveFills(1, 500_000);
 
         assertThat(measureWaitMs()).isEqualTo(WorkPacer.MAX_WAIT_NS / MILLISECOND_NS);
