@@ -6,6 +6,7 @@ import io.holdfast.protocol.sbe.CancelFirmOrdersDecoder;
 import io.holdfast.protocol.sbe.ClientLostDecoder;
 import io.holdfast.protocol.sbe.CloseDayDecoder;
 import io.holdfast.protocol.sbe.CommandOutcome;
+import io.holdfast.protocol.sbe.CommitDefinitionsDecoder;
 import io.holdfast.protocol.sbe.DefineInstrumentDecoder;
 import io.holdfast.protocol.sbe.DefineSessionDecoder;
 import io.holdfast.protocol.sbe.DefineVenueDecoder;
@@ -14,9 +15,11 @@ import io.holdfast.protocol.sbe.OperatorCommandDecoder;
 import io.holdfast.protocol.sbe.RegisterClientDecoder;
 import io.holdfast.protocol.sbe.SetSequenceNumbersDecoder;
 import io.holdfast.protocol.sbe.SetStorageQuotaDecoder;
+import io.holdfast.protocol.sbe.StageDefinitionsDecoder;
 import io.holdfast.protocol.sbe.TickDecoder;
 import io.holdfast.protocol.sbe.VerifyChecksumDecoder;
 import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
 
 /** Applies every command except RequestBatch. None of them is on the order path. */
 final class CommandApplier {
@@ -29,15 +32,22 @@ final class CommandApplier {
     private final EngineState state;
     private final StepBudget budget;
     private final EngineListener listener;
+    private final DefinitionApplier definitions;
+    private final ChangeSetApplier changeSets;
     private final MessageHeaderDecoder header = new MessageHeaderDecoder();
 
     CommandApplier(EngineState state, StepBudget budget, EngineListener listener) {
         this.state = state;
         this.budget = budget;
         this.listener = listener;
+        this.definitions = new DefinitionApplier(state, listener);
+        this.changeSets = new ChangeSetApplier(state, budget, definitions);
     }
 
-    /** {@code templateId} is the result of {@link MessageValidator#getValidTemplateId}. */
+    /**
+     * Returns false if the command is unfinished and must be passed again. {@code templateId} is the result of {@link
+     * MessageValidator#getValidTemplateId}.
+     */
     boolean applyCommand(int templateId, long timestampNs, DirectBuffer buffer, int offset, int length) {
         budget.chargeOperations(OPERATIONS_PER_COMMAND);
         switch (templateId) {
@@ -50,29 +60,38 @@ final class CommandApplier {
                 setStorageQuota(new SetStorageQuotaDecoder().wrapAndApplyHeader(buffer, offset, header));
             case VerifyChecksumDecoder.TEMPLATE_ID ->
                 verifyChecksum(new VerifyChecksumDecoder().wrapAndApplyHeader(buffer, offset, header));
-            case OperatorCommandDecoder.TEMPLATE_ID -> applyOperatorCommand(timestampNs, buffer, offset);
-            default -> applyAdminCommand(templateId, timestampNs, buffer, offset, length);
+            case OperatorCommandDecoder.TEMPLATE_ID -> {
+                return applyOperatorCommand(timestampNs, buffer, offset);
+            }
+            default -> {
+                return applyAdminCommand(templateId, timestampNs, buffer, offset, length) != null;
+            }
         }
         return true;
     }
 
-    private void applyOperatorCommand(long timestampNs, DirectBuffer buffer, int offset) {
+    private boolean applyOperatorCommand(long timestampNs, DirectBuffer buffer, int offset) {
         OperatorCommandDecoder command = new OperatorCommandDecoder().wrapAndApplyHeader(buffer, offset, header);
         int payloadOffset = command.limit() + OperatorCommandDecoder.payloadHeaderLength();
         int templateId = MessageValidator.getValidTemplateId(buffer, payloadOffset, command.payloadLength());
         CommandOutcome outcome =
                 applyAdminCommand(templateId, timestampNs, buffer, payloadOffset, command.payloadLength());
-        listener.onCommandApplied(command.commandId(), outcome);
+        if (outcome != null) {
+            listener.onCommandApplied(command.commandId(), outcome);
+        }
+        return outcome != null;
     }
 
-    /** Applies one of the commands that an operator may send. */
-    private CommandOutcome applyAdminCommand(
+    /** Applies one of the commands that an operator may send. Returns null if it is unfinished. */
+    private @Nullable CommandOutcome applyAdminCommand(
             int templateId, long timestampNs, DirectBuffer buffer, int offset, int length) {
         return switch (templateId) {
-            case DefineSessionDecoder.TEMPLATE_ID -> defineSession(buffer, offset, length);
-            case DefineInstrumentDecoder.TEMPLATE_ID ->
-                state.matching.defineInstrument(
-                        new DefineInstrumentDecoder().wrapAndApplyHeader(buffer, offset, header));
+            case DefineSessionDecoder.TEMPLATE_ID, DefineInstrumentDecoder.TEMPLATE_ID ->
+                definitions.checkAndApplyRow(buffer, offset, length);
+            case StageDefinitionsDecoder.TEMPLATE_ID ->
+                changeSets.stageRows(new StageDefinitionsDecoder().wrapAndApplyHeader(buffer, offset, header));
+            case CommitDefinitionsDecoder.TEMPLATE_ID ->
+                changeSets.commitRows(new CommitDefinitionsDecoder().wrapAndApplyHeader(buffer, offset, header));
             case DefineVenueDecoder.TEMPLATE_ID ->
                 defineVenue(new DefineVenueDecoder().wrapAndApplyHeader(buffer, offset, header), timestampNs);
             case CloseDayDecoder.TEMPLATE_ID ->
@@ -135,28 +154,6 @@ final class CommandApplier {
         if (actual != command.checksum()) {
             listener.onChecksumMismatch(command.logIndex(), command.checksum(), actual);
         }
-    }
-
-    private CommandOutcome defineSession(DirectBuffer buffer, int offset, int length) {
-        DefineSessionDecoder command = new DefineSessionDecoder().wrapAndApplyHeader(buffer, offset, header);
-        String senderCompId = command.senderCompId();
-        command.skipTargetCompId();
-        String firm = command.firm();
-        if (senderCompId.isEmpty() || firm.isEmpty() || length > SessionDirectory.MAX_DEFINITION_LENGTH) {
-            return CommandOutcome.INVALID;
-        }
-        int knownId = state.directory.findSessionId(senderCompId);
-        boolean isNew = knownId == SessionDirectory.NOT_FOUND;
-        long fingerprint = command.fileFingerprint();
-        if (isNew || fingerprint == 0 || fingerprint != state.directory.getFingerprint(knownId)) {
-            int sessionId = state.directory.defineSession(senderCompId, firm, buffer, offset, length);
-            if (isNew) {
-                state.numbering.initializeSession(sessionId);
-            }
-            state.matching.defineSession(sessionId, state.directory.getFirmId(sessionId), command.sbeRewind());
-            listener.onSessionDefined(sessionId, state.directory.getVersion(sessionId));
-        }
-        return CommandOutcome.OK;
     }
 
     private CommandOutcome defineVenue(DefineVenueDecoder command, long timestampNs) {

@@ -1,0 +1,57 @@
+package io.holdfast.engine;
+
+import io.holdfast.engine.session.SessionDirectory;
+import io.holdfast.protocol.Messages;
+import io.holdfast.protocol.sbe.CommandOutcome;
+import io.holdfast.protocol.sbe.DefineInstrumentDecoder;
+import io.holdfast.protocol.sbe.DefineSessionDecoder;
+import io.holdfast.protocol.sbe.DefinitionConflict;
+import io.holdfast.protocol.sbe.MessageHeaderDecoder;
+import org.agrona.DirectBuffer;
+
+/** Applies one DefineSession or DefineInstrument. */
+final class DefinitionApplier {
+    private final MessageHeaderDecoder header = new MessageHeaderDecoder();
+    private final DefineSessionDecoder session = new DefineSessionDecoder();
+    private final DefineInstrumentDecoder instrument = new DefineInstrumentDecoder();
+    private final EngineState state;
+    private final EngineListener listener;
+
+    DefinitionApplier(EngineState state, EngineListener listener) {
+        this.state = state;
+        this.listener = listener;
+    }
+
+    CommandOutcome checkAndApplyRow(DirectBuffer buffer, int offset, int length) {
+        DefinitionConflict conflict = new DefinitionChecker(state, 0).checkRow(buffer, offset, length);
+        if (conflict != DefinitionConflict.NONE) {
+            return conflict == DefinitionConflict.INVALID ? CommandOutcome.INVALID : CommandOutcome.CONFLICT;
+        }
+        applyRow(buffer, offset, length);
+        return CommandOutcome.OK;
+    }
+
+    /** Applies a row that {@link DefinitionChecker} has passed. */
+    void applyRow(DirectBuffer buffer, int offset, int length) {
+        if (Messages.getTemplateId(buffer, offset) == DefineSessionDecoder.TEMPLATE_ID) {
+            defineSession(buffer, offset, length);
+        } else {
+            state.matching.defineInstrument(instrument.wrapAndApplyHeader(buffer, offset, header));
+        }
+    }
+
+    private void defineSession(DirectBuffer buffer, int offset, int length) {
+        String senderCompId = session.wrapAndApplyHeader(buffer, offset, header).senderCompId();
+        session.skipTargetCompId();
+        int knownId = state.directory.findSessionId(senderCompId);
+        boolean isNew = knownId == SessionDirectory.NOT_FOUND;
+        if (isNew || !state.directory.hasFingerprint(knownId, session.fileFingerprint())) {
+            int sessionId = state.directory.defineSession(senderCompId, session.firm(), buffer, offset, length);
+            if (isNew) {
+                state.numbering.initializeSession(sessionId);
+            }
+            state.matching.defineSession(sessionId, state.directory.getFirmId(sessionId), session.sbeRewind());
+            listener.onSessionDefined(sessionId, state.directory.getVersion(sessionId));
+        }
+    }
+}

@@ -1,0 +1,107 @@
+package io.holdfast.engine;
+
+import io.holdfast.engine.session.SessionDirectory;
+import io.holdfast.protocol.ClusterVersion;
+import io.holdfast.protocol.Messages;
+import io.holdfast.protocol.sbe.DefineInstrumentDecoder;
+import io.holdfast.protocol.sbe.DefineSessionDecoder;
+import io.holdfast.protocol.sbe.DefinitionConflict;
+import io.holdfast.protocol.sbe.Flag;
+import io.holdfast.protocol.sbe.MessageHeaderDecoder;
+import java.util.List;
+import org.agrona.DirectBuffer;
+
+/**
+ * Decides whether the rows of one change set can be applied, and changes nothing. A row is a DefineSession or a
+ * DefineInstrument. Applying one row changes the verdict on no other, except through the count of instruments.
+ */
+final class DefinitionChecker {
+    private final MessageHeaderDecoder header = new MessageHeaderDecoder();
+    private final DefineSessionDecoder session = new DefineSessionDecoder();
+    private final DefineInstrumentDecoder instrument = new DefineInstrumentDecoder();
+    private final EngineState state;
+    private int addedInstrumentCount;
+
+    /** {@code addedInstrumentCount} counts the new instruments in earlier rows, which are not yet applied. */
+    DefinitionChecker(EngineState state, int addedInstrumentCount) {
+        this.state = state;
+        this.addedInstrumentCount = addedInstrumentCount;
+    }
+
+    /** Tells whether {@code items} holds only well-formed rows, each behind its length. */
+    static boolean areWellFormedRows(DirectBuffer items) {
+        for (int position = 0; position < items.capacity(); ) {
+            int length = MessageValidator.getItemLength(items, position, items.capacity());
+            position += Messages.LENGTH_PREFIX_SIZE;
+            int templateId = MessageValidator.getValidTemplateId(items, position, length);
+            if (length > SessionDirectory.MAX_DEFINITION_LENGTH
+                    || (templateId != DefineSessionDecoder.TEMPLATE_ID
+                            && templateId != DefineInstrumentDecoder.TEMPLATE_ID)) {
+                return false;
+            }
+            position += length;
+        }
+        return true;
+    }
+
+    /** Returns one result per row, or none if {@code items} is malformed. */
+    List<DefinitionConflict> checkRows(DirectBuffer items) {
+        return areWellFormedRows(items)
+                ? Messages.splitItems(items).stream()
+                        .map(row -> checkRow(row, 0, row.capacity()))
+                        .toList()
+                : List.of();
+    }
+
+    DefinitionConflict checkRow(DirectBuffer buffer, int offset, int length) {
+        if (Messages.getTemplateId(buffer, offset) == DefineSessionDecoder.TEMPLATE_ID) {
+            session.wrapAndApplyHeader(buffer, offset, header);
+            return length > SessionDirectory.MAX_DEFINITION_LENGTH ? DefinitionConflict.INVALID : checkSession();
+        }
+        instrument.wrapAndApplyHeader(buffer, offset, header);
+        DefinitionConflict conflict = state.matching.findInstrumentConflict(instrument, addedInstrumentCount);
+        if (!state.matching.hasInstrument(instrument)) {
+            addedInstrumentCount++;
+        }
+        return conflict;
+    }
+
+    private DefinitionConflict checkSession() {
+        String senderCompId = session.senderCompId();
+        String targetCompId = session.targetCompId();
+        String firm = session.firm();
+        if (senderCompId.isEmpty() || firm.isEmpty()) {
+            return DefinitionConflict.INVALID;
+        }
+        int sessionId = state.directory.findSessionId(senderCompId);
+        if (sessionId == SessionDirectory.NOT_FOUND
+                || state.directory.hasFingerprint(sessionId, session.fileFingerprint())
+                || !state.version.isAtLeast(ClusterVersion.V2)) {
+            return DefinitionConflict.NONE;
+        }
+        return checkRedefinition(sessionId, targetCompId, firm);
+    }
+
+    private DefinitionConflict checkRedefinition(int sessionId, String targetCompId, String firm) {
+        DefineSessionDecoder current = state.directory.readDefinition(sessionId);
+        current.skipSenderCompId();
+        // The broker's next Logon, also after a gateway failure, would be refused until it changes its settings.
+        boolean changesIdentity = current.fixVersionRaw() != session.fixVersionRaw()
+                || !current.targetCompId().equals(targetCompId);
+        if (state.matching.hasRestingOrders(sessionId)) {
+            // A drop copy that has orders, which version 1 allowed, may become a trading session again to cancel them.
+            if (session.dropCopy() == Flag.TRUE && !state.directory.isDropCopy(sessionId)) {
+                return DefinitionConflict.DROP_COPY_WITH_ORDERS;
+            }
+            if (state.directory.findFirmId(firm) != state.directory.getFirmId(sessionId)) {
+                return DefinitionConflict.FIRM_WITH_ORDERS;
+            }
+            if (changesIdentity) {
+                return DefinitionConflict.IDENTITY_WITH_ORDERS;
+            }
+        }
+        return changesIdentity && state.sessions.isLoggedOn(sessionId)
+                ? DefinitionConflict.IDENTITY_WHILE_LOGGED_ON
+                : DefinitionConflict.NONE;
+    }
+}
