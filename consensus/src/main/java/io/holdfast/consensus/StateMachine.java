@@ -22,6 +22,7 @@ public interface StateMachine {
     /**
      * Captures the state between two entries and writes it in the background. {@code onDurable} receives the fsynced
      * extents that make up the snapshot. They stay unchanged on disk until {@link #retainSnapshot} names a later one.
+     * An empty list tells that the files failed their read-back, and the log then tries again later.
      */
     void startSnapshot(long index, Consumer<List<FileExtent>> onDurable);
 
@@ -32,37 +33,14 @@ public interface StateMachine {
     void discardState(Runnable onDiscarded);
 
     /**
-     * Loads {@code snapshot}, or the initial state if it is empty, in the background, and removes from {@link
-     * #STATE_DIRECTORY} all that lies outside it. {@code onRestored} receives false if a file is corrupt or missing.
+     * Loads {@code snapshot}, or the initial state if it is empty, in the background. If it is intact, this may remove
+     * from {@link #STATE_DIRECTORY} what lies outside it, and otherwise it changes no file.
      */
-    default void restoreSnapshot(List<FileExtent> snapshot, Consumer<Boolean> onRestored) {
-        loadSnapshot(snapshot, check -> onRestored.accept(check instanceof SnapshotCheck.Intact));
-    }
-
-    /**
-     * Loads {@code snapshot}, or the initial state if it is empty, in the background. If it is intact, this removes
-     * from {@link #STATE_DIRECTORY} all that lies outside it, and otherwise it changes no file.
-     */
-    default void loadSnapshot(List<FileExtent> snapshot, Consumer<SnapshotCheck> onLoaded) {
-        restoreSnapshot(
-                snapshot,
-                isIntact -> onLoaded.accept(
-                        isIntact
-                                ? SnapshotCheck.INTACT
-                                : new SnapshotCheck.Damaged("a file of " + snapshot + " is damaged")));
-    }
+    void loadSnapshot(List<FileExtent> snapshot, Consumer<SnapshotCheck> onLoaded);
 
     /**
      * Checks a peer's {@code snapshot}, whose extents lie at {@code stagedPaths}, in the background. It leaves the
      * current state and its files unchanged, and may repair the staged files from them.
      */
-    default void verifySnapshot(
-            List<FileExtent> snapshot, List<String> stagedPaths, Consumer<SnapshotCheck> onVerified) {
-        onVerified.accept(SnapshotCheck.INTACT);
-    }
-
-    /** Like {@link #restoreSnapshot} for the files of a peer. It also checks what a restore leaves to later reads. */
-    default void installSnapshot(List<FileExtent> snapshot, Consumer<Boolean> onRestored) {
-        restoreSnapshot(snapshot, onRestored);
-    }
+    void verifySnapshot(List<FileExtent> snapshot, List<String> stagedPaths, Consumer<SnapshotCheck> onVerified);
 }
