@@ -372,7 +372,7 @@
     <field name="rowCount" id="2" type="int32"/>
   </sbe:message>
 
-  <!-- A session whose retained reports plus open orders reach this count gets no new order or replace. -->
+  <!-- A session whose retained reports reach this count gets no new order or replace. -->
   <sbe:message name="SetStorageQuota" id="35" sinceVersion="2">
     <field name="maxReportCount" id="1" type="int64"
            description="0 restricts every session, and the largest int64 none"/>
@@ -762,7 +762,7 @@
     <field name="checksum" id="2" type="int64"/>
   </sbe:message>
 
-  <!-- The memory and the disk space that the sender can give to the replicated state. -->
+  <!-- The memory that the sender can give to the replicated state, and the disk space for its data directory. -->
   <sbe:message name="MatcherBudget" id="141" sinceVersion="2">
     <field name="memoryBytes" id="1" type="int64"/>
     <field name="diskBytes" id="2" type="int64"/>

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -28,6 +29,7 @@ public final class DataDirectory {
     private final String clusterId;
     private final int matcherCount;
     private final NodeId nodeId;
+    private @Nullable UncheckedIOException readFailure;
 
     /** The arguments after {@code disk} are what the node's configuration says. */
     public DataDirectory(Disk disk, String clusterId, int matcherCount, NodeId nodeId) {
@@ -95,6 +97,10 @@ public final class DataDirectory {
                         "the file " + IDENTITY_FILE, version, Identity.FIRST_VERSION, Identity.VERSION);
             });
         }
+        if (copy == null && readFailure != null) {
+            // The error may be transient, so it proves no damage.
+            throw readFailure;
+        }
         if (copy == null) {
             throw new DataDirectoryException("the files " + IDENTITY_FILE + " and " + IDENTITY_COPY_FILE
                     + " in the data directory are damaged or missing; remove both to start the node as a replacement");
@@ -128,6 +134,7 @@ public final class DataDirectory {
             return new String(bytes, 0, file.read(ByteBuffer.wrap(bytes), 0), UTF_8);
         } catch (UncheckedIOException e) {
             LOG.warn("the file {} is unreadable: {}", path, e.getMessage());
+            readFailure = e;
             return "";
         }
     }

@@ -33,6 +33,9 @@ public interface Disk {
     /** Returns the bytes that this process can still write to the file system. */
     long getUsableBytes();
 
+    /** Returns the bytes that this data directory takes from the file system. */
+    long getUsedBytes();
+
     /** Makes later reads come from the device. After a failed fsync, the page cache holds data that the device lacks. */
     void dropPageCache();
 }

@@ -4,6 +4,7 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
@@ -141,6 +142,19 @@ public final class FileDisk implements Disk, AutoCloseable {
         } catch (IOException e) {
             throw describeFailure("get the free space of", root, e);
         }
+    }
+
+    @Override
+    public long getUsedBytes() {
+        return sumFileSizes(root.toFile()) + reclaimer.getUnfreedBytes();
+    }
+
+    /** Unlike {@link Files#walk}, it takes a file that is deleted meanwhile for an empty one. */
+    private static long sumFileSizes(File file) {
+        File[] children = file.listFiles();
+        return children == null
+                ? file.length()
+                : Stream.of(children).mapToLong(FileDisk::sumFileSizes).sum();
     }
 
     @Override

@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,7 +30,13 @@ final class FileReclaimer implements AutoCloseable {
     private final Semaphore permits = new Semaphore(MAX_WAITING_FILES);
     private final ExecutorService executor = Executors.newSingleThreadExecutor(
             Thread.ofPlatform().name("file-reclaimer").daemon().factory());
+    private final AtomicLong unfreedBytes = new AtomicLong();
     private volatile boolean isClosed;
+
+    /** Returns the bytes of deleted files that the file system still counts as used. */
+    long getUnfreedBytes() {
+        return unfreedBytes.get();
+    }
 
     /** Deletes {@code file} if it exists. A reader that still has it open sees it shrink. */
     void deleteFile(Path file) throws IOException {
@@ -37,6 +44,7 @@ final class FileReclaimer implements AutoCloseable {
             Files.deleteIfExists(file);
             return;
         }
+        long size = Files.size(file);
         FileChannel channel = FileChannel.open(file, WRITE);
         try {
             Files.delete(file);
@@ -44,7 +52,8 @@ final class FileReclaimer implements AutoCloseable {
             channel.close();
             throw e;
         }
-        executor.execute(() -> shrinkFile(file, channel));
+        unfreedBytes.addAndGet(size);
+        executor.execute(() -> shrinkFile(file, channel, size));
     }
 
     /** Frees the remaining files at once. */
@@ -62,15 +71,18 @@ final class FileReclaimer implements AutoCloseable {
     }
 
     /** Each sync commits the freed blocks, which would otherwise gather until the file system's next commit. */
-    private void shrinkFile(Path file, FileChannel channel) {
+    private void shrinkFile(Path file, FileChannel channel, long initialSize) {
+        long size = initialSize;
         try (channel) {
-            for (long size = channel.size() - STEP_BYTES; size > 0 && !isClosed; size -= STEP_BYTES) {
-                channel.truncate(size).force(false);
+            for (; size > STEP_BYTES && !isClosed; size -= STEP_BYTES) {
+                channel.truncate(size - STEP_BYTES).force(false);
+                unfreedBytes.addAndGet(-STEP_BYTES);
                 LockSupport.parkNanos(STEP_PAUSE_NS);
             }
         } catch (IOException e) {
             LOG.debug("cannot shrink the deleted file {}, so it is freed at once", file, e);
         } finally {
+            unfreedBytes.addAndGet(-size);
             permits.release();
         }
     }

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.holdfast.platform.DataDirectory.Origin;
+import io.holdfast.platform.simulation.DiskFaults;
 import io.holdfast.platform.simulation.SimulatedDisk;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -92,6 +94,15 @@ final class DataDirectoryTest {
         disk.deleteFile(DataDirectory.IDENTITY_FILE);
         assertThat(directory.open(() -> {})).isEqualTo(Origin.FORMATTED);
         assertThat(disk.hasFile(DataDirectory.IDENTITY_FILE)).isTrue();
+    }
+
+    @Test
+    void reportsAReadErrorAsSuch() {
+        directory.format(() -> {});
+        disk.getFaults().failOperations(DiskFaults.PERSISTENT, "");
+        assertThatThrownBy(() -> directory.open(() -> {})).isInstanceOf(UncheckedIOException.class);
+        disk.getFaults().clearFailures();
+        assertThat(directory.open(() -> {})).isEqualTo(Origin.FORMATTED);
     }
 
     private void writeIdentity(String text) {

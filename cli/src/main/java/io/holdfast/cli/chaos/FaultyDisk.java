@@ -60,6 +60,11 @@ final class FaultyDisk implements Disk {
     }
 
     @Override
+    public long getUsedBytes() {
+        return target.getUsedBytes();
+    }
+
+    @Override
     public long getUsableBytes() {
         return target.getUsableBytes();
     }

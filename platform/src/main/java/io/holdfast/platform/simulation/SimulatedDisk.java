@@ -128,8 +128,12 @@ public final class SimulatedDisk implements Disk {
     /** Returns the capacity less the sizes of all files, or 0 while the disk is {@linkplain #setFull full}. */
     @SuppressWarnings("MissingOverride")
     public long getUsableBytes() {
-        long usedBytes = files.values().stream().mapToLong(FileContent::getSize).sum();
-        return isFull ? 0 : Math.max(0, capacityBytes - usedBytes);
+        return isFull ? 0 : Math.max(0, capacityBytes - getUsedBytes());
+    }
+
+    @Override
+    public long getUsedBytes() {
+        return files.values().stream().mapToLong(FileContent::getSize).sum();
     }
 
     /** Returns the switches for hung operations and EIO. */
