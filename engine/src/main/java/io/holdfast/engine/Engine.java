@@ -14,6 +14,7 @@ import io.holdfast.platform.SnapshotCheck;
 import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.DefineInstrumentEncoder;
+import io.holdfast.protocol.sbe.DefinitionConflict;
 import io.holdfast.protocol.sbe.FetchOpenOrdersDecoder;
 import io.holdfast.protocol.sbe.FetchResendDecoder;
 import io.holdfast.protocol.sbe.MessageHeaderEncoder;
@@ -93,7 +94,7 @@ public final class Engine implements Agent {
     }
 
     /**
-     * Loads {@code snapshot} and removes every other file of the state, or loads the initial state if it is empty. Damaged
+     * Loads {@code snapshot} and removes the obsolete files of the state, or loads the initial state if it is empty. Damaged
      * report segments count as intact, and are repaired afterwards. With any other result, no file has changed.
      */
     public void loadSnapshot(List<FileExtent> snapshot, Consumer<SnapshotCheck> onLoaded) {
@@ -195,6 +196,11 @@ public final class Engine implements Agent {
 
     public int getInstrumentCount() {
         return getState().matching.getInstrumentCount();
+    }
+
+    /** Returns what a commit now would find for each row of a change set, or nothing if {@code rows} is malformed. */
+    public List<DefinitionConflict> checkDefinitions(DirectBuffer rows, int addedInstrumentCount) {
+        return new DefinitionChecker(getState(), addedInstrumentCount).checkRows(rows);
     }
 
     /** Writes a DefineInstrument. */
