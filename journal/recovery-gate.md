@@ -5,7 +5,7 @@
 Raft assumes that a disk keeps its promises. An old or empty one has forgotten three kinds: acknowledged entries, votes,
 and the term below which it refuses leaders. A node cannot tell that its disk is old.
 
-## Choices
+## Choices of the first design
 
 - **The term comes first.** A node that forgot term T could help the leader of T-1 to commit. Any majority that elected
   T overlaps a majority of its peers, so it acknowledges nothing before it has heard that many. Gated peers don't count
@@ -48,9 +48,78 @@ Incarnation numbers per member were rejected because random ones have no order, 
 link epoch costs one more round trip, or one more election, when a link opens at that moment.
 
 What remains needs a majority in which the restarted member has heard nobody else. No protocol among the matchers can
-tell that from a crashed leader, and a bare majority is required to serve. docs/replication.md states the cases.
+tell that from a crashed leader, and a bare majority is required to serve. The second design, below, handles it.
 
 ## Does the simulation find bugs?
 
 Failing seeds of 300, with one bug planted: no fdatasync 242; commit on a minority 13; free votes behind the gate 13; a
 reader that ignores terms 5; an acknowledgement before the sync 0. The last one now has a scenario test of its own.
+
+## Second design: one rule
+
+The first gate had six ways to open, a rule for who votes in each, and a term skip inside the election. Three faults were
+known, and each now has a test that fails on it:
+
+| fault | test |
+| --- | --- |
+| Two restarted members of three went on alone, so one old disk lost an entry. | `RecoveryGateTest.waitsForThirdMemberWhenTwoHaveRestartedWithoutGateways` |
+| The gateways' reports missed what a previous gateway process had seen, and what the absent leader delivered afterwards. | `OldDiskScenarioTest` |
+| A member did not vote if a majority of its peers had recovered. One of them with a hung disk could not vote either. | `HungDiskTest` |
+
+### The argument
+
+A committed entry was acknowledged by a majority, and a won term was voted for by one. Take the members that the restarted
+replica hears on new links and that know of no loss, and remove any k that have restarted. If a majority remains, it shares
+a member with each of those majorities, and that member's disk is current as long as at most k are old. So the longest log
+heard covers every committed entry, and the highest term heard covers every won term. The link epochs above exclude
+majorities that complete later. From then on the replica behaves as an ordinary voter whose log reaches that position.
+
+- "Recovered majority" and "all but one" are both instances of this. With three members "all but one" is not, which was
+  the first fault.
+- With nobody absent, k is 0: waiting could produce no further copy.
+- k is 2 with seven members, so that seven still survive two old disks.
+- The evidence is a fact about the past, so it stays valid when a member leaves. That replaced the flag for a first election.
+- The evidence does not depend on the replica's own disk. So a replacement may vote and lead once it has it, its log
+  can be required of a candidate, and nobody needs to abstain. That removed the third fault.
+- A member whose disk has stalled cannot campaign. Requiring its log would block the election, so it counts if another log
+  covers its fsynced end, and as absent otherwise. A log that waits for a repair looks the same and needed no rule.
+
+### The bare majority
+
+Two of three, with one restarted, look the same whether that disk is current or old. The matchers alone must therefore
+either wait or risk a loss, yet service has to resume while the gateways run. What must survive is what a client was told,
+and the gateways know that, under three conditions:
+
+1. A gateway hears of a commit before its effects. The status that named the entry used to follow the reports, so a cut
+   between them left a broker with a fill that no gateway knew of. `CommitPosition` now precedes them: 24 bytes for each
+   commit and link. It replaces the longer status after passive fills.
+2. A gateway counts only once its own registration is committed, which follows all that its predecessor saw. Before, any
+   follower's status qualified it, even that of a follower cut off long ago.
+3. Its report is final for the terms below the fence. It closes a link at a later commit of such a term.
+
+The restarted member raises the term itself, before it acknowledges anything, even if a leader is still present. Skipping
+terms only in an election was not enough: a paused leader of term t could resume on the old disk's acknowledgements, while
+the absent member held an entry of term t+1 that would later win an election and erase them all. The step went from 16 to
+1,000. It must exceed the elections that the absent members held with the forgotten disk while no gateway saw a commit.
+
+An operator's confirmation passes no gateway. It waits until a gateway reports the entry or a spare copy exists. Waiting
+for a gateway in every case would have added up to two status intervals, 100 ms, to each command.
+
+Rejected:
+
+| option | why not |
+| --- | --- |
+| No reports from gateways | One dead matcher of three and a restart of another would need an operator. |
+| Fencing after the election | The new leader's first entry already outranks the absent log, before anyone knows that it is complete. |
+| Fencing at every higher term that a gateway sees | Each handover would close the old leader's links under its last reports. Only a recovering matcher's term fences. |
+| A gateway stores its position | It would put an fsync on the order path. |
+
+What no rule can tell apart: a bare majority of empty formatted logs, with no gateway that has seen a commit, is a new
+cluster. It is also what remains if one member has never run and another is restored to its state right after `format`.
+
+### What failed
+
+- The fence term is not durable on the matchers. Until they adopted it from the gateways, about 1% of the cluster
+  simulation's seeds lost power after a fence, elected below it, and left a gateway without a leader for good.
+- A stalled leader first stepped down only if the followers that it heard were a majority without it. In 1 of 4,000 seeds
+  it heard one follower of two, and kept it from electing with the other. It now stays only if a majority is known to be stalled.

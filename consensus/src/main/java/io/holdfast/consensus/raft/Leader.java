@@ -238,17 +238,24 @@ final class Leader {
         if (replica.membership.isQuorum(followerSet | replica.selfSet)) {
             majorityContactNs = runningTimeNs;
         }
-        if (!replica.writeMonitor.isStalled(nowNs)
-                || !replica.membership.isQuorum(followerSet & replica.getWritingSet(nowNs))) {
+        if (!mayElectionEndStall(followerSet, nowNs)) {
             diskUsableNs = runningTimeNs;
         }
         // A status stays valid for the contact timeout. The extra wait lets a new or a stalled leader hear again.
         if (runningTimeNs - majorityContactNs > 4 * replica.detector.getTimeoutNs()) {
             replica.suspectLeader("no majority follows it");
         } else if (runningTimeNs - diskUsableNs > config.timing().getYieldTimeoutNs()) {
-            // A handover comes earlier, unless no follower qualifies or nothing commits without this disk.
-            replica.suspectLeader("its disk has stalled, and a majority's have not");
+            // A handover comes earlier, unless no follower qualifies or nothing commits.
+            replica.suspectLeader("a disk that it needs has stalled");
         }
+    }
+
+    /** The members that this replica does not hear may complete a majority of working disks for another leader. */
+    private boolean mayElectionEndStall(int followerSet, long nowNs) {
+        int stalledSet = replica.getStalledSet(nowNs);
+        boolean isAffected = (stalledSet & replica.selfSet) != 0
+                || !replica.membership.isQuorum((followerSet | replica.selfSet) & ~stalledSet);
+        return stalledSet != 0 && isAffected && !replica.membership.isQuorum(stalledSet);
     }
 
     private long getRunningTimeNs(long nowNs) {

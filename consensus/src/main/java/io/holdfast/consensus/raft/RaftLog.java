@@ -85,14 +85,7 @@ public final class RaftLog implements ReplicatedLog {
         installer = new SnapshotInstaller(
                 environment, log, snapshots, outbox, worker, limits, memberCount, sizes.snapshotBytesPerSecond());
         repair = new StorageRepair(
-                environment,
-                log,
-                snapshots,
-                installer,
-                outbox,
-                limits,
-                config.selfIndex(),
-                new Membership(memberCount));
+                environment, log, snapshots, installer, outbox, limits, config.selfIndex(), config.getMembership());
 
         long nowNs = clock.getNanoTime();
         detector = new FailureDetector(
@@ -142,11 +135,6 @@ public final class RaftLog implements ReplicatedLog {
     @Override
     public ScrubCounters getScrubCounters() {
         return log.getCounters();
-    }
-
-    /** Stops the node. */
-    public void reportCorruption(String description) {
-        environment.stopNode(description);
     }
 
     @Override
@@ -210,7 +198,8 @@ public final class RaftLog implements ReplicatedLog {
 
     @Override
     public @Nullable String findWaitReason() {
-        int writingSet = replica.getWritingSet(clock.getNanoTime());
+        long nowNs = clock.getNanoTime();
+        int writingSet = replica.getHeardSet(nowNs) & ~replica.getStalledSet(nowNs);
         if (replica.membership.isQuorum(writingSet)) {
             return gate.findWaitReason();
         }

@@ -36,6 +36,9 @@ final class RecoveryEvidence {
     LogPosition findPosition(boolean isReplacement, boolean isForced, long nowNs) {
         classifyMembers(isReplacement, nowNs);
         if (isForced) {
+            if (absentSet != 0 && !hasLeader(nowNs)) {
+                raiseFence(nowNs);
+            }
             return longestLog;
         }
         if (!membership.isQuorum(intactSet)) {
@@ -47,9 +50,8 @@ final class RecoveryEvidence {
             return longestLog;
         }
         // A fence deposes the leader, so the other links get time to open if there is one.
-        if (fenceTerm == 0 && witnesses.areAllRegistered() && (hasTimedOut || !hasLeader(nowNs))) {
-            fenceTerm = replica.getTerm() + FENCE_TERM_STEP;
-            replica.observeTerm(fenceTerm, nowNs);
+        if (witnesses.areAllRegistered() && (hasTimedOut || !hasLeader(nowNs))) {
+            raiseFence(nowNs);
         }
         return null;
     }
@@ -74,6 +76,14 @@ final class RecoveryEvidence {
 
     boolean hasLogCovering(LogPosition position) {
         return longestLog.covers(position) || replica.getLastPosition().covers(position);
+    }
+
+    /** Moves, once, past the terms of the absent members, so that their logs can win no later election. */
+    private void raiseFence(long nowNs) {
+        if (fenceTerm == 0) {
+            fenceTerm = replica.getTerm() + FENCE_TERM_STEP;
+            replica.observeTerm(fenceTerm, nowNs);
+        }
     }
 
     private int getAssumedOldDiskCount(boolean hasTimedOut) {

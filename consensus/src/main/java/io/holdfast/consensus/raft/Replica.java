@@ -73,13 +73,13 @@ final class Replica {
         return heardSet;
     }
 
-    /** Returns the members of {@link #getHeardSet} whose disks have not stalled. */
-    int getWritingSet(long nowNs) {
-        int writingSet = writeMonitor.isStalled(nowNs) ? 0 : selfSet;
+    /** Returns the members of {@link #getHeardSet} whose disks have stalled. */
+    int getStalledSet(long nowNs) {
+        int stalledSet = writeMonitor.isStalled(nowNs) ? selfSet : 0;
         for (Peer peer : peers) {
-            writingSet |= peer.isHeard(nowNs) && !peer.isDiskStalled ? Membership.toSet(peer.index) : 0;
+            stalledSet |= peer.isHeard(nowNs) && peer.isDiskStalled ? Membership.toSet(peer.index) : 0;
         }
-        return writingSet;
+        return stalledSet;
     }
 
     State getState() {

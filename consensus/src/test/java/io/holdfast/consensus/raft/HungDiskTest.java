@@ -93,6 +93,17 @@ class HungDiskTest {
     }
 
     @Test
+    void replacesHungLeaderThatHearsOnlyBareMajority() {
+        IntStream.of(minority)
+                .forEach(member ->
+                        cluster.simulator.getNetwork().partition(cluster.getNode(leader), cluster.getNode(member)));
+
+        hangDisks(leader);
+
+        assertThat(cluster.waitForLeaderOtherThan(leader)).isLessThan(500 * MS);
+    }
+
+    @Test
     void electsAnotherMemberWhenSuccessorHangs() {
         hangDisks(minority);
         long term = cluster.getLog(leader).getTerm();

@@ -303,6 +303,20 @@ class RecoveryGateTest {
         cluster.waitForConvergence();
     }
 
+    @Test
+    void forcesRecoveryAboveTermsOfAbsentMembers() {
+        SimulatedCluster cluster = startAndPowerOff();
+        startMembers(cluster, 0, 1, 2);
+        assertNoLeader(cluster);
+
+        IntStream.range(0, 3).forEach(member -> cluster.getLog(member).forceRecovery());
+
+        cluster.waitForCommits();
+        assertThat(cluster.history.getLastTerm()).isGreaterThan(1000);
+        startMembers(cluster, 3, 4);
+        cluster.waitForConvergence();
+    }
+
     /** Returns a cluster that lost power while every log held every entry. */
     private static SimulatedCluster startAndPowerOff() {
         SimulatedCluster cluster = SimulatedCluster.startLoaded(1, 5);
