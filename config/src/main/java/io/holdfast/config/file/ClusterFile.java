@@ -40,7 +40,7 @@ public record ClusterFile(Path path, ClusterConfig config, Path sessionsPath, Pa
             "metrics_bind_host",
             "spin_time_us");
     private static final List<String> TABLE_NAMES =
-            List.of("matcher", "gateway", "replication", "fix", "trading_day", "fix_tls", "link_tls");
+            List.of("matcher", "gateway", "replication", "fix", "trading_day", "storage", "fix_tls", "link_tls");
 
     /** Reads cluster.toml and its secret. */
     public static ClusterFile readFile(Path path) {

@@ -6,12 +6,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.holdfast.config.ClusterConfig;
 import io.holdfast.config.ConfigException;
 import io.holdfast.config.MatcherConfig;
+import io.holdfast.config.StorageSettings;
 import io.holdfast.config.TradingDay;
 import io.holdfast.protocol.sbe.ReportEncoder;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.LocalTime;
 import java.time.ZoneId;
 import java.util.stream.Stream;
@@ -49,6 +51,14 @@ class ClusterFileTest {
     @BeforeEach
     void writeSecret() throws IOException {
         Files.writeString(directory.resolve("cluster.secret"), SECRET + "\r\n");
+    }
+
+    @Test
+    void readsStorageSettings() throws IOException {
+        String table =
+                "\n[storage]\nreport_retention_hours = 1\nstop_on_lost_report = false\nmemory_budget_mib = 2\ndisk_budget_mib = 4096\n";
+        assertThat(readFile(TEXT + table).config().matcherSettings().storage())
+                .isEqualTo(new StorageSettings(Duration.ofHours(1), false, 2L << 20, 4L << 30));
     }
 
     @Test
