@@ -28,6 +28,8 @@ trying each byte offset finds the next record behind damage without an index.
 - "I have no copy" counts only from a peer that has applied that far and has not finished a later reclaim pass. Otherwise a
   lagging follower would stop the venue over a report that nobody needs.
 - The first matcher to learn of a loss tells the others, which would otherwise wait for it for ever.
+- A restart used to cut the segments back to the snapshot. That deleted what could be the last copy when the member then
+  installed a peer's snapshot instead of replaying. They now stay, and a replay overwrites them with the same bytes.
 - A restart still does not read the segments, which would add a pass over all retained days. The scrub starts at once instead.
 
 ## Images

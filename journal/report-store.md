@@ -17,7 +17,7 @@ The index is a radix tree of 1 KiB nodes per session, 8.06 bytes per report. A d
 of megabytes in one step for a very busy session, and could not free its front.
 
 Positions are part of the replicated state, and the log can regenerate all that follows a snapshot. So the store needs
-no fsync on the order path and no recovery scan: a restore truncates it.
+no fsync on the order path and no recovery scan: a replay overwrites it.
 
 Writes bypass the page cache in pieces of 128 KiB, because buffered writes would reach the disk in bursts ahead of the
 log's fsync. Reads use the page cache, and records less than 4 KiB apart share one call.

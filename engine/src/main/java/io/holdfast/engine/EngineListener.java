@@ -25,9 +25,6 @@ public interface EngineListener extends SessionListener {
     /** This replica's reports differ from the leader's, so it must stop. */
     default void onChecksumMismatch(long logIndex, long expected, long actual) {}
 
-    /** A stored record failed its checksum and was not served. The node must recover from its peers. */
-    default void onStorageCorrupt(String description) {}
-
     /** The snapshot image is damaged, so a new snapshot must replace it. */
     default void onSnapshotDamaged() {}
 

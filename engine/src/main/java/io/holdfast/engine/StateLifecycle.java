@@ -154,6 +154,9 @@ final class StateLifecycle implements Agent {
             LOG.warn("The new snapshot is not used, because {}", damage);
             snapshotWriter = null;
             compactor = null;
+            if (index != lastSnapshotIndex) {
+                submitTask(snapshotWorker, () -> disk.deleteFile(SnapshotFiles.getPath(index)), () -> {});
+            }
             onDurable.accept(List.of());
         };
         snapshotWriter = new SnapshotWriter(

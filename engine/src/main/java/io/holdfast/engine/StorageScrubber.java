@@ -2,6 +2,7 @@ package io.holdfast.engine;
 
 import io.holdfast.engine.snapshot.ImageFile;
 import io.holdfast.engine.store.ReportStore;
+import io.holdfast.engine.store.SegmentFormat;
 import io.holdfast.engine.store.SegmentScanner;
 import io.holdfast.platform.Environment;
 import io.holdfast.platform.FileExtent;
@@ -124,11 +125,13 @@ final class StorageScrubber {
 
     private final class SegmentScrub extends FileScrub {
         private final ReportStore store;
+        private final long segmentIndex;
         private boolean isIntact;
 
         SegmentScrub(ReportStore store, FileExtent extent) {
             super(extent, config.store().writeSize());
             this.store = store;
+            this.segmentIndex = SegmentFormat.parseSegmentIndex(extent.path());
         }
 
         @Override
@@ -138,7 +141,7 @@ final class StorageScrubber {
 
         @Override
         boolean applyResult(long byteCount) {
-            if (!store.isCurrentFile(extent.path())) {
+            if (!store.isCurrentFile(segmentIndex, extent)) {
                 return false;
             }
             counters.reports().onScrubbed(byteCount);

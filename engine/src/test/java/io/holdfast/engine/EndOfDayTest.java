@@ -93,14 +93,14 @@ class EndOfDayTest {
 
         assertThat(countSegmentBytes()).isLessThan(3 * SEGMENT_SIZE);
         assertThat(absent.readStoredReports()).hasSize(80).isEqualTo(absent.getReports());
-        assertThat(fixture.installSnapshot(snapshot)).isTrue();
+        assertThat(fixture.restoreAndScrub(snapshot)).isTrue();
         closeDay();
         assertThat(fixture.takeSnapshot()).as("unchanged files").containsAll(snapshot.subList(1, snapshot.size()));
 
         long byteCount = countSegmentBytes();
         absent.sendWatermark(42, 42);
         closeDay();
-        assertThat(fixture.installSnapshot(fixture.takeSnapshot())).isTrue();
+        assertThat(fixture.restoreAndScrub(fixture.takeSnapshot())).isTrue();
         assertThat(countSegmentBytes()).isLessThan(byteCount);
         assertThat(absent.readStoredReports()).isEqualTo(absent.getReports().subList(42, 80));
     }
@@ -131,7 +131,7 @@ class EndOfDayTest {
         absent.sendWatermark(42, 42);
         closeDay();
 
-        assertThat(fixture.installSnapshot(fixture.waitFor(pending))).isTrue();
+        assertThat(fixture.restoreAndScrub(fixture.waitFor(pending))).isTrue();
         assertThat(absent.readStoredReports()).isEqualTo(absent.getReports());
     }
 

@@ -137,7 +137,7 @@ final class EngineFixture {
     }
 
     /** Restores {@code snapshot}, and returns whether a scrub then finds all of its bytes intact. */
-    boolean installSnapshot(List<FileExtent> snapshot) {
+    boolean restoreAndScrub(List<FileExtent> snapshot) {
         return restoreSnapshot(snapshot) && scrubFiles() == 0;
     }
 

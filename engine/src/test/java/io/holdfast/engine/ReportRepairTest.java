@@ -171,6 +171,20 @@ class ReportRepairTest {
     }
 
     @Test
+    void keepsLastCopyFromAfterOwnSnapshotThroughRestartAndInstall() {
+        List<FileExtent> oldSnapshot = peer.fixture.takeSnapshot();
+        List.of(damaged, peer).forEach(member -> member.executeTrades(5));
+        peer.fixture.scrubFiles();
+        List<FileExtent> snapshot = damaged.fixture.takeSnapshot();
+        damaged.disk.flipBit(snapshot.get(oldSnapshot.size()).path(), 100, 0);
+        assertThat(peer.fixture.restoreSnapshot(oldSnapshot)).isTrue();
+
+        assertThat(peer.installFrom(damaged, snapshot)).isEqualTo(SnapshotCheck.INTACT);
+
+        assertThat(peer.fixture.scrubFiles()).isZero();
+    }
+
+    @Test
     void refusesToInstallDamagedCompactedFile() {
         damaged.reclaimDay();
         List<FileExtent> snapshot = damaged.fixture.takeSnapshot();

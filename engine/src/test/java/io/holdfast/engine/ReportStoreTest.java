@@ -4,10 +4,15 @@ import static io.holdfast.engine.TestMessages.encodeBatch;
 import static io.holdfast.engine.TestMessages.encodeItems;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.FetchStatus;
+import io.holdfast.protocol.sbe.MessageHeaderDecoder;
 import io.holdfast.protocol.sbe.RequestType;
 import io.holdfast.protocol.sbe.ResendBatchDecoder;
+import io.holdfast.protocol.sbe.ResendItemDecoder;
+import java.util.Arrays;
 import java.util.List;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.BeforeEach;
@@ -64,6 +69,45 @@ class ReportStoreTest {
         assertThat(batch.itemsLength()).isZero();
         assertThat(fixture.engine.getStorageCounters().reports().getUnrepairedCount())
                 .isOne();
+    }
+
+    @Test
+    void storesScrubsAndResendsLargestMessagesInBoundedBatches() {
+        EngineConfig small = EngineConfig.forSimulation();
+        int messageCount = EngineConfig.forProduction().maxMessagesPerRead();
+        EngineFixture large = new EngineFixture(
+                7,
+                new EngineConfig(
+                        small.allocatorFactory(),
+                        small.store(),
+                        small.snapshot(),
+                        small.operationsPerStep(),
+                        messageCount,
+                        /* runsWarmUp= */ false));
+        TestSession sender = large.addSession("F");
+        sender.logOn(EngineFixture.PRIMARY);
+        byte[] body = new byte[Messages.MAX_REQUEST_LENGTH];
+        Arrays.fill(body, (byte) 'x');
+        LongStream.range(2, 2 + messageCount)
+                .forEach(seqNum -> large.applyRequests(
+                        EngineFixture.PRIMARY, TestMessages.encodeRecord(0, 1, record -> record.seqNum(seqNum), body)));
+        assertThat(large.restoreAndScrub(large.takeSnapshot())).isTrue();
+
+        long seqNum = 2;
+        while (seqNum < 2 + messageCount) {
+            ResendBatchDecoder batch = sender.fetchResend(1, seqNum, Long.MAX_VALUE);
+            UnsafeBuffer bytes = new UnsafeBuffer();
+            batch.wrapItems(bytes);
+            assertThat(batch.limit()).isBetween(body.length, 64 * 1024);
+            for (UnsafeBuffer itemBytes : Messages.splitItems(bytes)) {
+                ResendItemDecoder item =
+                        new ResendItemDecoder().wrapAndApplyHeader(itemBytes, 0, new MessageHeaderDecoder());
+                item.wrapMessage(bytes);
+                assertThat(item.seqNum()).isEqualTo(seqNum++);
+                assertThat(bytes).isEqualTo(new UnsafeBuffer(body));
+            }
+            assertThat(batch.nextSeqNum()).isEqualTo(seqNum);
+        }
     }
 
     @Test

@@ -74,7 +74,7 @@ class SnapshotDamageTest {
         damageTwoBlocks();
 
         assertThat(fixture.scrubFiles()).isOne();
-        assertThat(fixture.installSnapshot(fixture.takeSnapshot())).isTrue();
+        assertThat(fixture.restoreAndScrub(fixture.takeSnapshot())).isTrue();
         assertThat(fixture.engine.getStorageCounters().image().getUnrepairedCount())
                 .isZero();
     }
@@ -84,9 +84,13 @@ class SnapshotDamageTest {
         workload.runSteps(5);
         disk.getFaults().failOperations(DiskFaults.PERSISTENT, "state/snapshot-", DiskOperation.READ);
         assertThat(fixture.waitFor(fixture.startSnapshot())).isEmpty();
+        fixture.runFor(10_000_000);
+        assertThat(disk.listAllFiles())
+                .filteredOn(path -> path.contains("snapshot-"))
+                .containsExactly(image.path());
 
         disk.getFaults().clearFailures();
-        assertThat(fixture.installSnapshot(fixture.takeSnapshot())).isTrue();
+        assertThat(fixture.restoreAndScrub(fixture.takeSnapshot())).isTrue();
     }
 
     @Test
@@ -120,7 +124,7 @@ class SnapshotDamageTest {
 
     private void assertRefused(Class<? extends SnapshotCheck> expectedType, String expectedText) {
         // A successful load would delete it.
-        writeFile("state/reports-999999999999.dat", ByteBuffer.allocate(1));
+        writeFile("state/obsolete.dat", ByteBuffer.allocate(1));
         Map<String, ByteBuffer> expectedFiles = readAllFiles();
 
         assertThat(fixture.loadSnapshot(snapshot))

@@ -41,7 +41,10 @@ class SnapshotTest {
             assertThat(fixture.restoreSnapshot(snapshot)).isTrue();
             assertThat(interrupted).isNotDone();
             assertThat(fixture.engine.getAppliedIndex()).isEqualTo(snapshotIndex);
-            assertThat(fixture.node.getDisk().listAllFiles()).containsExactlyInAnyOrderElementsOf(getPaths(snapshot));
+            assertThat(fixture.node.getDisk().listAllFiles())
+                    .filteredOn(path -> !path.contains("reports-")
+                            || path.compareTo(snapshot.getLast().path()) <= 0)
+                    .containsExactlyInAnyOrderElementsOf(getPaths(snapshot));
             fixture.replayLog();
             assertThat(workload.observeState()).isEqualTo(expected);
         }

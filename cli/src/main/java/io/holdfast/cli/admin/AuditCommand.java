@@ -14,8 +14,10 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-/** {@code holdfast audit}. It streams, so a session's whole day takes constant memory. */
-@Command(name = "audit", description = "Print the day's messages of a session or of one order, as FIX or JSON lines.")
+/** {@code holdfast audit}. It streams, so a session's whole history takes constant memory. */
+@Command(
+        name = "audit",
+        description = "Print the retained messages of a session or of one order, as FIX or JSON lines.")
 public final class AuditCommand extends AdminCommand {
     @Parameters(paramLabel = "SESSION", description = "The broker's SenderCompID.")
     private String senderCompId = "";

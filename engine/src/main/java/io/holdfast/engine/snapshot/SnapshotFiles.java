@@ -21,7 +21,7 @@ public final class SnapshotFiles {
 
     private SnapshotFiles() {}
 
-    static String getPath(long logIndex) {
+    public static String getPath(long logIndex) {
         return PATH_PREFIX + String.format(Locale.ROOT, "%018d.dat", logIndex);
     }
 
@@ -33,9 +33,16 @@ public final class SnapshotFiles {
         return Long.parseLong(matcher.group(1));
     }
 
-    /** Deletes every file of the state directory that is not part of {@code snapshot}. */
+    /**
+     * Deletes every file of the state directory that is not part of {@code snapshot}, except later segments. Those may hold
+     * the last copy of a report, which is not computed again if a peer's snapshot takes the place of the replay.
+     */
     public static void deleteOtherFiles(Disk disk, List<FileExtent> snapshot) {
-        deleteFiles(disk, snapshot, _ -> true);
+        deleteFiles(
+                disk,
+                snapshot,
+                path -> !path.startsWith(SegmentFormat.PATH_PREFIX)
+                        || hasSuccessor(path, SegmentFormat.PATH_PREFIX, snapshot));
     }
 
     /** Deletes the images and segments that precede those of {@code snapshot} and are not part of it. */

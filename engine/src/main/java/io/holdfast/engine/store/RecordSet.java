@@ -31,7 +31,7 @@ final class RecordSet implements RecordHandler {
     public void onRecord(long locator, DirectBuffer buffer, int offset) {
         byte[] record = new byte[RecordFormat.getSize(locator)];
         buffer.getBytes(offset, record);
-        recordsByLocator.put(locator, record);
+        recordsByLocator.putIfAbsent(locator, record);
     }
 
     boolean hasRecord(long locator) {

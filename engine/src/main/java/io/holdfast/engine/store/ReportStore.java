@@ -14,7 +14,6 @@ import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.agrona.BitUtil;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -125,9 +124,10 @@ public final class ReportStore {
     }
 
     /** Returns false for a file that has been reclaimed or compacted since it was listed. */
-    public boolean isCurrentFile(String path) {
-        long segmentIndex = SegmentFormat.parseSegmentIndex(path);
-        return segments.isLive(segmentIndex) && path.equals(getPath(segmentIndex));
+    public boolean isCurrentFile(long segmentIndex, FileExtent file) {
+        FileExtent compactedFile = findCompactedFile(segmentIndex);
+        return segments.isLive(segmentIndex)
+                && (compactedFile == null || compactedFile.path().equals(file.path()));
     }
 
     /** Queues the repair of a record that a read has found damaged, ahead of what a scrub has found. */
@@ -164,8 +164,8 @@ public final class ReportStore {
     }
 
     /**
-     * Truncates each live segment to the restored state, and queues the repair of what it lacks. It changes nothing if it
-     * throws, which it does for a segment of an unknown version too.
+     * Loads the last block, and queues the repair of what the live segments' files lack. It changes no file, and throws for
+     * a segment of an unknown version.
      */
     public void recoverFiles(List<FileExtent> extents) throws IOException {
         for (FileExtent extent : extents) {
@@ -283,9 +283,6 @@ public final class ReportStore {
         if (disk.hasFile(extent.path())) {
             try (DiskFile file = disk.openFile(extent.path())) {
                 fileSize = file.getSize();
-                if (fileSize > BitUtil.align(length, DiskFile.BLOCK_SIZE)) {
-                    file.truncate(BitUtil.align(length, DiskFile.BLOCK_SIZE));
-                }
             }
         }
         for (long offset = fileSize; offset < length; offset += config.writeSize() - offset % config.writeSize()) {

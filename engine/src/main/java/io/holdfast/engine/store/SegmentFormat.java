@@ -41,7 +41,7 @@ public final class SegmentFormat {
     }
 
     /** Returns -1 if {@code path} is not that of a segment. */
-    static long parseSegmentIndex(String path) {
+    public static long parseSegmentIndex(String path) {
         Matcher matcher = PATH_PATTERN.matcher(path);
         return matcher.matches() ? Long.parseLong(matcher.group(1)) : -1;
     }

@@ -52,6 +52,7 @@ public final class RecordExchange implements LinkHandler {
     private final List<NodeId> otherMembers;
     private final boolean stopsOnLoss;
     private @Nullable Round round;
+    private @Nullable String waitReason;
     private long nextWarningNs = Long.MIN_VALUE;
 
     public RecordExchange(Environment environment, Engine engine, int selfIndex, int memberCount, boolean stopsOnLoss) {
@@ -92,10 +93,18 @@ public final class RecordExchange implements LinkHandler {
         return true;
     }
 
+    /** Names the file and the members that an unfinished repair waits for, or returns null. */
+    public @Nullable String getWaitReason() {
+        return waitReason;
+    }
+
     public void doWork(long nowNs) {
         MissingRecord missing = repairer.getMissingRecord();
         if (missing == null) {
             round = null;
+            if (waitReason != null && engine.getStorageCounters().reports().getUnrepairedCount() == 0) {
+                waitReason = null;
+            }
             return;
         }
         if (round == null || !round.missing.equals(missing)) {
@@ -144,19 +153,16 @@ public final class RecordExchange implements LinkHandler {
         List<NodeId> awaitedMembers = otherMembers.stream()
                 .filter(member -> !ended.membersWithoutCopy.get(member.index()))
                 .toList();
+        String reason = awaitedMembers.isEmpty()
+                ? describeLoss(ended.missing.description())
+                : "the repair of " + ended.missing.description() + " waits for an intact copy from " + awaitedMembers;
+        waitReason = reason;
         if (awaitedMembers.isEmpty() && stopsOnLoss) {
             announceLoss(ended.missing.range().start());
-            environment.stopNode(describeLoss(ended.missing.description()));
+            environment.stopNode(reason);
         } else if (nowNs >= nextWarningNs) {
             nextWarningNs = nowNs + WARNING_INTERVAL_NS;
-            if (awaitedMembers.isEmpty()) {
-                LOG.error("Reads of a report wait, because {}", describeLoss(ended.missing.description()));
-            } else {
-                LOG.warn(
-                        "The repair of {} waits for an intact copy from {}",
-                        ended.missing.description(),
-                        awaitedMembers);
-            }
+            LOG.warn("A report cannot be read: {}", reason);
         }
     }
 
