@@ -3,30 +3,43 @@ package io.holdfast.cli.admin;
 import io.holdfast.cli.Output.Row;
 import io.holdfast.cli.operator.DefinitionChanges;
 import io.holdfast.cli.operator.OperatorClient;
+import io.holdfast.cli.operator.RowChange;
 import io.holdfast.config.file.ClusterFile;
+import java.util.ArrayList;
+import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
 /** {@code holdfast apply-config}. */
-@Command(name = "apply-config", description = "Commit the new and changed rows of sessions.csv and instruments.csv.")
+@Command(
+        name = "apply-config",
+        description = "Commit the new and changed rows of sessions.csv and instruments.csv: all or none.")
 public final class ApplyConfigCommand extends AdminCommand {
-    @Option(names = "--dry-run", description = "List the rows, and commit nothing.")
+    @Option(names = "--dry-run", description = "List each change and each conflict, and commit nothing.")
     private boolean isDryRun;
 
     @Override
     void runCommand(ClusterFile file, OperatorClient client) {
         DefinitionChanges changes = DefinitionChanges.findChanges(client, file.readDefinitions());
-        StringBuilder text = new StringBuilder();
+        List<String> conflicts = List.of();
         if (isDryRun) {
-            changes.listNames().forEach(name -> text.append(name).append('\n'));
+            conflicts = changes.findConflicts(client);
         } else {
             changes.applyChanges(client);
         }
+        List<String> descriptions =
+                changes.rows().stream().map(RowChange::describeChange).toList();
+        List<String> lines = new ArrayList<>(descriptions);
+        conflicts.forEach(conflict -> lines.add("conflict: " + conflict));
+        lines.add((isDryRun ? "Dry run. " : "") + changes.describeChanges());
         output.printResult(
-                text + changes.describeChanges(),
+                String.join("\n", lines),
                 new Row()
                         .addValue("applied", !isDryRun)
                         .addValue("changed", changes.listNames())
+                        .addValue("changes", descriptions)
+                        .addValue("conflicts", conflicts)
                         .addValue("unlisted_sessions", changes.unlistedSessions()));
+        DefinitionChanges.requireNoConflict(conflicts);
     }
 }

@@ -1,65 +1,107 @@
 package io.holdfast.cli.operator;
 
+import io.holdfast.cli.CommandException;
 import io.holdfast.config.ClusterConfig;
 import io.holdfast.config.InstrumentDefinition;
 import io.holdfast.config.SessionDefinition;
 import io.holdfast.protocol.sbe.CommandOutcome;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
+import java.util.function.Function;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /**
  * How sessions.csv and instruments.csv differ from what the cluster has committed.
  *
+ * @param rows the changed sessions, then the changed instruments
  * @param unlistedSessions enabled sessions that the file lacks; they keep their orders and history, so they stay
  */
-public record DefinitionChanges(
-        List<SessionDefinition> sessions, List<InstrumentDefinition> instruments, List<String> unlistedSessions) {
+public record DefinitionChanges(List<RowChange> rows, List<String> unlistedSessions) {
+    private static final int MAX_CONFLICTS_IN_ERROR = 10;
+
     public static DefinitionChanges findChanges(OperatorClient client, ClusterConfig config) {
-        List<SessionDefinition> committedSessions =
-                client.listSessions().stream().map(SessionInfo::definition).toList();
-        Set<String> listedCompIds =
-                config.sessions().stream().map(SessionDefinition::senderCompId).collect(Collectors.toSet());
+        Map<String, SessionDefinition> committedSessions = new LinkedHashMap<>();
+        client.listSessions()
+                .forEach(session -> committedSessions.put(session.definition().senderCompId(), session.definition()));
+        Map<String, InstrumentDefinition> committedInstruments = client.listInstruments().stream()
+                .collect(Collectors.toMap(InstrumentDefinition::symbol, Function.identity()));
+        List<RowChange> rows = new ArrayList<>();
+        for (SessionDefinition session : config.sessions()) {
+            SessionDefinition committed = committedSessions.remove(session.senderCompId());
+            if (!session.equals(committed)) {
+                rows.add(RowChange.ofSession(committed, session));
+            }
+        }
+        for (InstrumentDefinition instrument : config.instruments()) {
+            InstrumentDefinition committed = committedInstruments.get(instrument.symbol());
+            if (!instrument.equals(committed)) {
+                rows.add(RowChange.ofInstrument(committed, instrument));
+            }
+        }
         return new DefinitionChanges(
-                subtractList(config.sessions(), committedSessions),
-                subtractList(config.instruments(), client.listInstruments()),
-                committedSessions.stream()
-                        .filter(session -> session.enabled() && !listedCompIds.contains(session.senderCompId()))
+                rows,
+                committedSessions.values().stream()
+                        .filter(SessionDefinition::enabled)
                         .map(SessionDefinition::senderCompId)
                         .toList());
     }
 
-    /** Commits every change, and then throws for the first one that was refused. */
+    /** Describes each row that would make {@link #applyChanges} fail now. */
+    public List<String> findConflicts(OperatorClient client) {
+        return new ChangeSet(rows).findConflicts(client);
+    }
+
+    /** Commits every change or none. */
     public void applyChanges(OperatorClient client) {
-        List<CommandOutcome> outcomes = client.commitCommands(Stream.concat(
-                        sessions.stream().map(session -> Requests.encodeDefinition(session::encodeCommand)),
-                        instruments.stream().map(instrument -> Requests.encodeDefinition(instrument::encodeCommand)))
-                .toList());
-        List<String> names = listNames();
-        for (int index = 0; index < outcomes.size(); index++) {
-            OperatorClient.checkOutcome(outcomes.get(index), "the row of " + names.get(index));
+        ChangeSet changeSet = new ChangeSet(rows);
+        requireNoConflict(changeSet.findConflicts(client));
+        CommandOutcome outcome;
+        try {
+            outcome = changeSet.commitRows(client);
+        } catch (CommandException e) {
+            throw new CommandException(
+                    e.getExitCode(),
+                    e.getMessage()
+                            + "; either all rows or none were applied, and 'apply-config --dry-run' shows which");
+        }
+        if (outcome == CommandOutcome.CONFLICT) {
+            requireNoConflict(changeSet.findConflicts(client));
+        }
+        if (outcome != CommandOutcome.OK) {
+            String cause = outcome == CommandOutcome.CONFLICT
+                    ? "a row had a conflict that has since ended"
+                    : "another apply-config ran at the same time";
+            throw new CommandException(
+                    CommandException.REFUSED, "no row was applied, because " + cause + "; repeat the command");
         }
     }
 
-    /** Returns the changed CompIDs, then the changed symbols. */
+    public static void requireNoConflict(List<String> conflicts) {
+        if (!conflicts.isEmpty()) {
+            int omittedCount = Math.max(0, conflicts.size() - MAX_CONFLICTS_IN_ERROR);
+            throw new CommandException(
+                    CommandException.REFUSED,
+                    "no row was applied, because of conflicts: "
+                            + String.join("; ", conflicts.subList(0, conflicts.size() - omittedCount))
+                            + (omittedCount == 0
+                                    ? ""
+                                    : "; and " + omittedCount + " more, which 'apply-config --dry-run' lists"));
+        }
+    }
+
     public List<String> listNames() {
-        return Stream.concat(
-                        sessions.stream().map(SessionDefinition::senderCompId),
-                        instruments.stream().map(InstrumentDefinition::symbol))
-                .toList();
+        return rows.stream().map(RowChange::name).toList();
     }
 
     public String describeChanges() {
-        String text = "Changed rows: " + sessions.size() + " of sessions, " + instruments.size() + " of instruments.";
+        long sessionCount = rows.stream().filter(RowChange::isSession).count();
+        String text =
+                "Changed rows: " + sessionCount + " of sessions, " + (rows.size() - sessionCount) + " of instruments.";
         return unlistedSessions.isEmpty()
                 ? text
                 : text + " Not in the file and still enabled (see 'holdfast sessions disable'): "
                         + String.join(", ", unlistedSessions) + ".";
-    }
-
-    private static <T> List<T> subtractList(List<T> items, List<T> excludedItems) {
-        Set<T> excluded = Set.copyOf(excludedItems);
-        return items.stream().filter(item -> !excluded.contains(item)).toList();
     }
 }

@@ -2,7 +2,9 @@ package io.holdfast.cli.operator;
 
 import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.CancelFirmOrdersEncoder;
+import io.holdfast.protocol.sbe.CheckDefinitionsEncoder;
 import io.holdfast.protocol.sbe.CloseDayEncoder;
+import io.holdfast.protocol.sbe.CommitDefinitionsEncoder;
 import io.holdfast.protocol.sbe.DrainGatewayEncoder;
 import io.holdfast.protocol.sbe.ForceRecoveryEncoder;
 import io.holdfast.protocol.sbe.ListInstrumentsEncoder;
@@ -14,6 +16,7 @@ import io.holdfast.protocol.sbe.OperatorCommandEncoder;
 import io.holdfast.protocol.sbe.QueryNodeEncoder;
 import io.holdfast.protocol.sbe.SetMatcherAddressEncoder;
 import io.holdfast.protocol.sbe.SetSequenceNumbersEncoder;
+import io.holdfast.protocol.sbe.StageDefinitionsEncoder;
 import io.holdfast.protocol.sbe.TakeSnapshotEncoder;
 import io.holdfast.protocol.sbe.TransferLeadershipEncoder;
 import java.util.function.ToIntBiFunction;
@@ -58,6 +61,32 @@ public final class Requests {
                 .sessionId(sessionId)
                 .nextInboundSeqNum(nextInbound)
                 .nextOutboundSeqNum(nextOutbound)
+                .limit());
+    }
+
+    static DirectBuffer encodeStageDefinitions(long changeSetId, int firstRowIndex, DirectBuffer rows) {
+        return encodeMessage((buffer, header) -> new StageDefinitionsEncoder()
+                .wrapAndApplyHeader(buffer, 0, header)
+                .changeSetId(changeSetId)
+                .firstRowIndex(firstRowIndex)
+                .putRows(rows, 0, rows.capacity())
+                .limit());
+    }
+
+    static DirectBuffer encodeCommitDefinitions(long changeSetId, int rowCount) {
+        return encodeMessage((buffer, header) -> new CommitDefinitionsEncoder()
+                .wrapAndApplyHeader(buffer, 0, header)
+                .changeSetId(changeSetId)
+                .rowCount(rowCount)
+                .limit());
+    }
+
+    static NodeRequest createCheckDefinitions(int addedInstrumentCount, DirectBuffer rows) {
+        return commandId -> encodeMessage((buffer, header) -> new CheckDefinitionsEncoder()
+                .wrapAndApplyHeader(buffer, 0, header)
+                .commandId(commandId)
+                .addedInstrumentCount(addedInstrumentCount)
+                .putRows(rows, 0, rows.capacity())
                 .limit());
     }
 

@@ -8,6 +8,7 @@ import io.holdfast.matcher.replica.Proposer;
 import io.holdfast.matcher.replica.Replica;
 import io.holdfast.platform.link.Link;
 import io.holdfast.platform.link.LinkHandler;
+import io.holdfast.protocol.sbe.CheckDefinitionsDecoder;
 import io.holdfast.protocol.sbe.CommandOutcome;
 import io.holdfast.protocol.sbe.ForceRecoveryDecoder;
 import io.holdfast.protocol.sbe.ListInstrumentsDecoder;
@@ -37,6 +38,7 @@ public final class OperatorService implements LinkHandler {
             .allowMessage(ForceRecoveryDecoder.class)
             .allowMessage(TakeSnapshotDecoder.class)
             .allowMessage(SetMatcherAddressDecoder.class)
+            .allowMessage(CheckDefinitionsDecoder.class)
             .allowMessage(ListSessionsDecoder.class)
             .allowMessage(ListInstrumentsDecoder.class)
             .allowMessage(ListReportsDecoder.class)
@@ -49,6 +51,7 @@ public final class OperatorService implements LinkHandler {
     private final ForceRecoveryDecoder forceRecovery = new ForceRecoveryDecoder();
     private final TakeSnapshotDecoder takeSnapshot = new TakeSnapshotDecoder();
     private final SetMatcherAddressDecoder setMatcherAddress = new SetMatcherAddressDecoder();
+    private final CheckDefinitionsDecoder checkDefinitions = new CheckDefinitionsDecoder();
     private final ListSessionsDecoder listSessions = new ListSessionsDecoder();
     private final ListInstrumentsDecoder listInstruments = new ListInstrumentsDecoder();
     private final ListReportsDecoder listReports = new ListReportsDecoder();
@@ -90,6 +93,11 @@ public final class OperatorService implements LinkHandler {
             case QueryNodeDecoder.TEMPLATE_ID -> status.sendStatus(link);
             case OperatorCommandDecoder.TEMPLATE_ID -> {
                 return submitCommand(link, buffer, offset, length);
+            }
+            case CheckDefinitionsDecoder.TEMPLATE_ID -> {
+                MessageChecker.requireInRange("request length", length, 0, MAX_COMMAND_LENGTH);
+                DefinitionChecks.sendChecks(
+                        link, checkDefinitions.wrapAndApplyHeader(buffer, offset, header), engine, replica);
             }
             case ListSessionsDecoder.TEMPLATE_ID ->
                 listings.listSessions(

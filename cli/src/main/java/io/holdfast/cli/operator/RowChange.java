@@ -1,0 +1,91 @@
+package io.holdfast.cli.operator;
+
+import io.holdfast.config.InstrumentDefinition;
+import io.holdfast.config.SessionDefinition;
+import io.holdfast.config.file.InstrumentsFile;
+import io.holdfast.config.file.SessionsFile;
+import io.holdfast.protocol.sbe.DefinitionConflict;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A row of sessions.csv or instruments.csv that differs from what the cluster has committed.
+ *
+ * @param name the SenderCompID or the symbol
+ * @param committedColumns empty for a new row
+ * @param command the DefineSession or DefineInstrument
+ */
+public record RowChange(
+        boolean isSession,
+        String name,
+        Map<String, String> committedColumns,
+        Map<String, String> fileColumns,
+        DirectBuffer command) {
+    private static final String SECRET_COLUMN = "password_hash";
+
+    /** Stands for a column that is absent because it has its default. */
+    private static final String DEFAULT_VALUE = "default";
+
+    static RowChange ofSession(@Nullable SessionDefinition committed, SessionDefinition session) {
+        return new RowChange(
+                true,
+                session.senderCompId(),
+                committed == null ? Map.of() : SessionsFile.toRow(committed),
+                SessionsFile.toRow(session),
+                Requests.encodeDefinition(session::encodeCommand));
+    }
+
+    static RowChange ofInstrument(@Nullable InstrumentDefinition committed, InstrumentDefinition instrument) {
+        return new RowChange(
+                false,
+                instrument.symbol(),
+                committed == null ? Map.of() : InstrumentsFile.toRow(committed),
+                InstrumentsFile.toRow(instrument),
+                Requests.encodeDefinition(instrument::encodeCommand));
+    }
+
+    boolean addsInstrument() {
+        return !isSession && committedColumns.isEmpty();
+    }
+
+    /** Returns a line such as {@code instrument ABC: halted false -> true}. */
+    public String describeChange() {
+        if (committedColumns.isEmpty()) {
+            return getSubject() + ": new";
+        }
+        return Stream.concat(committedColumns.keySet().stream(), fileColumns.keySet().stream())
+                .distinct()
+                .filter(column -> !Objects.equals(fileColumns.get(column), committedColumns.get(column)))
+                .sorted()
+                .map(this::describeColumn)
+                .collect(Collectors.joining(", ", getSubject() + ": ", ""));
+    }
+
+    String describeConflict(DefinitionConflict conflict) {
+        String cause = switch (conflict) {
+            case TICK_SIZE_WITH_ORDERS -> "tick_size cannot change while it has open orders";
+            case FIRM_WITH_ORDERS -> "firm cannot change while it has open orders";
+            case DROP_COPY_WITH_ORDERS -> "drop_copy cannot become true while it has open orders";
+            case IDENTITY_WITH_ORDERS -> "begin_string and target_comp_id cannot change while it has open orders";
+            case IDENTITY_WHILE_LOGGED_ON -> "begin_string and target_comp_id cannot change while it is logged on";
+            case CAPACITY -> "the venue cannot hold more instruments";
+            case INVALID, NONE, NULL_VAL, SBE_UNKNOWN -> "its values are invalid";
+        };
+        return getSubject() + ": " + cause;
+    }
+
+    private String getSubject() {
+        return (isSession ? "session " : "instrument ") + name;
+    }
+
+    private String describeColumn(String column) {
+        return column.equals(SECRET_COLUMN)
+                ? column + " changed"
+                : column + " " + committedColumns.getOrDefault(column, DEFAULT_VALUE) + " -> "
+                        + fileColumns.getOrDefault(column, DEFAULT_VALUE);
+    }
+}
