@@ -36,8 +36,8 @@ the venue's peak of 12,500 orders/s per gateway, the codec takes about 1% of a c
 ## One dictionary for three versions
 
 Options were a dictionary per version, or their union. The union is 9 KB, and accepts the FIX 4.4 fields that FIX 4.2
-engines borrow, such as Password(554). Versions differ only in their message types and highest tag. The cost is that a
-FIX 4.4 session may send a few fields in a message where only FIX 5.0 defines them; they are ignored. `DictionaryTest`
+engines borrow, such as Password(554). Versions differ in their message types, highest tag and enumerated values. The cost is that a
+FIX 4.4 session may send a few fields in a message where only FIX 5.0 defines them; they follow [the same policy](order-fields.md) as there. `DictionaryTest`
 builds each message with every field of each QuickFIX/J dictionary, so a missing field fails a test.
 
 User-defined tags are rejected on session messages other than Logon, because `14a_BadField.def` demands it.

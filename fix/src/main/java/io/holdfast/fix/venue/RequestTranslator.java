@@ -5,7 +5,6 @@ import io.holdfast.fix.codec.MsgTypes;
 import io.holdfast.fix.codec.SessionRejectReason;
 import io.holdfast.fix.codec.Tags;
 import io.holdfast.protocol.Messages;
-import io.holdfast.protocol.sbe.FixVersion;
 import io.holdfast.protocol.sbe.MessageHeaderEncoder;
 import io.holdfast.protocol.sbe.OrderRequestEncoder;
 import io.holdfast.protocol.sbe.OrderType;
@@ -87,18 +86,6 @@ public final class RequestTranslator {
         encoder.refusal(refusal != Reason.NONE ? refusal : fault);
         encoder.putAttributes(attributes.getBuffer(), 0, attributes.getLength());
         return Messages.HEADER_LENGTH + encoder.encodedLength();
-    }
-
-    /** The validator checks all that depends on {@code version}. */
-    public int translate(
-            FixMessage message,
-            FixVersion version,
-            int sessionId,
-            int sessionEpoch,
-            Reason refusal,
-            MutableDirectBuffer buffer,
-            int offset) {
-        return translate(message, sessionId, sessionEpoch, refusal, buffer, offset);
     }
 
     /** Returns SessionRejectReason(373) after {@link #REJECTED}. */
