@@ -30,8 +30,40 @@ groups:
         for: 1m
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} has {{ $value }} committed entries left to apply."}
+      - alert: HoldfastStorageBudgetLow
+        expr: holdfast_budget_used_bytes / holdfast_budget_bytes > 0.65
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} has used {{ $value | humanizePercentage }} of its {{ $labels.resource }} budget. From 72%, the heaviest sessions' orders are refused."}
+      - alert: HoldfastSessionsRestricted
+        expr: max(holdfast_restricted_sessions) > 0
+        labels: {severity: critical}
+        annotations: {summary: "New orders of {{ $value }} sessions are refused for a storage budget. holdfast status names the matcher and the resource."}
       - alert: HoldfastSlowResponses
         expr: histogram_quantile(0.99, sum by (le) (rate(holdfast_gateway_response_seconds_bucket[1m]))) > 0.01
         for: 2m
         labels: {severity: warning}
         annotations: {summary: "The p99 from request to first report is above 10 ms."}
+      - alert: HoldfastStorageUnrepaired
+        expr: holdfast_storage_unrepaired > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.instance }} has damaged {{ $labels.data }} that no peer has supplied."}
+      - alert: HoldfastStorageDamaged
+        expr: increase(holdfast_storage_damaged_total[1h]) > 0
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} found damage in its {{ $labels.data }}. Replace its disk if that repeats."}
+      - alert: HoldfastScrubStalled
+        expr: sum by (instance) (increase(holdfast_scrubbed_bytes_total[6h])) == 0
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} has verified none of its files for six hours."}
+      - alert: HoldfastDiskHung
+        expr: holdfast_log_write_age_milliseconds > 1000
+        labels: {severity: warning}
+        annotations: {summary: "A log write of {{ $labels.instance }} has taken {{ $value }} ms."}
+      - alert: HoldfastClockSkew
+        expr: abs(holdfast_clock_skew_milliseconds) > 1000
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "The clock of {{ $labels.instance }} differs from the majority's by {{ $value }} ms."}
