@@ -1,0 +1,137 @@
+package io.holdfast.matcher.budget;
+
+import io.holdfast.config.ClusterConfig;
+import io.holdfast.config.HostShare;
+import io.holdfast.config.Metrics;
+import io.holdfast.engine.Engine;
+import io.holdfast.engine.EngineCounters;
+import io.holdfast.engine.MessageConsumer;
+import io.holdfast.engine.budget.StorageQuota;
+import io.holdfast.matcher.replica.Proposer;
+import io.holdfast.matcher.replica.Replica;
+import io.holdfast.platform.Environment;
+import io.holdfast.platform.link.LinkHandler;
+import java.util.BitSet;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Compares what the replicated state needs with the matchers' budgets, and has the leader act on the result. */
+public final class BudgetMonitor {
+    private static final Logger LOG = LoggerFactory.getLogger(BudgetMonitor.class);
+    private static final long MIB = 1024 * 1024;
+    private static final long SAMPLE_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(50);
+
+    /**
+     * Freed records serve only their own table, so the allocated memory can outgrow the used one. Each byte of it above
+     * the host's share counts this many times, which keeps the excess below a quarter.
+     */
+    private static final int EXCESS_MEMORY_WEIGHT = 4;
+
+    /** {@code hostMemoryBytes} is all that the nodes of this matcher's host share. */
+    public record Limits(long hostMemoryBytes, long snapshotThresholdBytes) {}
+
+    private final Engine engine;
+    private final Replica replica;
+    private final MemberBudgets members;
+    private final DiskBudgetProbe diskProbe;
+    private final QuotaPublisher publisher;
+    private final BudgetMetrics metrics;
+    private final long snapshotThresholdBytes;
+    private final long maxAllocatedBytes;
+    private final BitSet restrictedSessions = new BitSet();
+
+    private StorageSize usage = new StorageSize(0, 0);
+    private long nextSampleNs = Long.MIN_VALUE;
+    private boolean isQuotaSet;
+
+    /** {@code gateways} sends a message to every linked gateway. */
+    public BudgetMonitor(
+            ClusterConfig config,
+            int matcherIndex,
+            Limits limits,
+            Environment environment,
+            Engine engine,
+            Replica replica,
+            Proposer proposer,
+            MessageConsumer gateways,
+            Metrics metrics) {
+        HostShare share = HostShare.ofMatcher(config, matcherIndex);
+        long memoryBudgetBytes = share.computeMemoryBudget(limits.hostMemoryBytes());
+        this.engine = engine;
+        this.replica = replica;
+        this.metrics = new BudgetMetrics(metrics);
+        snapshotThresholdBytes = limits.snapshotThresholdBytes();
+        maxAllocatedBytes = Math.max(memoryBudgetBytes, share.deriveMemoryBudget(limits.hostMemoryBytes()));
+        members = new MemberBudgets(matcherIndex, config.matchers().size());
+        publisher = new QuotaPublisher(engine, proposer, gateways);
+        diskProbe = new DiskBudgetProbe(
+                environment,
+                share,
+                diskBytes -> members.publishOwnBudget(new StorageSize(memoryBudgetBytes, diskBytes)));
+    }
+
+    /** Returns the handler of the peers' MatcherBudget messages. */
+    public LinkHandler getPeerHandler() {
+        return members;
+    }
+
+    public void pollTimer(long nowNs) {
+        if (nowNs < nextSampleNs) {
+            return;
+        }
+        diskProbe.pollTimer(nowNs);
+        if (!replica.isServing() || sampleUsage(nowNs)) {
+            nextSampleNs = nowNs + SAMPLE_INTERVAL_NS;
+        }
+    }
+
+    /** Describes this matcher's own budget while it is nearly used up. */
+    public @Nullable String findNote() {
+        StorageSize budget = members.getOwnBudget();
+        if (usage.computeFractionOf(budget) < QuotaPolicy.FIRST_RESTRICTION_FRACTION) {
+            return null;
+        }
+        return "near its storage budget: memory %d of %d MiB, disk %d of %d MiB, restricted sessions %d"
+                .formatted(
+                        usage.memoryBytes() / MIB,
+                        budget.memoryBytes() / MIB,
+                        usage.diskBytes() / MIB,
+                        budget.diskBytes() / MIB,
+                        restrictedSessions.cardinality());
+    }
+
+    /** Returns false if it must be repeated at once. */
+    private boolean sampleUsage(long nowNs) {
+        EngineCounters counters = engine.getCounters();
+        long excessBytes = Math.max(0, counters.stateBytes() - maxAllocatedBytes);
+        usage = StorageSize.estimateUsage(
+                counters, engine.getUsedStateBytes() + EXCESS_MEMORY_WEIGHT * excessBytes, snapshotThresholdBytes);
+        double usedFraction = members.computeUsedFraction(usage);
+        updateRestrictedSessions(usedFraction);
+        metrics.setValues(usage, members.getOwnBudget(), restrictedSessions.cardinality());
+        if (!replica.isLeader() || !engine.isVersionServed()) {
+            return true;
+        }
+        publisher.broadcastRestrictions(restrictedSessions, usedFraction, nowNs);
+        return publisher.proposeQuota(usedFraction);
+    }
+
+    private void updateRestrictedSessions(double usedFraction) {
+        StorageQuota quota = engine.getStorageQuota();
+        boolean wasQuotaSet = isQuotaSet;
+        isQuotaSet = quota.getMaxReportCount() != StorageQuota.UNLIMITED;
+        if (isQuotaSet && !wasQuotaSet) {
+            LOG.warn(
+                    "{}% of the smallest storage budget is used: new orders of the heaviest sessions will be refused",
+                    Math.round(100 * usedFraction));
+        } else if (wasQuotaSet && !isQuotaSet) {
+            LOG.info("the storage budget restricts no session any more");
+        }
+        restrictedSessions.clear();
+        for (int sessionId = 0; isQuotaSet && sessionId < engine.getSessionCount(); sessionId++) {
+            restrictedSessions.set(sessionId, quota.isRestricted(sessionId));
+        }
+    }
+}

@@ -1,0 +1,80 @@
+package io.holdfast.matcher.budget;
+
+import io.holdfast.platform.link.Link;
+import io.holdfast.platform.link.LinkHandler;
+import io.holdfast.protocol.Messages;
+import io.holdfast.protocol.sbe.MatcherBudgetDecoder;
+import io.holdfast.protocol.sbe.MatcherBudgetEncoder;
+import io.holdfast.protocol.sbe.MessageHeaderDecoder;
+import io.holdfast.protocol.sbe.MessageHeaderEncoder;
+import java.util.Arrays;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
+
+/** The latest budget of each matcher. All matchers exchange them, so that a new leader knows them already. */
+final class MemberBudgets implements LinkHandler {
+    /** A matcher that is down restricts only a session that holds half of all reports, so it cannot stop the venue. */
+    private static final double MAX_FRACTION_OF_ABSENT_MEMBER = 0.8;
+
+    private final UnsafeBuffer message =
+            new UnsafeBuffer(new byte[Messages.HEADER_LENGTH + MatcherBudgetEncoder.BLOCK_LENGTH]);
+    private final MatcherBudgetEncoder encoder =
+            new MatcherBudgetEncoder().wrapAndApplyHeader(message, 0, new MessageHeaderEncoder());
+    private final MessageHeaderDecoder header = new MessageHeaderDecoder();
+    private final MatcherBudgetDecoder decoder = new MatcherBudgetDecoder();
+    private final int selfIndex;
+    private final @Nullable Link[] links;
+    private final StorageSize[] budgets;
+
+    MemberBudgets(int selfIndex, int memberCount) {
+        this.selfIndex = selfIndex;
+        links = new Link[memberCount];
+        budgets = new StorageSize[memberCount];
+        Arrays.fill(budgets, StorageSize.UNLIMITED);
+    }
+
+    StorageSize getOwnBudget() {
+        return budgets[selfIndex];
+    }
+
+    /** A peer that misses the message gets the next one. */
+    void publishOwnBudget(StorageSize budget) {
+        budgets[selfIndex] = budget;
+        encoder.memoryBytes(budget.memoryBytes()).diskBytes(budget.diskBytes());
+        for (Link link : links) {
+            if (link != null) {
+                link.offer(message, 0, message.capacity());
+            }
+        }
+    }
+
+    /** Returns the fraction that {@code usage} takes of the smallest budget. */
+    double computeUsedFraction(StorageSize usage) {
+        double maxFraction = 0;
+        for (int index = 0; index < budgets.length; index++) {
+            double fraction = usage.computeFractionOf(budgets[index]);
+            boolean isAbsent = index != selfIndex && links[index] == null;
+            maxFraction =
+                    Math.max(maxFraction, isAbsent ? Math.min(fraction, MAX_FRACTION_OF_ABSENT_MEMBER) : fraction);
+        }
+        return maxFraction;
+    }
+
+    @Override
+    public void onLinkOpened(Link link) {
+        links[link.getPeer().index()] = link;
+    }
+
+    @Override
+    public boolean onMessage(Link link, DirectBuffer buffer, int offset, int length) {
+        decoder.wrapAndApplyHeader(buffer, offset, header);
+        budgets[link.getPeer().index()] = new StorageSize(decoder.memoryBytes(), decoder.diskBytes());
+        return true;
+    }
+
+    @Override
+    public void onLinkClosed(Link link, String reason) {
+        links[link.getPeer().index()] = null;
+    }
+}

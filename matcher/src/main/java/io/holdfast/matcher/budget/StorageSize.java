@@ -1,0 +1,29 @@
+package io.holdfast.matcher.budget;
+
+import io.holdfast.engine.EngineCounters;
+
+/** An amount of one matcher's memory and disk space: what it has, or what the replicated state needs. */
+record StorageSize(long memoryBytes, long diskBytes) {
+    static final StorageSize UNLIMITED = new StorageSize(Long.MAX_VALUE, Long.MAX_VALUE);
+
+    // What the cancel of one resting order adds: a ClOrdID with its index entries, and a report.
+    private static final long CANCEL_MEMORY_BYTES = 64;
+    private static final long CANCEL_REPORT_BYTES = 176;
+
+    /** Returns what a matcher needs at the peak of a snapshot, once every resting order has been cancelled. */
+    static StorageSize estimateUsage(EngineCounters counters, long usedStateBytes, long snapshotThresholdBytes) {
+        long cancelMemoryBytes = counters.restingOrderCount() * CANCEL_MEMORY_BYTES;
+        long imageBytes = counters.stateBytes() + cancelMemoryBytes;
+        long reportBytes = counters.storeBytes() + counters.restingOrderCount() * CANCEL_REPORT_BYTES;
+        // The log is smaller than its results, and a quarter of it outlasts each snapshot.
+        long logBytes = Math.min(Math.max(snapshotThresholdBytes, imageBytes), reportBytes + imageBytes) * 5 / 4;
+        return new StorageSize(usedStateBytes + cancelMemoryBytes, reportBytes + 2 * imageBytes + logBytes);
+    }
+
+    /** Returns the higher of the two fractions that this takes of {@code budget}. */
+    double computeFractionOf(StorageSize budget) {
+        return Math.max(
+                (double) memoryBytes / Math.max(1, budget.memoryBytes),
+                (double) diskBytes / Math.max(1, budget.diskBytes));
+    }
+}

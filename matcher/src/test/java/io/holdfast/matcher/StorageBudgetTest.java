@@ -1,0 +1,95 @@
+package io.holdfast.matcher;
+
+import static io.holdfast.matcher.TestCluster.SECOND_NS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.holdfast.platform.simulation.SimulatedNode;
+import io.holdfast.protocol.sbe.BudgetStateDecoder;
+import io.holdfast.protocol.sbe.Flag;
+import io.holdfast.protocol.sbe.Reason;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** One follower has a small disk. */
+class StorageBudgetTest {
+    private static final long SMALL_DISK_BYTES = 12 << 20;
+    private static final int HEAVY_SESSION = 0;
+    private static final int LIGHT_SESSION = 1;
+
+    private final TestCluster cluster = new TestCluster();
+    private final ScriptedGateway gateway = cluster.addRegisteredGateway(0);
+    private final int leader = cluster.waitForLeader();
+    private final SimulatedNode smallNode = cluster.getNode((leader + 1) % TestCluster.MATCHER_COUNT);
+    private final int reportSource = (leader + 2) % TestCluster.MATCHER_COUNT;
+    private final long[] orderCounts = new long[2];
+
+    @BeforeEach
+    void logOnSessions() {
+        for (int sessionId = 0; sessionId < orderCounts.length; sessionId++) {
+            gateway.subscribe(reportSource, sessionId, gateway.logOn(sessionId, 1), 1);
+        }
+        resizeSmallDisk(SMALL_DISK_BYTES);
+    }
+
+    @Test
+    void heaviestSessionIsRefusedBeforeSmallestDiskFills() {
+        floodUntilRefused();
+
+        assertThat(submitOrders(LIGHT_SESSION, 50)).isEqualTo(Reason.NONE);
+        assertThat(cluster.getNodes()).allMatch(SimulatedNode::isRunning);
+        BudgetStateDecoder state = gateway.client.waitForMessage(leader, new BudgetStateDecoder(), _ -> true);
+        byte[] bitmap = new byte[state.restrictedSessionsLength()];
+        state.getRestrictedSessions(bitmap, 0, bitmap.length);
+        assertThat(bitmap).containsExactly(1 << HEAVY_SESSION);
+        assertThat(state.exhausted()).isEqualTo(Flag.FALSE);
+
+        resizeSmallDisk(2 * SMALL_DISK_BYTES);
+        assertThat(submitOrders(HEAVY_SESSION, 1)).isEqualTo(Reason.NONE);
+    }
+
+    @Test
+    void restrictionOutlastsItsLeader() {
+        floodUntilRefused();
+        cluster.getNode(leader).kill();
+
+        assertThat(submitOrders(HEAVY_SESSION, 1)).isEqualTo(Reason.STORAGE_BUDGET);
+        cluster.simulator.runFor(2 * SECOND_NS);
+        assertThat(submitOrders(HEAVY_SESSION, 1)).isEqualTo(Reason.STORAGE_BUDGET);
+    }
+
+    @Test
+    void fullMatcherRestrictsEverySessionOnlyWhileItRuns() {
+        floodUntilRefused();
+        resizeSmallDisk(SMALL_DISK_BYTES / 2);
+        assertThat(submitOrders(LIGHT_SESSION, 1)).isEqualTo(Reason.STORAGE_BUDGET);
+        gateway.client.waitForMessage(leader, new BudgetStateDecoder(), state -> state.exhausted() == Flag.TRUE);
+
+        smallNode.kill();
+        cluster.simulator.runFor(SECOND_NS);
+
+        assertThat(submitOrders(LIGHT_SESSION, 1)).isEqualTo(Reason.NONE);
+        assertThat(submitOrders(HEAVY_SESSION, 1)).isEqualTo(Reason.STORAGE_BUDGET);
+    }
+
+    private void resizeSmallDisk(long capacityBytes) {
+        smallNode.getDisk().setCapacityBytes(capacityBytes);
+        cluster.simulator.runFor(2 * SECOND_NS);
+    }
+
+    private void floodUntilRefused() {
+        while (submitOrders(HEAVY_SESSION, 200) != Reason.STORAGE_BUDGET) {
+            assertThat(smallNode.isRunning()).isTrue();
+            // Each matcher takes a third of the free space for its own, so the budget rises with each measurement.
+            cluster.simulator.runFor(2 * SECOND_NS);
+        }
+        assertThat(orderCounts[HEAVY_SESSION]).isGreaterThan(1000);
+    }
+
+    /** Returns the reason in the answer to the last order. */
+    private Reason submitOrders(int sessionId, int orderCount) {
+        gateway.submitOrders(sessionId, 1, 2 + orderCounts[sessionId], orderCount);
+        orderCounts[sessionId] += orderCount;
+        return gateway.waitForReport(reportSource, sessionId, orderCounts[sessionId])
+                .reason();
+    }
+}
