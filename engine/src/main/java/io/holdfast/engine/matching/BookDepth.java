@@ -1,5 +1,6 @@
 package io.holdfast.engine.matching;
 
+import org.agrona.collections.Int2IntCounterMap;
 import org.agrona.collections.Int2IntHashMap;
 import org.agrona.collections.Long2LongHashMap;
 
@@ -22,6 +23,7 @@ final class BookDepth {
     // One list holds the orders that a barrier cancels together: those of a session that are GTC, or those that are
     // not.
     final Int2IntHashMap listHeads = new Int2IntHashMap(0);
+    final Int2IntCounterMap listLengths = new Int2IntCounterMap(0);
     final Long2LongHashMap listBarriers = new Long2LongHashMap(-1);
 
     long coveredKey = -1;
@@ -32,10 +34,9 @@ final class BookDepth {
     /** The count of barriers that the tries reflect. */
     long barrierCount;
 
-    /** How many orders the scans have visited, which is what building it again would cost. */
-    long scannedOrderCount;
-
+    int orderCount;
     long updatesSinceQuery;
+    long bulkRemovalsSinceQuery;
 
     // Positions rise in time priority. Consecutive orders of one firm share one.
     int lastPosition;

@@ -21,11 +21,10 @@ final class DepthIndex {
     /** Records exist for blocks of 2^6 consecutive order handles. */
     private static final int BLOCK_BITS = 6;
 
-    /** A depth is dropped once its updates since the last query exceed its scanned orders by this count. */
-    private static final int MIN_UPDATES_BEFORE_DROP = 1024;
+    /** A depth is dropped after this many updates without a query for each of its orders, and for a few more. */
+    private static final int UPDATES_PER_ORDER_BEFORE_DROP = 8;
 
-    /** A bulk cancel of an eighth of a book drops its depth, because the rest is likely to follow. */
-    private static final int UPDATES_PER_BULK_REMOVAL = 8;
+    private static final int MIN_UPDATES_BEFORE_DROP = 1024;
 
     private static final BookDepth[] NO_DEPTHS = {};
 
@@ -106,7 +105,7 @@ final class DepthIndex {
         BookDepth depth = findOrderDepth(order);
         if (depth != null && key <= depth.coveredKey) {
             countOrder(depth, sessionId, order, key);
-            chargeUpdates(depth, 1);
+            chargeUpdate(depth);
         }
     }
 
@@ -114,14 +113,14 @@ final class DepthIndex {
     void onQuantityLowered(int order, int leavesQuantity) {
         BookDepth depth = findOrderDepth(order);
         if (depth != null && lowerQuantity(depth, order, leavesQuantity)) {
-            chargeUpdates(depth, 1);
+            chargeUpdate(depth);
         }
     }
 
-    /** Stops counting an order that a bulk operation has cancelled. It may drop {@code depth}. */
+    /** Stops counting an order of a long series. It drops {@code depth} once building it again is cheaper. */
     void removeCancelledOrder(BookDepth depth, int order) {
-        if (lowerQuantity(depth, order, 0)) {
-            chargeUpdates(depth, UPDATES_PER_BULK_REMOVAL);
+        if (lowerQuantity(depth, order, 0) && ++depth.bulkRemovalsSinceQuery > depth.orderCount) {
+            dropDepth(depth);
         }
     }
 
@@ -137,6 +136,7 @@ final class DepthIndex {
             depth.lastPosition++;
         }
         int quantity = orders.getLeavesQuantity(order);
+        depth.orderCount++;
         records.putInt(record, POSITION, depth.lastPosition);
         records.putInt(record, COUNTED_QUANTITY, quantity);
         addToTries(depth, order, key, depth.lastPosition, quantity);
@@ -157,7 +157,7 @@ final class DepthIndex {
 
     /**
      * Empties a session's list if a barrier has been added for it, and returns its first order or 0. The caller must pass
-     * each of its orders to {@link #purgeOrder}.
+     * each of its orders to {@link #purgeOrder}. If the list holds most of the orders, it drops {@code depth} instead.
      */
     int takeListToPurge(BookDepth depth, int sessionId, boolean isGoodTillCancel) {
         int listKey = toPairKey(sessionId, isGoodTillCancel);
@@ -167,10 +167,14 @@ final class DepthIndex {
                         == depth.listBarriers.get(listKey)) {
             return 0;
         }
+        if (depth.listLengths.remove(listKey) > depth.orderCount / 2) {
+            dropDepth(depth);
+            return 0;
+        }
         return depth.listHeads.remove(listKey);
     }
 
-    /** Lists a live order again, and stops counting any other. Returns the next order. It may drop {@code depth}. */
+    /** Lists a live order again, and stops counting any other. Returns the next order. */
     int purgeOrder(BookDepth depth, int sessionId, int order) {
         int record = findOrCreateRecord(order);
         int nextOrder = records.getInt(record, NEXT_IN_LIST);
@@ -180,7 +184,7 @@ final class DepthIndex {
                 return nextOrder;
             }
             depth.cleanKey = Math.min(depth.cleanKey, getLevelKey(depth, order) - 1);
-            removeCancelledOrder(depth, order);
+            lowerQuantity(depth, order, 0);
         }
         records.putInt(record, GENERATION, 0);
         return nextOrder;
@@ -194,6 +198,7 @@ final class DepthIndex {
         boolean isGoodTillCancel = orders.isGoodTillCancel(order);
         int listKey = toPairKey(sessionId, isGoodTillCancel);
         int nextOrder = depth.listHeads.put(listKey, order);
+        depth.listLengths.incrementAndGet(listKey);
         if (nextOrder == 0) {
             depth.listBarriers.put(listKey, barriers.findRunBarrier(sessionId, order, isGoodTillCancel));
         }
@@ -210,6 +215,7 @@ final class DepthIndex {
         }
         int record = findOrCreateRecord(order);
         records.putInt(record, COUNTED_QUANTITY, quantity);
+        depth.orderCount -= quantity == 0 ? 1 : 0;
         addToTries(depth, order, key, records.getInt(record, POSITION), quantity - countedQuantity);
         return true;
     }
@@ -224,16 +230,16 @@ final class DepthIndex {
         }
     }
 
-    /** Maintaining a depth that nobody queries never costs more than building it again. */
-    private void chargeUpdates(BookDepth depth, int updateCount) {
-        depth.updatesSinceQuery += updateCount;
-        if (depth.updatesSinceQuery - MIN_UPDATES_BEFORE_DROP > depth.scannedOrderCount) {
+    private void chargeUpdate(BookDepth depth) {
+        if (++depth.updatesSinceQuery
+                > MIN_UPDATES_BEFORE_DROP + (long) UPDATES_PER_ORDER_BEFORE_DROP * depth.orderCount) {
             dropDepth(depth);
         }
     }
 
     private void dropDepth(BookDepth depth) {
         depths[toPairKey(depth.instrument.index(), depth.isBuy)] = null;
+        depth.listHeads.clear();
         tries.discardTrie(depth.totalTrie);
         depth.triesByFirm.forEachInt((_, trie) -> tries.discardTrie(trie));
     }

@@ -70,6 +70,7 @@ final class FillOrKillCheck {
             return null;
         }
         depth.updatesSinceQuery = 0;
+        depth.bulkRemovalsSinceQuery = 0;
         return decideOrStartScan(depth);
     }
 
@@ -181,7 +182,6 @@ final class FillOrKillCheck {
         if (scan == Scan.PURGE) {
             return index.purgeOrder(depth, purgeSessionId, order);
         }
-        depth.scannedOrderCount++;
         int nextOrder = books.getNextOrder(taker.makerBook, scanMaxKey, books.skipCancelledRun(order));
         int sessionId = orders.getSessionId(order);
         if (scan == Scan.LEVELS) {

@@ -15,6 +15,9 @@ final class OrderBooks {
     /** One OrderID in 256 starts a run. A hash picks them, because a level has no room for a count. */
     private static final int RUN_START_MASK = 255;
 
+    /** Bounds the work of one {@link #removeCancelledOrders}. */
+    private static final int MAX_SINGLY_REMOVED_ORDERS = 16;
+
     private final Orders orders;
     private final LevelRuns runs;
     private final CancelBarriers barriers;
@@ -53,36 +56,50 @@ final class OrderBooks {
         depthIndex.onOrderAdded(sessionId, order, key);
     }
 
-    /**
-     * Takes the first order of a book out of it, and returns a detached run that holds the order. That is its whole run if
-     * {@code mayTakeRun} and all of the run belongs to one session.
-     */
-    int detachFirstOrders(int book, int order, boolean mayTakeRun) {
-        int run = -orders.getLink(order, PREVIOUS_IN_LEVEL);
-        if (mayTakeRun && runs.getSessionId(run) != LevelRuns.MIXED_SESSIONS) {
-            runs.detachRun(book, run);
-            return run;
+    /** Takes the first run out of a book and returns it, or returns 0 if it has orders of several sessions. */
+    int detachRunOfOneSession(int book, int firstOrder) {
+        int run = -orders.getLink(firstOrder, PREVIOUS_IN_LEVEL);
+        if (runs.getSessionId(run) == LevelRuns.MIXED_SESSIONS) {
+            return 0;
         }
+        runs.detachRun(book, run);
+        return run;
+    }
+
+    /** Takes an order out of its book, and returns a new run that holds only it. */
+    int detachOrder(int order) {
         removeOrder(order);
-        run = levels.allocateLevel(0);
+        int run = levels.allocateLevel(0);
         linkNeighbors(-run, order);
         linkNeighbors(order, -run);
         return run;
     }
 
     /**
-     * Takes a logically cancelled order out of its book, with its whole run if that is cancelled too. Returns the order that
-     * followed them among the levels up to {@code maxKey}, or 0. The orders stay open until their sweep reports them.
+     * Takes a logically cancelled order out of its book, with cancelled ones that follow it in its run. Returns the order
+     * after them among the levels up to {@code maxKey}, or 0. The orders stay open until their sweep reports them.
      */
-    int removeCancelledOrders(int book, long maxKey, int order) {
-        int run = findCancelledRun(order);
-        int next = getNextOrder(book, maxKey, run != 0 ? levels.getOrder(run, LAST_ORDER) : order);
+    int removeCancelledOrders(int book, long maxKey, int firstOrder) {
+        int run = findCancelledRun(firstOrder);
         if (run != 0) {
+            int nextOrder = getNextOrder(book, maxKey, levels.getOrder(run, LAST_ORDER));
             runs.detachRun(book, run);
-        } else {
-            removeOrder(order);
+            return nextOrder;
         }
-        return next;
+        for (int order = firstOrder, count = 1; ; count++) {
+            boolean isLast = getNextInRun(order) == 0 || count == MAX_SINGLY_REMOVED_ORDERS;
+            int nextOrder = getNextOrder(book, maxKey, order);
+            removeOrder(order);
+            if (isLast || !barriers.isCancelled(orders.getSessionId(nextOrder), nextOrder)) {
+                return nextOrder;
+            }
+            order = nextOrder;
+        }
+    }
+
+    /** Returns 0 for the last order of a run. */
+    int getNextInRun(int order) {
+        return Math.max(0, orders.getLink(order, NEXT_IN_LEVEL));
     }
 
     /** Returns the last order of the cancelled run that {@code order} starts, or {@code order} if it starts none. */

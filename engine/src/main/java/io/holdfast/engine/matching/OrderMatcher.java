@@ -197,11 +197,29 @@ final class OrderMatcher {
     private void cancelMakersInBackground(int makerSessionId, int maker) {
         int levelCount = levelRemover.removeSelfTradeLevels(maker);
         remainingVisitCount -= levelCount / LEVELS_PER_VISIT;
-        if (levelCount == 0) {
-            // An order that a barrier has cancelled already must keep that reason.
-            boolean isRunLive = state.barriers.getUnsweptBarrier(makerSessionId) == 0;
-            int run = books.detachFirstOrders(taker.makerBook, maker, isRunLive);
+        if (levelCount != 0) {
+            return;
+        }
+        // An order that a barrier has cancelled already must keep that reason.
+        int run = state.barriers.getUnsweptBarrier(makerSessionId) == 0
+                ? books.detachRunOfOneSession(taker.makerBook, maker)
+                : 0;
+        if (run != 0) {
             state.selfTradeCancels.addRun(makerSessionId, run, maker);
+        } else {
+            cancelLeadingMakersOfRun(maker);
+        }
+    }
+
+    private void cancelLeadingMakersOfRun(int firstMaker) {
+        for (int maker = firstMaker; maker != 0 && remainingVisitCount > 0; remainingVisitCount--) {
+            int sessionId = orders.getSessionId(maker);
+            if (!taker.isSelfTrade(sessionId) || state.barriers.isCancelled(sessionId, maker)) {
+                return;
+            }
+            int nextMaker = books.getNextInRun(maker);
+            state.selfTradeCancels.addRun(sessionId, books.detachOrder(maker), maker);
+            maker = nextMaker;
         }
     }
 

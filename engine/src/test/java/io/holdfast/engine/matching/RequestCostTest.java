@@ -111,6 +111,21 @@ class RequestCostTest {
     }
 
     @Test
+    void indexThatNobodyQueriesIsDropped() {
+        enterSellOrders(MAKER, 2 * QUANTUM, 100);
+        assertKilled(ORDER_COUNT, HIGHEST_PRICE, Reason.UNFILLED_REMAINDER);
+        int resumesPerBuild = fixture.resumeCount;
+        for (int index = 0; index < 3000; index++) {
+            fixture.submitRequests(
+                    createSell(2, "n" + index, 1, 1),
+                    createCancel(2, "c" + index, "n" + index).withSide('2'));
+        }
+        assertKilled(ORDER_COUNT, HIGHEST_PRICE, Reason.UNFILLED_REMAINDER);
+
+        assertThat(fixture.resumeCount).isPositive().isEqualTo(2 * resumesPerBuild);
+    }
+
+    @Test
     void quantitiesStayExactWhenIndexIsDroppedAndBuiltAgain() {
         enterSellOrders(2, 100, 100);
         for (int round = 0; round < 3; round++) {

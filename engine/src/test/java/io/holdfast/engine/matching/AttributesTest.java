@@ -1,0 +1,45 @@
+package io.holdfast.engine.matching;
+
+import static io.holdfast.engine.matching.TestRequest.createBuy;
+import static io.holdfast.engine.matching.TestRequest.createCancel;
+import static io.holdfast.engine.matching.TestRequest.createMassStatus;
+import static io.holdfast.engine.matching.TestRequest.createReplace;
+import static io.holdfast.engine.matching.TestRequest.createSell;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.holdfast.protocol.Messages;
+import org.junit.jupiter.api.Test;
+
+class AttributesTest {
+    private static final int ORDER_COUNT = 3000;
+
+    private final MatchingFixture fixture = new MatchingFixture(4);
+
+    @Test
+    void answersHaveThoseOfTheirRequestAndOtherReportsThoseOfTheOrder() {
+        assertThat(fixture.submitRequests(
+                        createBuy(0, "a", 5, 1).withAttributes("order").withAccount("A"),
+                        createReplace(0, "b", "a", 0, 1).withAttributes("refused"),
+                        createSell(1, "s", 1, 1),
+                        createMassStatus(0, "r").withAttributes("status"),
+                        createReplace(0, "c", "a", 4, 1).withAttributes("replace"),
+                        createCancel(0, "d", "c")))
+                .map(report -> report.attributes() + "/" + report.account())
+                .containsExactly("order/A", "refused/A", "/", "/", "order/A", "status/A", "replace/A", "replace/A");
+    }
+
+    @Test
+    void closeOfDayFreesTheirMemory() {
+        for (int index = 0; index < ORDER_COUNT; index++) {
+            fixture.submitRequests(createBuy(0, "o" + index, 1, 1 + index)
+                    .withAccount("A")
+                    .withAttributes("x".repeat(Messages.MAX_ATTRIBUTES_LENGTH)));
+        }
+        long usedBytes = fixture.getUsedBytes();
+        fixture.engine.closeDay();
+        fixture.finishBackgroundWork();
+
+        assertThat(usedBytes).isGreaterThan(ORDER_COUNT * Messages.MAX_ATTRIBUTES_LENGTH);
+        assertThat(fixture.getUsedBytes()).isLessThan(usedBytes / 20);
+    }
+}
