@@ -1,6 +1,7 @@
 package io.holdfast.matcher;
 
 import io.holdfast.config.ClusterConfig;
+import io.holdfast.config.HostShare;
 import io.holdfast.config.MatcherConfig;
 import io.holdfast.config.Metrics;
 import io.holdfast.consensus.ReplicatedLog;
@@ -9,6 +10,7 @@ import io.holdfast.consensus.raft.RaftLog;
 import io.holdfast.consensus.storage.LogDirectory;
 import io.holdfast.engine.Engine;
 import io.holdfast.engine.EngineListener;
+import io.holdfast.matcher.budget.BudgetMonitor;
 import io.holdfast.matcher.delivery.GatewayInput;
 import io.holdfast.matcher.delivery.GatewayOutput;
 import io.holdfast.matcher.leader.LeaderTasks;
@@ -30,6 +32,7 @@ import io.holdfast.platform.link.LinkTransport;
 import io.holdfast.platform.link.Transport;
 import io.holdfast.protocol.sbe.ChecksumVoteDecoder;
 import io.holdfast.protocol.sbe.CommandOutcome;
+import io.holdfast.protocol.sbe.MatcherBudgetDecoder;
 import io.holdfast.protocol.sbe.NodeState;
 import org.agrona.DirectBuffer;
 import org.slf4j.Logger;
@@ -55,16 +58,35 @@ public final class MatcherNode implements Agent {
     private final OperatorService operators;
     private final MatcherMetrics matcherMetrics;
     private final StallDetector stallDetector;
+    private final BudgetMonitor budgetMonitor;
     private final Shutdown shutdown;
     private long lastLeaderTerm = -1;
 
     /** Creates a production matcher on the Raft log. It opens the data directory and binds its port. */
     public MatcherNode(ClusterConfig config, int index, Environment environment) {
-        this(config, index, environment, MatcherOptions.createForProduction(config.matcherSettings()), RaftLog::new);
+        this(
+                config,
+                index,
+                environment,
+                MatcherOptions.createForProduction(HostShare.ofMatcher(config, index)
+                        .limitSnapshotThreshold(config.matcherSettings(), environment.getDisk())),
+                RaftLog::new,
+                HostShare.detectMemoryBytes());
     }
 
+    /** Creates a matcher that takes nothing from the real machine's size. */
     public MatcherNode(
             ClusterConfig config, int index, Environment environment, MatcherOptions options, LogFactory logFactory) {
+        this(config, index, environment, options, logFactory, Long.MAX_VALUE);
+    }
+
+    private MatcherNode(
+            ClusterConfig config,
+            int index,
+            Environment environment,
+            MatcherOptions options,
+            LogFactory logFactory,
+            long hostMemoryBytes) {
         this.environment = environment;
         nodeId = NodeId.ofMatcher(index);
         int matcherCount = config.matchers().size();
@@ -100,6 +122,17 @@ public final class MatcherNode implements Agent {
         status.addNoteSource(log::getDamage);
         status.addNoteSource(log::findWaitReason);
         status.addNoteSource(() -> replica.isServing() ? stallDetector.getStallReason() : null);
+        budgetMonitor = new BudgetMonitor(
+                config,
+                index,
+                new BudgetMonitor.Limits(hostMemoryBytes, options.logSizes().snapshotThresholdBytes()),
+                environment,
+                engine,
+                replica,
+                proposer,
+                gatewayOutput::broadcastMessage,
+                metrics);
+        status.addNoteSource(budgetMonitor::findNote);
         operators = new OperatorService(engine, replica, status, log, proposer, control, environment.getRandom());
         matcherMetrics = new MatcherMetrics(metrics, engine, replica, log, liveness, stallDetector);
         shutdown = new Shutdown(log, index, matcherCount);
@@ -107,6 +140,7 @@ public final class MatcherNode implements Agent {
         MatcherLinks matcherLinks = new MatcherLinks(log);
         matcherLinks.addService(recordExchange, RecordExchange.getMessageTypes());
         matcherLinks.addService(checksumGuard, ChecksumVoteDecoder.class);
+        matcherLinks.addService(budgetMonitor.getPeerHandler(), MatcherBudgetDecoder.class);
         router.setHandler(NodeId.Kind.MATCHER, matcherLinks);
         router.setHandler(NodeId.Kind.GATEWAY, new GatewayInput(gatewayOutput, replica, log, proposer, liveness));
         router.setHandler(NodeId.Kind.OPERATOR, operators);
@@ -142,6 +176,7 @@ public final class MatcherNode implements Agent {
             // Before the stalled links refill the entry, so that a saturated leader still runs its tasks.
             leaderTasks.pollTasks(nowNs);
         }
+        budgetMonitor.pollTimer(nowNs);
         workCount += transport.doWork(nowNs);
         workCount += log.doWork(nowNs);
         workCount += gatewayOutput.doWork(nowNs);
