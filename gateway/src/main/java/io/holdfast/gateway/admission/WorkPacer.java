@@ -19,7 +19,7 @@ final class WorkPacer {
 
     private static final long SECOND_NS = 1_000_000_000L;
 
-    private long credit = MIN_BURST_WORK;
+    private long credit;
     private long refillNs;
     private long waitStartNs;
     private boolean isWaiting;
@@ -52,7 +52,7 @@ final class WorkPacer {
         // The clock's origin is arbitrary, so the time since the initial refillNs may be negative.
         long earnedWork = (long) ((double) Math.abs(nowNs - refillNs) * workRate / SECOND_NS);
         if (earnedWork > 0) {
-            long burstWork = Math.max(MIN_BURST_WORK, workRate * BURST_NS / SECOND_NS);
+            long burstWork = Math.max(MIN_BURST_WORK, isWaiting ? workRate * BURST_NS / SECOND_NS : 0);
             credit = Math.min(burstWork, credit + earnedWork);
             // Advancing by whole units keeps the fraction for the next refill.
             refillNs = credit == burstWork ? nowNs : refillNs + earnedWork * SECOND_NS / workRate;

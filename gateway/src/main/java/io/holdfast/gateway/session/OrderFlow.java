@@ -81,6 +81,10 @@ final class OrderFlow {
 
     /** Queues a request. Returns false, after a Reject through {@code protocol}, if it cannot be represented. */
     boolean addRequest(FixMessage message, FixVersion version, Reason refusal, long arrivalNs, FixSession protocol) {
+        return addRequest(message, refusal, arrivalNs, protocol);
+    }
+
+    boolean addRequest(FixMessage message, Reason refusal, long arrivalNs, FixSession protocol) {
         int offset = queue.reserveRequest();
         int length = translator.translate(
                 message, entry.getSessionId(), grant.sessionEpoch(), refusal, queue.getBuffer(), offset);

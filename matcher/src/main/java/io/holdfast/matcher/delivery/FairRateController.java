@@ -1,35 +1,40 @@
 package io.holdfast.matcher.delivery;
 
+import java.util.Arrays;
+
 /**
- * Finds the reports per second that any one session may cause. One limit for all slows only the heaviest sessions, so
- * steering it by the event loop's utilization shares the loop max-min fairly and keeps its queue short. See
+ * Finds the reports per second that any one session may cause: what the others leave of the venue's rated flow, and less
+ * while the event loop is saturated. One limit for all slows only the heaviest sessions. See
  * journal/session-isolation.md.
  */
 final class FairRateController {
-    /** Half of the venue's peak flow, with room to catch up after a stall. */
-    static final int BASE_RATE = 120_000;
+    /** A quarter above the reports of the venue's peak flow. Beyond it the p99 of every session rises quickly. */
+    static final int RATED_FLOW = 220_000;
 
     static final int MIN_RATE = 10_000;
 
-    /** A rate above the base gets only the time that the other sessions' bursts do not need. */
-    private static final double SPARE_UTILIZATION = 0.6;
+    /** A session may always have this part of the flow, so that many together can exceed {@link #RATED_FLOW}. */
+    private static final double FAIR_SHARE = 0.2;
 
-    // A rate up to the base holds until the loop is saturated, or all sessions together are 25% above the venue's peak.
+    /** When many sessions saturate the loop together, holding back those below this part of the flow gains little. */
+    private static final double SATURATED_SHARE = 0.1;
+
     private static final double MAX_UTILIZATION = 0.9;
-    private static final int MAX_TOTAL_RATE = 220_000;
 
-    /** When many sessions overload the loop together, holding back those below this part of the work gains little. */
-    private static final double MIN_SHARE = 0.1;
+    /** The part of the way to its target that the rate moves per interval, so that several heavy sessions converge. */
+    private static final double GAIN = 0.25;
 
-    private static final double MAX_STEP_FACTOR = 1.25;
     private static final long INTERVAL_NS = 25_000_000L;
 
+    /** Sessions share these counters, so that they stay in the cache. A power of two. */
+    private static final int COUNTER_COUNT = 256;
+
+    private final int[] reportCounts = new int[COUNTER_COUNT];
     private int rate;
     private long intervalStartNs;
     private long iterationStartNs;
     private long busyNs;
-    private int reportCount;
-    private int iterationReportCount;
+    private boolean hasReported;
     private boolean wasBusy;
 
     FairRateController(long nowNs) {
@@ -38,7 +43,7 @@ final class FairRateController {
 
     /** Forgets the load of an earlier role, such as a follower's catch-up. */
     void resetRate(long nowNs) {
-        rate = BASE_RATE;
+        rate = RATED_FLOW;
         startInterval(nowNs);
     }
 
@@ -47,7 +52,12 @@ final class FairRateController {
     }
 
     void countReport() {
-        iterationReportCount++;
+        countReport(0);
+    }
+
+    void countReport(int sessionId) {
+        reportCounts[sessionId & (COUNTER_COUNT - 1)]++;
+        hasReported = true;
     }
 
     /** Ends the iteration that began at {@code nowNs}. An unfinished entry may wait for the disk without a report. */
@@ -58,27 +68,29 @@ final class FairRateController {
             startInterval(nowNs);
         }
         iterationStartNs = nowNs;
-        wasBusy = isEntryUnfinished || iterationReportCount > 0;
-        reportCount += iterationReportCount;
-        iterationReportCount = 0;
+        wasBusy = isEntryUnfinished || hasReported;
+        hasReported = false;
     }
 
     private void startInterval(long nowNs) {
         intervalStartNs = nowNs;
         busyNs = 0;
-        reportCount = 0;
+        Arrays.fill(reportCounts, 0);
     }
 
     private void updateRate(long intervalNs) {
-        double utilization = (double) busyNs / intervalNs;
-        double totalRate = reportCount * 1e9 / intervalNs;
-        double spareRate = Math.min(scaleRate(SPARE_UTILIZATION / utilization), totalRate * MAX_STEP_FACTOR);
-        double baseFactor = Math.min(MAX_UTILIZATION / utilization, MAX_TOTAL_RATE / totalRate);
-        double baseRate = Math.min(scaleRate(baseFactor), BASE_RATE);
-        rate = (int) Math.max(Math.max(spareRate, baseRate), Math.max(MIN_RATE, totalRate * MIN_SHARE));
-    }
-
-    private double scaleRate(double factor) {
-        return rate * Math.clamp(factor, 1 / MAX_STEP_FACTOR, MAX_STEP_FACTOR);
+        long totalCount = 0;
+        int heaviestCount = 0;
+        for (int reportCount : reportCounts) {
+            totalCount += reportCount;
+            heaviestCount = Math.max(heaviestCount, reportCount);
+        }
+        double totalRate = totalCount * 1e9 / intervalNs;
+        double otherRate = (totalCount - heaviestCount) * 1e9 / intervalNs;
+        double targetRate = Math.max(RATED_FLOW - otherRate, totalRate * FAIR_SHARE);
+        double unsaturatedRate = rate * MAX_UTILIZATION * intervalNs / Math.max(1, busyNs);
+        rate = (int) Math.max(
+                Math.min(rate + (targetRate - rate) * GAIN, unsaturatedRate),
+                Math.max(MIN_RATE, totalRate * SATURATED_SHARE));
     }
 }

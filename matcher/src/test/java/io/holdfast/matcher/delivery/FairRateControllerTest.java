@@ -16,13 +16,14 @@ class FairRateControllerTest {
 
     @ParameterizedTest(name = "{0}")
     @CsvSource({
-        "an idle leader gives one session its spare time, 1000000, 0, 1, 600000",
-        "beside half of the peak flow a session gets the base rate, 270000, 85000, 1, 120000",
-        "beside the peak flow it gets a quarter of that flow, 270000, 175000, 1, 45000",
+        "one session alone gets the rated flow, 400000, 0, 1, 220000",
+        "beside half of the peak flow it gets more than the other half, 400000, 87000, 1, 133000",
+        "beside the peak flow it gets a quarter of that flow, 400000, 175000, 1, 45000",
+        "that limit is in force before the session starts, 400000, 175000, 0, 45000",
         "a slow leader grants less, 100000, 20000, 1, 70000",
-        "several greedy sessions share what is left, 270000, 100000, 4, 30000",
-        "without a greedy session the next one starts at the base rate, 1000000, 1000, 0, 120000",
-        "many small sessions that overload the leader are not held back, 400000, 500000, 0, 40000"
+        "several heavy sessions share what is left, 400000, 60000, 3, 53000",
+        "many heavy sessions may use the whole leader, 400000, 0, 8, 45000",
+        "many light sessions that saturate the leader are not held back, 400000, 500000, 0, 40000"
     })
     void convergesToTheFairRate(String description, int capacity, int otherRate, int greedyCount, int expectedRate) {
         runLoad(capacity, otherRate, greedyCount, 3 * STEPS_PER_SECOND);
@@ -51,8 +52,8 @@ class FairRateControllerTest {
     private void runLoad(int capacity, int otherRate, int greedyCount, int stepCount) {
         for (int step = 0; step < stepCount; step++) {
             long rate = Math.min(capacity, otherRate + greedyCount * controller.getSessionWorkRate());
-            for (long count = rate / STEPS_PER_SECOND; count > 0; count--) {
-                controller.countReport();
+            for (int index = 0; index < rate / STEPS_PER_SECOND; index++) {
+                controller.countReport(index < otherRate / STEPS_PER_SECOND ? index : index % greedyCount);
             }
             controller.finishIteration(false, nowNs);
             controller.finishIteration(false, nowNs + STEP_NS * rate / capacity);
