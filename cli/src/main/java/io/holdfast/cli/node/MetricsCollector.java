@@ -45,7 +45,7 @@ record MetricsCollector(Metrics metrics) implements MultiCollector {
         return snapshot.build();
     }
 
-    /** Only a counter has more than one series. */
+    /** A histogram has one series. */
     private static MetricSnapshot createSnapshot(List<Metrics.Metric> series) {
         Metrics.Descriptor descriptor = series.getFirst().getDescriptor();
         String name = NAME_PREFIX + descriptor.name();
@@ -56,14 +56,15 @@ record MetricsCollector(Metrics metrics) implements MultiCollector {
                 series.forEach(counter -> snapshot.dataPoint(createDataPoint((Metrics.Counter) counter)));
                 yield snapshot.build();
             }
-            case Metrics.Gauge gauge ->
-                GaugeSnapshot.builder()
-                        .name(name)
-                        .help(descriptor.help())
-                        .dataPoint(GaugeDataPointSnapshot.builder()
-                                .value((double) gauge.getValue())
-                                .build())
-                        .build();
+            case Metrics.Gauge _ -> {
+                GaugeSnapshot.Builder snapshot =
+                        GaugeSnapshot.builder().name(name).help(descriptor.help());
+                series.forEach(gauge -> snapshot.dataPoint(GaugeDataPointSnapshot.builder()
+                        .labels(getLabels(gauge))
+                        .value((double) ((Metrics.Gauge) gauge).getValue())
+                        .build()));
+                yield snapshot.build();
+            }
             case Metrics.Histogram histogram ->
                 HistogramSnapshot.builder()
                         .name(name)
@@ -73,11 +74,15 @@ record MetricsCollector(Metrics metrics) implements MultiCollector {
         };
     }
 
-    private static CounterDataPointSnapshot createDataPoint(Metrics.Counter counter) {
+    private static Labels getLabels(Metrics.Metric metric) {
         Labels.Builder labels = Labels.builder();
-        counter.getDescriptor().labels().forEach(labels::label);
+        metric.getDescriptor().labels().forEach(labels::label);
+        return labels.build();
+    }
+
+    private static CounterDataPointSnapshot createDataPoint(Metrics.Counter counter) {
         return CounterDataPointSnapshot.builder()
-                .labels(labels.build())
+                .labels(getLabels(counter))
                 .value((double) counter.getValue())
                 .build();
     }

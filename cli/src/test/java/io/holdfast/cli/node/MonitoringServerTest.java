@@ -47,6 +47,8 @@ class MonitoringServerTest {
         metrics.addCounter("disconnects", "Closed.", "reason", "logout").add(2);
         metrics.addCounter("disconnects", "Closed.", "reason", "timeout").increment();
         metrics.addGauge("sessions", "Open.").setValue(7);
+        metrics.addGauge("damage", "Open.", "data", "log").setValue(3);
+        metrics.addGauge("damage", "Open.", "data", "reports").setValue(4);
         Metrics.Histogram histogram = metrics.addHistogram("response_seconds", "Latency.");
         histogram.recordDuration(32_000);
         histogram.recordDuration(32_001);
@@ -57,6 +59,8 @@ class MonitoringServerTest {
                         "holdfast_disconnects_total{reason=\"logout\"} 2",
                         "holdfast_disconnects_total{reason=\"timeout\"} 1",
                         "holdfast_sessions 7",
+                        "holdfast_damage{data=\"log\"} 3",
+                        "holdfast_damage{data=\"reports\"} 4",
                         "holdfast_response_seconds_bucket{le=\"3.2E-5\"} 1",
                         "holdfast_response_seconds_bucket{le=\"8.388608\"} 2",
                         "holdfast_response_seconds_count 3",
