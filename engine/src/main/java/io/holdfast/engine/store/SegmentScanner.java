@@ -18,7 +18,7 @@ public final class SegmentScanner {
         this.segmentSize = config.segmentSize();
         this.sliceSize = config.writeSize();
         this.records = new FileWindow(disk, sliceSize);
-        this.index = new FileWindow(disk, 0);
+        this.index = new FileWindow(disk, sliceSize);
     }
 
     /**
@@ -105,7 +105,7 @@ public final class SegmentScanner {
         return isPadding;
     }
 
-    /** Trusts neither the record count nor the order of the entries: the index ends at the first intact record. */
+    /** Trusts only the entries whose record is intact, and not the record count: the index ends where the records start. */
     private void scanEntries(PositionRange range, RecordHandler handler) {
         index.loadBytes(0);
         long fileSize = index.getFileSize();
@@ -114,7 +114,11 @@ public final class SegmentScanner {
                 entryOffset < indexEnd;
                 entryOffset += CompactedSegment.ENTRY_SIZE) {
             long locator = readIndexField(entryOffset);
-            if ((indexEnd == fileSize || range.overlapsRecord(locator)) && isEntryIntact(entryOffset)) {
+            if ((indexEnd == fileSize || RecordFormat.getEndPosition(locator) > range.start())
+                    && isEntryIntact(entryOffset)) {
+                if (Locator.getPosition(locator) >= range.end()) {
+                    return;
+                }
                 long recordOffset = readIndexField(entryOffset + Long.BYTES);
                 indexEnd = Math.min(indexEnd, recordOffset);
                 if (range.overlapsRecord(locator)) {
