@@ -30,6 +30,10 @@ public final class StateLayout {
                 sequence-runs.first-valid sequence-runs.free-nodes sequence-runs.lists sequence-runs.nodes sessions
                 store.header store.mark-passes venue
                 """);
+        addRegions(new Region(1, ClusterVersion.V2), """
+                budget.quota change-set.header change-set.rows cluster-version matching.attributes
+                matching.foregroundCredits matching.statusCredits retention retention.closed-days
+                """);
     }
 
     private StateLayout() {}
