@@ -54,10 +54,15 @@ public record HostShare(int matcherCount, int gatewayCount, StorageSettings sett
 
     /** Returns the disk space for one matcher's data directory. It blocks, and assumes one file system for each host. */
     public long measureDiskBudget(Disk disk) {
+        long usableBytes = disk.getUsableBytes();
+        if (usableBytes < MIB) {
+            // The next write may fail, whatever the existing files hold.
+            return 0;
+        }
         long usedBytes = disk.getUsedBytes();
         return settings.diskBudgetBytes() == 0
-                ? usedBytes + disk.getUsableBytes() / matcherCount
-                : Math.min(settings.diskBudgetBytes(), usedBytes + disk.getUsableBytes());
+                ? usedBytes + usableBytes / matcherCount
+                : Math.min(settings.diskBudgetBytes(), usedBytes + usableBytes);
     }
 
     /** Lowers the snapshot threshold to a quarter of the disk budget, so that the log alone cannot fill a small disk. */

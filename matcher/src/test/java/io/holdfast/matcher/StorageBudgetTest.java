@@ -3,6 +3,7 @@ package io.holdfast.matcher;
 import static io.holdfast.matcher.TestCluster.SECOND_NS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.holdfast.platform.simulation.SimulatedDisk;
 import io.holdfast.platform.simulation.SimulatedNode;
 import io.holdfast.protocol.sbe.BudgetStateDecoder;
 import io.holdfast.protocol.sbe.Flag;
@@ -13,6 +14,8 @@ import org.junit.jupiter.api.Test;
 /** One follower has a small disk. */
 class StorageBudgetTest {
     private static final long SMALL_DISK_BYTES = 12 << 20;
+    private static final long LAST_FREE_BYTES = 900_000;
+    private static final long MEASUREMENT_DELAY_NS = SECOND_NS * 5 / 4;
     private static final int HEAVY_SESSION = 0;
     private static final int LIGHT_SESSION = 1;
 
@@ -53,16 +56,17 @@ class StorageBudgetTest {
         cluster.getNode(leader).kill();
 
         assertThat(submitOrders(HEAVY_SESSION, 1)).isEqualTo(Reason.STORAGE_BUDGET);
-        cluster.simulator.runFor(2 * SECOND_NS);
+        cluster.simulator.runFor(MEASUREMENT_DELAY_NS);
         assertThat(submitOrders(HEAVY_SESSION, 1)).isEqualTo(Reason.STORAGE_BUDGET);
     }
 
     @Test
-    void fullMatcherRestrictsEverySessionOnlyWhileItRuns() {
+    void nearlyFullMatcherRestrictsEverySessionOnlyWhileItRuns() {
         floodUntilRefused();
-        resizeSmallDisk(SMALL_DISK_BYTES / 2);
-        assertThat(submitOrders(LIGHT_SESSION, 1)).isEqualTo(Reason.STORAGE_BUDGET);
-        gateway.client.waitForMessage(leader, new BudgetStateDecoder(), state -> state.exhausted() == Flag.TRUE);
+        for (int percent = 96; submitOrders(LIGHT_SESSION, 1) != Reason.STORAGE_BUDGET; percent -= 4) {
+            assertThat(percent).isGreaterThan(50);
+            resizeSmallDisk(SMALL_DISK_BYTES * percent / 100);
+        }
 
         smallNode.kill();
         cluster.simulator.runFor(SECOND_NS);
@@ -71,16 +75,30 @@ class StorageBudgetTest {
         assertThat(submitOrders(HEAVY_SESSION, 1)).isEqualTo(Reason.STORAGE_BUDGET);
     }
 
+    @Test
+    void suddenlyFullDisksRestrictEverySessionOnlyOnMajority() {
+        submitOrders(HEAVY_SESSION, 2000);
+        resizeSmallDisk(smallNode.getDisk().getUsedBytes() + LAST_FREE_BYTES);
+        assertThat(submitOrders(LIGHT_SESSION, 1)).isEqualTo(Reason.NONE);
+
+        SimulatedDisk secondDisk = cluster.getNode(reportSource).getDisk();
+        secondDisk.setCapacityBytes(secondDisk.getUsedBytes() + LAST_FREE_BYTES);
+        cluster.simulator.runFor(MEASUREMENT_DELAY_NS);
+
+        assertThat(submitOrders(LIGHT_SESSION, 1)).isEqualTo(Reason.STORAGE_BUDGET);
+        gateway.client.waitForMessage(leader, new BudgetStateDecoder(), state -> state.exhausted() == Flag.TRUE);
+    }
+
     private void resizeSmallDisk(long capacityBytes) {
         smallNode.getDisk().setCapacityBytes(capacityBytes);
-        cluster.simulator.runFor(2 * SECOND_NS);
+        cluster.simulator.runFor(MEASUREMENT_DELAY_NS);
     }
 
     private void floodUntilRefused() {
         while (submitOrders(HEAVY_SESSION, 200) != Reason.STORAGE_BUDGET) {
             assertThat(smallNode.isRunning()).isTrue();
             // Each matcher takes a third of the free space for its own, so the budget rises with each measurement.
-            cluster.simulator.runFor(2 * SECOND_NS);
+            cluster.simulator.runFor(MEASUREMENT_DELAY_NS);
         }
         assertThat(orderCounts[HEAVY_SESSION]).isGreaterThan(1000);
     }

@@ -1,5 +1,6 @@
 package io.holdfast.matcher.budget;
 
+import io.holdfast.consensus.Membership;
 import io.holdfast.platform.link.Link;
 import io.holdfast.platform.link.LinkHandler;
 import io.holdfast.protocol.Messages;
@@ -14,8 +15,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The latest budget of each matcher. All matchers exchange them, so that a new leader knows them already. */
 final class MemberBudgets implements LinkHandler {
-    /** A matcher that is down restricts only a session that holds half of all reports, so it cannot stop the venue. */
-    private static final double MAX_FRACTION_OF_ABSENT_MEMBER = 0.8;
+    /** At this fraction only a session that holds half of all reports is restricted. */
+    private static final double MAX_FRACTION_OF_FAILED_MEMBER = 0.8;
 
     private final UnsafeBuffer message =
             new UnsafeBuffer(new byte[Messages.HEADER_LENGTH + MatcherBudgetEncoder.BLOCK_LENGTH]);
@@ -23,12 +24,14 @@ final class MemberBudgets implements LinkHandler {
             new MatcherBudgetEncoder().wrapAndApplyHeader(message, 0, new MessageHeaderEncoder());
     private final MessageHeaderDecoder header = new MessageHeaderDecoder();
     private final MatcherBudgetDecoder decoder = new MatcherBudgetDecoder();
+    private final Membership membership;
     private final int selfIndex;
     private final @Nullable Link[] links;
     private final StorageSize[] budgets;
 
     MemberBudgets(int selfIndex, int memberCount) {
         this.selfIndex = selfIndex;
+        membership = new Membership(memberCount);
         links = new Link[memberCount];
         budgets = new StorageSize[memberCount];
         Arrays.fill(budgets, StorageSize.UNLIMITED);
@@ -49,16 +52,25 @@ final class MemberBudgets implements LinkHandler {
         }
     }
 
-    /** Returns the fraction that {@code usage} takes of the smallest budget. */
+    /**
+     * Returns the fraction that {@code usage} takes of the smallest budget. A matcher has failed if it is down, or over its
+     * budget, which takes an outside cause. A failed minority must not stop the venue, so it counts only up to a limit.
+     */
     double computeUsedFraction(StorageSize usage) {
         double maxFraction = 0;
+        double maxHealthyFraction = 0;
+        int healthyMembers = 0;
         for (int index = 0; index < budgets.length; index++) {
             double fraction = usage.computeFractionOf(budgets[index]);
-            boolean isAbsent = index != selfIndex && links[index] == null;
-            maxFraction =
-                    Math.max(maxFraction, isAbsent ? Math.min(fraction, MAX_FRACTION_OF_ABSENT_MEMBER) : fraction);
+            maxFraction = Math.max(maxFraction, fraction);
+            if (fraction <= 1 && (index == selfIndex || links[index] != null)) {
+                maxHealthyFraction = Math.max(maxHealthyFraction, fraction);
+                healthyMembers |= Membership.toSet(index);
+            }
         }
-        return maxFraction;
+        return membership.isQuorum(healthyMembers)
+                ? Math.max(maxHealthyFraction, Math.min(maxFraction, MAX_FRACTION_OF_FAILED_MEMBER))
+                : maxFraction;
     }
 
     @Override

@@ -11,11 +11,10 @@ final class BackgroundTicker implements LeaderTask {
     /** Keeps the steps to a small share of the event loop when commits are fast. */
     private static final long MIN_INTERVAL_NS = TimeUnit.MICROSECONDS.toNanos(500);
 
-    /** While orders flow, sweeps write at most 100,000 reports a second, which the gateways and the disks can spare. */
-    private static final long BUSY_SWEEP_INTERVAL_NS = TimeUnit.MICROSECONDS.toNanos(2500);
+    /** At the venue's peak, sweeps write 50,000 reports a second, which is what a leader can spare. */
+    private static final long PEAK_SWEEP_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(5);
 
-    /** Orders flow if there are 20,000 requests a second. */
-    private static final long BUSY_REQUEST_INTERVAL_NS = TimeUnit.MICROSECONDS.toNanos(50);
+    private static final double PEAK_REQUESTS_PER_NS = 150_000 / 1e9;
 
     private static final long RATE_WINDOW_NS = TimeUnit.MILLISECONDS.toNanos(100);
 
@@ -25,7 +24,7 @@ final class BackgroundTicker implements LeaderTask {
     private long nextTickNs;
     private long windowStartNs;
     private long windowStartRequestCount;
-    private boolean isVenueBusy;
+    private long sweepIntervalNs = MIN_INTERVAL_NS;
 
     BackgroundTicker(Environment environment, Engine engine, Proposer proposer) {
         this.environment = environment;
@@ -42,23 +41,26 @@ final class BackgroundTicker implements LeaderTask {
 
     @Override
     public void pollTask(long nowNs) {
+        updateSweepInterval(nowNs);
         if (writer.isCommandInFlight() || !engine.hasBackgroundWork()) {
             return;
         }
         if (nowNs < nextTickNs) {
             environment.requestWakeUp(nextTickNs);
         } else if (writer.submitFixedCommand(TickEncoder.BLOCK_LENGTH)) {
-            nextTickNs = nowNs + computeIntervalNs(nowNs);
+            nextTickNs = nowNs + (engine.hasPendingSweeps() ? sweepIntervalNs : MIN_INTERVAL_NS);
         }
     }
 
-    private long computeIntervalNs(long nowNs) {
+    private void updateSweepInterval(long nowNs) {
         if (nowNs - windowStartNs >= RATE_WINDOW_NS) {
             long requestCount = engine.getCounters().orderRequestCount();
-            isVenueBusy = (requestCount - windowStartRequestCount) * BUSY_REQUEST_INTERVAL_NS >= nowNs - windowStartNs;
+            double peakFraction =
+                    (requestCount - windowStartRequestCount) / PEAK_REQUESTS_PER_NS / (nowNs - windowStartNs);
+            sweepIntervalNs =
+                    Math.clamp((long) (peakFraction * PEAK_SWEEP_INTERVAL_NS), MIN_INTERVAL_NS, PEAK_SWEEP_INTERVAL_NS);
             windowStartNs = nowNs;
             windowStartRequestCount = requestCount;
         }
-        return isVenueBusy && engine.hasPendingSweeps() ? BUSY_SWEEP_INTERVAL_NS : MIN_INTERVAL_NS;
     }
 }
