@@ -108,11 +108,15 @@ abstract sealed class ClusterMember permits MatcherMember, GatewayMember {
     }
 
     final long getGauge(String name) {
-        return ((Metrics.Gauge) findMetric(name)).getValue();
+        return findMetrics(name).stream()
+                .mapToLong(metric -> ((Metrics.Gauge) metric).getValue())
+                .sum();
     }
 
     final long getCounter(String name) {
-        return ((Metrics.Counter) findMetric(name)).getValue();
+        return findMetrics(name).stream()
+                .mapToLong(metric -> ((Metrics.Counter) metric).getValue())
+                .sum();
     }
 
     /** Adds the counters of all processes to the report. */
@@ -136,7 +140,7 @@ abstract sealed class ClusterMember permits MatcherMember, GatewayMember {
     private Optional<StopCause> recordStop(String reason) {
         report.printTrace(() -> id + " had stopped: " + reason);
         Optional<StopCause> cause = allowedStopCauses.stream()
-                .filter(allowed -> reason.contains(allowed.messagePart))
+                .filter(allowed -> allowed.messagePattern.matcher(reason).find())
                 .findFirst();
         cause.ifPresentOrElse(
                 allowed -> report.addCount(allowed.countName, 1),
@@ -144,11 +148,15 @@ abstract sealed class ClusterMember permits MatcherMember, GatewayMember {
         return cause;
     }
 
-    private Metrics.Metric findMetric(String name) {
-        return metricsByProcess.getLast().listMetrics().stream()
+    /** Returns one metric of the current process for each set of labels. */
+    private List<Metrics.Metric> findMetrics(String name) {
+        List<Metrics.Metric> metrics = metricsByProcess.getLast().listMetrics().stream()
                 .filter(metric -> metric.getDescriptor().name().equals(name))
-                .findFirst()
-                .orElseThrow();
+                .toList();
+        if (metrics.isEmpty()) {
+            throw new IllegalArgumentException(id + " has no metric " + name);
+        }
+        return metrics;
     }
 
     private Agent startProcess(Environment environment) {

@@ -120,6 +120,11 @@ record ClusterPlan(
         return config.matcherSettings().minFailureTimeout().toNanos();
     }
 
+    /** Returns whether each close of the day reclaims the reports of the day before. */
+    boolean reclaimsReports() {
+        return config.matcherSettings().storage().reportRetention().isZero();
+    }
+
     long getSequenceLease() {
         return config.matcherSettings().sequenceLease();
     }

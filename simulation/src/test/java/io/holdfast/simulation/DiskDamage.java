@@ -38,11 +38,26 @@ final class DiskDamage {
     /** A matcher whose disk may lack records that it has acknowledged. */
     private static final class Damage {
         private final FaultType type;
+        private final ReplicatedLog initialLog;
+        private final long initialDetectionCount;
         private long servingSinceNs;
         private ReplicatedLog servingLog;
 
-        Damage(FaultType type) {
+        Damage(FaultType type, MatcherMember matcher) {
             this.type = type;
+            initialLog = matcher.getLog();
+            initialDetectionCount = matcher.getCounter("storage_damaged");
+        }
+
+        /** A damaged file may lie unread for any time. With several, the metrics do not tell that all were found. */
+        boolean mayBeLatent(MatcherMember matcher) {
+            return switch (type) {
+                case MATCHER_EMPTY_DISK, MATCHER_OLD_DISK -> false;
+                case MATCHER_READ_ERROR, ALL_MATCHERS_CORRUPT_RECORDS -> true;
+                default ->
+                    matcher.getCounter("storage_damaged")
+                            == (matcher.getLog().equals(initialLog) ? initialDetectionCount : 0);
+            };
         }
     }
 
@@ -66,7 +81,9 @@ final class DiskDamage {
     void pollMembers() {
         damages.entrySet().removeIf(entry -> hasRecovered(entry.getKey(), entry.getValue()));
         for (ClusterMember member : cluster.members) {
-            if (!damages.containsKey(member) && (!backups.containsKey(member) || random.nextInt(6) == 0)) {
+            if (member.node.isRunning()
+                    && !damages.containsKey(member)
+                    && (!backups.containsKey(member) || random.nextInt(6) == 0)) {
                 SimulatedDisk disk = member.node.getDisk();
                 backups.put(
                         member,
@@ -97,7 +114,7 @@ final class DiskDamage {
     void recordDamage(FaultType type, ClusterMember member) {
         backups.remove(member);
         switch (member) {
-            case MatcherMember matcher -> damages.put(matcher, new Damage(type));
+            case MatcherMember matcher -> damages.put(matcher, new Damage(type, matcher));
             case GatewayMember gateway -> gateway.diskLossTimesNs.add(simulation.getBrokerTimeNs());
         }
     }
@@ -216,18 +233,16 @@ final class DiskDamage {
         }
     }
 
-    /** A damaged file may lie unread for any time, so that damage stays until the end of the run. */
     private boolean hasRecovered(MatcherMember matcher, Damage damage) {
         long nowNs = simulation.simulator.getNowNs();
-        if (!matcher.isServing()) {
+        if (!matcher.isServing() || damage.mayBeLatent(matcher) || matcher.getGauge("storage_unrepaired") > 0) {
             return false;
         }
         if (!matcher.getLog().equals(damage.servingLog)) {
             damage.servingLog = matcher.getLog();
             damage.servingSinceNs = nowNs;
         }
-        boolean isLatent = damage.type != FaultType.MATCHER_EMPTY_DISK && damage.type != FaultType.MATCHER_OLD_DISK;
-        return !isLatent && nowNs - damage.servingSinceNs >= RECOVERY_MARGIN_NS;
+        return nowNs - damage.servingSinceNs >= RECOVERY_MARGIN_NS;
     }
 
     /** Returns no mark if the journal is unreadable. */

@@ -3,6 +3,7 @@ package io.holdfast.simulation;
 import static io.holdfast.simulation.Durations.MILLISECOND_NS;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.random.RandomGenerator;
 
@@ -28,6 +29,9 @@ final class FaultSchedule {
         FaultInjector injector =
                 new FaultInjector(simulation, timeline, simulation.cluster.drawMinority(random), random);
         List<FaultType> types = drawFaultTypes(random);
+        if (simulation.plan.reclaimsReports()) {
+            types.addAll(Collections.nCopies(1 + types.size() / 3, FaultType.DAY_CLOSE));
+        }
         long maxGapNs = Draws.drawValue(random, List.of(5, 12, 30)) * loadNs / 100;
         while (!timeline.hasEnded()) {
             injector.injectFault(Draws.drawValue(random, types));

@@ -55,8 +55,7 @@ enum FaultType {
 
     /** The nodes do not tolerate the others yet. */
     boolean isEnabled() {
-        return !name().matches(System.getProperty(
-                "holdfast.disabledFaults", ".*_FILES?|.*READ_ERROR|.*_RECORDS|LARGE_CLOCK_JUMP|DAY_CLOSE|ROLLBACK"));
+        return !name().matches(System.getProperty("holdfast.disabledFaults", "GATEWAY_CORRUPT_FILE"));
     }
 
     boolean isGatewayFault() {

@@ -54,13 +54,13 @@ final class ScriptedBroker implements ConnectionHandler {
                         + entry.password().text());
     }
 
-    /** Adds the header, the trailer and, to a request, TransactTime. */
+    /** Adds the header, the trailer and, to an order request, TransactTime. */
     void sendMessage(String msgType, String fields) {
         String timestamp =
                 TIMESTAMP_FORMAT.format(Instant.EPOCH.plusNanos(SimulatedNode.START_EPOCH_NS + simulator.getNowNs()));
         String body = "35=%s|49=%s|56=%s|34=%d|52=%s|%s|"
                 .formatted(msgType, entry.senderCompId(), entry.targetCompId(), ++lastSeqNum, timestamp, fields);
-        if (!msgType.equals("A") && !msgType.equals("2")) {
+        if (List.of("D", "F", "G", "q").contains(msgType)) {
             body += "60=" + timestamp + "|";
         }
         String message = ("8=FIX.4.4|9=" + body.length() + "|" + body).replace('|', SEPARATOR);

@@ -5,6 +5,7 @@ import io.holdfast.config.GatewaySettings;
 import io.holdfast.config.MatcherSettings;
 import io.holdfast.config.SessionDefinition;
 import io.holdfast.config.SessionLimits;
+import io.holdfast.config.StorageSettings;
 import io.holdfast.config.TradingDay;
 import io.holdfast.consensus.raft.RaftConfig;
 import io.holdfast.loadgen.options.AuditSettings;
@@ -40,11 +41,13 @@ final class SeedPlanner {
     private final RandomGenerator random;
     private final Duration loadDuration;
     private final boolean closesDay;
+    private final boolean reclaimsReports;
 
     SeedPlanner(RandomGenerator random) {
         this.random = random;
         loadDuration = Duration.ofMillis(random.nextInt(1500, random.nextInt(3) == 0 ? 20_000 : 8000));
         closesDay = random.nextInt(8) == 0;
+        reclaimsReports = !closesDay && random.nextInt(8) == 0;
     }
 
     ClusterPlan createClusterPlan() {
@@ -82,7 +85,7 @@ final class SeedPlanner {
                 /* resendRequesterCount= */ drawOneIn(6),
                 /* disconnectsPerSecond= */ drawOneIn(3) * random.nextDouble(2),
                 /* resetsPerSecond= */ drawOneIn(4) * random.nextDouble(4),
-                /* duplicateRatio= */ closesDay || random.nextInt(4) == 0 ? 0 : 0.03,
+                /* duplicateRatio= */ closesDay || reclaimsReports || random.nextInt(4) == 0 ? 0 : 0.03,
                 /* massRequestRatio= */ drawOneIn(2) * 0.03);
         return LoadOptions.builder(plan.createVenue())
                 .setSeed(random.nextLong())
@@ -105,7 +108,10 @@ final class SeedPlanner {
                 MatcherSettings.DEFAULT.gatewayLostTimeout(),
                 Duration.ofMillis(Draws.drawValue(random, FAILURE_TIMEOUTS_MS)),
                 MatcherSettings.DEFAULT.snapshotThresholdBytes(),
-                new TradingDay(LocalTime.ofInstant(closeTime, ZoneOffset.UTC), ZoneOffset.UTC));
+                new TradingDay(LocalTime.ofInstant(closeTime, ZoneOffset.UTC), ZoneOffset.UTC),
+                reclaimsReports
+                        ? new StorageSettings(Duration.ZERO, /* stopsOnLostReport= */ true, 0, 0)
+                        : StorageSettings.DEFAULT);
     }
 
     /** A slow snapshot install lasts long enough for a fault to interrupt it. */

@@ -119,6 +119,9 @@ final class SimulatedCluster {
      */
     void compareReplicas() {
         waitUntil(
+                "all damage that was found is repaired",
+                () -> matchers.stream().allMatch(matcher -> matcher.getGauge("storage_unrepaired") == 0));
+        waitUntil(
                 "cluster version " + expectedVersion + " is active",
                 () -> matchers.stream().allMatch(matcher -> matcher.getGauge("cluster_version") == expectedVersion));
         long index = matchers.stream()

@@ -10,6 +10,7 @@ import io.holdfast.loadgen.check.CheckOptions;
 import io.holdfast.loadgen.check.CheckResult;
 import io.holdfast.loadgen.check.Counter;
 import io.holdfast.loadgen.check.HistoryChecker;
+import io.holdfast.loadgen.check.ViolationKind;
 import io.holdfast.loadgen.history.Event;
 import io.holdfast.loadgen.history.Fault;
 import io.holdfast.loadgen.history.Recording;
@@ -126,12 +127,20 @@ final class Simulation {
         maxClockOffsetNs = Math.max(maxClockOffsetNs, offsetNs);
     }
 
-    /** Does nothing if the brokers reuse ClOrdIDs, because a close frees those and a duplicate would be a new order. */
+    /** Does nothing if a close would turn a reused ClOrdID into a new order, or may reclaim reports that are unread. */
     void closeDay(MatcherMember leader) {
-        if (load.misbehavior().duplicateRatio() == 0) {
+        boolean hasReadEveryReport = !mayDisconnectBrokers
+                && !hasSlowReaders()
+                && fleet.getProgress().synchronizedCount()
+                        == plan.config().sessions().size();
+        if (load.misbehavior().duplicateRatio() == 0 && (hasReadEveryReport || !plan.reclaimsReports())) {
             hasOperatorClosedDay = true;
             SimulatedOperator.closeDay(simulator, leader);
         }
+    }
+
+    private boolean hasSlowReaders() {
+        return load.misbehavior().nonReaderCount() + load.misbehavior().slowReaderCount() > 0;
     }
 
     private boolean mayHaveClosedDay() {
@@ -171,17 +180,18 @@ final class Simulation {
                 cluster.gateways.stream().anyMatch(gateway -> !gateway.diskLossTimesNs.isEmpty()),
                 mayHaveClosedDay());
         CheckResult result = HistoryChecker.checkRecordings(List.of(recording), options);
-        result.examples().forEach(violation -> report.addFailure(violation.toString()));
+        boolean mayHaveReclaimed = plan.reclaimsReports() && hasOperatorClosedDay;
+        result.examples().stream()
+                .filter(violation -> !(mayHaveReclaimed && violation.kind() == ViolationKind.REPORT_GAP_FILLED))
+                .forEach(violation -> report.addFailure(violation.toString()));
         result.counts().forEach((counter, count) -> report.addCount("brokers " + counter, count));
         for (SessionHistory history : recording.sessions()) {
             GatewayMember primary = cluster.gateways.get(
                     plan.getPrimaryGatewayIndex(history.getProfile().name()));
             new ExactNumberingChecker(history, primary.diskLossTimesNs, plan.getSequenceLease(), report).checkLogons();
         }
-        boolean hasSlowReaders =
-                load.misbehavior().nonReaderCount() + load.misbehavior().slowReaderCount() > 0;
         long lostSessionCount = result.getCount(Counter.LOGOUTS) + result.getCount(Counter.DISCONNECTS);
-        if (lostSessionCount > 0 && !mayDisconnectBrokers && !mayExhaustLease && !hasSlowReaders) {
+        if (lostSessionCount > 0 && !mayDisconnectBrokers && !mayExhaustLease && !hasSlowReaders()) {
             report.addFailure("sessions lost without a gateway fault: " + lostSessionCount);
         }
     }

@@ -1,17 +1,19 @@
 package io.holdfast.simulation;
 
+import java.util.regex.Pattern;
+
 /** The reasons for which a node may stop itself or refuse to start, each only after a fault that explains it. */
 enum StopCause {
     FULL_DISK("a full disk", "No space left on device"),
     IO_ERROR("an I/O error", "Input/output error"),
-    OLD_RELEASE("a later cluster version", "upgrade this"),
+    OLD_RELEASE("a later cluster version", "upgrade this|the cluster state in .* has format version"),
     LOST_IDENTITY("a lost identity", "in the data directory are damaged or missing");
 
     final String countName;
-    final String messagePart;
+    final Pattern messagePattern;
 
-    StopCause(String description, String messagePart) {
+    StopCause(String description, String messageRegex) {
         countName = "stops on " + description;
-        this.messagePart = messagePart;
+        messagePattern = Pattern.compile(messageRegex);
     }
 }
