@@ -80,6 +80,7 @@ public final class NodeCommands {
             ClassPreloader.loadModules(List.of(Environment.class, Messages.class, FixMessage.class, GatewayNode.class));
             return NodeRunner.runNode(config, nodeId, options.dataDirectory, environment -> {
                 GatewayNode node = new GatewayNode(config, index, faults.decorateEnvironment(environment));
+                SoftHeapLimit.startAdjusting();
                 GatewayMetrics metrics = node.getMetrics();
                 WarmUpThread.startForGateway(config, () -> metrics.loggedOnSessions.getValue() > 0);
                 return new NodeRunner.Node(node, metrics.registry, node::requestShutdown);
