@@ -7,12 +7,19 @@ import io.holdfast.loadgen.mock.Message;
 import io.holdfast.loadgen.mock.MockSession;
 import io.holdfast.loadgen.mock.MockVenue.Bug;
 import io.holdfast.loadgen.options.Misbehavior;
+import io.holdfast.loadgen.options.SessionSettings;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** Each kind of violation has a bug that changes one message of a correct venue, and the checker must name it. */
 class SeededBugTest {
@@ -23,6 +30,9 @@ class SeededBugTest {
     private static final Predicate<Message> REQUESTED_CANCEL = hasExecType("4").and(report -> report.get(41) != null);
     private static final Predicate<Message> UNSOLICITED_CANCEL =
             hasExecType("4").and(report -> report.get(41) == null);
+    private static final Predicate<Message> OPEN_ORDER_REJECT = report -> report.has(102, "99");
+    private static final Predicate<Message> FINAL_REPLACE = hasExecType("5").and(report -> report.has(39, "2"));
+    private static final SessionSettings GAP_FILLING_SESSIONS = new SessionSettings(30, true, Duration.ZERO, 0, 1);
     private static final String UNUSED_EXEC_ID = "X1";
 
     @ParameterizedTest
@@ -33,6 +43,27 @@ class SeededBugTest {
 
         assertThat(run.finishRun().check().violationCounts()).containsKey(kind);
         assertThat(run.venue.bug).as("the untriggered bug").isNull();
+    }
+
+    static Stream<Arguments> listWrongAnswersToChanges() {
+        return Stream.of(
+                Arguments.of(changeField(OPEN_ORDER_REJECT, 37, "NONE"), ViolationKind.REPORT_MISMATCH),
+                Arguments.of(changeField(OPEN_ORDER_REJECT, 41, "other"), ViolationKind.REPORT_MISMATCH),
+                Arguments.of(changeField(OPEN_ORDER_REJECT, 39, "8"), ViolationKind.ORDER_LOST),
+                Arguments.of(changeField(OPEN_ORDER_REJECT, 39, "E"), ViolationKind.STATUS_MISMATCH),
+                Arguments.of(changeField(OPEN_ORDER_REJECT, 102, "0"), ViolationKind.STATUS_MISMATCH),
+                Arguments.of(changeField(FINAL_REPLACE, 39, "1"), ViolationKind.WRONG_ARITHMETIC),
+                Arguments.of(changeField(FINAL_REPLACE, 38, "0"), ViolationKind.WRONG_ARITHMETIC));
+    }
+
+    @ParameterizedTest
+    @MethodSource("listWrongAnswersToChanges")
+    void checkerReportsWrongAnswerToCancelOrReplace(Bug bug, ViolationKind expectedKind) {
+        SimulatedRun run =
+                new SimulatedRun(1).startBrokers(SimulatedRun.createOptions().setRate(2500));
+        run.venue.bug = bug;
+
+        assertThat(run.finishRun().check().violationCounts()).containsKey(expectedKind);
     }
 
     @Test
@@ -53,6 +84,7 @@ class SeededBugTest {
     private static SimulatedRun startRun(double massRequestRatio) {
         return new SimulatedRun(1)
                 .startBrokers(SimulatedRun.createOptions()
+                        .setSessions(GAP_FILLING_SESSIONS)
                         .setMisbehavior(new Misbehavior(0, 0, 0, 0, 0, 0.05, massRequestRatio)));
     }
 
@@ -66,6 +98,15 @@ class SeededBugTest {
                 runAfterReport(
                         FILL, (session, fill) -> session.sendMessage(fill.copy().set(97, "Y")));
             case REQUEST_LOST -> dropReport(REQUESTED_CANCEL);
+            case HELD_CANCEL_LOST ->
+                new Bug(REQUESTED_CANCEL, (session, cancel) -> {
+                    session.sendMessage(cancel.set(150, "6").set(39, "6"));
+                    session.closeConnection();
+                    session.nextInboundSeqNum--;
+                });
+            case PENDING_STATUS_MISSING -> createUnansweredReplace(run);
+            case WRONG_TRANSACT_TIME -> changeField(ACKNOWLEDGEMENT, 60, "20270107-09:00:00.000");
+            case TEXT_TOO_LONG -> changeField(ACKNOWLEDGEMENT, 58, "x".repeat(65));
             case RESPONSE_TIMEOUT ->
                 runAfterReport(ACKNOWLEDGEMENT, (_, _) -> {
                     run.simulator.schedule(0, run.venueNode::pause);
@@ -114,6 +155,25 @@ class SeededBugTest {
             case DROP_COPY_INCOMPLETE -> dropReport(report -> report.has(797, "Y"));
             case PROTOCOL_ERROR -> runAfterReport(FILL, (session, _) -> session.sendMessage(Message.ofType("3")));
         };
+    }
+
+    /** Turns the answer to every replace into a pending notice, until an order of theirs is filled in part. */
+    private static Bug createUnansweredReplace(SimulatedRun run) {
+        Map<String, String> originalClOrdIds = new HashMap<>();
+        Predicate<Message> trigger = hasExecType("5")
+                .or(hasExecType("F").and(fill -> fill.has(39, "1") && originalClOrdIds.containsKey(fill.get(37))));
+        return new Bug(trigger, new BiConsumer<>() {
+            @Override
+            public void accept(MockSession session, Message report) {
+                if (report.has(150, "F")) {
+                    session.sendMessage(report.set(11, originalClOrdIds.get(report.get(37))));
+                } else {
+                    originalClOrdIds.putIfAbsent(report.get(37), report.get(41));
+                    session.sendMessage(report.set(150, "E").set(39, "E"));
+                    run.venue.bug = new Bug(trigger, this);
+                }
+            }
+        });
     }
 
     private static Predicate<Message> hasExecType(String execType) {

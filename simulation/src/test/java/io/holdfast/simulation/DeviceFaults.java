@@ -5,6 +5,7 @@ import static io.holdfast.simulation.Durations.SECOND_NS;
 
 import io.holdfast.platform.simulation.DiskFaults;
 import io.holdfast.platform.simulation.DiskOperation;
+import java.util.Arrays;
 import java.util.List;
 import java.util.random.RandomGenerator;
 
@@ -12,10 +13,12 @@ import java.util.random.RandomGenerator;
 final class DeviceFaults {
     private static final List<String> MATCHER_PATH_PREFIXES = List.of("", "", "raft/", "state/");
 
+    private final RunReport report;
     private final FaultTimeline timeline;
     private final RandomGenerator random;
 
-    DeviceFaults(FaultTimeline timeline, RandomGenerator random) {
+    DeviceFaults(RunReport report, FaultTimeline timeline, RandomGenerator random) {
+        this.report = report;
         this.timeline = timeline;
         this.random = random;
     }
@@ -36,11 +39,12 @@ final class DeviceFaults {
     void hangDisk(ClusterMember member, long durationNs) {
         timeline.markFault(member, durationNs);
         DiskFaults faults = member.node.getDisk().getFaults();
-        switch (random.nextInt(4)) {
-            case 0 -> faults.hangOperations(drawPathPrefix(member), DiskOperation.SYNC);
-            case 1 -> faults.hangOperations(drawPathPrefix(member), DiskOperation.READ);
-            default -> faults.hangOperations(drawPathPrefix(member));
-        }
+        DiskOperation[] operations = switch (random.nextInt(4)) {
+            case 0 -> new DiskOperation[] {DiskOperation.SYNC};
+            case 1 -> new DiskOperation[] {DiskOperation.READ};
+            default -> DiskOperation.values();
+        };
+        faults.hangOperations(drawPathPrefix(member, operations), operations);
         timeline.scheduleRepair(durationNs, faults::releaseOperations);
     }
 
@@ -53,7 +57,9 @@ final class DeviceFaults {
         member.allowStop(StopCause.IO_ERROR);
         DiskFaults faults = member.node.getDisk().getFaults();
         faults.failOperations(
-                Draws.drawValue(random, List.of(1L, 3L, DiskFaults.PERSISTENT)), drawPathPrefix(member), operation);
+                Draws.drawValue(random, List.of(1L, 3L, DiskFaults.PERSISTENT)),
+                drawPathPrefix(member, operation),
+                operation);
         timeline.scheduleRepair(random.nextLong(Math.min(durationNs + 1, SECOND_NS)), member::startIfStopped);
         scheduleRepair(member, durationNs, faults::clearFailures);
     }
@@ -66,7 +72,9 @@ final class DeviceFaults {
         });
     }
 
-    private String drawPathPrefix(ClusterMember member) {
-        return member instanceof MatcherMember ? Draws.drawValue(random, MATCHER_PATH_PREFIXES) : "";
+    private String drawPathPrefix(ClusterMember member, DiskOperation... operations) {
+        String prefix = member instanceof MatcherMember ? Draws.drawValue(random, MATCHER_PATH_PREFIXES) : "";
+        report.printTrace(() -> member.id + ": " + Arrays.toString(operations) + " of " + prefix + "*");
+        return prefix;
     }
 }

@@ -39,7 +39,7 @@ final class FaultInjector {
         this.random = random;
         cluster = simulation.cluster;
         network = new NetworkFaults(simulation, timeline, random);
-        devices = new DeviceFaults(timeline, random);
+        devices = new DeviceFaults(simulation.report, timeline, random);
         damage = new DiskDamage(simulation, timeline, random);
         clocks = new ClockFaults(simulation, minority, random);
         releases = new ReleaseChanges(simulation, timeline, random);

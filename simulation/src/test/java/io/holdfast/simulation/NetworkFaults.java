@@ -29,6 +29,8 @@ final class NetworkFaults {
 
     void partitionMember(ClusterMember member, List<? extends ClusterMember> others, long durationNs) {
         simulation.markGatewayLoss("partition");
+        simulation.report.printTrace(() -> member.id + " is cut off from "
+                + others.stream().map(other -> other.id).toList());
         for (ClusterMember other : others) {
             network.partition(member.node, other.node);
             scheduleHealing(member, other.node, durationNs);
@@ -39,6 +41,8 @@ final class NetworkFaults {
         simulation.markGatewayLoss("one-way partition");
         boolean isOutbound = random.nextBoolean();
         for (ClusterMember other : drawOneOrAllMembers()) {
+            simulation.report.printTrace(
+                    () -> member.id + (isOutbound ? " cannot send to " : " cannot hear ") + other.id);
             network.blockDirection((isOutbound ? member : other).node, (isOutbound ? other : member).node);
             scheduleHealing(member, other.node, durationNs);
         }

@@ -14,6 +14,7 @@ final class CheckedSession {
     private final Findings findings;
     private final int[] messages;
     private final long epochOffsetNs;
+    private final Event request = new Event();
 
     CheckedSession(SessionHistory history, Recording recording, CheckOptions options) {
         this.history = history;
@@ -67,10 +68,24 @@ final class CheckedSession {
                 findings.incrementCounter(Counter.FOREIGN_REPORTS);
             } else {
                 orderChecker.checkReport(report);
+                checkTransactTime(report, options.maxClockError().toNanos());
             }
         }
         requestChecker.checkCompleteness();
         orderChecker.checkOpenOrders();
+    }
+
+    private void checkTransactTime(Event report, long maxClockErrorNs) {
+        if (report.getType() != EventType.EXECUTION_REPORT || report.getExecType() == Codes.TRADE) {
+            return;
+        }
+        long timeNs = report.getTransactEpochNs() - epochOffsetNs;
+        long sentNs = history.getEvent(Math.max(report.getLink(), report.getClOrdId()), request)
+                .getTimeNs();
+        long errorNs = timeNs < sentNs ? timeNs - sentNs : Math.max(0, timeNs - report.getTimeNs());
+        if (Math.abs(errorNs) > maxClockErrorNs) {
+            findings.addViolation(ViolationKind.WRONG_TRANSACT_TIME, report, "off by " + errorNs / 1_000_000 + " ms");
+        }
     }
 
     private static boolean isForeign(Event report) {

@@ -23,7 +23,7 @@ final class OrderChecker {
     /** By each ClOrdID of the order's chain, accepted or refused. */
     private final @Nullable OrderState[] orders;
 
-    /** The ClOrdIDs in {@link #orders} that the venue may not know. */
+    /** The ClOrdIDs in {@link #orders} that got a BusinessMessageReject, which may never reach the log. */
     private final BitSet uncommittedClOrdIds = new BitSet();
 
     OrderChecker(SessionHistory history, CheckOptions options, CancelChecker cancelChecker, Findings findings) {
@@ -53,7 +53,6 @@ final class OrderChecker {
                 if (report.getLink() == 0) {
                     findings.addViolation(ViolationKind.REPORT_MISMATCH, report, "refers to no request");
                 } else if (isChangeRequest()) {
-                    orders[request.getIndex()] = orders[request.getOrigClOrdId()];
                     uncommittedClOrdIds.set(request.getIndex());
                 }
             }
@@ -121,6 +120,9 @@ final class OrderChecker {
                     "filled at " + report.getPriceTicks() + " ticks, limit " + order.priceTicks);
         }
         order.applyFill(report);
+        if (Codes.isOpen(report.getOrdStatus()) && pendingRequests.followsNotice(report, order)) {
+            findings.addViolation(ViolationKind.PENDING_STATUS_MISSING, report, order);
+        }
         compareWithModel(report, order, ViolationKind.WRONG_ARITHMETIC);
     }
 
@@ -157,6 +159,7 @@ final class OrderChecker {
         if (report.getOrigClOrdId() != request.getOrigClOrdId() && report.getOrigClOrdId() != order.currentClOrdId) {
             findings.addViolation(ViolationKind.REPORT_MISMATCH, report, "wrong OrigClOrdID for " + request);
         }
+        order.currentClOrdId = request.getIndex();
     }
 
     private void checkReject(Event report) {
@@ -175,23 +178,32 @@ final class OrderChecker {
         if (request.getType() != EventType.CANCEL && !isAnswerTo(report, EventType.REPLACE)) {
             return;
         }
-        OrderState order = orders[request.getOrigClOrdId()];
-        orders[request.getIndex()] = order;
-        uncommittedClOrdIds.set(request.getIndex());
-        boolean isOpen = order != null && order.isOpen() && order.currentClOrdId == request.getOrigClOrdId();
-        boolean isTooLate = order == null || !isOpen || isBelowFilledQuantity(order);
-        findings.incrementCounter(isTooLate ? Counter.TOO_LATE_CANCEL_REJECTS : Counter.OTHER_CANCEL_REJECTS);
+        OrderState order = findOrder(request.getOrigClOrdId());
+        boolean isOpen = order != null && order.isOpen();
+        findings.incrementCounter(isOpen ? Counter.OTHER_CANCEL_REJECTS : Counter.TOO_LATE_CANCEL_REJECTS);
         if (report.getCode() == Codes.DUPLICATE_CL_ORD_ID) {
             findings.addViolation(ViolationKind.WRONG_DUPLICATE_HANDLING, report, "the ClOrdID was sent once");
-        } else if (order != null && isOpen && report.getCode() == Codes.CANCEL_UNKNOWN_ORDER) {
-            findings.addViolation(ViolationKind.ORDER_LOST, report, order);
-        } else if (order != null && isOpen && !pendingRequests.hasValidStatus(report, order)) {
-            findings.addViolation(ViolationKind.STATUS_MISMATCH, report, order);
+        } else if (report.getOrdStatus() == Codes.REJECTED || report.getCode() == Codes.CANCEL_UNKNOWN_ORDER) {
+            checkUnknownOrder(report, request.getOrigClOrdId());
+        } else if (order == null) {
+            findings.addViolation(ViolationKind.STATUS_MISMATCH, report, "the order was never acknowledged");
+        } else {
+            orders[request.getIndex()] = order;
+            if (report.getOrderIdHash() != order.orderIdHash || report.getOrigClOrdId() != order.currentClOrdId) {
+                findings.addViolation(ViolationKind.REPORT_MISMATCH, report, "wrong OrderID or OrigClOrdID, " + order);
+            } else if (!pendingRequests.hasValidStatus(report, order)
+                    || (isOpen && report.getCode() == Codes.CANCEL_TOO_LATE)) {
+                findings.addViolation(ViolationKind.STATUS_MISMATCH, report, order);
+            }
         }
     }
 
-    private boolean isBelowFilledQuantity(OrderState order) {
-        return request.getType() == EventType.REPLACE && request.getOrderQuantity() <= order.cumulativeQuantity;
+    /** Takes an answer that finds no order by {@code clOrdId}. The close of the day forgets the finished orders. */
+    private void checkUnknownOrder(Event report, int clOrdId) {
+        OrderState order = findOrder(clOrdId);
+        if (order != null && !uncommittedClOrdIds.get(clOrdId) && (order.isOpen() || !options.allowOperatorActions())) {
+            findings.addViolation(ViolationKind.ORDER_LOST, report, order);
+        }
     }
 
     private void checkStatus(Event report) {
@@ -200,17 +212,13 @@ final class OrderChecker {
             return;
         }
         int clOrdId = request.getType() == EventType.STATUS ? request.getClOrdId() : Math.max(0, report.getClOrdId());
-        OrderState order = orders[clOrdId];
-        boolean isUnknown = report.getOrdStatus() == Codes.REJECTED;
-        if (order == null) {
-            // The ClOrdID of a refused replace may or may not name its order.
-            if (!isUnknown && clOrdId != 0 && history.getEvent(clOrdId, target).getType() != EventType.REPLACE) {
-                findings.addViolation(ViolationKind.STATUS_MISMATCH, report, "the order was never acknowledged");
-            }
-        } else if (!isUnknown) {
+        OrderState order = findOrder(clOrdId);
+        if (report.getOrdStatus() == Codes.REJECTED) {
+            checkUnknownOrder(report, clOrdId);
+        } else if (order != null) {
             compareWithModel(report, order, ViolationKind.STATUS_MISMATCH);
-        } else if (!uncommittedClOrdIds.get(clOrdId) && (order.isOpen() || !options.allowOperatorActions())) {
-            findings.addViolation(ViolationKind.ORDER_LOST, report, order);
+        } else if (clOrdId != 0) {
+            findings.addViolation(ViolationKind.STATUS_MISMATCH, report, "the order was never acknowledged");
         }
     }
 
@@ -234,7 +242,7 @@ final class OrderChecker {
             case Codes.PENDING_CANCEL -> type == EventType.CANCEL || type == EventType.MASS_CANCEL;
             default -> type == EventType.REPLACE;
         };
-        OrderState order = orders[request.getOrigClOrdId()];
+        OrderState order = findOrder(request.getOrigClOrdId());
         if (isChangeRequest()) {
             pendingRequests.addNotice(notice);
         }
@@ -242,7 +250,7 @@ final class OrderChecker {
             findings.addViolation(ViolationKind.WRONG_PENDING_NOTICE, notice, "does not fit " + request);
         } else if (order != null
                 && order.isOpen()
-                && !uncommittedClOrdIds.get(request.getOrigClOrdId())
+                && !(uncommittedClOrdIds.get(request.getOrigClOrdId()) && notice.getLeavesQuantity() == 0)
                 && !hasQuantitiesOf(notice, order)) {
             findings.addViolation(ViolationKind.WRONG_PENDING_NOTICE, notice, order);
         }
@@ -264,8 +272,17 @@ final class OrderChecker {
         return request.getType() == expectedType;
     }
 
+    /** A BusinessMessageReject may overtake the answer to the request that it names, so its order is resolved late. */
+    private @Nullable OrderState findOrder(int clOrdId) {
+        int index = clOrdId;
+        while (orders[index] == null && uncommittedClOrdIds.get(index)) {
+            index = history.getEvent(index, target).getOrigClOrdId();
+        }
+        return orders[index];
+    }
+
     private @Nullable OrderState findOpenOrder(Event report, int clOrdId) {
-        OrderState order = clOrdId > 0 ? orders[clOrdId] : null;
+        OrderState order = clOrdId > 0 ? findOrder(clOrdId) : null;
         if (order != null && order.isOpen()) {
             return order;
         }

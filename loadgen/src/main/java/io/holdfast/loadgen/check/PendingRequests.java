@@ -1,11 +1,13 @@
 package io.holdfast.loadgen.check;
 
 import io.holdfast.loadgen.history.Event;
+import io.holdfast.loadgen.history.EventType;
 import io.holdfast.loadgen.history.SessionHistory;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 
 /** The cancels and replaces of one session that have a pending notice and no outcome yet. They decide OrdStatus(39). */
 final class PendingRequests {
@@ -41,6 +43,20 @@ final class PendingRequests {
         return report.getOrdStatus() == order.status
                 || (order.isOpen()
                         && listNotices(order).stream().anyMatch(notice -> notice.ordStatus() == report.getOrdStatus()));
+    }
+
+    /** Returns whether {@code report} was first sent after a pending notice for {@code order}, on its connection. */
+    boolean followsNotice(Event report, OrderState order) {
+        return !report.hasFlag(Event.POSS_DUP | Event.POSS_RESEND)
+                && listNotices(order).stream()
+                        .anyMatch(notice -> isOriginalOnConnectionOf(notice.noticeIndex(), report));
+    }
+
+    private boolean isOriginalOnConnectionOf(int noticeIndex, Event report) {
+        return noticeIndex < report.getIndex()
+                && !history.getEvent(noticeIndex, event).hasFlag(Event.POSS_DUP)
+                && IntStream.range(noticeIndex, report.getIndex())
+                        .noneMatch(index -> history.getEvent(index, event).getType() == EventType.DISCONNECTED);
     }
 
     private List<Notice> listNotices(OrderState order) {

@@ -6,6 +6,7 @@ import io.holdfast.loadgen.history.Fault;
 import io.holdfast.loadgen.history.Outcome;
 import io.holdfast.loadgen.history.SessionHistory;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 
 /** Checks that each request of one session has exactly one outcome, in order, and a first response in time. */
@@ -16,12 +17,14 @@ final class RequestChecker {
     private final SessionHistory history;
     private final List<Fault> faults;
     private final long responseTimeoutNs;
+    private final boolean allowsDiskLoss;
     private final Findings findings;
     private final Event request = new Event();
 
     // By the event index of the request.
     private final Outcome[] outcomes;
     private final long[] firstResponseNs;
+    private final BitSet hasPendingNotice = new BitSet();
 
     private int lastAnsweredIndex;
 
@@ -29,6 +32,7 @@ final class RequestChecker {
         this.history = history;
         this.faults = faults;
         this.responseTimeoutNs = options.responseTimeout().toNanos();
+        this.allowsDiskLoss = options.allowDiskLoss();
         this.findings = findings;
         this.outcomes = new Outcome[history.getEventCount()];
         this.firstResponseNs = new long[history.getEventCount()];
@@ -75,6 +79,7 @@ final class RequestChecker {
 
     private void checkPendingNotice(Event notice) {
         findings.incrementCounter(Counter.PENDING_NOTICES);
+        hasPendingNotice.set(request.getIndex());
         if (outcomes[request.getIndex()] != Outcome.UNANSWERED && !request.hasFlag(Event.POSS_DUP)) {
             findings.addViolation(ViolationKind.WRONG_PENDING_NOTICE, notice, "follows the outcome of " + request);
         }
@@ -125,10 +130,15 @@ final class RequestChecker {
         if (outcomes[request.getIndex()] != Outcome.UNANSWERED) {
             return;
         }
-        if (request.hasFlag(Event.GAP_FILLED)) {
-            findings.incrementCounter(Counter.ABANDONED_REQUESTS);
-        } else {
+        if (!request.hasFlag(Event.GAP_FILLED)) {
             findings.addViolation(ViolationKind.REQUEST_LOST, request, "has no outcome");
+        } else if (request.getType() == EventType.CANCEL
+                && hasPendingNotice.get(request.getIndex())
+                && !allowsDiskLoss) {
+            // A gateway that reaches no other node has the only copy on its own disk.
+            findings.addViolation(ViolationKind.HELD_CANCEL_LOST, request, "has a pending notice and no outcome");
+        } else {
+            findings.incrementCounter(Counter.ABANDONED_REQUESTS);
         }
     }
 

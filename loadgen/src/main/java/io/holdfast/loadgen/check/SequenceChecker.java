@@ -123,6 +123,10 @@ final class SequenceChecker {
                     event,
                     "numbers through " + highestSeqNum + " are already used");
         }
+        if (event.hasFlag(Event.LONG_TEXT)) {
+            findings.addViolation(
+                    ViolationKind.TEXT_TOO_LONG, event, "Text(58) exceeds " + Codes.MAX_TEXT_LENGTH + " characters");
+        }
         boolean isGapFill = type == EventType.GAP_FILL;
         highestSeqNum = Math.max(highestSeqNum, isGapFill ? event.getRangeEnd() - 1 : seqNum);
         hasPossResend |= event.hasFlag(Event.POSS_RESEND);

@@ -13,6 +13,8 @@ public enum ViolationKind {
     ILLEGAL_REPEAT("P2"),
     /** A request that reached the venue has no outcome. */
     REQUEST_LOST("P3"),
+    /** A cancel got a pending notice and no outcome, after its broker gap-filled it or reset the session. */
+    HELD_CANCEL_LOST("P3"),
     RESPONSE_TIMEOUT("P3"),
     /** A request executed in spite of its BusinessMessageReject, or a cancel got one. */
     FALSE_BUSINESS_REJECT("P3"),
@@ -45,6 +47,11 @@ public enum ViolationKind {
     /** An order survived a mass cancel or a cancel-on-disconnect. */
     MISSING_CANCEL("interface"),
     DROP_COPY_INCOMPLETE("interface"),
+    /** A fill does not show in its OrdStatus(39) that a cancel or replace with a pending notice is unanswered. */
+    PENDING_STATUS_MISSING("interface"),
+    /** TransactTime(60) lies before its request was sent or after its report arrived. */
+    WRONG_TRANSACT_TIME("interface"),
+    TEXT_TOO_LONG("interface"),
     /** Garbled bytes, a session-level Reject or an unknown message. */
     PROTOCOL_ERROR("interface");
 
