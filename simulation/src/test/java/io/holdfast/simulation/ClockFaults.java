@@ -2,6 +2,7 @@ package io.holdfast.simulation;
 
 import static io.holdfast.simulation.Durations.SECOND_NS;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
@@ -16,6 +17,7 @@ final class ClockFaults {
     private final Simulation simulation;
     private final List<MatcherMember> minority;
     private final RandomGenerator random;
+    private boolean hasSetClockBack;
 
     ClockFaults(Simulation simulation, List<MatcherMember> minority, RandomGenerator random) {
         this.simulation = simulation;
@@ -28,7 +30,7 @@ final class ClockFaults {
         if (!minority.contains(member)) {
             simulation.allowClockError(Math.abs(offsetNs));
         }
-        member.setClockOffset(offsetNs);
+        setOffset(member, offsetNs);
     }
 
     /** A wrong clock matters most on the leader, so the matcher is often made to lead. */
@@ -37,9 +39,19 @@ final class ClockFaults {
             return;
         }
         MatcherMember matcher = Draws.drawValue(random, minority);
-        matcher.setClockOffset(random.nextLong(-MAX_LARGE_OFFSET_NS, MAX_LARGE_OFFSET_NS));
+        setOffset(matcher, random.nextLong(-MAX_LARGE_OFFSET_NS, MAX_LARGE_OFFSET_NS));
         if (random.nextBoolean()) {
             leader.node.execute(() -> leader.getLog().transferLeadership(matcher.id.index()));
         }
+    }
+
+    boolean hasSetClockBack() {
+        return hasSetClockBack;
+    }
+
+    private void setOffset(ClusterMember member, long offsetNs) {
+        simulation.report.printTrace(() -> "the clock of " + member.id + " is off by " + Duration.ofNanos(offsetNs));
+        hasSetClockBack |= offsetNs < 0;
+        member.setClockOffset(offsetNs);
     }
 }

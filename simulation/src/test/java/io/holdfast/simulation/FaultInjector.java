@@ -65,6 +65,10 @@ final class FaultInjector {
         applyFault(type, leader, matcher, gateway, durationNs);
     }
 
+    boolean hasSetClockBack() {
+        return clocks.hasSetClockBack();
+    }
+
     private void applyFault(
             FaultType type, MatcherMember leader, MatcherMember matcher, GatewayMember gateway, long durationNs) {
         ClusterMember member = type.isGatewayFault() ? gateway : matcher;

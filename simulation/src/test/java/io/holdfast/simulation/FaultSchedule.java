@@ -38,6 +38,10 @@ final class FaultSchedule {
             // Some faults hit the recovery from the previous one.
             simulation.simulator.runFor(random.nextLong(random.nextInt(4) == 0 ? 30 * MILLISECOND_NS : maxGapNs));
         }
+        if (injector.hasSetClockBack()) {
+            // Log time stands still while the other faults leave no majority of clocks that have reached a later one.
+            simulation.allowClockError(loadNs);
+        }
     }
 
     private static List<FaultType> drawFaultTypes(RandomGenerator random) {

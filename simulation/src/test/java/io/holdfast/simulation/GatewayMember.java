@@ -24,11 +24,6 @@ final class GatewayMember extends ClusterMember {
         return gateway;
     }
 
-    /** Returns the pending notices and BusinessMessageRejects of the current process. */
-    long countLateResponses() {
-        return getCounter("gateway_pending_notices") + getCounter("gateway_unavailable_rejects");
-    }
-
     @Override
     Agent createAgent(Environment environment) {
         int maxBatchLength = Math.min(

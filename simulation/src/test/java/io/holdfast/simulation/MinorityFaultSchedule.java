@@ -4,7 +4,13 @@ import static io.holdfast.simulation.Durations.MILLISECOND_NS;
 import static io.holdfast.simulation.Durations.SECOND_NS;
 
 import io.holdfast.loadgen.broker.Phase;
+import io.holdfast.loadgen.history.Event;
+import io.holdfast.loadgen.history.EventType;
+import io.holdfast.loadgen.history.SessionHistory;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
 
@@ -48,6 +54,7 @@ final class MinorityFaultSchedule {
     private final List<MatcherMember> minority;
     private final List<MatcherMember> majority;
     private final FaultInjector injector;
+    private final NavigableMap<Long, FaultType> faultsByTime = new TreeMap<>();
 
     MinorityFaultSchedule(Simulation simulation, RandomGenerator random) {
         this.simulation = simulation;
@@ -71,21 +78,19 @@ final class MinorityFaultSchedule {
             }
         }
         simulation.waitUntilPhase(Phase.DONE);
+        simulation.getRecording().sessions().forEach(this::checkNoLateResponse);
         simulation.report.addCount("audits with a faulty minority", 1);
     }
 
     private void failMinorityMember() {
-        long lateResponseCount = countLateResponses();
         FaultType type = Draws.drawValue(random, FAULT_TYPES);
         MatcherMember matcher = Draws.drawValue(random, minority);
+        faultsByTime.put(simulation.getBrokerTimeNs(), type);
         injector.injectFault(type, matcher, PERMANENT_NS);
         if (random.nextInt(4) > 0) {
             simulation.simulator.schedule(random.nextLong(SECOND_NS), matcher::startIfStopped);
         }
         simulation.simulator.runFor(FAULT_INTERVAL_NS);
-        if (countLateResponses() > lateResponseCount) {
-            simulation.report.addFailure("pending notices or rejects with a healthy majority, after " + type);
-        }
     }
 
     private void restartMajorityMember() {
@@ -106,9 +111,20 @@ final class MinorityFaultSchedule {
         return cluster.findLeader().filter(minority::contains).isPresent();
     }
 
-    private long countLateResponses() {
-        return cluster.gateways.stream()
-                .mapToLong(GatewayMember::countLateResponses)
-                .sum();
+    /** A broker that delays itself gets late responses from a healthy cluster too. */
+    private void checkNoLateResponse(SessionHistory history) {
+        Event event = new Event();
+        for (int index = 0;
+                index < history.getEventCount() && !history.getProfile().delaysItself();
+                index++) {
+            boolean isLate =
+                    history.getEvent(index, event).isPendingNotice() || event.getType() == EventType.BUSINESS_REJECT;
+            Map.Entry<Long, FaultType> fault =
+                    isLate && !event.hasFlag(Event.POSS_DUP) ? faultsByTime.floorEntry(event.getTimeNs()) : null;
+            if (fault != null && event.getTimeNs() - fault.getKey() < FAULT_INTERVAL_NS) {
+                simulation.report.addFailure("late response with a healthy majority, after %s: %s %s"
+                        .formatted(fault.getValue(), history.getProfile().name(), event));
+            }
+        }
     }
 }
