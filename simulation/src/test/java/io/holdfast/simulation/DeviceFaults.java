@@ -37,7 +37,7 @@ final class DeviceFaults {
     }
 
     void hangDisk(ClusterMember member, long durationNs) {
-        timeline.markFault(member, durationNs);
+        markFailure(member, durationNs);
         DiskFaults faults = member.node.getDisk().getFaults();
         DiskOperation[] operations = switch (random.nextInt(4)) {
             case 0 -> new DiskOperation[] {DiskOperation.SYNC};
@@ -65,11 +65,18 @@ final class DeviceFaults {
     }
 
     private void scheduleRepair(ClusterMember member, long durationNs, Runnable repair) {
-        timeline.markFault(member, 0);
+        markFailure(member, 0);
         timeline.scheduleRepair(durationNs, () -> {
             repair.run();
             member.startIfStopped();
         });
+    }
+
+    private void markFailure(ClusterMember member, long outageNs) {
+        timeline.markFault(member, outageNs);
+        if (member instanceof GatewayMember gateway) {
+            gateway.onDeviceFault();
+        }
     }
 
     private String drawPathPrefix(ClusterMember member, DiskOperation... operations) {

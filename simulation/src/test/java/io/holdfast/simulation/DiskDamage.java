@@ -115,7 +115,7 @@ final class DiskDamage {
         backups.remove(member);
         switch (member) {
             case MatcherMember matcher -> damages.put(matcher, new Damage(type, matcher));
-            case GatewayMember gateway -> gateway.diskLossTimesNs.add(simulation.getBrokerTimeNs());
+            case GatewayMember gateway -> gateway.recordDiskLoss();
         }
     }
 

@@ -120,7 +120,7 @@ final class Simulation {
      * dated before the first request, so that it excuses no late response.
      */
     void markGatewayLoss(String name) {
-        fleet.addFault(new Fault(name, getBrokerTimeNs() - simulator.getNowNs(), 1));
+        fleet.addFault(new Fault(name, getBrokerOriginNs(), 1));
     }
 
     /** Declares that the clock of a gateway, or of a majority of the matchers, may be off by {@code offsetNs}. */
@@ -138,6 +138,11 @@ final class Simulation {
             hasOperatorClosedDay = true;
             SimulatedOperator.closeDay(simulator, leader);
         }
+    }
+
+    /** Returns the start of the run on the brokers' clock. */
+    private long getBrokerOriginNs() {
+        return getBrokerTimeNs() - simulator.getNowNs();
     }
 
     private boolean hasSlowReaders() {
@@ -195,7 +200,14 @@ final class Simulation {
         for (SessionHistory history : mayHaveReclaimed ? List.<SessionHistory>of() : recording.sessions()) {
             GatewayMember primary = cluster.gateways.get(
                     plan.getPrimaryGatewayIndex(history.getProfile().name()));
-            new ExactNumberingChecker(history, primary.diskLossTimesNs, plan.getSequenceLease(), report).checkLogons();
+            new ExactNumberingChecker(
+                            history,
+                            primary.diskLossTimesNs.stream()
+                                    .map(timeNs -> getBrokerOriginNs() + timeNs)
+                                    .toList(),
+                            plan.getSequenceLease(),
+                            report)
+                    .checkLogons();
         }
         long lostSessionCount = result.getCount(Counter.LOGOUTS) + result.getCount(Counter.DISCONNECTS);
         if (lostSessionCount > 0 && !mayDisconnectBrokers && !mayExhaustLease && !hasSlowReaders()) {
@@ -204,7 +216,7 @@ final class Simulation {
     }
 
     private String formatHistory(SessionHistory history) {
-        long originNs = getBrokerTimeNs() - simulator.getNowNs();
+        long originNs = getBrokerOriginNs();
         StringBuilder text = new StringBuilder(history.getProfile().toString());
         Event event = new Event();
         for (int index = 1; index < history.getEventCount(); index++) {

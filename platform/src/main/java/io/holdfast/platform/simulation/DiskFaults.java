@@ -60,6 +60,10 @@ public final class DiskFaults {
         failures.clear();
     }
 
+    public boolean isAnyActive() {
+        return hasHangs() || !failures.isEmpty();
+    }
+
     boolean hasHangs() {
         return !hangs.isEmpty();
     }
