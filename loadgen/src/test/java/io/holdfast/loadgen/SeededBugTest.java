@@ -30,7 +30,6 @@ class SeededBugTest {
     private static final Predicate<Message> REQUESTED_CANCEL = hasExecType("4").and(report -> report.get(41) != null);
     private static final Predicate<Message> UNSOLICITED_CANCEL =
             hasExecType("4").and(report -> report.get(41) == null);
-    private static final Predicate<Message> OPEN_ORDER_REJECT = report -> report.has(102, "99");
     private static final Predicate<Message> FINAL_REPLACE = hasExecType("5").and(report -> report.has(39, "2"));
     private static final SessionSettings GAP_FILLING_SESSIONS = new SessionSettings(30, true, Duration.ZERO, 0, 1);
     private static final String UNUSED_EXEC_ID = "X1";
@@ -46,12 +45,13 @@ class SeededBugTest {
     }
 
     static Stream<Arguments> listWrongAnswersToChanges() {
+        Predicate<Message> openOrderReject = report -> report.has(102, "99");
         return Stream.of(
-                Arguments.of(changeField(OPEN_ORDER_REJECT, 37, "NONE"), ViolationKind.REPORT_MISMATCH),
-                Arguments.of(changeField(OPEN_ORDER_REJECT, 41, "other"), ViolationKind.REPORT_MISMATCH),
-                Arguments.of(changeField(OPEN_ORDER_REJECT, 39, "8"), ViolationKind.ORDER_LOST),
-                Arguments.of(changeField(OPEN_ORDER_REJECT, 39, "E"), ViolationKind.STATUS_MISMATCH),
-                Arguments.of(changeField(OPEN_ORDER_REJECT, 102, "0"), ViolationKind.STATUS_MISMATCH),
+                Arguments.of(changeField(openOrderReject, 37, "NONE"), ViolationKind.REPORT_MISMATCH),
+                Arguments.of(changeField(openOrderReject, 41, "other"), ViolationKind.REPORT_MISMATCH),
+                Arguments.of(changeField(openOrderReject, 39, "8"), ViolationKind.ORDER_LOST),
+                Arguments.of(changeField(openOrderReject, 39, "E"), ViolationKind.STATUS_MISMATCH),
+                Arguments.of(changeField(openOrderReject, 102, "0"), ViolationKind.STATUS_MISMATCH),
                 Arguments.of(changeField(FINAL_REPLACE, 39, "1"), ViolationKind.WRONG_ARITHMETIC),
                 Arguments.of(changeField(FINAL_REPLACE, 38, "0"), ViolationKind.WRONG_ARITHMETIC));
     }

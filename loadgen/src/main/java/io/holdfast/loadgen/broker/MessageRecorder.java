@@ -107,7 +107,10 @@ final class MessageRecorder {
             }
             case CANCEL_REJECT -> event.setCode((byte) message.getLong(Tags.CXL_REJ_REASON));
             case MASS_CANCEL_REPORT -> event.setCode((byte) message.getLong(Tags.MASS_CANCEL_RESPONSE));
-            default -> event.setLink(findRejectedRequest(message, history));
+            default -> {
+                event.setCode((byte) message.getLong(Tags.BUSINESS_REJECT_REASON));
+                event.setLink(findRejectedRequest(message, history));
+            }
         }
     }
 
