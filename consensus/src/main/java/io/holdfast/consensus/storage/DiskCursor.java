@@ -80,6 +80,10 @@ final class DiskCursor implements Worker.Task {
         requestedIndex = Long.MAX_VALUE;
     }
 
+    boolean isLoading() {
+        return isLoading;
+    }
+
     long getLastMissingIndex() {
         return lastMissingIndex;
     }

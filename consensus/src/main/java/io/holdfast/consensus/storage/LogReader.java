@@ -20,6 +20,11 @@ public final class LogReader {
         this.clock = clock;
     }
 
+    /** Tells whether a read from disk is running. */
+    public boolean isLoading() {
+        return cursor.isLoading();
+    }
+
     /**
      * Sets {@code range} to the entry {@code entryIndex}, which the log must hold, and to following ones up to {@code
      * maxBytes}. Returns false while it is being loaded or repaired.
