@@ -15,6 +15,7 @@
     <module>fix</module>
     <module>engine</module>
     <module>consensus</module>
+    <module>cancel</module>
     <module>matcher</module>
     <module>gateway</module>
     <module>loadgen</module>
@@ -60,6 +61,11 @@
       <dependency>
         <groupId>io.holdfast</groupId>
         <artifactId>holdfast-fix</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.holdfast</groupId>
+        <artifactId>holdfast-cancel</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

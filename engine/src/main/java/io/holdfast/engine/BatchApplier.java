@@ -3,7 +3,12 @@ package io.holdfast.engine;
 import static io.holdfast.engine.MessageValidator.MALFORMED;
 import static io.holdfast.protocol.Messages.LENGTH_PREFIX_SIZE;
 
+import io.holdfast.engine.session.HeldRequestTable;
+import io.holdfast.engine.session.SessionListener;
+import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.Messages;
+import io.holdfast.protocol.sbe.Flag;
+import io.holdfast.protocol.sbe.HeldRequestDecoder;
 import io.holdfast.protocol.sbe.JournalMarkDecoder;
 import io.holdfast.protocol.sbe.LogonDecoder;
 import io.holdfast.protocol.sbe.MessageHeaderDecoder;
@@ -26,6 +31,7 @@ final class BatchApplier {
     private final MessageHeaderDecoder header = new MessageHeaderDecoder();
     private final RequestBatchDecoder batch = new RequestBatchDecoder();
     private final OrderRequestDecoder order = new OrderRequestDecoder();
+    private final HeldRequestDecoder held = new HeldRequestDecoder();
     private final LogonDecoder logon = new LogonDecoder();
     private final SequenceRecordDecoder record = new SequenceRecordDecoder();
     private final JournalMarkDecoder mark = new JournalMarkDecoder();
@@ -48,7 +54,8 @@ final class BatchApplier {
         lookahead.startBatch(offset + length, entryEnd);
         batch.wrapAndApplyHeader(buffer, offset, header);
         int clientId = batch.clientId();
-        if (state.clients.isCurrentEpoch(clientId, batch.clientEpoch())) {
+        if ((clientId == SessionListener.NO_CLIENT && state.version.isAtLeast(ClusterVersion.V2))
+                || state.clients.isCurrentEpoch(clientId, batch.clientEpoch())) {
             int start = batch.limit() + RequestBatchDecoder.requestsHeaderLength();
             if (!applyRequests(clientId, timestampNs, buffer, start, start + batch.requestsLength())) {
                 return false;
@@ -85,8 +92,10 @@ final class BatchApplier {
                 break;
             }
 
-            if (state.clients.admitRequest(clientId, batch.firstRequestNumber() + appliedCount)) {
-                int offset = position + LENGTH_PREFIX_SIZE;
+            int offset = position + LENGTH_PREFIX_SIZE;
+            if (clientId == SessionListener.NO_CLIENT) {
+                applyForwardedCopy(timestampNs, buffer, offset, length);
+            } else if (state.clients.admitRequest(clientId, batch.firstRequestNumber() + appliedCount)) {
                 int groupIndex = lookahead.findOrder(buffer, position, end);
                 if (groupIndex != OrderLookahead.NOT_FOUND) {
                     applyOrder(
@@ -99,7 +108,7 @@ final class BatchApplier {
                                     header.version()),
                             groupIndex);
                 } else {
-                    applyOtherRequest(clientId, buffer, offset, length);
+                    applyOtherRequest(clientId, timestampNs, buffer, offset, length);
                 }
             }
             appliedLength += LENGTH_PREFIX_SIZE + length;
@@ -108,7 +117,7 @@ final class BatchApplier {
         return true;
     }
 
-    private void applyOtherRequest(int clientId, DirectBuffer buffer, int offset, int length) {
+    private void applyOtherRequest(int clientId, long timestampNs, DirectBuffer buffer, int offset, int length) {
         switch (MessageValidator.getValidTemplateId(buffer, offset, length)) {
             case LogonDecoder.TEMPLATE_ID ->
                 state.numbering.applyLogon(
@@ -116,9 +125,10 @@ final class BatchApplier {
             case SequenceRecordDecoder.TEMPLATE_ID ->
                 state.numbering.applyRecord(clientId, record.wrapAndApplyHeader(buffer, offset, header));
             case JournalMarkDecoder.TEMPLATE_ID ->
-                state.clients.commitJournalMark(
+                applyMark(
                         clientId,
                         mark.wrapAndApplyHeader(buffer, offset, header).mark());
+            case HeldRequestDecoder.TEMPLATE_ID -> applyHeldRequest(timestampNs, buffer, offset);
             case NoOperationDecoder.TEMPLATE_ID -> {}
             default -> state.venue.recordMalformedMessage();
         }
@@ -128,7 +138,51 @@ final class BatchApplier {
         orderSessionId = request.sessionId();
         if (state.numbering.admitRequest(clientId, orderSessionId, request.sessionEpoch(), request.inboundSeqNum())) {
             state.venue.recordOrderRequest();
-            onOrderProgress(state.matching.applyRequest(groupIndex, timestampNs));
+            long maxOrderId = getResentMaxOrderId(request);
+            onOrderProgress(
+                    maxOrderId == HeldRequestTable.IN_ORDER
+                            ? state.matching.applyRequest(groupIndex, timestampNs)
+                            : state.matching.applyHeldRequest(request, maxOrderId, timestampNs));
+        }
+    }
+
+    private void applyForwardedCopy(long timestampNs, DirectBuffer buffer, int offset, int length) {
+        if (MessageValidator.getValidTemplateId(buffer, offset, length) == HeldRequestDecoder.TEMPLATE_ID) {
+            applyHeldRequest(timestampNs, buffer, offset);
+        } else {
+            state.venue.recordMalformedMessage();
+        }
+    }
+
+    private void applyHeldRequest(long timestampNs, DirectBuffer buffer, int offset) {
+        int requestOffset =
+                held.wrapAndApplyHeader(buffer, offset, header).limit() + HeldRequestDecoder.requestHeaderLength();
+        if (!state.version.isAtLeast(ClusterVersion.V2)
+                || MessageValidator.getValidTemplateId(buffer, requestOffset, held.requestLength())
+                        != OrderRequestDecoder.TEMPLATE_ID) {
+            state.venue.recordMalformedMessage();
+            return;
+        }
+        OrderRequestDecoder request = state.heldRequests.loadRequest(buffer, offset);
+        long maxOrderId = state.heldRequests.admitLoadedRequest();
+        if (maxOrderId != HeldRequestTable.SETTLED) {
+            orderSessionId = request.sessionId();
+            state.venue.recordOrderRequest();
+            onOrderProgress(state.matching.applyHeldRequest(
+                    request, Math.min(maxOrderId, getResentMaxOrderId(request)), timestampNs));
+        }
+    }
+
+    private long getResentMaxOrderId(OrderRequestDecoder request) {
+        return request.possDupRaw() == Flag.TRUE.value()
+                ? state.heldRequests.getResentMaxOrderId(request)
+                : HeldRequestTable.IN_ORDER;
+    }
+
+    private void applyMark(int clientId, long journalMark) {
+        state.clients.commitJournalMark(clientId, journalMark);
+        if (state.version.isAtLeast(ClusterVersion.V2) && state.clients.completeReplay(clientId, journalMark)) {
+            state.numbering.onJournalReplayed(clientId);
         }
     }
 

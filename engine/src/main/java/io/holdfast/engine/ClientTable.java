@@ -14,6 +14,9 @@ final class ClientTable {
     /** JOURNAL_MARK belongs to a disk that the client no longer has, so its next mark replaces it. */
     private static final int IS_MARK_OBSOLETE = 4;
 
+    /** The last epoch that has committed a mark of its own, and so all that its journal held. */
+    private static final int REPLAYED_EPOCH = 5;
+
     private static final int COLUMN_COUNT = 8;
 
     private final LongTable rows;
@@ -67,6 +70,16 @@ final class ClientTable {
             rows.setValue(clientId, JOURNAL_MARK, mark);
             rows.setFlag(clientId, IS_MARK_OBSOLETE, false);
         }
+    }
+
+    /** Returns true if {@code mark} is the first of the client's epoch, whose number is in its upper half. */
+    boolean completeReplay(int clientId, long mark) {
+        int epoch = getEpoch(clientId);
+        if (mark >>> Integer.SIZE != epoch || rows.getValue(clientId, REPLAYED_EPOCH) == epoch) {
+            return false;
+        }
+        rows.setValue(clientId, REPLAYED_EPOCH, epoch);
+        return true;
     }
 
     private long getValue(int clientId, int column) {

@@ -167,6 +167,16 @@ public final class Engine implements Agent {
         return getSessionEpoch(sessionId) > 0 && getState().sessions.isLogoutRequired(sessionId);
     }
 
+    /** Tells whether the well-formed HeldRequest {@code message} would change nothing. */
+    public boolean isHeldRequestSettled(DirectBuffer message) {
+        return getState().heldRequests.isSettled(message);
+    }
+
+    /** Returns the gateway that may yet submit an earlier held request of the same session, or -1. */
+    public int findHeldPredecessorOwner(DirectBuffer message) {
+        return getState().heldRequests.findPredecessorOwner(message);
+    }
+
     public long getDirectoryVersion() {
         return getState().directory.getDirectoryVersion();
     }

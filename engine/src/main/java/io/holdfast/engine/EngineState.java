@@ -3,6 +3,7 @@ package io.holdfast.engine;
 import io.holdfast.engine.matching.MatchingEngine;
 import io.holdfast.engine.memory.StateMemory;
 import io.holdfast.engine.session.DayReclaimer;
+import io.holdfast.engine.session.HeldRequestTable;
 import io.holdfast.engine.session.ReportStreams;
 import io.holdfast.engine.session.SequenceRuns;
 import io.holdfast.engine.session.SessionDirectory;
@@ -24,6 +25,7 @@ final class EngineState {
     final SequenceRuns runs;
     final SessionTable sessions;
     final MatchingEngine matching;
+    final HeldRequestTable heldRequests;
     final SessionNumbering numbering;
     final DayReclaimer reclaimer;
 
@@ -37,10 +39,12 @@ final class EngineState {
         this.stagedDefinitions = new StagedDefinitions(memory);
         this.streams = new ReportStreams(memory);
         this.runs = new SequenceRuns(memory, streams, store.getSegments());
-        this.sessions = new SessionTable(memory, directory, streams);
+
         this.matching = new MatchingEngine(memory, new ReportRouter(store, streams, directory, venue, listener));
-        this.numbering =
-                new SessionNumbering(directory, sessions, streams, runs, store, matching::cancelOnDisconnect, listener);
+        this.sessions = new SessionTable(memory, directory, streams, matching::hasUnreportedExpiries);
+        this.heldRequests = new HeldRequestTable(memory, sessions, matching::getLastOrderId);
+        this.numbering = new SessionNumbering(
+                directory, sessions, streams, runs, store, heldRequests, matching::cancelOnDisconnect, listener);
         this.reclaimer = new DayReclaimer(memory, directory, sessions, streams, runs, store.getSegments());
     }
 

@@ -58,6 +58,7 @@ public final class WarmUpRequestGenerator {
             return new LogonEncoder()
                     .wrapAndApplyHeader(buffer, 0, header)
                     .sessionId(requestCount++)
+                    .inboundSeqNum(1)
                     .limit();
         }
         request.wrapAndApplyHeader(buffer, 0, header).inboundSeqNum(++requestCount);

@@ -7,6 +7,8 @@ import io.holdfast.config.TlsSettings;
 import io.holdfast.gateway.admission.HeapBudget;
 import io.holdfast.gateway.broker.InputScheduler;
 import io.holdfast.gateway.buffer.ByteBudget;
+import io.holdfast.gateway.cancel.CopyLinks;
+import io.holdfast.gateway.cancel.CopySender;
 import io.holdfast.gateway.cluster.ClusterClient;
 import io.holdfast.gateway.cluster.ClusterListener;
 import io.holdfast.gateway.cluster.ReplicaFetches;
@@ -53,6 +55,7 @@ public final class GatewayNode implements Agent {
     private final OrderTable orderTable;
     private final InputScheduler inputScheduler;
     private final ReplicaFetches fetches;
+    private final CopyLinks copyLinks;
     private final SessionFactory sessions;
     private final LogonService logons;
     private final SessionScheduler scheduler;
@@ -76,8 +79,8 @@ public final class GatewayNode implements Agent {
         int matcherCount = config.matchers().size();
         metrics = new GatewayMetrics(environment.getClock());
         records = new RecordStream(environment);
-        ClusterClient.Options options =
-                new ClusterClient.Options(index, matcherCount, maxInFlightCount, maxBatchLength);
+        ClusterClient.Options options = new ClusterClient.Options(
+                index, matcherCount, maxInFlightCount, maxBatchLength, config.maxClusterVersion());
         client = new ClusterClient(options, environment, records, new Listener(), metrics);
         GatewaySettings settings = config.gatewaySettings();
         clock = new LoopClock(environment.getClock());
@@ -88,7 +91,14 @@ public final class GatewayNode implements Agent {
         orderTable = new OrderTable(environment.getRandom().nextLong(), heap.getOrderTableBytes());
         metrics.bufferBudgetBytes.setValue(heap.getBufferBytes());
         metrics.openOrderBudget.setValue(orderTable.getMaxOpenOrderCount());
-        sessions = new SessionFactory(settings, clock, client, records, fetches, directory, orderTable, metrics);
+
+        CopySender copySender = new CopySender(
+                records,
+                environment.getRandom().nextLong(),
+                environment.getClock().getNanoTime());
+        copyLinks = new CopyLinks(environment, config.gateways().size(), client, copySender);
+        sessions = new SessionFactory(
+                settings, clock, client, records, copySender, fetches, directory, orderTable, metrics);
         logons = new LogonService(
                 clock,
                 client,
@@ -105,8 +115,13 @@ public final class GatewayNode implements Agent {
 
         GatewayConfig addresses = config.gateways().get(index);
         transport.listen(
-                addresses.getAdminBindAddress(), new OperatorService(client, metrics, logons, transport, matcherCount));
+                addresses.getAdminBindAddress(),
+                new AdminLinks(copyLinks, new OperatorService(client, metrics, logons, transport, matcherCount)));
         createFixNetwork(config.fixTls(), environment).listen(addresses.getFixBindAddress(), logons::acceptConnection);
+        for (int peerIndex = 0; peerIndex < index; peerIndex++) {
+            NodeId peer = NodeId.ofGateway(peerIndex);
+            transport.dial(peer, config.getOperatorAddress(peer), copyLinks);
+        }
         for (int matcherIndex = 0; matcherIndex < matcherCount; matcherIndex++) {
             transport.dial(
                     NodeId.ofMatcher(matcherIndex),
@@ -137,6 +152,7 @@ public final class GatewayNode implements Agent {
         workCount += scheduler.doWork(nowNs);
         workCount += client.transmitRequests();
         fetches.doWork(nowNs);
+        copyLinks.doWork(nowNs);
         records.doWork(nowNs);
         transport.flushLinks();
         if (scheduler.hasWaitingSessions() || fetches.hasWaitingFetches()) {
@@ -154,6 +170,7 @@ public final class GatewayNode implements Agent {
 
     private void publishState(long nowNs) {
         metrics.updateWindow(nowNs);
+        metrics.journalBypassed.setValue(records.isJournalBypassed() ? 1 : 0);
         metrics.registry.setServing(!logons.isDraining());
         metrics.loggedOnSessions.setValue(scheduler.getConnectedCount());
         metrics.sessionWorkRate.setValue(client.getSessionWorkRate());
@@ -186,6 +203,16 @@ public final class GatewayNode implements Agent {
             if (session != null) {
                 session.confirmSubscription();
             }
+        }
+
+        @Override
+        public void onMatcherLinkOpened(Link link) {
+            copyLinks.onLinkOpened(link);
+        }
+
+        @Override
+        public void onCopyReply(Link link, DirectBuffer buffer, int offset, int length) {
+            copyLinks.onMessage(link, buffer, offset, length);
         }
 
         @Override

@@ -9,7 +9,6 @@ import io.holdfast.gateway.session.SessionDirectory;
 import io.holdfast.gateway.session.SessionEntry;
 import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.BudgetStateDecoder;
-import io.holdfast.protocol.sbe.Flag;
 import io.holdfast.protocol.sbe.MessageHeaderDecoder;
 import io.holdfast.protocol.sbe.OpenOrdersDecoder;
 import io.holdfast.protocol.sbe.ReportDecoder;
@@ -89,8 +88,8 @@ final class MatcherMessageRouter {
         }
         logons.onSessionState(entry, state);
         session = entry.getActive();
-        if (session != null && state.sessionEpoch() == session.getEpoch() && state.logoutRequired() == Flag.TRUE) {
-            session.logOut("The venue requires a new Logon");
+        if (session != null && state.sessionEpoch() == session.getEpoch()) {
+            session.onSessionState(state);
         }
     }
 

@@ -11,6 +11,7 @@ import io.holdfast.consensus.storage.LogDirectory;
 import io.holdfast.engine.Engine;
 import io.holdfast.engine.EngineListener;
 import io.holdfast.matcher.budget.BudgetMonitor;
+import io.holdfast.matcher.cancel.HeldCopyService;
 import io.holdfast.matcher.delivery.GatewayInput;
 import io.holdfast.matcher.delivery.GatewayOutput;
 import io.holdfast.matcher.leader.LeaderTasks;
@@ -32,6 +33,8 @@ import io.holdfast.platform.link.LinkTransport;
 import io.holdfast.platform.link.Transport;
 import io.holdfast.protocol.sbe.ChecksumVoteDecoder;
 import io.holdfast.protocol.sbe.CommandOutcome;
+import io.holdfast.protocol.sbe.CommitHeldCopiesDecoder;
+import io.holdfast.protocol.sbe.HeldCopiesCommittedDecoder;
 import io.holdfast.protocol.sbe.MatcherBudgetDecoder;
 import io.holdfast.protocol.sbe.NodeState;
 import org.agrona.DirectBuffer;
@@ -55,6 +58,7 @@ public final class MatcherNode implements Agent {
     private final RecordExchange recordExchange;
     private final LeaderTasks leaderTasks;
     private final GatewayOutput gatewayOutput;
+    private final HeldCopyService heldCopies;
     private final OperatorService operators;
     private final MatcherMetrics matcherMetrics;
     private final StallDetector stallDetector;
@@ -119,6 +123,7 @@ public final class MatcherNode implements Agent {
         NodeControl control = new NodeControl(index, matcherCount, replica, log, logTransport::setMatcherAddress);
         stallDetector = new StallDetector(log, environment.getClock().getNanoTime());
         StatusReporter status = new StatusReporter(engine, replica, log, config.maxClusterVersion());
+        status.addNoteSource(recordExchange::getWaitReason);
         status.addNoteSource(log::getDamage);
         status.addNoteSource(log::findWaitReason);
         status.addNoteSource(() -> replica.isServing() ? stallDetector.getStallReason() : null);
@@ -141,8 +146,12 @@ public final class MatcherNode implements Agent {
         matcherLinks.addService(recordExchange, RecordExchange.getMessageTypes());
         matcherLinks.addService(checksumGuard, ChecksumVoteDecoder.class);
         matcherLinks.addService(budgetMonitor.getPeerHandler(), MatcherBudgetDecoder.class);
+        heldCopies = new HeldCopyService(
+                environment, gatewayCount, engine, replica, proposer, liveness, log::getLeaderIndex);
+        matcherLinks.addService(heldCopies, CommitHeldCopiesDecoder.class, HeldCopiesCommittedDecoder.class);
         router.setHandler(NodeId.Kind.MATCHER, matcherLinks);
-        router.setHandler(NodeId.Kind.GATEWAY, new GatewayInput(gatewayOutput, replica, log, proposer, liveness));
+        router.setHandler(
+                NodeId.Kind.GATEWAY, new GatewayInput(gatewayOutput, replica, log, proposer, liveness, heldCopies));
         router.setHandler(NodeId.Kind.OPERATOR, operators);
         transport.listen(config.matchers().get(index).getBindAddress(), router);
     }
@@ -184,6 +193,7 @@ public final class MatcherNode implements Agent {
         log.setReachableClientCount(liveness.countReachableGateways());
         recordExchange.doWork(nowNs);
         operators.sendResults();
+        heldCopies.doWork(nowNs);
         checksumGuard.pollTimer(nowNs, replica.isServing());
         stallDetector.pollLog(nowNs);
         matcherMetrics.pollTimer(nowNs);
@@ -221,6 +231,7 @@ public final class MatcherNode implements Agent {
             long nowNs = environment.getClock().getNanoTime();
             if (previousState == NodeState.LEADER) {
                 proposer.onLeadershipLost();
+                heldCopies.onLeadershipLost();
             }
             if (replica.isLeader()) {
                 startLeadership(nowNs);

@@ -33,6 +33,13 @@ final class SessionColumns {
     static final int REFUSED_OUTCOME = 17;
     static final int REFUSED_CLIENT_ID = 18;
     static final int REFUSED_LOGON_ID = 19;
+    static final int REFUSED_SEQ_NUM = 20;
+
+    /** A Logon at another gateway waits for the owner's last record. */
+    static final int IS_HANDOVER_DUE = 21;
+
+    /** The session is orphaned, and its owner has committed all that its journal held. */
+    static final int IS_JOURNAL_REPLAYED = 22;
 
     static final int COLUMN_COUNT = 24;
 

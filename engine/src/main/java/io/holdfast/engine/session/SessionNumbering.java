@@ -5,6 +5,8 @@ import static io.holdfast.engine.session.SessionColumns.CONNECTION;
 import static io.holdfast.engine.session.SessionColumns.DELIVERED_REPORT_INDEX;
 import static io.holdfast.engine.session.SessionColumns.EPOCH;
 import static io.holdfast.engine.session.SessionColumns.IS_FROZEN;
+import static io.holdfast.engine.session.SessionColumns.IS_HANDOVER_DUE;
+import static io.holdfast.engine.session.SessionColumns.IS_JOURNAL_REPLAYED;
 import static io.holdfast.engine.session.SessionColumns.IS_REPLY_PRESET;
 import static io.holdfast.engine.session.SessionColumns.IS_RESET_DUE;
 import static io.holdfast.engine.session.SessionColumns.IS_UNTRUSTED;
@@ -20,12 +22,14 @@ import static io.holdfast.engine.session.SessionColumns.POSS_RESEND_REPORT_INDEX
 import static io.holdfast.engine.session.SessionColumns.REFUSED_CLIENT_ID;
 import static io.holdfast.engine.session.SessionColumns.REFUSED_LOGON_ID;
 import static io.holdfast.engine.session.SessionColumns.REFUSED_OUTCOME;
+import static io.holdfast.engine.session.SessionColumns.REFUSED_SEQ_NUM;
 import static io.holdfast.engine.session.SessionColumns.REPLY_REPORT_INDEX;
 import static io.holdfast.engine.session.SessionColumns.REPLY_SEQ_NUM;
 import static io.holdfast.engine.session.SessionColumns.WAS_DELIVERY_UNCERTAIN;
 
 import io.holdfast.engine.memory.LongTable;
 import io.holdfast.engine.store.ReportStore;
+import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.sbe.CommandOutcome;
 import io.holdfast.protocol.sbe.Flag;
 import io.holdfast.protocol.sbe.LogonDecoder;
@@ -40,7 +44,7 @@ public final class SessionNumbering {
     /** Far above any real number, and low enough that no sum of numbers overflows. */
     public static final long MAX_SEQ_NUM = 1L << 48;
 
-    private static final long SECOND_NS = 1_000_000_000L;
+    private static final byte NO_PENDING_STATUS = 0;
 
     private final SessionDirectory directory;
     private final SessionTable table;
@@ -48,6 +52,8 @@ public final class SessionNumbering {
     private final ReportStreams streams;
     private final SequenceRuns runs;
     private final ReportStore store;
+    private final HeldRequestTable heldRequests;
+    private final LogonRules rules;
     private final IntConsumer cancelOnDisconnect;
     private final SessionListener listener;
     private final DirectBuffer body = new UnsafeBuffer(new byte[0]);
@@ -59,6 +65,7 @@ public final class SessionNumbering {
             ReportStreams streams,
             SequenceRuns runs,
             ReportStore store,
+            HeldRequestTable heldRequests,
             IntConsumer cancelOnDisconnect,
             SessionListener listener) {
         this.directory = directory;
@@ -67,6 +74,8 @@ public final class SessionNumbering {
         this.streams = streams;
         this.runs = runs;
         this.store = store;
+        this.heldRequests = heldRequests;
+        this.rules = new LogonRules(directory, table);
         this.cancelOnDisconnect = cancelOnDisconnect;
         this.listener = listener;
     }
@@ -100,14 +109,14 @@ public final class SessionNumbering {
         if (!directory.hasSession(sessionId)) {
             return;
         }
-        boolean isReset = logon.reset() == Flag.TRUE || rows.getFlag(sessionId, IS_RESET_DUE);
-        if (!directory.isEnabled(sessionId)) {
-            refuseLogon(clientId, logon, LogonOutcome.REFUSED_DISABLED);
-        } else if (isStale(clientId, logon, isReset)) {
-            refuseLogon(clientId, logon, LogonOutcome.REFUSED_STALE);
+        long replySeqNum = rules.computeReplySeqNum(clientId, logon, sequenceLease);
+        LogonOutcome outcome = rules.decideLogon(clientId, logon, replySeqNum);
+        if (outcome != LogonOutcome.ACCEPTED) {
+            refuseLogon(clientId, logon, outcome, replySeqNum);
         } else {
             int previousOwnerClientId = table.getOwnerClientId(sessionId);
-            numberReply(clientId, sessionId, isReset, sequenceLease);
+            endEpoch(sessionId);
+            numberReply(clientId, logon, replySeqNum);
             openConnection(clientId, logon);
             listener.onLogonApplied(sessionId, clientId, previousOwnerClientId);
         }
@@ -115,6 +124,9 @@ public final class SessionNumbering {
 
     public void applyRecord(int clientId, SequenceRecordDecoder record) {
         int sessionId = record.sessionId();
+        if (record.closesSession() == Flag.TRUE && directory.hasSession(sessionId)) {
+            heldRequests.onEpochClosed(sessionId, record.sessionEpoch());
+        }
         if (!isCurrentOwner(clientId, sessionId, record.sessionEpoch())
                 || rows.getValue(sessionId, CONNECTION) == CLOSED) {
             return;
@@ -130,6 +142,7 @@ public final class SessionNumbering {
             }
         }
         rows.raiseValue(sessionId, NEXT_INBOUND_SEQ_NUM, Math.min(record.nextInboundSeqNum(), MAX_SEQ_NUM));
+        heldRequests.onInboundRecorded(sessionId, record.nextInboundSeqNum());
         if (record.closesSession() == Flag.TRUE) {
             endConnection(sessionId, CLOSED);
         }
@@ -143,6 +156,15 @@ public final class SessionNumbering {
                 if (!isJournalTrusted) {
                     rows.setFlag(sessionId, IS_UNTRUSTED, true);
                 }
+            }
+        }
+    }
+
+    /** Lets the sessions that a restarted client left open continue exactly at any gateway. */
+    public void onJournalReplayed(int clientId) {
+        for (int sessionId = 0; sessionId < directory.getSessionCount(); sessionId++) {
+            if (table.getOwnerClientId(sessionId) == clientId && rows.getValue(sessionId, CONNECTION) == ORPHANED) {
+                rows.setFlag(sessionId, IS_JOURNAL_REPLAYED, true);
             }
         }
     }
@@ -177,6 +199,7 @@ public final class SessionNumbering {
         if (table.isLoggedOn(sessionId)) {
             return CommandOutcome.CONFLICT;
         }
+        endEpoch(sessionId);
         if (nextInboundSeqNum != 0) {
             rows.setValue(sessionId, NEXT_INBOUND_SEQ_NUM, nextInboundSeqNum);
         }
@@ -195,53 +218,46 @@ public final class SessionNumbering {
         return epoch > 0 && table.getEpoch(sessionId) == epoch && table.getOwnerClientId(sessionId) == clientId;
     }
 
-    private boolean isStale(int clientId, LogonDecoder logon, boolean isReset) {
-        int sessionId = logon.sessionId();
-        boolean isOlder = getLatestSendingTimeNs(logon) < rows.getValue(sessionId, LOGON_SENDING_TIME_NS);
-        // A reset drops the numbering of the later connection, whether or not that is still open.
-        if (isOlder && logon.reset() == Flag.TRUE) {
-            return true;
+    private void endEpoch(int sessionId) {
+        if (table.version.isAtLeast(ClusterVersion.V2)) {
+            heldRequests.endEpoch(sessionId);
         }
-        return table.isLoggedOn(sessionId)
-                && table.getOwnerClientId(sessionId) != clientId
-                && (isOlder || (!isReset && logon.inboundSeqNum() < rows.getValue(sessionId, NEXT_INBOUND_SEQ_NUM)));
     }
 
-    /** A SendingTime in whole seconds stands for any instant of that second. */
-    private static long getLatestSendingTimeNs(LogonDecoder logon) {
-        long timeNs = logon.sendingTimeNs();
-        return timeNs > 0 && timeNs % SECOND_NS == 0 ? timeNs + SECOND_NS - 1 : timeNs;
-    }
-
-    private void refuseLogon(int clientId, LogonDecoder logon, LogonOutcome outcome) {
+    private void refuseLogon(int clientId, LogonDecoder logon, LogonOutcome outcome, long replySeqNum) {
         int sessionId = logon.sessionId();
+        if (outcome == LogonOutcome.HANDOVER_PENDING) {
+            rows.setFlag(sessionId, IS_HANDOVER_DUE, true);
+            notifyIfLogoutRequired(sessionId);
+        } else if (outcome == LogonOutcome.REFUSED_INVALID
+                && !table.isLoggedOn(sessionId)
+                && rules.continuesExactly(clientId, logon)) {
+            // The broker's engine counts a Logout that is in sequence, so no other message may take its number.
+            numberReports(sessionId, streams.getLastReportIndex(sessionId));
+            rows.setValue(sessionId, NEXT_SEQ_NUM, replySeqNum + 1);
+        }
+        rows.setValue(sessionId, REFUSED_SEQ_NUM, replySeqNum);
         rows.setValue(sessionId, REFUSED_OUTCOME, outcome.value());
         rows.setValue(sessionId, REFUSED_CLIENT_ID, clientId);
         rows.setValue(sessionId, REFUSED_LOGON_ID, logon.logonId());
         listener.onLogonApplied(sessionId, clientId, SessionListener.NO_CLIENT);
     }
 
-    private void numberReply(int clientId, int sessionId, boolean isReset, long sequenceLease) {
-        if (isReset) {
+    private void numberReply(int clientId, LogonDecoder logon, long replySeqNum) {
+        int sessionId = logon.sessionId();
+        if (rules.isReset(logon)) {
             restartNumbering(sessionId, 1);
             rows.setValue(sessionId, NEXT_INBOUND_SEQ_NUM, 1);
-        } else if (!rows.getFlag(sessionId, IS_REPLY_PRESET)) {
-            if (canContinueExactly(clientId, sessionId)) {
-                numberReports(sessionId, streams.getLastReportIndex(sessionId));
-            } else {
-                rows.addValue(sessionId, NEXT_SEQ_NUM, table.countUnnumberedReports(sessionId) + sequenceLease);
-                rows.setValue(sessionId, POSS_RESEND_REPORT_INDEX, streams.getLastReportIndex(sessionId));
-            }
+            heldRequests.onSequenceReset(sessionId);
+        } else if (rules.continuesExactly(clientId, logon)) {
+            numberReports(sessionId, streams.getLastReportIndex(sessionId));
+        } else if (rules.skipsLease(clientId, logon)) {
+            rows.setValue(sessionId, POSS_RESEND_REPORT_INDEX, streams.getLastReportIndex(sessionId));
         }
         rows.setFlag(sessionId, WAS_DELIVERY_UNCERTAIN, isDeliveryUncertain(sessionId));
         rows.setValue(sessionId, REPLY_REPORT_INDEX, rows.getValue(sessionId, NUMBERED_REPORT_INDEX));
-        rows.setValue(sessionId, REPLY_SEQ_NUM, table.getNextSeqNum(sessionId));
-        rows.addValue(sessionId, NEXT_SEQ_NUM, 1);
-    }
-
-    private boolean canContinueExactly(int clientId, int sessionId) {
-        return !rows.getFlag(sessionId, IS_UNTRUSTED)
-                && (rows.getValue(sessionId, CONNECTION) == CLOSED || table.getOwnerClientId(sessionId) == clientId);
+        rows.setValue(sessionId, REPLY_SEQ_NUM, replySeqNum);
+        rows.setValue(sessionId, NEXT_SEQ_NUM, replySeqNum + 1);
     }
 
     private boolean isDeliveryUncertain(int sessionId) {
@@ -270,6 +286,8 @@ public final class SessionNumbering {
         rows.raiseValue(sessionId, LOGON_SENDING_TIME_NS, logon.sendingTimeNs());
         rows.setFlag(sessionId, IS_UNTRUSTED, false);
         rows.setFlag(sessionId, IS_FROZEN, false);
+        rows.setFlag(sessionId, IS_HANDOVER_DUE, false);
+        rows.setFlag(sessionId, IS_JOURNAL_REPLAYED, false);
         rows.setFlag(sessionId, IS_RESET_DUE, false);
         rows.setFlag(sessionId, IS_REPLY_PRESET, false);
         if (rows.getValue(sessionId, REFUSED_CLIENT_ID) == clientId) {
@@ -304,7 +322,10 @@ public final class SessionNumbering {
 
     private void advanceFrontier(SequenceRecordDecoder record) {
         int sessionId = record.sessionId();
-        numberReports(sessionId, record.reportIndex());
+        if (record.pendingStatus() != NO_PENDING_STATUS) {
+            numberReports(sessionId, record.reportIndex() - 1);
+        }
+        numberReports(sessionId, record.reportIndex(), record.pendingStatus());
         if (record.seqNum() != 0) {
             rows.addValue(sessionId, NEXT_SEQ_NUM, 1);
             record.wrapBody(body);
@@ -335,15 +356,24 @@ public final class SessionNumbering {
     }
 
     private void numberReports(int sessionId, long lastReportIndex) {
-        numberRun(sessionId, Math.min(lastReportIndex, rows.getValue(sessionId, POSS_RESEND_REPORT_INDEX)), true);
-        numberRun(sessionId, lastReportIndex, false);
+        numberReports(sessionId, lastReportIndex, NO_PENDING_STATUS);
     }
 
-    private void numberRun(int sessionId, long lastReportIndex, boolean isPossResend) {
+    private void numberReports(int sessionId, long lastReportIndex, byte pendingStatus) {
+        numberRun(
+                sessionId,
+                Math.min(lastReportIndex, rows.getValue(sessionId, POSS_RESEND_REPORT_INDEX)),
+                true,
+                pendingStatus);
+        numberRun(sessionId, lastReportIndex, false, pendingStatus);
+    }
+
+    private void numberRun(int sessionId, long lastReportIndex, boolean isPossResend, byte pendingStatus) {
         long numberedIndex = rows.getValue(sessionId, NUMBERED_REPORT_INDEX);
         if (lastReportIndex > numberedIndex) {
             long count = lastReportIndex - numberedIndex;
-            runs.addReports(sessionId, table.getNextSeqNum(sessionId), numberedIndex + 1, count, isPossResend);
+            runs.addReports(
+                    sessionId, table.getNextSeqNum(sessionId), numberedIndex + 1, count, isPossResend, pendingStatus);
             rows.setValue(sessionId, NUMBERED_REPORT_INDEX, lastReportIndex);
             rows.addValue(sessionId, NEXT_SEQ_NUM, count);
         }

@@ -1,10 +1,13 @@
 package io.holdfast.engine.session;
 
+import static io.holdfast.engine.session.SessionColumns.CLOSED;
 import static io.holdfast.engine.session.SessionColumns.COLUMN_COUNT;
 import static io.holdfast.engine.session.SessionColumns.CONNECTION;
 import static io.holdfast.engine.session.SessionColumns.DELIVERED_REPORT_INDEX;
 import static io.holdfast.engine.session.SessionColumns.EPOCH;
 import static io.holdfast.engine.session.SessionColumns.IS_FROZEN;
+import static io.holdfast.engine.session.SessionColumns.IS_HANDOVER_DUE;
+import static io.holdfast.engine.session.SessionColumns.IS_JOURNAL_REPLAYED;
 import static io.holdfast.engine.session.SessionColumns.IS_REPLY_PRESET;
 import static io.holdfast.engine.session.SessionColumns.IS_RESET_DUE;
 import static io.holdfast.engine.session.SessionColumns.LOGON_ID;
@@ -17,6 +20,7 @@ import static io.holdfast.engine.session.SessionColumns.POSS_RESEND_REPORT_INDEX
 import static io.holdfast.engine.session.SessionColumns.REFUSED_CLIENT_ID;
 import static io.holdfast.engine.session.SessionColumns.REFUSED_LOGON_ID;
 import static io.holdfast.engine.session.SessionColumns.REFUSED_OUTCOME;
+import static io.holdfast.engine.session.SessionColumns.REFUSED_SEQ_NUM;
 import static io.holdfast.engine.session.SessionColumns.REPLY_REPORT_INDEX;
 import static io.holdfast.engine.session.SessionColumns.REPLY_SEQ_NUM;
 import static io.holdfast.engine.session.SessionColumns.WAS_DELIVERY_UNCERTAIN;
@@ -24,21 +28,29 @@ import static io.holdfast.engine.session.SessionColumns.WAS_DELIVERY_UNCERTAIN;
 import io.holdfast.engine.memory.LongTable;
 import io.holdfast.engine.memory.PrefetchQueue;
 import io.holdfast.engine.memory.StateMemory;
+import io.holdfast.engine.version.ActiveVersion;
 import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.LogonOutcome;
 import io.holdfast.protocol.sbe.MessageHeaderEncoder;
 import io.holdfast.protocol.sbe.SessionStateEncoder;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import org.agrona.MutableDirectBuffer;
 
 /** The numbering rows and their read-only views. {@link SessionNumbering} changes them. */
 public final class SessionTable {
     final LongTable rows;
+    final ActiveVersion version;
     private final SessionDirectory directory;
     private final ReportStreams streams;
+    private final IntPredicate hasUnreportedExpiries;
     private final SessionStateEncoder encoder = new SessionStateEncoder();
     private final MessageHeaderEncoder headerEncoder = new MessageHeaderEncoder();
 
-    public SessionTable(StateMemory memory, SessionDirectory directory, ReportStreams streams) {
+    public SessionTable(
+            StateMemory memory, SessionDirectory directory, ReportStreams streams, IntPredicate hasUnreportedExpiries) {
+        this.hasUnreportedExpiries = hasUnreportedExpiries;
+        this.version = new ActiveVersion(memory);
         this.rows = new LongTable(memory, "sessions", COLUMN_COUNT);
         this.directory = directory;
         this.streams = streams;
@@ -77,8 +89,7 @@ public final class SessionTable {
                 getOwnerClientId(sessionId),
                 getEpoch(sessionId),
                 rows.getValue(sessionId, NEXT_INBOUND_SEQ_NUM),
-                getNextSeqNum(sessionId)
-                        + (rows.getFlag(sessionId, IS_REPLY_PRESET) ? 0 : countUnnumberedReports(sessionId)),
+                getNextOutboundSeqNum(sessionId),
                 streams.getLastReportIndex(sessionId),
                 getDeliveredReportIndex(sessionId));
     }
@@ -91,7 +102,7 @@ public final class SessionTable {
                 .sessionId(sessionId)
                 .ownerClientId(SessionListener.NO_CLIENT);
         if (directory.hasSession(sessionId)) {
-            encodeLatestAttempt(sessionId, clientId);
+
             encoder.sessionEpoch(getEpoch(sessionId))
                     .ownerClientId(getOwnerClientId(sessionId))
                     .logoutRequired(Messages.toFlag(isLogoutRequired(sessionId)))
@@ -101,7 +112,11 @@ public final class SessionTable {
                     .possResendReportIndex(rows.getValue(sessionId, POSS_RESEND_REPORT_INDEX))
                     .deliveredReportIndex(getDeliveredReportIndex(sessionId))
                     .deliveryUncertain(Messages.toFlag(rows.getFlag(sessionId, WAS_DELIVERY_UNCERTAIN)))
+                    .handoverRequired(Messages.toFlag(isHandoverRequired(sessionId)))
+                    .expiriesPending(
+                            Messages.toFlag(rows.getFlag(sessionId, IS_RESET_DUE) && areExpiriesPending(sessionId)))
                     .nextInboundSeqNum(rows.getValue(sessionId, NEXT_INBOUND_SEQ_NUM));
+            encodeLatestAttempt(sessionId, clientId);
         }
         return length;
     }
@@ -124,13 +139,42 @@ public final class SessionTable {
         return streams.getLastReportIndex(sessionId) - rows.getValue(sessionId, NUMBERED_REPORT_INDEX);
     }
 
+    /** Counts the reports that are not yet numbered. */
+    long getNextOutboundSeqNum(int sessionId) {
+        return getNextSeqNum(sessionId)
+                + (rows.getFlag(sessionId, IS_REPLY_PRESET) ? 0 : countUnnumberedReports(sessionId));
+    }
+
+    boolean mayHaveUncommittedRecords(int sessionId) {
+        return rows.getValue(sessionId, CONNECTION) != CLOSED && !rows.getFlag(sessionId, IS_JOURNAL_REPLAYED);
+    }
+
+    /** Tells whether the owner must end the connection. */
     public boolean isLogoutRequired(int sessionId) {
-        return isLoggedOn(sessionId) && (rows.getFlag(sessionId, IS_RESET_DUE) || rows.getFlag(sessionId, IS_FROZEN));
+        return isLoggedOn(sessionId)
+                && (rows.getFlag(sessionId, IS_RESET_DUE)
+                        || rows.getFlag(sessionId, IS_FROZEN)
+                        || isHandoverRequired(sessionId));
+    }
+
+    private boolean isHandoverRequired(int sessionId) {
+        return rows.getFlag(sessionId, IS_HANDOVER_DUE) && mayHaveUncommittedRecords(sessionId);
+    }
+
+    /** A drop copy gets the expiries of its whole firm. */
+    private boolean areExpiriesPending(int sessionId) {
+        if (!directory.isDropCopy(sessionId)) {
+            return hasUnreportedExpiries.test(sessionId);
+        }
+        return IntStream.range(0, directory.getSessionCount())
+                .filter(otherId -> directory.getFirmId(otherId) == directory.getFirmId(sessionId))
+                .anyMatch(hasUnreportedExpiries);
     }
 
     private void encodeLatestAttempt(int sessionId, int clientId) {
         if (rows.getFlag(sessionId, REFUSED_OUTCOME) && rows.getValue(sessionId, REFUSED_CLIENT_ID) == clientId) {
             encoder.logonId(rows.getValue(sessionId, REFUSED_LOGON_ID))
+                    .replySeqNum(rows.getValue(sessionId, REFUSED_SEQ_NUM))
                     .logonOutcome(LogonOutcome.get((short) rows.getValue(sessionId, REFUSED_OUTCOME)));
         } else if (getEpoch(sessionId) > 0 && getOwnerClientId(sessionId) == clientId) {
             encoder.logonId(rows.getValue(sessionId, LOGON_ID)).logonOutcome(LogonOutcome.ACCEPTED);

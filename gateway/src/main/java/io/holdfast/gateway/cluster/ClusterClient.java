@@ -8,11 +8,15 @@ import io.holdfast.platform.DurationSampler;
 import io.holdfast.platform.Environment;
 import io.holdfast.platform.link.Link;
 import io.holdfast.platform.link.LinkHandler;
+import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.CommitPositionDecoder;
+import io.holdfast.protocol.sbe.HeldCopiesCommittedDecoder;
+import io.holdfast.protocol.sbe.HeldCopiesStoredDecoder;
 import io.holdfast.protocol.sbe.MatcherStatusDecoder;
 import io.holdfast.protocol.sbe.MessageHeaderDecoder;
 import io.holdfast.protocol.sbe.MessageHeaderEncoder;
+import io.holdfast.protocol.sbe.QuerySessionEncoder;
 import io.holdfast.protocol.sbe.RegisterClientEncoder;
 import io.holdfast.protocol.sbe.SequenceRecordDecoder;
 import java.util.Objects;
@@ -33,6 +37,7 @@ public final class ClusterClient implements LinkHandler, RecordStream.EntryConsu
     private static final long MIN_BATCH_INTERVAL_NS = 300_000L;
 
     private final int clientId;
+    private final int maxClusterVersion;
     private final long incarnation;
     private final Environment environment;
     private final RecordStream records;
@@ -65,7 +70,12 @@ public final class ClusterClient implements LinkHandler, RecordStream.EntryConsu
     private long nowNs;
 
     /** The sizes of a {@link ClusterClient}. {@code maxInFlightCount} is a power of two. */
-    public record Options(int clientId, int matcherCount, int maxInFlightCount, int maxBatchLength) {}
+    public record Options(
+            int clientId, int matcherCount, int maxInFlightCount, int maxBatchLength, int maxClusterVersion) {
+        public Options(int clientId, int matcherCount, int maxInFlightCount, int maxBatchLength) {
+            this(clientId, matcherCount, maxInFlightCount, maxBatchLength, ClusterVersion.LATEST);
+        }
+    }
 
     public ClusterClient(
             Options options,
@@ -77,6 +87,7 @@ public final class ClusterClient implements LinkHandler, RecordStream.EntryConsu
         this.records = records;
         this.listener = listener;
         clientId = options.clientId();
+        maxClusterVersion = options.maxClusterVersion();
         incarnation = environment.getRandom().nextLong();
         matchers = new MatcherLinks(options.matcherCount());
         inFlight = new InFlightRequests(options.maxInFlightCount(), options.maxBatchLength());
@@ -145,6 +156,18 @@ public final class ClusterClient implements LinkHandler, RecordStream.EntryConsu
     /** Returns a link to a replica for reads, a follower if possible, or null if none is reachable. */
     public @Nullable Link selectReplica() {
         return matchers.selectReplica(nowNs);
+    }
+
+    /** Asks the leader, if there is one, for a SessionState. */
+    public void querySession(int sessionId) {
+        Link link = getLeaderLink();
+        if (link != null) {
+            UnsafeBuffer query = new UnsafeBuffer(new byte[HEADER_LENGTH + QuerySessionEncoder.BLOCK_LENGTH]);
+            new QuerySessionEncoder()
+                    .wrapAndApplyHeader(query, 0, new MessageHeaderEncoder())
+                    .sessionId(sessionId);
+            link.offer(query, 0, query.capacity());
+        }
     }
 
     public boolean hasWindow() {
@@ -222,6 +245,7 @@ public final class ClusterClient implements LinkHandler, RecordStream.EntryConsu
     public void onLinkOpened(Link link) {
         MatcherView matcher = matchers.getMatcher(link);
         matcher.setLink(link, nowNs);
+        listener.onMatcherLinkOpened(link);
         matchers.sendStatus(matcher, listener.getDirectoryVersion(), nowNs);
     }
 
@@ -237,16 +261,28 @@ public final class ClusterClient implements LinkHandler, RecordStream.EntryConsu
         int templateId = Messages.getTemplateId(buffer, offset);
         if (templateId == CommitPositionDecoder.TEMPLATE_ID) {
             matchers.onCommitPosition(link, positionDecoder.wrapAndApplyHeader(buffer, offset, headerDecoder));
+        } else if (templateId == HeldCopiesStoredDecoder.TEMPLATE_ID
+                || templateId == HeldCopiesCommittedDecoder.TEMPLATE_ID) {
+            listener.onCopyReply(link, buffer, offset, length);
         } else if (templateId == MatcherStatusDecoder.TEMPLATE_ID) {
-            nowNs = environment.getClock().getNanoTime();
-            matcher.heardNs = nowNs;
-            matchers.onStatus(matcher, statusDecoder.wrapAndApplyHeader(buffer, offset, headerDecoder));
-            followLeader();
+            onStatus(matcher, statusDecoder.wrapAndApplyHeader(buffer, offset, headerDecoder));
         } else {
             matcher.heardNs = nowNs;
             listener.onMatcherMessage(link, buffer, offset);
         }
         return true;
+    }
+
+    private void onStatus(MatcherView matcher, MatcherStatusDecoder status) {
+        if (status.activeVersion() > maxClusterVersion) {
+            environment.stopNode("the cluster has activated version " + status.activeVersion()
+                    + ", and this release supports up to " + maxClusterVersion + "; upgrade this gateway");
+            return;
+        }
+        nowNs = environment.getClock().getNanoTime();
+        matcher.heardNs = nowNs;
+        matchers.onStatus(matcher, status);
+        followLeader();
     }
 
     private void followLeader() {
@@ -318,6 +354,11 @@ public final class ClusterClient implements LinkHandler, RecordStream.EntryConsu
         if (number < committedNumber) {
             environment.stopNode("the leader's last request number " + number + " is below the committed number "
                     + committedNumber + ", so the cluster has lost confirmed entries");
+            return;
+        }
+        if (number > inFlight.getLastNumber()) {
+            environment.stopNode("the leader has applied request " + number + ", but the last one submitted is "
+                    + inFlight.getLastNumber());
             return;
         }
         for (long next = committedNumber + 1; next <= number; next++) {

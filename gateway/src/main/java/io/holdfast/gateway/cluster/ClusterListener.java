@@ -8,7 +8,12 @@ public interface ClusterListener {
     /** A new leader has already applied an order of this session, whose report may be undelivered. */
     void onCommittedInDoubt(int sessionId);
 
-    /** Handles any matcher message other than a MatcherStatus. */
+    default void onMatcherLinkOpened(Link link) {}
+
+    /** Handles a HeldCopiesStored or HeldCopiesCommitted. */
+    default void onCopyReply(Link link, DirectBuffer buffer, int offset, int length) {}
+
+    /** Handles any matcher message that has no method of its own. */
     void onMatcherMessage(Link link, DirectBuffer buffer, int offset);
 
     /** A local message of this session epoch no longer counts against its lease. */

@@ -76,6 +76,10 @@ final class InFlightRequests {
 
     /** Adds a request and returns its number. {@code recordPosition} is 0 unless it comes from the record stream. */
     long add(DirectBuffer buffer, int offset, int length, long recordPosition) {
+        if (lastNumber - committedNumber == positions.length) {
+            throw new IllegalStateException(
+                    "request " + (lastNumber + 1) + " exceeds the limit of " + positions.length + " in flight");
+        }
         int index = getIndex(++lastNumber);
         positions[index] = bytes.getTail();
         recordPositions[index] = recordPosition;
@@ -89,6 +93,7 @@ final class InFlightRequests {
     }
 
     int getOffset(long number) {
+        requireInFlight(number);
         return bytes.getOffset(positions[getIndex(number)]) + LENGTH_PREFIX_SIZE;
     }
 
@@ -110,6 +115,9 @@ final class InFlightRequests {
 
     /** Turns an uncommitted order request into an expiry marker for its next transmission. */
     void expireRequest(long number) {
+        if (!isOrderRequest(number)) {
+            throw new IllegalStateException("request " + number + " is no order request, so it cannot expire");
+        }
         orderEncoder.wrap(bytes.getBuffer(), getOffset(number) + HEADER_LENGTH).refusal(Reason.EXPIRED);
         expired[getIndex(number)] = true;
     }
@@ -120,6 +128,7 @@ final class InFlightRequests {
     }
 
     void commitThrough(long number) {
+        requireInFlight(number);
         committedNumber = number;
         sentNumber = Math.max(sentNumber, number);
         bytes.consumeTo(getEndPosition(number));
@@ -151,6 +160,14 @@ final class InFlightRequests {
             sentNumber = through;
         }
         return (int) (sentNumber - firstSentNumber);
+    }
+
+    /** The slot of any other number holds a different request. */
+    private void requireInFlight(long number) {
+        if (number <= committedNumber || number > lastNumber) {
+            throw new IllegalStateException(
+                    "request " + number + " is not in flight, expected " + (committedNumber + 1) + " to " + lastNumber);
+        }
     }
 
     private long findBatchEnd(long startPosition) {

@@ -3,34 +3,50 @@ package io.holdfast.gateway.journal;
 import static io.holdfast.gateway.journal.JournalFile.CHUNK_HEADER_LENGTH;
 import static io.holdfast.gateway.journal.JournalFile.FIRST_CHUNK_OFFSET;
 
+import io.holdfast.platform.Clock;
 import io.holdfast.platform.Environment;
+import io.holdfast.platform.FallibleTask;
 import io.holdfast.platform.Worker;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Runs the journal's writes, one at a time, and its read-back on a worker. */
 final class Journal {
+    private static final Logger LOG = LoggerFactory.getLogger(Journal.class);
+    private static final long WRITE_TIMEOUT_NS = 5_000_000_000L;
+    private static final long RETRY_DELAY_NS = 250_000_000L;
+
+    private final Clock clock;
     private final Worker worker;
     private final JournalFile file;
-    private final JournalFile.Content recovered;
+    private final JournalContent recovered;
     private final WriteTask write = new WriteTask();
     private final ReadTask read = new ReadTask();
     private long durableMark;
     private long durablePosition;
     private long endOffset;
+    private boolean mayHaveMark = true;
+    private int failureCount;
 
     Journal(Environment environment) {
         worker = environment.createWorker("journal");
         file = new JournalFile(environment.getDisk());
-        recovered = file.recoverContent(JournalFile.allocateChunk());
+        recovered = JournalRecovery.recoverContent(environment.getDisk());
+        clock = environment.getClock();
+        write.isFileDamaged = recovered.damagePosition() != JournalContent.INTACT;
+        read.endPosition = recovered.startPosition();
         durableMark = recovered.mark();
         durablePosition = recovered.endPosition();
         endOffset = recovered.endOffset();
     }
 
-    JournalFile.Content getRecovered() {
+    JournalContent getRecovered() {
         return recovered;
     }
 
@@ -43,8 +59,19 @@ final class Journal {
         return durablePosition;
     }
 
-    boolean isBusy() {
-        return write.running || read.running;
+    /** The write after a first failure starts at once, because it is the one that removes the mark. */
+    boolean canWrite(long nowNs) {
+        return !write.running && !read.running && (failureCount < 2 || nowNs - write.startNs >= RETRY_DELAY_NS);
+    }
+
+    /** Tells whether the last write has failed, or hangs. */
+    boolean isFailing(long nowNs) {
+        return failureCount > 0 || (write.running && nowNs - write.startNs >= WRITE_TIMEOUT_NS);
+    }
+
+    /** Tells whether a restart could find a mark. A failed write may have reached the disk. */
+    boolean mayHaveMark() {
+        return mayHaveMark;
     }
 
     boolean hasChunks() {
@@ -56,6 +83,11 @@ final class Journal {
      * starts few of them.
      */
     void append(long streamPosition, DirectBuffer entries, int offset, int length) {
+        if (!hasChunks()) {
+            read.nextOffset = FIRST_CHUNK_OFFSET;
+            read.endPosition = streamPosition;
+            read.isRecoveredFile = false;
+        }
         write.entries.putBytes(0, entries, offset, length);
         write.start(durableMark, endOffset, streamPosition + length, length);
     }
@@ -66,7 +98,6 @@ final class Journal {
 
     /** Drops every chunk. The caller has seen all of them committed. */
     void clear() {
-        read.nextOffset = FIRST_CHUNK_OFFSET;
         write.start(durableMark, FIRST_CHUNK_OFFSET, durablePosition, 0);
     }
 
@@ -83,21 +114,23 @@ final class Journal {
             return -1;
         }
         if (streamPosition < read.endPosition) {
-            return CHUNK_HEADER_LENGTH + (int) (streamPosition - JournalFile.getChunkPosition(read.chunk));
+            return read.chunk.limit() - (int) (read.endPosition - streamPosition);
         }
         read.running = true;
         worker.submit(read);
         return -1;
     }
 
-    private final class WriteTask implements Worker.Task {
+    private final class WriteTask {
+        private final Worker.Task task = new FallibleTask(this::writeFile, this::onComplete);
         private final ByteBuffer chunk = JournalFile.allocateChunk();
         private final ExpandableArrayBuffer entries = new ExpandableArrayBuffer();
         private int entriesLength;
         private boolean running;
         private long mark;
         private long appendOffset;
-        private long nextEndOffset;
+        private long startNs;
+        private boolean isFileDamaged;
         private long endPosition;
 
         /** Keeps the chunks below {@code appendOffset}, and writes the first {@code entriesLength} bytes of entries there. */
@@ -107,26 +140,37 @@ final class Journal {
             this.endPosition = endPosition;
             this.entriesLength = entriesLength;
             running = true;
-            worker.submit(this);
+            startNs = clock.getNanoTime();
+            mayHaveMark |= mark != 0;
+            worker.submit(task);
         }
 
-        @Override
-        public void run() {
-            nextEndOffset = entriesLength == 0
+        private long writeFile() {
+            if (isFileDamaged && appendOffset == FIRST_CHUNK_OFFSET) {
+                file.setFileAside();
+                isFileDamaged = false;
+            }
+            long nextEndOffset = entriesLength == 0
                     ? appendOffset
                     : file.writeChunks(chunk, appendOffset, endPosition - entriesLength, entries, entriesLength);
             file.writeHeader(mark, nextEndOffset);
             if (appendOffset < endOffset) {
                 file.deleteChunks();
             }
+            return nextEndOffset;
         }
 
-        @Override
-        public void onComplete() {
-            durableMark = mark;
-            durablePosition = endPosition;
-            endOffset = nextEndOffset;
+        private void onComplete(long nextEndOffset, @Nullable UncheckedIOException failure) {
             running = false;
+            if (failure == null) {
+                failureCount = 0;
+                mayHaveMark = mark != 0;
+                durableMark = mark;
+                durablePosition = endPosition;
+                endOffset = nextEndOffset;
+            } else if (failureCount++ == 0) {
+                LOG.warn("Cannot write the journal: {}", failure.getMessage());
+            }
         }
     }
 
@@ -134,20 +178,22 @@ final class Journal {
         private final ByteBuffer chunk = JournalFile.allocateChunk();
         private final UnsafeBuffer view = new UnsafeBuffer(chunk);
         private boolean running;
+        private boolean isRecoveredFile = true;
         private long nextOffset = FIRST_CHUNK_OFFSET;
         private long endPosition;
 
         @Override
         public void run() {
-            if (!file.readChunk(chunk, nextOffset)) {
-                throw new IllegalStateException("the journal chunk at offset " + nextOffset + " is corrupt");
+            if (isRecoveredFile) {
+                nextOffset = recovered.chunkOffsetsAfterDamage().getOrDefault(nextOffset, nextOffset);
             }
+            file.readChunk(chunk, nextOffset);
         }
 
         @Override
         public void onComplete() {
             nextOffset += chunk.limit();
-            endPosition = JournalFile.getChunkPosition(chunk) + chunk.limit() - CHUNK_HEADER_LENGTH;
+            endPosition += chunk.limit() - CHUNK_HEADER_LENGTH;
             running = false;
         }
     }

@@ -2,14 +2,15 @@ package io.holdfast.gateway.journal;
 
 import static io.holdfast.protocol.Messages.LENGTH_PREFIX_SIZE;
 
+import io.holdfast.platform.ChunkFile;
 import io.holdfast.platform.Disk;
 import io.holdfast.platform.DiskFile;
+import io.holdfast.platform.UnsupportedVersionException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
-import java.util.zip.CRC32C;
 import org.agrona.DirectBuffer;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The journal's disk format: a one-sector header, then checksummed chunks of the record stream. The header is written
@@ -21,74 +22,69 @@ final class JournalFile {
     static final int CHUNK_HEADER_LENGTH = 16;
     static final int MAX_CHUNK_LENGTH = 128 * 1024;
 
-    private static final Logger LOG = LoggerFactory.getLogger(JournalFile.class);
-    private static final String PATH = "journal";
+    static final String PATH = "journal";
+    static final String DAMAGED_PATH = "journal.damaged";
+
     private static final int MAGIC = 0x4A474648;
-    private static final int FORMAT_VERSION = 1;
+
+    /** Version 1 has the same layout, and no HeldRequests. */
+    private static final int MIN_FORMAT_VERSION = 1;
+
+    private static final int FORMAT_VERSION = 2;
+    private static final int MAGIC_OFFSET = 4;
+    private static final int VERSION_OFFSET = 8;
+    private static final int MARK_OFFSET = 12;
+    private static final int END_OFFSET_OFFSET = 20;
     private static final int HEADER_LENGTH = 28;
 
-    private final DiskFile file;
-    private final CRC32C checksum = new CRC32C();
-    private final ByteBuffer header = ByteBuffer.allocate(HEADER_LENGTH).order(ByteOrder.LITTLE_ENDIAN);
+    private final Disk disk;
+    private final ByteBuffer header = ChunkFile.allocateBuffer(HEADER_LENGTH);
 
-    /** What a journal held at start-up. {@code mark} is 0 if it was missing or corrupt. */
-    record Content(long mark, long endOffset, long startPosition, long endPosition) {}
+    /** Opened by its first use, because a gateway must start on a full disk. */
+    private @Nullable DiskFile file;
+
+    record Header(long mark, long endOffset) {}
 
     JournalFile(Disk disk) {
-        file = disk.openFile(PATH);
-        // A killed process may have left an unsynced mark, which the registration must not report as durable.
-        file.sync();
-        disk.syncDirectory("");
+        this.disk = disk;
     }
 
     static ByteBuffer allocateChunk() {
-        return ByteBuffer.allocate(MAX_CHUNK_LENGTH).order(ByteOrder.LITTLE_ENDIAN);
+        return ChunkFile.allocateBuffer(MAX_CHUNK_LENGTH);
     }
 
     /** Returns the stream position of the first entry of {@code chunk}. */
     static long getChunkPosition(ByteBuffer chunk) {
-        return chunk.getLong(8);
+        return chunk.getLong(ChunkFile.HEADER_LENGTH);
     }
 
-    /** Reads the header and verifies every chunk. After corruption the valid prefix is kept. */
-    Content recoverContent(ByteBuffer chunk) {
-        int headerLength = file.read(header.clear(), 0);
-        if (headerLength < HEADER_LENGTH || header.getInt(4) != MAGIC || !hasValidChecksum(header.flip())) {
-            return new Content(0, FIRST_CHUNK_OFFSET, 0, 0);
+    /** Returns null if the header is damaged. */
+    static @Nullable Header readHeader(DiskFile file) {
+        ByteBuffer header = ChunkFile.allocateBuffer(HEADER_LENGTH);
+        if (file.read(header, 0) < HEADER_LENGTH || header.getInt(MAGIC_OFFSET) != MAGIC) {
+            return null;
         }
-        if (header.getInt(8) != FORMAT_VERSION) {
-            throw new IllegalStateException(
-                    "the journal has format version " + header.getInt(8) + "; this release reads " + FORMAT_VERSION);
-        }
-        long mark = header.getLong(12);
-        long endOffset = header.getLong(20);
-        long offset = FIRST_CHUNK_OFFSET;
-        long startPosition = 0;
-        long endPosition = 0;
-        while (offset < endOffset && readChunk(chunk, offset)) {
-            if (offset == FIRST_CHUNK_OFFSET) {
-                startPosition = getChunkPosition(chunk);
+        int version = header.getInt(VERSION_OFFSET);
+        // A checksum that matches a known version shows that only the version field is damaged.
+        for (int knownVersion = MIN_FORMAT_VERSION; knownVersion <= FORMAT_VERSION; knownVersion++) {
+            if (ChunkFile.hasValidChecksum(header.putInt(VERSION_OFFSET, knownVersion))) {
+                return version == knownVersion
+                        ? new Header(header.getLong(MARK_OFFSET), header.getLong(END_OFFSET_OFFSET))
+                        : null;
             }
-            endPosition = getChunkPosition(chunk) + chunk.limit() - CHUNK_HEADER_LENGTH;
-            offset += chunk.limit();
         }
-        if (offset != endOffset) {
-            LOG.warn("The journal is corrupt at offset {} of {}; its sessions will be taken over", offset, endOffset);
-            mark = 0;
+        if (version > FORMAT_VERSION) {
+            throw new UnsupportedVersionException("the file " + PATH, version, MIN_FORMAT_VERSION, FORMAT_VERSION);
         }
-        return new Content(mark, offset, startPosition, endPosition);
+        return null;
     }
 
-    /** Reads the chunk at {@code offset} into {@code chunk}, up to its limit. Returns false if it is corrupt. */
-    boolean readChunk(ByteBuffer chunk, long offset) {
-        if (file.read(chunk.clear().limit(CHUNK_HEADER_LENGTH), offset) < CHUNK_HEADER_LENGTH) {
-            return false;
+    /** Reads the chunk at {@code offset} into {@code chunk}, up to its limit. */
+    void readChunk(ByteBuffer chunk, long offset) {
+        if (!ChunkFile.readChunk(openFile(), chunk, offset)) {
+            throw new IllegalStateException(
+                    "the file " + PATH + " is damaged at offset " + offset + "; a restart recovers the rest");
         }
-        int length = chunk.getInt(4);
-        return length > CHUNK_HEADER_LENGTH
-                && length <= MAX_CHUNK_LENGTH
-                && file.read(chunk.clear().limit(length), offset) == length
-                && hasValidChecksum(chunk);
     }
 
     /**
@@ -96,31 +92,58 @@ final class JournalFile {
      * fsyncs them. Returns the offset at which they end. {@code chunk} is scratch space.
      */
     long writeChunks(ByteBuffer chunk, long offset, long streamPosition, DirectBuffer entries, int length) {
+        // The journal takes at most half of the space that would be free without it.
+        if (offset + length > disk.getUsableBytes() - length) {
+            throw new UncheckedIOException(new IOException("the journal has reached its share of the disk"));
+        }
         long endOffset = offset;
         for (int start = 0; start < length; ) {
             int entriesLength = findChunkEnd(entries, start, length) - start;
             int chunkLength = CHUNK_HEADER_LENGTH + entriesLength;
             entries.getBytes(start, chunk.clear().limit(chunkLength), CHUNK_HEADER_LENGTH, entriesLength);
-            writeBlock(chunk.putInt(4, chunkLength).putLong(8, streamPosition + start), endOffset);
+            ChunkFile.writeChunk(openFile(), chunk.putLong(ChunkFile.HEADER_LENGTH, streamPosition + start), endOffset);
             endOffset += chunkLength;
             start += entriesLength;
         }
-        file.sync();
+        openFile().sync();
         return endOffset;
     }
 
     void writeHeader(long mark, long endOffset) {
         header.clear()
-                .putInt(4, MAGIC)
-                .putInt(8, FORMAT_VERSION)
-                .putLong(12, mark)
-                .putLong(20, endOffset);
-        writeBlock(header, 0);
-        file.sync();
+                .putInt(MAGIC_OFFSET, MAGIC)
+                .putInt(VERSION_OFFSET, FORMAT_VERSION)
+                .putLong(MARK_OFFSET, mark)
+                .putLong(END_OFFSET_OFFSET, endOffset);
+        openFile().write(ChunkFile.putChecksum(header), 0);
+        openFile().sync();
     }
 
     void deleteChunks() {
-        file.truncate(FIRST_CHUNK_OFFSET);
+        openFile().truncate(FIRST_CHUNK_OFFSET);
+    }
+
+    /** Keeps a damaged journal for the operator. The next write starts a new file. */
+    void setFileAside() {
+        if (file != null) {
+            file.close();
+            file = null;
+        }
+        disk.renameFile(PATH, DAMAGED_PATH);
+    }
+
+    private DiskFile openFile() {
+        if (file == null) {
+            DiskFile opened = disk.openFile(PATH);
+            try {
+                disk.syncDirectory("");
+            } catch (UncheckedIOException e) {
+                opened.close();
+                throw e;
+            }
+            file = opened;
+        }
+        return file;
     }
 
     private static int findChunkEnd(DirectBuffer entries, int start, int length) {
@@ -133,20 +156,5 @@ final class JournalFile {
             end = nextEnd;
         }
         return end;
-    }
-
-    private void writeBlock(ByteBuffer block, long offset) {
-        block.putInt(0, computeChecksum(block));
-        file.write(block.position(0), offset);
-    }
-
-    private boolean hasValidChecksum(ByteBuffer block) {
-        return block.getInt(0) == computeChecksum(block);
-    }
-
-    private int computeChecksum(ByteBuffer block) {
-        checksum.reset();
-        checksum.update(block.position(Integer.BYTES));
-        return (int) checksum.getValue();
     }
 }

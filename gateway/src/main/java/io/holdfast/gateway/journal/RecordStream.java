@@ -5,15 +5,19 @@ import static io.holdfast.protocol.Messages.LENGTH_PREFIX_SIZE;
 
 import io.holdfast.gateway.buffer.ByteQueue;
 import io.holdfast.platform.Environment;
+import io.holdfast.protocol.Messages;
+import io.holdfast.protocol.sbe.HeldRequestDecoder;
 import io.holdfast.protocol.sbe.JournalMarkEncoder;
 import io.holdfast.protocol.sbe.MessageHeaderEncoder;
+import io.holdfast.protocol.sbe.OrderRequestDecoder;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
  * The gateway's ordered stream of sequence records and held requests. An entry is <em>released</em> once it is
  * committed or, if the commit is late, journaled. Memory holds only entries that are neither, so an outage of any
- * length costs disk alone. See docs/sequence-numbers.md.
+ * length costs disk alone. A journal that cannot be written is <em>bypassed</em>: it is made to look lost to the next
+ * process, which then skips every lease, and so late entries can be released from memory. See docs/sequence-numbers.md.
  */
 public final class RecordStream {
     private static final long COMMIT_TIMEOUT_NS = 200_000_000L;
@@ -23,6 +27,7 @@ public final class RecordStream {
 
     private static final long MARK_INTERVAL_NS = 250_000_000L;
     private static final int MAX_UNRELEASED_BYTES = 4 * 1024 * 1024;
+    private static final int MAX_BYPASSED_BYTES = 16 * 1024 * 1024;
     private static final long NEVER = Long.MAX_VALUE;
 
     private final Journal journal;
@@ -31,6 +36,7 @@ public final class RecordStream {
     private final JournalMarkEncoder markEncoder = new JournalMarkEncoder();
     private long transmitPosition;
     private long committedPosition;
+    private long releaseLimit = NEVER;
     private long timedPosition;
     private long timedSinceNs;
     private long urgentPosition;
@@ -39,6 +45,11 @@ public final class RecordStream {
     private long nextMarkNs;
     private long markPosition;
     private long firstMarkPosition = NEVER;
+    private boolean isBypassed;
+    private long bypassedPosition;
+
+    /** The end of a mark above any on the disk. Once it is committed, the disk counts as old. */
+    private long unwrittenMarkPosition = NEVER;
 
     /** Takes the entries of a {@link RecordStream} in order. */
     public interface EntryConsumer {
@@ -73,7 +84,11 @@ public final class RecordStream {
 
     /** Tells whether producers must wait because neither the cluster nor the disk keeps up. */
     public boolean isFull() {
-        return unreleased.getSize() >= MAX_UNRELEASED_BYTES;
+        return unreleased.getSize() >= (isBypassed ? MAX_BYPASSED_BYTES : MAX_UNRELEASED_BYTES);
+    }
+
+    public boolean isJournalBypassed() {
+        return isBypassed;
     }
 
     public boolean isReleased() {
@@ -81,7 +96,16 @@ public final class RecordStream {
     }
 
     public long getReleasedPosition() {
-        return unreleased.getHead();
+        return Math.max(committedPosition, Math.min(Math.max(unreleased.getHead(), bypassedPosition), releaseLimit));
+    }
+
+    public long getCommittedPosition() {
+        return committedPosition;
+    }
+
+    /** Lets only a commit release the entries after {@code position}. */
+    public void setReleaseLimit(long position) {
+        releaseLimit = position;
     }
 
     public long getUncommittedBytes() {
@@ -110,7 +134,8 @@ public final class RecordStream {
             }
             int length = buffer.getInt(offset);
             long endPosition = transmitPosition + LENGTH_PREFIX_SIZE + length;
-            if (!consumer.offerRecord(buffer, offset + LENGTH_PREFIX_SIZE, length, endPosition)) {
+            if (canReplay(buffer, offset + LENGTH_PREFIX_SIZE)
+                    && !consumer.offerRecord(buffer, offset + LENGTH_PREFIX_SIZE, length, endPosition)) {
                 return false;
             }
             transmitPosition = endPosition;
@@ -119,6 +144,10 @@ public final class RecordStream {
     }
 
     public void onCommitted(long position) {
+        if (position <= committedPosition || position > unreleased.getTail()) {
+            throw new IllegalStateException("the committed position is " + position + ", expected above "
+                    + committedPosition + " and at most " + unreleased.getTail());
+        }
         committedPosition = position;
         releaseEntries();
     }
@@ -130,34 +159,71 @@ public final class RecordStream {
             timedPosition = unreleased.getTail();
             timedSinceNs = nowNs;
         }
-        if (nextMark != 0 && journal.getDurableMark() == nextMark) {
+        if (isBypassed || journal.isFailing(nowNs)) {
+            bypassJournal(nowNs);
+        } else if (nextMark != 0 && journal.getDurableMark() == nextMark) {
             appendMark();
         }
-        if (journal.isBusy()) {
+        if (!journal.canWrite(nowNs)) {
             return;
         }
-        // Clearing comes first, so that the chunks on disk always form one contiguous range of the stream.
-        if (journal.hasChunks() && committedPosition >= journal.getDurablePosition()) {
+        if (isBypassed && journal.mayHaveMark()) {
+            journal.writeMark(0);
+        } else if (journal.hasChunks() && committedPosition >= journal.getDurablePosition()) {
+            // Clearing precedes appending, so that the chunks on disk always form one contiguous range of the stream.
             journal.clear();
         } else if (isJournalWriteDue(nowNs)) {
             lastJournalWriteNs = nowNs;
             journal.append(
                     unreleased.getHead(), unreleased.getBuffer(), unreleased.getHeadOffset(), unreleased.getSize());
+        } else if (isBypassed && journal.isFailing(nowNs) && !isCommitLate(nowNs)) {
+            journal.writeMark(0);
         } else if (isMarkDue(nowNs)) {
             nextMarkNs = nowNs + MARK_INTERVAL_NS;
             journal.writeMark(nextMark);
         }
     }
 
-    private boolean isJournalWriteDue(long nowNs) {
+    /** A sequence record after a lost one would contradict the numbering, whereas a held request stands alone. */
+    private boolean canReplay(DirectBuffer buffer, int offset) {
+        int templateId = Messages.getTemplateId(buffer, offset);
+        return !journal.getRecovered().isAfterDamage(transmitPosition)
+                || templateId == HeldRequestDecoder.TEMPLATE_ID
+                || templateId == OrderRequestDecoder.TEMPLATE_ID;
+    }
+
+    private void bypassJournal(long nowNs) {
+        if (nextMark != 0 && unwrittenMarkPosition == NEVER) {
+            nextMark++;
+            appendMark();
+            unwrittenMarkPosition = markPosition;
+        }
+        if ((!journal.mayHaveMark() || committedPosition >= unwrittenMarkPosition) && isCommitLate(nowNs)) {
+            bypassedPosition = unreleased.getTail();
+        }
+        isBypassed = journal.isFailing(nowNs)
+                || journal.mayHaveMark()
+                || committedPosition < Math.max(bypassedPosition, unwrittenMarkPosition);
+        if (!isBypassed) {
+            unwrittenMarkPosition = NEVER;
+        }
+    }
+
+    private boolean isCommitLate(long nowNs) {
         return !unreleased.isEmpty()
-                && (urgentPosition > unreleased.getHead() || nowNs - timedSinceNs >= COMMIT_TIMEOUT_NS)
+                && (urgentPosition > unreleased.getHead() || nowNs - timedSinceNs >= COMMIT_TIMEOUT_NS);
+    }
+
+    private boolean isJournalWriteDue(long nowNs) {
+        return isCommitLate(nowNs)
                 && (nowNs - lastJournalWriteNs >= GROUP_COMMIT_INTERVAL_NS
                         || unreleased.getSize() >= JournalFile.MAX_CHUNK_LENGTH);
     }
 
     private boolean isMarkDue(long nowNs) {
-        return nextMark != 0 && (markPosition == 0 || (committedPosition >= markPosition && nowNs - nextMarkNs >= 0));
+        return nextMark != 0
+                && !isBypassed
+                && (markPosition == 0 || (committedPosition >= markPosition && nowNs - nextMarkNs >= 0));
     }
 
     private void releaseEntries() {

@@ -22,12 +22,11 @@ import io.holdfast.gateway.session.SessionEntry;
 import io.holdfast.gateway.session.SessionScheduler;
 import io.holdfast.platform.Connection;
 import io.holdfast.platform.ConnectionHandler;
-import io.holdfast.platform.link.Link;
 import io.holdfast.protocol.Messages;
+import io.holdfast.protocol.sbe.Flag;
 import io.holdfast.protocol.sbe.LogonEncoder;
 import io.holdfast.protocol.sbe.LogonOutcome;
 import io.holdfast.protocol.sbe.MessageHeaderEncoder;
-import io.holdfast.protocol.sbe.QuerySessionEncoder;
 import io.holdfast.protocol.sbe.SessionStateDecoder;
 import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
@@ -51,6 +50,9 @@ public final class LogonService {
     /** How long a second Logon waits for the end of the first connection, which its broker may just have closed. */
     private static final long DUPLICATE_TIMEOUT_NS = 250_000_000L;
 
+    /** How long a Logon waits for a reachable gateway to close the session, before it skips that gateway's lease. */
+    private static final long HANDOVER_TIMEOUT_NS = 1_500_000_000L;
+
     private static final long SCAN_INTERVAL_NS = 10_000_000L;
 
     /** Bounds the sessions that one commit starts, and so what a logon storm costs the other sessions. */
@@ -72,6 +74,7 @@ public final class LogonService {
     private final SequencedSet<PendingLogon> authenticated = new LinkedHashSet<>();
     private final Int2ObjectHashMap<PendingLogon> claims = new Int2ObjectHashMap<>();
     private final ArrayDeque<PendingLogon> transmitQueue = new ArrayDeque<>();
+    private final LogoutWriter logoutWriter = new LogoutWriter();
     private final FixMessage logonMessage = new FixMessage();
     private final UnsafeBuffer request = new UnsafeBuffer(new byte[64]);
     private final MessageHeaderEncoder headerEncoder = new MessageHeaderEncoder();
@@ -159,6 +162,10 @@ public final class LogonService {
             removePending(pending);
             scheduler.startSession(
                     new AcceptedLogon(entry, pending.socket, pending.claim.request(), LogonGrant.decodeGrant(state)));
+        } else if (state.logonOutcome() == LogonOutcome.HANDOVER_PENDING) {
+            continueHandover(pending, state);
+        } else if (state.logonOutcome() == LogonOutcome.REFUSED_INVALID) {
+            refuseWithLogout(pending, pending.claim, state.nextInboundSeqNum(), state.replySeqNum());
         } else {
             refuseLogon(pending, DisconnectReason.REFUSED_BY_CLUSTER);
         }
@@ -221,8 +228,10 @@ public final class LogonService {
             }
         } else if (pending.claim != null && pending.logonId == 0) {
             queueIfSessionIsFree(pending, pending.claim.entry(), nowNs);
-        } else if (pending.claim != null && pending.requestNumber != 0) {
-            queryOutcomeIfCommitted(pending, pending.claim.entry());
+        } else if (pending.claim != null && pending.requestNumber != 0 && client.isCommitted(pending.requestNumber)) {
+            // The outcome is lost if the leader fails right after the commit, and the end of a handover is not
+            // announced.
+            client.querySession(pending.claim.entry().getSessionId());
         }
     }
 
@@ -243,7 +252,36 @@ public final class LogonService {
         }
         LogonRequest logon =
                 LogonRequest.decodeLogon(logonMessage, entry.getDefinition().fixVersion(), rules, clock.getEpochNs());
-        claimSession(pending, new PendingLogon.Claim(entry, logon));
+        PendingLogon.Claim claim = new PendingLogon.Claim(entry, logon);
+        if (logon.problem() != null && logonMessage.getFlag(Tags.RESET_SEQ_NUM_FLAG)) {
+            // The broker expects number 1, so its Logout takes none of the session's numbers.
+            refuseWithLogout(pending, claim, 1, 1);
+        } else {
+            claimSession(pending, claim);
+        }
+    }
+
+    private void refuseWithLogout(
+            PendingLogon pending, PendingLogon.Claim claim, long nextInboundSeqNum, long replySeqNum) {
+        String problem = claim.request().findProblem(nextInboundSeqNum, replySeqNum);
+        if (problem != null) {
+            logoutWriter.writeLogout(pending.socket, claim.entry(), replySeqNum, problem, clock.getEpochNs());
+        }
+        refuseLogon(pending, DisconnectReason.INVALID_LOGON);
+    }
+
+    /** Submits the Logon again once the owner has closed the session, or will not do so in time. */
+    private void continueHandover(PendingLogon pending, SessionStateDecoder state) {
+        boolean isClosed = state.handoverRequired() != Flag.TRUE;
+        if (isClosed
+                || state.ownerReachable() != Flag.TRUE
+                || clock.getNowNs() - pending.receivedNs >= HANDOVER_TIMEOUT_NS) {
+            pending.awaitsHandover = isClosed;
+            pending.requestNumber = 0;
+            inFlightCount--;
+            pending.logonId = ++lastLogonId;
+            transmitQueue.addFirst(pending);
+        }
     }
 
     private void claimSession(PendingLogon pending, PendingLogon.Claim claim) {
@@ -280,20 +318,12 @@ public final class LogonService {
                 .logonId(pending.logonId)
                 .inboundSeqNum(claim.request().seqNum())
                 .sendingTimeNs(claim.request().sendingTimeNs())
+                .nextExpectedSeqNum(claim.request().nextExpectedSeqNum())
+                .invalid(Messages.toFlag(claim.request().problem() != null))
+                .awaitsHandover(Messages.toFlag(pending.awaitsHandover))
                 .reset(Messages.toFlag(claim.request().reset()));
         pending.requestNumber = client.submit(request, 0, HEADER_LENGTH + logon.encodedLength());
         inFlightCount++;
-    }
-
-    /** The SessionState that answers a Logon is lost if the leader fails right after the commit. */
-    private void queryOutcomeIfCommitted(PendingLogon pending, SessionEntry entry) {
-        Link leaderLink = client.getLeaderLink();
-        if (leaderLink != null && client.isCommitted(pending.requestNumber)) {
-            QuerySessionEncoder query = new QuerySessionEncoder()
-                    .wrapAndApplyHeader(request, 0, headerEncoder)
-                    .sessionId(entry.getSessionId());
-            leaderLink.offer(request, 0, HEADER_LENGTH + query.encodedLength());
-        }
     }
 
     /** An earlier process of this gateway may have sent numbers in its epoch, so only this process's may be closed. */

@@ -32,6 +32,7 @@ final class PendingLogon implements SocketListener {
 
     long logonId;
     long requestNumber;
+    boolean awaitsHandover = true;
     boolean done;
 
     private final LogonService service;

@@ -2,10 +2,12 @@ package io.holdfast.gateway.order;
 
 import static io.holdfast.protocol.Messages.HEADER_LENGTH;
 
+import io.holdfast.protocol.sbe.Flag;
 import io.holdfast.protocol.sbe.MessageHeaderDecoder;
 import io.holdfast.protocol.sbe.MessageHeaderEncoder;
 import io.holdfast.protocol.sbe.OrderRequestDecoder;
 import io.holdfast.protocol.sbe.PendingNoticeEncoder;
+import io.holdfast.protocol.sbe.Reason;
 import io.holdfast.protocol.sbe.ReportDecoder;
 import io.holdfast.protocol.sbe.ReportKind;
 import io.holdfast.protocol.sbe.RequestType;
@@ -20,8 +22,14 @@ public final class OrderTracker {
     private static final byte EXEC_TYPE_REJECTED = '8';
     private static final byte EXEC_TYPE_STATUS = 'I';
     private static final byte PENDING_NEW = 'A';
-    private static final byte PENDING_CANCEL = '6';
-    private static final byte PENDING_REPLACE = 'E';
+    static final byte PENDING_CANCEL = '6';
+    static final byte PENDING_REPLACE = 'E';
+
+    /** In place of an OrdStatus: the entry's orderId is the key of another ClOrdID of its order. */
+    private static final byte ALIAS = 0;
+
+    /** Ends the search in a cycle, which a broker can make of ClOrdIDs that name no order. */
+    private static final int MAX_ALIAS_COUNT = 256;
 
     private final ReportDecoder openOrder = new ReportDecoder();
     private final PendingNoticeEncoder notice = new PendingNoticeEncoder();
@@ -35,17 +43,21 @@ public final class OrderTracker {
     /** Records what {@code report}, of which no text has been read, says about its order. */
     public void trackReport(OrderCache cache, ReportDecoder report, long nowNs) {
         byte execType = report.execType();
+        if (report.kind() == ReportKind.CANCEL_REJECT
+                && report.orderId() != 0
+                && report.reason() != Reason.DUPLICATE_CL_ORD_ID) {
+            trackRefusal(cache, report, nowNs);
+        }
         if (report.kind() != ReportKind.EXECUTION || execType == EXEC_TYPE_REJECTED || execType == EXEC_TYPE_STATUS) {
             return;
         }
         readState(report);
         long key = readKey(cache, report);
         long origKey = report.origClOrdIdLength() == 0 ? 0 : readKey(cache, report);
-        if (origKey != 0 && (execType == EXEC_TYPE_CANCELED || execType == EXEC_TYPE_REPLACED)) {
-            cache.putOrder(origKey, state, true, nowNs);
-        }
-        if (origKey == 0 || execType != EXEC_TYPE_CANCELED) {
-            cache.putOrder(key, state, state.leavesQuantity == 0, nowNs);
+        boolean isCancelAnswer = origKey != 0 && execType == EXEC_TYPE_CANCELED;
+        cache.putOrder(isCancelAnswer ? origKey : key, state, state.leavesQuantity == 0, nowNs);
+        if (origKey != 0 && execType == EXEC_TYPE_REPLACED) {
+            putAlias(cache, origKey, key, nowNs);
         }
     }
 
@@ -61,7 +73,7 @@ public final class OrderTracker {
 
     /** Tells whether {@code request} is a cancel or replace of an order that {@code cache} lacks. */
     public boolean namesUnknownOrder(OrderCache cache, OrderRequestDecoder request) {
-        request.skipClOrdId();
+        request.sbeRewind().skipClOrdId();
         request.wrapOrigClOrdId(origClOrdId);
         request.sbeRewind();
         RequestType type = request.requestType();
@@ -72,14 +84,15 @@ public final class OrderTracker {
     /** Encodes the PendingNotice that answers {@code request} under {@code seqNum}, and returns its length. */
     public int encodeNotice(
             OrderCache cache,
+            PendingAmendments amendments,
             OrderRequestDecoder request,
             long seqNum,
             long nowNs,
             long epochNs,
             MutableDirectBuffer target) {
-        request.wrapClOrdId(clOrdId);
+        request.sbeRewind().wrapClOrdId(clOrdId);
         request.wrapOrigClOrdId(origClOrdId);
-        findState(cache, request, nowNs);
+        findState(cache, amendments, request);
         notice.wrapAndApplyHeader(target, 0, headerEncoder)
                 .sessionId(request.sessionId())
                 .sessionEpoch(request.sessionEpoch())
@@ -101,13 +114,15 @@ public final class OrderTracker {
         notice.putAccount(text, 0, text.capacity());
         request.wrapAttributes(text);
         notice.putAttributes(text, 0, text.capacity());
+        trackRequest(cache, request.requestType(), nowNs);
         return HEADER_LENGTH + notice.encodedLength();
     }
 
-    private void findState(OrderCache cache, OrderRequestDecoder request, long nowNs) {
+    private void findState(OrderCache cache, PendingAmendments amendments, OrderRequestDecoder request) {
         RequestType type = request.requestType();
         boolean isNew = type == RequestType.NEW_ORDER;
-        boolean known = !isNew && cache.findOrder(cache.computeKey(origClOrdId, 0, origClOrdId.capacity()), state);
+        long origKey = followAliases(cache, computeKey(cache, origClOrdId));
+        boolean known = !isNew && cache.findOrder(origKey, state) && state.ordStatus != ALIAS;
         if (!known) {
             state.orderId = 0;
             state.averagePrice = 0;
@@ -118,11 +133,55 @@ public final class OrderTracker {
         if (!known || state.leavesQuantity > 0) {
             state.ordStatus = isNew ? PENDING_NEW : type == RequestType.REPLACE ? PENDING_REPLACE : PENDING_CANCEL;
         }
-        // A later cancel or replace may name this ClOrdID before any report has.
-        long key = cache.computeKey(clOrdId, 0, clOrdId.capacity());
-        if ((isNew || type == RequestType.REPLACE) && !cache.containsOrder(key)) {
+        // A repeated replace may have had its outcome long ago.
+        boolean isAmendment =
+                type == RequestType.CANCEL || (type == RequestType.REPLACE && request.possDup() != Flag.TRUE);
+        if (isAmendment && known && state.leavesQuantity > 0) {
+            amendments.addAmendment(type == RequestType.CANCEL, request.inboundSeqNum(), state.orderId, origKey);
+        }
+    }
+
+    /** The ClOrdID of a refused request leads to its order, whose last accepted ClOrdID the reject names. */
+    private void trackRefusal(OrderCache cache, ReportDecoder reject, long nowNs) {
+        long key = readKey(cache, reject);
+        if (reject.leavesQuantity() > 0) {
+            putAlias(cache, key, readKey(cache, reject), nowNs);
+        } else {
+            readState(reject);
             cache.putOrder(key, state, true, nowNs);
         }
+    }
+
+    /** A later cancel or replace may name this request's ClOrdID before any report has. */
+    private void trackRequest(OrderCache cache, RequestType type, long nowNs) {
+        long key = computeKey(cache, clOrdId);
+        if (type == RequestType.NEW_ORDER && !cache.containsOrder(key)) {
+            cache.putOrder(key, state, true, nowNs);
+        } else if (type == RequestType.REPLACE && !cache.containsOrder(key)) {
+            putAlias(cache, key, followAliases(cache, computeKey(cache, origClOrdId)), nowNs);
+        }
+    }
+
+    private long followAliases(OrderCache cache, long firstKey) {
+        long key = firstKey;
+        for (int count = 0;
+                count < MAX_ALIAS_COUNT && cache.findOrder(key, state) && state.ordStatus == ALIAS;
+                count++) {
+            key = state.orderId;
+        }
+        return key;
+    }
+
+    private void putAlias(OrderCache cache, long key, long targetKey, long nowNs) {
+        state.ordStatus = ALIAS;
+        state.orderId = targetKey;
+        if (key != targetKey) {
+            cache.putOrder(key, state, true, nowNs);
+        }
+    }
+
+    private static long computeKey(OrderCache cache, DirectBuffer text) {
+        return cache.computeKey(text, 0, text.capacity());
     }
 
     private void readState(ReportDecoder report) {
@@ -135,7 +194,7 @@ public final class OrderTracker {
     }
 
     /** Consumes the report's next text field, a ClOrdID, and returns its key. */
-    private static long readKey(OrderCache cache, ReportDecoder report) {
+    static long readKey(OrderCache cache, ReportDecoder report) {
         int offset = report.limit() + ReportDecoder.clOrdIdHeaderLength();
         return cache.computeKey(report.buffer(), offset, report.skipClOrdId());
     }

@@ -17,11 +17,15 @@ import io.holdfast.gateway.broker.OutputQueue;
 import io.holdfast.gateway.broker.SocketListener;
 import io.holdfast.gateway.cluster.ClusterClient;
 import io.holdfast.gateway.metrics.GatewayMetrics;
+import io.holdfast.gateway.order.PendingAmendments;
 import io.holdfast.gateway.order.RequestSubmitter;
 import io.holdfast.protocol.sbe.BusinessRejectReason;
+import io.holdfast.protocol.sbe.Flag;
 import io.holdfast.protocol.sbe.Reason;
 import io.holdfast.protocol.sbe.ReportDecoder;
 import io.holdfast.protocol.sbe.RequestType;
+import io.holdfast.protocol.sbe.SessionStateDecoder;
+import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -62,6 +66,7 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
     private final LogonReplyGate logonGate;
     private final Resender resender;
     private final FixSession protocol;
+    private final RequiredLogout requiredLogout = new RequiredLogout();
     private State state = State.CONNECTED;
     private @Nullable DisconnectReason closeReason;
     private @Nullable LogonRequest restartLogon;
@@ -91,7 +96,7 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
         this.scheduler = scheduler;
         entry = logon.entry();
         admission = entry.getAdmission();
-        submitter = client::submit;
+        submitter = this::submitRequest;
         socket = logon.socket();
         grant = logon.grant();
         long nowNs = clock.getNowNs();
@@ -151,6 +156,17 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
         flow.removeAll();
     }
 
+    /** Handles a SessionState of this epoch. */
+    public void onSessionState(SessionStateDecoder sessionState) {
+        if (sessionState.handoverRequired() == Flag.TRUE) {
+            // The broker has left, and its new Logon waits for this epoch's closing record.
+            disconnect(DisconnectReason.TAKEN_OVER, false);
+        } else {
+            requiredLogout.onSessionState(sessionState);
+            scheduler.scheduleWork(this);
+        }
+    }
+
     public void onLocalMessageCommitted() {
         outbound.onLocalMessageCommitted();
     }
@@ -166,7 +182,7 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
             confirmSubscription();
             return;
         }
-        outbound.sendReport(report.buffer(), report.offset() - HEADER_LENGTH);
+        outbound.sendReport(report.buffer(), report.offset() - HEADER_LENGTH, findPendingStatus(reportIndex, report));
         flow.onReport(reportIndex, report);
         if (report.sessionId() == entry.getSessionId()) {
             orders.trackReport(report);
@@ -202,6 +218,9 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
             return continueSettling();
         }
         logOutIfFlooding();
+        if (requiredLogout.isDue(outbound.getReportIndex())) {
+            protocol.logOut("The venue requires a new Logon", DisconnectReason.LOGOUT_BY_VENUE);
+        }
         if (protocol.canSendMessage()) {
             logonGate.openIfDue(orders, outbound.getReportIndex(), output.isBacklogged());
         } else {
@@ -240,6 +259,9 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
             return;
         }
         protocol.onTimer(nowNs, socket.isInputSuspended() || logonGate.isClosed());
+        if (requiredLogout.awaitsExpiries()) {
+            client.querySession(entry.getSessionId());
+        }
         if (client.getLeaderAgeNs() >= CONFIRMATION_DELAY_NS) {
             confirmSubscription();
         }
@@ -374,6 +396,22 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
         }
     }
 
+    private long submitRequest(DirectBuffer buffer, int offset, int length) {
+        DirectBuffer rewritten = orders.rewriteRequest(buffer, offset, length);
+        return rewritten == null
+                ? client.submit(buffer, offset, length)
+                : client.submit(rewritten, 0, rewritten.capacity());
+    }
+
+    private byte findPendingStatus(long reportIndex, ReportDecoder report) {
+        PendingAmendments amendments = orders.getAmendments();
+        if (amendments.isEmpty() || report.sessionId() != entry.getSessionId()) {
+            return PendingAmendments.NOT_PENDING;
+        }
+        return amendments.onReport(
+                report, reportIndex > grant.lastReportIndex() ? report.inboundSeqNum() : 0, orders.getCache());
+    }
+
     private long getDurableInboundSeqNum() {
         return flow.getFirstSeqNum(protocol.getNextInboundSeqNum());
     }
@@ -419,7 +457,7 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
             return true;
         }
         outbound.appendClosingRecord();
-        orders.getCache().releaseOrders();
+        orders.releaseOrders();
         flow.releaseBudget();
         state = State.FINISHED;
         entry.setActive(null);

@@ -2,6 +2,7 @@ package io.holdfast.gateway.session;
 
 import static io.holdfast.protocol.Messages.HEADER_LENGTH;
 
+import io.holdfast.gateway.cancel.CopySender;
 import io.holdfast.gateway.cluster.ClusterClient;
 import io.holdfast.gateway.journal.RecordStream;
 import io.holdfast.gateway.metrics.GatewayMetrics;
@@ -27,10 +28,12 @@ final class LateResponder {
     private final LoopClock clock;
     private final ClusterClient client;
     private final RecordStream records;
+    private final CopySender copySender;
     private final OrderTracker orderTracker;
     private final GatewayMetrics metrics;
     private final BusinessRejectWriter rejects = new BusinessRejectWriter();
     private final UnsafeBuffer notice = new UnsafeBuffer(new byte[Messages.MAX_REQUEST_LENGTH]);
+    private final UnsafeBuffer requestBytes = new UnsafeBuffer();
     private final OrderRequestDecoder request = new OrderRequestDecoder();
     private final OrderRequestEncoder requestEditor = new OrderRequestEncoder();
     private final MessageHeaderDecoder headerDecoder = new MessageHeaderDecoder();
@@ -39,11 +42,13 @@ final class LateResponder {
             LoopClock clock,
             ClusterClient client,
             RecordStream records,
+            CopySender copySender,
             OrderTracker orderTracker,
             GatewayMetrics metrics) {
         this.clock = clock;
         this.client = client;
         this.records = records;
+        this.copySender = copySender;
         this.orderTracker = orderTracker;
         this.metrics = metrics;
     }
@@ -52,23 +57,36 @@ final class LateResponder {
     void respondToLateRequests(OrderFlow flow, ReportedOrders orders, OutboundSequence outbound, SessionOutput output) {
         RequestQueue queue = flow.getQueue();
         for (int count = 0; count < MAX_RESPONSES_PER_STEP && flow.isResponseDue() && !records.isFull(); count++) {
-            request.wrapAndApplyHeader(queue.getBuffer(), queue.getHeadOffset(), headerDecoder);
+            wrapHead(queue, orders);
             if (flow.isHeadCommitted() && client.getLeaderLink() != null && !isReportOverdue(output)) {
                 flow.removeHead();
             } else if (canRefuse(queue.getHeadRequestNumber() != 0)) {
                 metrics.unavailableRejects.increment();
+                if (request.requestType() == RequestType.REPLACE) {
+                    orders.onReplaceRefused(request);
+                }
                 sendResponse(
                         flow,
                         outbound,
                         rejects.getBuffer(),
                         rejects.encodeUnavailableReject(request, clock.getEpochNs()));
             } else {
-                if (!flow.isHeadCommitted()) {
-                    holdRequest(queue);
+                // Even a committed cancel was ignored if a Logon elsewhere came before it.
+                if (isCancel() || !flow.isHeadCommitted()) {
+                    holdRequest(queue.getHeadRequestNumber(), outbound);
                 }
                 sendResponse(flow, outbound, notice, encodeNotice(orders, outbound));
             }
         }
+    }
+
+    private void wrapHead(RequestQueue queue, ReportedOrders orders) {
+        requestBytes.wrap(queue.getBuffer(), queue.getHeadOffset(), queue.getHeadLength());
+        UnsafeBuffer rewritten = orders.rewriteRequest(requestBytes, 0, requestBytes.capacity());
+        if (rewritten != null) {
+            requestBytes.wrap(rewritten);
+        }
+        request.wrapAndApplyHeader(requestBytes, 0, headerDecoder);
     }
 
     /** A repeat has no report, and a notice would only add to the backlog of a broker that reads slowly. */
@@ -88,17 +106,17 @@ final class LateResponder {
         return request.requestType() == RequestType.CANCEL || request.requestType() == RequestType.MASS_CANCEL;
     }
 
-    /** Copies the request into the record stream, so that the outcome that its notice promises survives a crash. */
-    private void holdRequest(RequestQueue queue) {
+    /** Makes the outcome that the request's notice promises independent of this process. */
+    private void holdRequest(long requestNumber, OutboundSequence outbound) {
         if (!isCancel()) {
-            requestEditor
-                    .wrap(queue.getBuffer(), queue.getHeadOffset() + HEADER_LENGTH)
-                    .refusal(Reason.EXPIRED);
-            if (queue.getHeadRequestNumber() != 0) {
-                client.expireRequest(queue.getHeadRequestNumber());
+            requestEditor.wrap(requestBytes, HEADER_LENGTH).refusal(Reason.EXPIRED);
+            if (requestNumber != 0) {
+                client.expireRequest(requestNumber);
             }
         }
-        records.append(queue.getBuffer(), queue.getHeadOffset(), queue.getHeadLength());
+        long firstSeqNum = outbound.chainHeldRequest(request.inboundSeqNum());
+        copySender.holdRequest(
+                outbound.getLogonId(), firstSeqNum, requestBytes, 0, requestBytes.capacity(), clock.getNowNs());
     }
 
     /** Returns 0 if the order is not loaded yet. The request's outcome is then its first response. */
@@ -109,7 +127,13 @@ final class LateResponder {
         }
         metrics.pendingNotices.increment();
         return orderTracker.encodeNotice(
-                orders.getCache(), request, outbound.getNextSeqNum(), clock.getNowNs(), clock.getEpochNs(), notice);
+                orders.getCache(),
+                orders.getAmendments(),
+                request,
+                outbound.getNextSeqNum(),
+                clock.getNowNs(),
+                clock.getEpochNs(),
+                notice);
     }
 
     /** The request leaves the queue first, so that the response's record counts its inbound number as settled. */

@@ -6,6 +6,7 @@ import io.holdfast.protocol.sbe.SessionStateDecoder;
 /** Where a committed Logon lets the numbering continue. The components are those of the SessionState message. */
 public record LogonGrant(
         int sessionEpoch,
+        long logonId,
         long replySeqNum,
         long replyReportIndex,
         long lastReportIndex,
@@ -16,6 +17,7 @@ public record LogonGrant(
     public static LogonGrant decodeGrant(SessionStateDecoder state) {
         return new LogonGrant(
                 state.sessionEpoch(),
+                state.logonId(),
                 state.replySeqNum(),
                 state.replyReportIndex(),
                 state.lastReportIndex(),

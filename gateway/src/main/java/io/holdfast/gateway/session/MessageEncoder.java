@@ -6,10 +6,12 @@ import io.holdfast.fix.codec.Tags;
 import io.holdfast.fix.session.SessionIdentity;
 import io.holdfast.fix.venue.ReportEncoder;
 import io.holdfast.gateway.buffer.ByteQueue;
+import io.holdfast.gateway.order.PendingAmendments;
 import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.MessageHeaderDecoder;
 import io.holdfast.protocol.sbe.ReportDecoder;
 import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
 /** Writes one session's FIX messages into a queue. An original and its resend share this code, hence their body. */
@@ -48,9 +50,18 @@ final class MessageEncoder {
         queue.commit(writer.finish());
     }
 
-    /** Writes the Report, PendingNotice or BusinessReject at {@code offset}. */
+    /** Writes the Report, PendingNotice or BusinessReject at {@code storedOffset}, with a {@code pendingStatus} if any. */
     void writeStoredMessage(
-            ByteQueue queue, long seqNum, DirectBuffer buffer, int offset, boolean possDup, boolean possResend) {
+            ByteQueue queue,
+            long seqNum,
+            DirectBuffer stored,
+            int storedOffset,
+            byte pendingStatus,
+            boolean possDup,
+            boolean possResend) {
+        boolean isPending = pendingStatus != PendingAmendments.NOT_PENDING;
+        DirectBuffer buffer = isPending ? copyWithStatus(stored, storedOffset, pendingStatus) : stored;
+        int offset = isPending ? 0 : storedOffset;
         int msgType = reportEncoder.getMsgType(buffer, offset, identity.getVersion());
         beginMessage(queue, msgType, seqNum);
         if (possDup) {
@@ -71,6 +82,15 @@ final class MessageEncoder {
         writer.putLong(Tags.NEW_SEQ_NO, newSeqNum);
         writer.putFlag(Tags.GAP_FILL_FLAG, true);
         finishMessage(queue);
+    }
+
+    private DirectBuffer copyWithStatus(DirectBuffer buffer, int offset, byte ordStatus) {
+        int length = Messages.HEADER_LENGTH
+                + report.wrapAndApplyHeader(buffer, offset, headerDecoder).sbeDecodedLength();
+        UnsafeBuffer copy = new UnsafeBuffer(new byte[length]);
+        copy.putBytes(0, buffer, offset, length);
+        copy.putByte(Messages.HEADER_LENGTH + ReportDecoder.ordStatusEncodingOffset(), ordStatus);
+        return copy;
     }
 
     private void writePossDup(long origSendingTimeNs) {

@@ -2,6 +2,7 @@ package io.holdfast.gateway.session;
 
 import io.holdfast.fix.codec.FixWriter;
 import io.holdfast.gateway.broker.OutputQueue;
+import io.holdfast.gateway.order.PendingAmendments;
 import io.holdfast.protocol.sbe.Flag;
 import io.holdfast.protocol.sbe.SequenceRecordEncoder;
 import java.util.function.LongSupplier;
@@ -23,6 +24,7 @@ final class OutboundSequence {
     private long reportIndex;
     private long uncommittedLocalCount;
     private long recordedProgress;
+    private long lastHeldSeqNum;
 
     OutboundSequence(
             RecordWriter recordWriter,
@@ -58,12 +60,31 @@ final class OutboundSequence {
     }
 
     void onLocalMessageCommitted() {
-        uncommittedLocalCount--;
+        if (uncommittedLocalCount-- == 0) {
+            throw new IllegalStateException("session " + sessionId + " has no uncommitted local message");
+        }
     }
 
-    void sendReport(DirectBuffer buffer, int offset) {
+    long getLogonId() {
+        return grant.logonId();
+    }
+
+    /** Returns the firstSeqNum of the HeldRequest for {@code inboundSeqNum}, which must be this epoch's next. */
+    long chainHeldRequest(long inboundSeqNum) {
+        long firstSeqNum = lastHeldSeqNum + 1;
+        lastHeldSeqNum = inboundSeqNum;
+        return firstSeqNum;
+    }
+
+    /** A report with a {@code pendingStatus} needs a record, from which any gateway's resend takes that status. */
+    void sendReport(DirectBuffer buffer, int offset, byte pendingStatus) {
         boolean possResend = ++reportIndex <= grant.possResendReportIndex();
-        encoder.writeStoredMessage(output.getMessages(), nextSeqNum++, buffer, offset, false, possResend);
+        if (pendingStatus != PendingAmendments.NOT_PENDING) {
+            beginRecord().pendingStatus(pendingStatus);
+            output.holdUntil(recordWriter.appendRecord());
+        }
+        encoder.writeStoredMessage(
+                output.getMessages(), nextSeqNum++, buffer, offset, pendingStatus, false, possResend);
     }
 
     FixWriter beginSessionMessage(int msgType) {
@@ -86,7 +107,9 @@ final class OutboundSequence {
     void sendLocalMessage(DirectBuffer body, int storedLength) {
         beginLocalRecord();
         output.holdUntil(recordWriter.appendRecord(body, storedLength));
-        encoder.writeStoredMessage(output.getMessages(), nextSeqNum++, body, 0, false, false);
+
+        encoder.writeStoredMessage(
+                output.getMessages(), nextSeqNum++, body, 0, PendingAmendments.NOT_PENDING, false, false);
     }
 
     /** Records the numbering so far and returns the watermark's position in the record stream. */

@@ -1,6 +1,7 @@
 package io.holdfast.gateway.session;
 
 import io.holdfast.gateway.journal.RecordStream;
+import io.holdfast.gateway.order.PendingAmendments;
 import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.Flag;
 import io.holdfast.protocol.sbe.MessageHeaderEncoder;
@@ -34,6 +35,7 @@ public final class RecordWriter {
                 .reportIndex(reportIndex)
                 .nextInboundSeqNum(0)
                 .deliveredReportIndex(0)
+                .pendingStatus(PendingAmendments.NOT_PENDING)
                 .closesSession(Flag.FALSE);
     }
 

@@ -3,21 +3,28 @@ package io.holdfast.gateway.session;
 import static io.holdfast.protocol.Messages.HEADER_LENGTH;
 import static io.holdfast.protocol.Messages.LENGTH_PREFIX_SIZE;
 
+import io.holdfast.gateway.buffer.ByteBudget;
 import io.holdfast.gateway.cluster.Fetch;
 import io.holdfast.gateway.cluster.FetchScheduler;
 import io.holdfast.gateway.order.OrderCache;
 import io.holdfast.gateway.order.OrderTracker;
+import io.holdfast.gateway.order.PendingAmendments;
+import io.holdfast.gateway.order.RefusedReplaces;
 import io.holdfast.protocol.sbe.FetchOpenOrdersEncoder;
 import io.holdfast.protocol.sbe.FetchStatus;
 import io.holdfast.protocol.sbe.MessageHeaderDecoder;
 import io.holdfast.protocol.sbe.MessageHeaderEncoder;
 import io.holdfast.protocol.sbe.OpenOrdersDecoder;
+import io.holdfast.protocol.sbe.OrderRequestDecoder;
 import io.holdfast.protocol.sbe.ReportDecoder;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
 
 /** A session's orders as its broker knows them: those left open by earlier connections, and those reported since. */
 final class ReportedOrders implements Fetch {
+
     private final LoopClock clock;
     private final FetchScheduler fetches;
     private final OrderTracker orderTracker;
@@ -25,6 +32,12 @@ final class ReportedOrders implements Fetch {
     private final MessageHeaderEncoder headerEncoder = new MessageHeaderEncoder();
     private final FetchOwner session;
     private final OrderCache cache;
+    private final ByteBudget refusalBudget;
+    private final PendingAmendments amendments = new PendingAmendments();
+
+    /** Null until a replace is refused, so that the order path reads one field. */
+    private @Nullable RefusedReplaces refusedReplaces;
+
     private long cursor;
     private boolean complete;
 
@@ -32,12 +45,18 @@ final class ReportedOrders implements Fetch {
     private long lastReportIndex;
 
     ReportedOrders(
-            LoopClock clock, FetchScheduler fetches, OrderTracker orderTracker, FetchOwner session, OrderCache cache) {
+            LoopClock clock,
+            FetchScheduler fetches,
+            OrderTracker orderTracker,
+            FetchOwner session,
+            OrderCache cache,
+            ByteBudget refusalBudget) {
         this.clock = clock;
         this.fetches = fetches;
         this.orderTracker = orderTracker;
         this.session = session;
         this.cache = cache;
+        this.refusalBudget = refusalBudget;
     }
 
     /** Starts loading, unless the session has never had a report. */
@@ -55,6 +74,31 @@ final class ReportedOrders implements Fetch {
 
     OrderCache getCache() {
         return cache;
+    }
+
+    PendingAmendments getAmendments() {
+        return amendments;
+    }
+
+    void onReplaceRefused(OrderRequestDecoder replace) {
+        if (refusedReplaces == null) {
+            refusedReplaces = new RefusedReplaces(cache, refusalBudget, clock.getNowNs());
+        }
+        refusedReplaces.addReplace(replace, clock.getNowNs());
+    }
+
+    /** See {@link RefusedReplaces#rewriteRequest}. */
+    @Nullable
+    UnsafeBuffer rewriteRequest(DirectBuffer buffer, int offset, int length) {
+        if (refusedReplaces != null && refusedReplaces.isExpired(clock.getNowNs())) {
+            dropRefusedReplaces();
+        }
+        return refusedReplaces == null ? null : refusedReplaces.rewriteRequest(buffer, offset, length);
+    }
+
+    void releaseOrders() {
+        cache.releaseOrders();
+        dropRefusedReplaces();
     }
 
     boolean isComplete() {
@@ -102,5 +146,12 @@ final class ReportedOrders implements Fetch {
         }
         session.onOpenOrdersLoaded();
         return true;
+    }
+
+    private void dropRefusedReplaces() {
+        if (refusedReplaces != null) {
+            refusedReplaces.releaseBudget();
+            refusedReplaces = null;
+        }
     }
 }

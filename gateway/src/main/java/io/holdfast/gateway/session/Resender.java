@@ -172,7 +172,13 @@ final class Resender implements Fetch {
         int messageOffset = item.limit() + ResendItemDecoder.messageHeaderLength();
         ByteQueue queue = output.getResentMessages();
         encoder.writeStoredMessage(
-                queue, range.nextSeqNum++, buffer, messageOffset, true, item.possResend() == Flag.TRUE);
+                queue,
+                range.nextSeqNum++,
+                buffer,
+                messageOffset,
+                item.pendingStatus(),
+                true,
+                item.possResend() == Flag.TRUE);
         lastReportIndex = Math.max(lastReportIndex, item.reportIndex());
         resentMessages.increment();
     }

@@ -10,6 +10,7 @@ import io.holdfast.fix.venue.ReportEncoder;
 import io.holdfast.fix.venue.RequestTranslator;
 import io.holdfast.gateway.broker.OutputQueue;
 import io.holdfast.gateway.buffer.ByteBudget;
+import io.holdfast.gateway.cancel.CopySender;
 import io.holdfast.gateway.cluster.ClusterClient;
 import io.holdfast.gateway.cluster.ReplicaFetches;
 import io.holdfast.gateway.journal.RecordStream;
@@ -22,6 +23,7 @@ import java.util.function.LongSupplier;
 /** Creates the parts of each {@link ActiveSession}, and gives each part only the shared services that it uses. */
 public final class SessionFactory {
     private static final long MAX_TOTAL_QUEUED_BYTES = 48 * 1024 * 1024;
+    private static final long MAX_TOTAL_REFUSED_REPLACE_BYTES = 8 * 1024 * 1024;
     private static final long MAX_TOTAL_LOGON_BACKLOG_BYTES = 32 * 1024 * 1024;
 
     private final LoopClock clock;
@@ -37,6 +39,7 @@ public final class SessionFactory {
     private final LateResponder lateResponder;
     private final ByteBudget totalQueued = new ByteBudget(MAX_TOTAL_QUEUED_BYTES);
     private final ByteBudget totalLogonBacklog = new ByteBudget(MAX_TOTAL_LOGON_BACKLOG_BYTES);
+    private final ByteBudget totalRefusedReplaces = new ByteBudget(MAX_TOTAL_REFUSED_REPLACE_BYTES);
     private final OrderTracker orderTracker = new OrderTracker();
     private final RequestTranslator translator = new RequestTranslator();
     private final BusinessRejectWriter rejects = new BusinessRejectWriter();
@@ -48,6 +51,7 @@ public final class SessionFactory {
             LoopClock clock,
             ClusterClient client,
             RecordStream records,
+            CopySender copySender,
             ReplicaFetches fetches,
             SessionDirectory directory,
             OrderTable orderTable,
@@ -62,7 +66,7 @@ public final class SessionFactory {
         rules = new SessionRules(settings.sendingTimeTolerance().toNanos());
         slowReaderTimeoutNs = settings.slowReaderTimeout().toNanos();
         recordWriter = new RecordWriter(records);
-        lateResponder = new LateResponder(clock, client, records, orderTracker, metrics);
+        lateResponder = new LateResponder(clock, client, records, copySender, orderTracker, metrics);
     }
 
     /** Returns the size of all requests that wait for their first response. */
@@ -84,7 +88,8 @@ public final class SessionFactory {
     }
 
     ReportedOrders createOrders(FetchOwner session) {
-        return new ReportedOrders(clock, fetches.openOrders(), orderTracker, session, new OrderCache(orderTable));
+        return new ReportedOrders(
+                clock, fetches.openOrders(), orderTracker, session, new OrderCache(orderTable), totalRefusedReplaces);
     }
 
     MessageEncoder createEncoder(int sessionId, SessionIdentity identity) {

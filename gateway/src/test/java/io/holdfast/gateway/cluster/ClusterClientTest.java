@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.holdfast.gateway.fixture.BrokerConnection;
 import io.holdfast.gateway.fixture.GatewayFixture;
 import io.holdfast.gateway.fixture.ScriptedMatcher;
+import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.sbe.MatcherStatusEncoder;
 import io.holdfast.protocol.sbe.NodeState;
 import io.holdfast.protocol.sbe.OrderRequestDecoder;
@@ -94,6 +95,21 @@ class ClusterClientTest {
         sendLeaderStatus(getIncarnation(), 0);
 
         assertThat(fixture.gatewayNode.getStopReason().orElseThrow()).contains("lost confirmed entries");
+    }
+
+    @Test
+    void stopsWhenTheLeaderHasAppliedARequestThatWasNeverSubmitted() {
+        sendLeaderStatus(getIncarnation(), 1000);
+
+        assertThat(fixture.gatewayNode.getStopReason().orElseThrow()).contains("has applied request 1000");
+    }
+
+    @Test
+    void stopsAtAClusterVersionThatItDoesNotSupport() {
+        firstLeader.sendMessage(new MatcherStatusEncoder(), status -> status.activeVersion(ClusterVersion.LATEST + 1));
+        fixture.runFor(20);
+
+        assertThat(fixture.gatewayNode.getStopReason().orElseThrow()).contains("upgrade this gateway");
     }
 
     private long getIncarnation() {

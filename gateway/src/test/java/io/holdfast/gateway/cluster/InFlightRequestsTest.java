@@ -1,6 +1,7 @@
 package io.holdfast.gateway.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.holdfast.gateway.fixture.SbeMessages;
 import io.holdfast.platform.NodeId;
@@ -93,6 +94,19 @@ class InFlightRequestsTest {
         }
 
         assertThat(link.numbers).isEqualTo(listRange(1, 3 * (MAX_COUNT - 1)));
+    }
+
+    @Test
+    void refusesToTouchASlotThatHoldsAnotherRequest() {
+        addOrders(MAX_COUNT);
+        assertThatThrownBy(() -> addOrders(1)).hasMessageContaining("exceeds the limit");
+        requests.commitThrough(5);
+        requests.abandonRequest(6);
+
+        assertThatThrownBy(() -> requests.expireRequest(5)).hasMessageContaining("not in flight");
+        assertThatThrownBy(() -> requests.expireRequest(6)).hasMessageContaining("no order request");
+        assertThatThrownBy(() -> requests.abandonRequest(MAX_COUNT + 1)).hasMessageContaining("not in flight");
+        assertThatThrownBy(() -> requests.commitThrough(MAX_COUNT + 1)).hasMessageContaining("not in flight");
     }
 
     private void addOrders(int count) {

@@ -7,7 +7,7 @@ import org.junit.jupiter.api.Test;
 class DeliveryTrackerTest {
     @Test
     void countsReportsAsDeliveredOnlyAfterBrokerHasResponded() {
-        DeliveryTracker tracker = new DeliveryTracker(new LogonGrant(1, 1, 5, 9, 0, 5, false, 1), 0);
+        DeliveryTracker tracker = new DeliveryTracker(new LogonGrant(1, 1, 1, 5, 9, 0, 5, false, 1), 0);
         tracker.onWritten(9);
         assertThat(tracker.getDeliveredReportIndex()).isEqualTo(5);
 

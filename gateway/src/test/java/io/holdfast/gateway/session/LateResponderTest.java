@@ -4,11 +4,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.holdfast.gateway.fixture.BrokerConnection;
 import io.holdfast.gateway.fixture.GatewayFixture;
+import io.holdfast.gateway.fixture.ScriptedMatcher;
+import io.holdfast.protocol.sbe.HeldCopiesDecoder;
+import io.holdfast.protocol.sbe.HeldCopiesStoredEncoder;
 import io.holdfast.protocol.sbe.OrderRequestDecoder;
 import io.holdfast.protocol.sbe.Reason;
+import io.holdfast.protocol.sbe.ReportKind;
 import io.holdfast.protocol.sbe.RequestType;
+import io.holdfast.protocol.sbe.SequenceRecordDecoder;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -106,12 +112,128 @@ class LateResponderTest {
     void respondsAtOnceInALongOutage() {
         fixture.loseMajority();
         broker.expectSilence(11_000);
-        long sentNs = fixture.simulator.getNowNs();
 
         broker.sendOrder("Y");
-        broker.expectMessage("35=j|379=Y");
 
-        assertThat(Duration.ofNanos(fixture.simulator.getNowNs() - sentNs)).isLessThan(Duration.ofMillis(100));
+        expectPromptMessage("35=j|379=Y");
+    }
+
+    @Test
+    void sendsTheNoticeOnceEveryMatcherHasStoredTheCopy() {
+        fixture.loseMajority();
+        broker.sendCancel("C", "X");
+
+        for (ScriptedMatcher matcher : fixture.matchers) {
+            long endPosition = fixture.waitForItem(() -> matcher.listMessages(HeldCopiesDecoder::new), 0)
+                    .endPosition();
+            broker.expectSilence(30);
+            matcher.sendMessage(new HeldCopiesStoredEncoder(), stored -> stored.endPosition(endPosition));
+        }
+
+        expectPromptMessage("11=C|150=6");
+    }
+
+    @Test
+    void marksFillsAsPendingUntilTheRequestIsAnswered() {
+        broker.sendReplace("Y", "X");
+        broker.expectMessage("150=E");
+        sendFill(3, "X", 40);
+        broker.expectMessage("150=F|39=E|14=40");
+        fixture.getLeader()
+                .sendReport(
+                        4,
+                        "other",
+                        report -> report.orderId(2).execType((byte) 'F').ordStatus((byte) '1'));
+        broker.expectMessage("11=other|39=1");
+
+        refuseReplace(5, "Y", 3);
+        sendFill(6, "X", 50);
+
+        broker.expectMessage("150=F|39=1|14=50");
+        assertThat(fixture.log.listRequests(SequenceRecordDecoder::new))
+                .filteredOn(record -> record.pendingStatus() == 'E')
+                .extracting(SequenceRecordDecoder::reportIndex)
+                .containsExactly(3L);
+    }
+
+    @Test
+    void prefersAPendingCancelAndLeavesTheLastFillFinal() {
+        broker.sendReplace("Y", "X");
+        broker.sendCancel("C", "Y");
+        broker.expectMessage("150=E");
+        broker.expectMessage("150=6|37=1|151=70");
+
+        sendFill(3, "X", 40);
+        sendFill(4, "X", 100);
+
+        broker.expectMessage("150=F|39=6");
+        broker.expectMessage("150=F|39=2");
+    }
+
+    @Test
+    void marksTheFillOfAnOrderThatWasPendingItself() {
+        broker.sendOrder("N");
+        broker.sendCancel("C", "N");
+        broker.expectMessage("150=A");
+        broker.expectMessage("150=6|37=NONE");
+
+        fixture.getLeader().sendReport(3, "N", report -> report.orderId(2).inboundSeqNum(3));
+        fixture.getLeader()
+                .sendReport(
+                        4, "N", report -> report.orderId(2).execType((byte) 'F').ordStatus((byte) '1'));
+
+        broker.expectMessage("150=0|39=0");
+        broker.expectMessage("150=F|39=6");
+    }
+
+    @Test
+    void leadsACancelOfARejectedReplaceToItsOrder() {
+        fixture.loseMajority();
+        broker.sendReplace("Y1", "X");
+        broker.sendReplace("Y22", "Y1");
+        broker.sendCancel("held", "Y22");
+        broker.expectMessage("35=j|379=Y1");
+        broker.expectMessage("35=j|379=Y22");
+        broker.expectMessage("150=6|11=held|41=X|37=1|14=30|151=70");
+
+        endOutage();
+        broker.sendCancel("later", "Y1");
+        broker.sendOrder("Y1");
+        broker.sendCancel("reused", "Y1");
+        fixture.runFor(20);
+
+        assertThat(listLaterRequests())
+                .extracting(request -> request.clOrdId() + ":" + request.origClOrdId() + ":" + request.symbol())
+                .containsExactly("later:X:SYM0", "Y1::SYM0", "reused:Y1:SYM0", "held:X:SYM0");
+    }
+
+    @Test
+    void reversesTheRoutingFields() {
+        fixture.loseMajority();
+
+        broker.sendMessage("F", "50=desk|115=client|11=C|41=X|55=SYM0|54=1");
+        broker.sendMessage("H", "50=risk|116=trader|11=X|55=SYM0|54=1");
+
+        broker.expectMessage("150=6|57=desk|128=client");
+        broker.expectMessage("35=j|57=risk|129=trader");
+    }
+
+    private void expectPromptMessage(String expectedFields) {
+        long startNs = fixture.simulator.getNowNs();
+        broker.expectMessage(expectedFields);
+        assertThat(Duration.ofNanos(fixture.simulator.getNowNs() - startNs)).isLessThan(Duration.ofMillis(100));
+    }
+
+    private void refuseReplace(long reportIndex, String clOrdId, long inboundSeqNum) {
+        fixture.getLeader()
+                .sendReport(
+                        reportIndex,
+                        clOrdId,
+                        report -> report.kind(ReportKind.CANCEL_REJECT)
+                                .requestType(RequestType.REPLACE)
+                                .reason(Reason.EXPIRED)
+                                .inboundSeqNum(inboundSeqNum));
+        broker.expectMessage("35=9|11=" + clOrdId);
     }
 
     private void sendFill(long reportIndex, String clOrdId, int cumulativeQuantity) {
@@ -133,10 +255,12 @@ class LateResponderTest {
         fixture.runFor(200);
     }
 
-    /** Returns the committed order requests after X. */
+    /** Returns the committed order requests after X, and then the held ones. */
     private List<OrderRequestDecoder> listLaterRequests() {
-        return fixture.log.listRequests(OrderRequestDecoder::new).stream()
-                .skip(1)
+        return Stream.concat(
+                        fixture.log.listRequests(OrderRequestDecoder::new).stream()
+                                .skip(1),
+                        fixture.log.listHeldRequests().stream())
                 .toList();
     }
 }

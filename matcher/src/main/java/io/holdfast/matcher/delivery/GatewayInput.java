@@ -7,10 +7,12 @@ import io.holdfast.matcher.replica.Proposer;
 import io.holdfast.matcher.replica.Replica;
 import io.holdfast.platform.link.Link;
 import io.holdfast.platform.link.LinkHandler;
+import io.holdfast.protocol.sbe.CommitHeldCopiesDecoder;
 import io.holdfast.protocol.sbe.FetchOpenOrdersDecoder;
 import io.holdfast.protocol.sbe.FetchResendDecoder;
 import io.holdfast.protocol.sbe.Flag;
 import io.holdfast.protocol.sbe.GatewayStatusDecoder;
+import io.holdfast.protocol.sbe.HeldCopiesDecoder;
 import io.holdfast.protocol.sbe.MessageHeaderDecoder;
 import io.holdfast.protocol.sbe.QuerySessionDecoder;
 import io.holdfast.protocol.sbe.RegisterClientDecoder;
@@ -29,6 +31,8 @@ public final class GatewayInput implements LinkHandler {
             .allowMessage(RegisterClientDecoder.class)
             .allowMessage(GatewayStatusDecoder.class)
             .allowMessage(SubscribeDecoder.class)
+            .allowMessage(HeldCopiesDecoder.class)
+            .allowMessage(CommitHeldCopiesDecoder.class)
             .allowMessage(QuerySessionDecoder.class)
             .allowMessage(FetchResendDecoder.class)
             .allowMessage(FetchOpenOrdersDecoder.class);
@@ -43,19 +47,26 @@ public final class GatewayInput implements LinkHandler {
     private final ReplicatedLog log;
     private final Proposer proposer;
     private final GatewayLiveness liveness;
+    private final LinkHandler heldCopies;
 
     public GatewayInput(
-            GatewayOutput output, Replica replica, ReplicatedLog log, Proposer proposer, GatewayLiveness liveness) {
+            GatewayOutput output,
+            Replica replica,
+            ReplicatedLog log,
+            Proposer proposer,
+            GatewayLiveness liveness,
+            LinkHandler heldCopies) {
         this.output = output;
         this.replica = replica;
         this.log = log;
         this.proposer = proposer;
         this.liveness = liveness;
+        this.heldCopies = heldCopies;
     }
 
     @Override
     public void onLinkOpened(Link link) {
-        output.addGateway(link, new CommitAnnouncer(link, log));
+        output.addGateway(link, new CommitAnnouncer(link, log), this::isGatewayReachable);
     }
 
     @Override
@@ -80,6 +91,9 @@ public final class GatewayInput implements LinkHandler {
             }
             case FetchResendDecoder.TEMPLATE_ID, FetchOpenOrdersDecoder.TEMPLATE_ID ->
                 output.getFetchServer().addFetch(gateway, MessageChecker.copyMessage(buffer, offset, length));
+            case HeldCopiesDecoder.TEMPLATE_ID, CommitHeldCopiesDecoder.TEMPLATE_ID -> {
+                return heldCopies.onMessage(link, buffer, offset, length);
+            }
             default -> throw new IllegalStateException("templateId " + templateId + " is allowed but not handled");
         }
         return true;
@@ -128,6 +142,10 @@ public final class GatewayInput implements LinkHandler {
         }
         output.getSubscriptions()
                 .subscribe(gateway, requireSessionId(subscribe.sessionId()), subscribe.sessionEpoch(), nextReportIndex);
+    }
+
+    private boolean isGatewayReachable(int clientId) {
+        return output.findGateway(clientId) != null && liveness.isReachable(clientId);
     }
 
     private GatewayLink getGateway(Link link) {

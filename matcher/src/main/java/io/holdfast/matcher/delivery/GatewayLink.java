@@ -4,6 +4,7 @@ import io.holdfast.platform.link.Link;
 import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.Queue;
+import java.util.function.IntPredicate;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.IntArrayQueue;
 
@@ -15,6 +16,9 @@ final class GatewayLink {
     final Link link;
     final CommitAnnouncer announcer;
     final int clientId;
+
+    /** Tells this gateway whether a Logon may wait for the one that owns its session. */
+    final IntPredicate isGatewayReachable;
 
     /** The subscriptions behind the head of their session, served round-robin. Each is in it at most once. */
     final Queue<Subscription> laggingSubscriptions = new ArrayDeque<>();
@@ -38,9 +42,11 @@ final class GatewayLink {
     private long directoryVersion = UNKNOWN_DIRECTORY_VERSION;
     private boolean wasSocketFull;
 
-    GatewayLink(Link link, CommitAnnouncer announcer, DeliveryLimits limits, long nowNs) {
+    GatewayLink(
+            Link link, CommitAnnouncer announcer, IntPredicate isGatewayReachable, DeliveryLimits limits, long nowNs) {
         this.link = link;
         this.announcer = announcer;
+        this.isGatewayReachable = isGatewayReachable;
         this.limits = limits;
         clientId = link.getPeer().index();
         catchUpLimiter = new ByteRateLimiter(limits.bulkBytesPerSecond(), nowNs);

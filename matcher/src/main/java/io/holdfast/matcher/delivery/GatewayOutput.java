@@ -7,6 +7,7 @@ import io.holdfast.platform.Environment;
 import io.holdfast.platform.Worker;
 import io.holdfast.platform.link.Link;
 import io.holdfast.protocol.sbe.NodeState;
+import java.util.function.IntPredicate;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -133,10 +134,14 @@ public final class GatewayOutput implements Agent {
         }
     }
 
-    void addGateway(Link link, CommitAnnouncer announcer) {
+    void addGateway(Link link, CommitAnnouncer announcer, IntPredicate isGatewayReachable) {
         link.setWriteWorker(writeWorker);
-        gateways[link.getPeer().index()] =
-                new GatewayLink(link, announcer, limits, environment.getClock().getNanoTime());
+        gateways[link.getPeer().index()] = new GatewayLink(
+                link,
+                announcer,
+                isGatewayReachable,
+                limits,
+                environment.getClock().getNanoTime());
     }
 
     void removeGateway(GatewayLink gateway) {

@@ -5,6 +5,7 @@ import io.holdfast.matcher.replica.Replica;
 import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.MatcherStatusEncoder;
 import io.holdfast.protocol.sbe.MessageHeaderEncoder;
+import io.holdfast.protocol.sbe.SessionStateEncoder;
 import java.util.concurrent.TimeUnit;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -18,6 +19,7 @@ final class StateSender {
     private final UnsafeBuffer message = new UnsafeBuffer(new byte[MAX_MESSAGE_LENGTH]);
     private final MessageHeaderEncoder header = new MessageHeaderEncoder();
     private final MatcherStatusEncoder status = new MatcherStatusEncoder();
+    private final SessionStateEncoder sessionState = new SessionStateEncoder();
     private final Engine engine;
     private final Replica replica;
     private final FairRateController fairRate;
@@ -60,7 +62,13 @@ final class StateSender {
                 && gateway.hasCapacityForSessionState()
                 && sentCount < MAX_SESSION_STATES_PER_STEP) {
             int sessionId = gateway.takePendingSessionId();
-            gateway.sendOrClose(message, 0, engine.encodeSessionState(sessionId, gateway.clientId, message, 0));
+            int length = engine.encodeSessionState(sessionId, gateway.clientId, message, 0);
+            int ownerClientId =
+                    message.getInt(Messages.HEADER_LENGTH + SessionStateEncoder.ownerClientIdEncodingOffset());
+            sessionState
+                    .wrap(message, Messages.HEADER_LENGTH)
+                    .ownerReachable(Messages.toFlag(gateway.isGatewayReachable.test(ownerClientId)));
+            gateway.sendOrClose(message, 0, length);
             sentCount++;
         }
         return sentCount;

@@ -34,7 +34,7 @@ class ArchitectureTest {
 
     /** The code that also runs in the simulator. */
     private static final String[] NODE_PACKAGES = Stream.of(
-                    "consensus", "engine", "fix", "gateway", "matcher", "protocol", "platform.link")
+                    "cancel", "consensus", "engine", "fix", "gateway", "matcher", "protocol", "platform.link")
             .map(name -> ROOT_PACKAGE + name + "..")
             .toArray(String[]::new);
 
@@ -67,11 +67,12 @@ class ArchitectureTest {
                 "protocol: ''",
                 "platform: ''",
                 "config: platform protocol",
+                "cancel: platform protocol",
                 "consensus: platform",
                 "engine: platform protocol",
                 "fix: protocol",
-                "gateway: config fix platform protocol",
-                "matcher: config consensus engine platform protocol",
+                "gateway: cancel config fix platform protocol",
+                "matcher: cancel config consensus engine platform protocol",
                 "loadgen: config fix platform protocol"
             })
     void moduleUsesOnlyLowerModules(String module, String allowedModules) {
@@ -88,10 +89,14 @@ class ArchitectureTest {
                 "gateway: journal: buffer",
                 "gateway: cluster: buffer journal metrics",
                 "gateway: order: buffer cluster",
-                "gateway: session: broker buffer cluster journal metrics order",
-                "gateway: logon: broker cluster journal metrics session",
+                "gateway: cancel: buffer cluster journal",
+                "gateway: admission: ''",
+                "gateway: session: admission broker buffer cancel cluster journal metrics order",
+                "gateway: logon: admission broker buffer cluster journal metrics session",
                 "matcher: replica: ''",
                 "matcher: delivery: replica",
+                "matcher: cancel: replica",
+                "matcher: budget: replica",
                 "matcher: leader: replica",
                 "matcher: operator: replica"
             })

@@ -1,0 +1,76 @@
+package io.holdfast.cancel;
+
+import io.holdfast.protocol.sbe.CommitHeldCopiesEncoder;
+import io.holdfast.protocol.sbe.Flag;
+import io.holdfast.protocol.sbe.HeldCopiesCommittedDecoder;
+import io.holdfast.protocol.sbe.HeldCopiesDecoder;
+import io.holdfast.protocol.sbe.MessageHeaderEncoder;
+import java.nio.ByteBuffer;
+import org.agrona.MutableDirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** Decides the fate of one gateway's copies: dropped once that gateway has committed them, else sent to the leader. */
+final class CopyForwarder {
+    /** Three progress intervals. Until then the gateway's own submissions spare the leader one copy from every node. */
+    private static final long PROGRESS_TIMEOUT_NS = 150_000_000L;
+
+    private static final long REPLY_TIMEOUT_NS = 100_000_000L;
+    private static final long FORWARD_INTERVAL_NS = 5_000_000L;
+
+    final CopySpool spool;
+
+    private final CommitHeldCopiesEncoder encoder = new CommitHeldCopiesEncoder();
+    private final MessageHeaderEncoder headerEncoder = new MessageHeaderEncoder();
+    private long forwardId;
+    private long nextForwardNs;
+    private long deferredUntilNs;
+    private long incarnation;
+
+    /** The spool has copies from an earlier process, of which the current one's progress says nothing. */
+    private boolean hasEarlierCopies;
+
+    private boolean isCommittedByGateway;
+
+    CopyForwarder(CopySpool spool, int gatewayIndex, long nowNs) {
+        this.spool = spool;
+        forwardId = (long) gatewayIndex << Integer.SIZE;
+        nextForwardNs = nowNs;
+        deferredUntilNs = nowNs;
+    }
+
+    /** Must be called before the requests of {@code copies} are added to the spool. */
+    void onProgress(HeldCopiesDecoder copies, long nowNs) {
+        hasEarlierCopies = !spool.isEmpty() && (hasEarlierCopies || copies.incarnation() != incarnation);
+        incarnation = copies.incarnation();
+        isCommittedByGateway = !hasEarlierCopies && copies.committedPosition() >= copies.endPosition();
+        if (!hasEarlierCopies && copies.hasLeader() == Flag.TRUE) {
+            deferredUntilNs = nowNs + PROGRESS_TIMEOUT_NS;
+        }
+    }
+
+    void onCommitted(HeldCopiesCommittedDecoder reply, long nowNs) {
+        ByteBuffer head = spool.findHead();
+        if (head != null && reply.forwardId() == forwardId) {
+            head.position(head.position() + Math.clamp(reply.byteCount(), 0, head.remaining()));
+            forwardId++;
+            nextForwardNs = nowNs + FORWARD_INTERVAL_NS;
+        }
+    }
+
+    /** {@code buffer} is scratch space. */
+    void doWork(LeaderChannel leader, MutableDirectBuffer buffer, long nowNs) {
+        if (isCommittedByGateway) {
+            spool.dropCopies();
+            forwardId++;
+        }
+        spool.doWork(nowNs);
+        ByteBuffer head = spool.findHead();
+        if (head != null && nowNs - nextForwardNs >= 0 && nowNs - deferredUntilNs >= 0 && leader.hasLeader()) {
+            nextForwardNs = nowNs + REPLY_TIMEOUT_NS;
+            encoder.wrapAndApplyHeader(buffer, 0, headerEncoder)
+                    .forwardId(forwardId)
+                    .putRequests(new UnsafeBuffer(head), head.position(), head.remaining());
+            leader.sendToLeader(buffer, encoder.limit());
+        }
+    }
+}

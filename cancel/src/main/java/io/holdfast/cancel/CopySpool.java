@@ -1,0 +1,141 @@
+package io.holdfast.cancel;
+
+import io.holdfast.platform.DiskFile;
+import io.holdfast.platform.FallibleTask;
+import io.holdfast.platform.Worker;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A durable FIFO of one gateway's copies. Its disk work runs on a worker, and is repeated after an error. */
+final class CopySpool {
+    private static final Logger LOG = LoggerFactory.getLogger(CopySpool.class);
+    private static final int MAX_UNWRITTEN_BYTES = 1024 * 1024;
+    private static final long RETRY_DELAY_NS = 100_000_000L;
+
+    /** A block that stays unreadable must not hold back the copies behind it for ever. */
+    private static final int READ_ATTEMPTS_PER_BLOCK = 50;
+
+    private final CopyFile file;
+    private final Worker worker;
+    private final int gatewayCount;
+    private final List<byte[]> unwrittenBatches = new ArrayList<>();
+    private final ByteBuffer head =
+            ByteBuffer.allocate(2 * CopyStore.MAX_BATCH_LENGTH).limit(0);
+    private Runnable onStored = () -> {};
+    private int unwrittenBytes;
+    private long readOffset;
+    private long endOffset;
+    private boolean isBusy;
+    private boolean isReading;
+    private int failureCount;
+    private long attemptNs;
+
+    /** The file holds {@code endOffset} bytes from an earlier process. */
+    CopySpool(CopyFile file, long endOffset, Worker worker, int gatewayCount) {
+        this.file = file;
+        this.endOffset = endOffset;
+        this.worker = worker;
+        this.gatewayCount = gatewayCount;
+    }
+
+    boolean isEmpty() {
+        return endOffset == 0 && unwrittenBatches.isEmpty();
+    }
+
+    /** Queues {@code batch}, unless the disk is too far behind. Of batches written together, the last has its callback run. */
+    void addBatch(byte[] batch, Runnable onStored) {
+        if (unwrittenBytes < MAX_UNWRITTEN_BYTES) {
+            unwrittenBatches.add(batch);
+            unwrittenBytes += batch.length;
+            this.onStored = onStored;
+        }
+    }
+
+    /** Returns the oldest requests, or null until they are read. The caller consumes them by raising the position. */
+    @Nullable
+    ByteBuffer findHead() {
+        return isReading || !head.hasRemaining() ? null : head;
+    }
+
+    /** Drops every copy, unless the worker is busy. */
+    void dropCopies() {
+        if (!isBusy) {
+            removeUnwritten(unwrittenBatches.size());
+            head.limit(0);
+            readOffset = endOffset;
+        }
+    }
+
+    void doWork(long nowNs) {
+        if (isBusy || (failureCount > 0 && nowNs - attemptNs < RETRY_DELAY_NS)) {
+            return;
+        }
+        attemptNs = nowNs;
+        // Reading and deleting go first, because they end what may make a write fail.
+        if (!head.hasRemaining() && readOffset < endOffset) {
+            readHead();
+        } else if (!head.hasRemaining() && endOffset > 0) {
+            deleteFile();
+        } else if (!unwrittenBatches.isEmpty()) {
+            writeBatches();
+        }
+    }
+
+    private void readHead() {
+        long offset = readOffset + (long) (failureCount / READ_ATTEMPTS_PER_BLOCK) * DiskFile.BLOCK_SIZE;
+        ByteBuffer target = head.duplicate().clear();
+        isReading = true;
+        runTask(() -> file.readBatches(offset, endOffset, target), nextOffset -> {
+            readOffset = Math.min(nextOffset, endOffset);
+            head.clear().limit(target.position());
+        });
+    }
+
+    private void deleteFile() {
+        runTask(
+                () -> {
+                    file.deleteFile();
+                    return 0;
+                },
+                _ -> {
+                    readOffset = 0;
+                    endOffset = 0;
+                });
+    }
+
+    private void writeBatches() {
+        List<byte[]> batches = List.copyOf(unwrittenBatches);
+        Runnable callback = onStored;
+        runTask(() -> file.writeBatches(endOffset, batches, gatewayCount), nextOffset -> {
+            endOffset = nextOffset;
+            removeUnwritten(batches.size());
+            callback.run();
+        });
+    }
+
+    private void removeUnwritten(int batchCount) {
+        List<byte[]> removed = unwrittenBatches.subList(0, batchCount);
+        removed.forEach(batch -> unwrittenBytes -= batch.length);
+        removed.clear();
+    }
+
+    private void runTask(LongSupplier work, LongConsumer onSuccess) {
+        isBusy = true;
+        worker.submit(new FallibleTask(work, (offset, failure) -> {
+            isBusy = false;
+            isReading = false;
+            if (failure == null) {
+                failureCount = 0;
+                onSuccess.accept(offset);
+            } else if (failureCount++ == 0) {
+                LOG.warn("cannot use the file {} for copies of held requests: {}", file.path, failure.getMessage());
+            }
+        }));
+    }
+}

@@ -1,0 +1,189 @@
+package io.holdfast.engine.session;
+
+import static io.holdfast.engine.session.SessionColumns.CLOSED;
+import static io.holdfast.engine.session.SessionColumns.CONNECTION;
+import static io.holdfast.engine.session.SessionColumns.LOGON_ID;
+import static io.holdfast.engine.session.SessionColumns.NEXT_INBOUND_SEQ_NUM;
+import static io.holdfast.protocol.Messages.HEADER_LENGTH;
+
+import io.holdfast.engine.memory.LongTable;
+import io.holdfast.engine.memory.StateMemory;
+import io.holdfast.protocol.Messages;
+import io.holdfast.protocol.sbe.HeldRequestDecoder;
+import io.holdfast.protocol.sbe.MessageHeaderDecoder;
+import io.holdfast.protocol.sbe.OrderRequestDecoder;
+import io.holdfast.protocol.sbe.OrderRequestEncoder;
+import io.holdfast.protocol.sbe.Reason;
+import java.util.function.LongSupplier;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/**
+ * Admits each held request once, whether its original or any copy comes first, and whatever the session has done since.
+ * See journal/held-cancels.md.
+ */
+public final class HeldRequestTable {
+    /** In place of a maxOrderId: the request has been applied before. */
+    public static final long SETTLED = -1;
+
+    /** The maxOrderId of a request that no later one of its session has overtaken. */
+    public static final long IN_ORDER = Long.MAX_VALUE;
+
+    /** The last epoch whose remaining numbers have become a range. */
+    private static final int ENDED_EPOCH = 0;
+
+    /** The value to which a held request last raised NEXT_INBOUND_SEQ_NUM in this epoch, or 0. */
+    private static final int RAISED_SEQ_NUM = 1;
+
+    /** What NEXT_INBOUND_SEQ_NUM would be without the held requests, while it equals RAISED_SEQ_NUM. */
+    private static final int UNRAISED_SEQ_NUM = 2;
+
+    /** A request below this number that the broker resends may have been applied from a copy. */
+    private static final int COPIED_END_SEQ_NUM = 3;
+
+    private static final int COLUMN_COUNT = 4;
+
+    private final SessionTable sessions;
+    private final LongSupplier lastOrderId;
+    private final LongTable rows;
+    private final UnsettledRanges ranges;
+    private final MessageHeaderDecoder header = new MessageHeaderDecoder();
+    private final HeldRequestDecoder held = new HeldRequestDecoder();
+    private final OrderRequestDecoder request = new OrderRequestDecoder();
+    private final OrderRequestEncoder requestEditor = new OrderRequestEncoder();
+    private final UnsafeBuffer requestBuffer = new UnsafeBuffer(new byte[Messages.MAX_REQUEST_LENGTH]);
+
+    public HeldRequestTable(StateMemory memory, SessionTable sessions, LongSupplier lastOrderId) {
+        this.sessions = sessions;
+        this.lastOrderId = lastOrderId;
+        rows = new LongTable(memory, "held-requests.sessions", COLUMN_COUNT);
+        ranges = new UnsettledRanges(memory);
+    }
+
+    /** Tells whether the HeldRequest {@code message} can never be admitted, also by a replica that is further ahead. */
+    public boolean isSettled(DirectBuffer message) {
+        loadRequest(message, 0);
+        return request.sessionEpoch() <= sessions.getEpoch(request.sessionId())
+                && !isInOrder()
+                && findRange() == UnsettledRanges.NONE;
+    }
+
+    /** Returns the gateway that may yet submit a held request that precedes {@code message}, or NO_CLIENT. */
+    public int findPredecessorOwner(DirectBuffer message) {
+        int sessionId = loadRequest(message, 0).sessionId();
+        boolean hasGap = isInOrder() && held.firstSeqNum() > sessions.rows.getValue(sessionId, NEXT_INBOUND_SEQ_NUM);
+        return hasGap && sessions.mayHaveUncommittedRecords(sessionId)
+                ? sessions.getOwnerClientId(sessionId)
+                : SessionListener.NO_CLIENT;
+    }
+
+    /** Copies the HeldRequest at {@code offset} for {@link #admitLoadedRequest}, and returns its OrderRequest. */
+    public OrderRequestDecoder loadRequest(DirectBuffer buffer, int offset) {
+        held.wrapAndApplyHeader(buffer, offset, header).getRequest(requestBuffer, 0, requestBuffer.capacity());
+        return request.wrapAndApplyHeader(requestBuffer, 0, header);
+    }
+
+    /** Returns the highest OrderID that the request may affect, or {@link #SETTLED}. */
+    public long admitLoadedRequest() {
+        int sessionId = request.sessionId();
+        long seqNum = request.inboundSeqNum();
+        long maxOrderId = IN_ORDER;
+        if (isInOrder()) {
+            raiseInboundSeqNum(sessionId, seqNum + 1);
+        } else {
+            long range = findRange();
+            if (range == UnsettledRanges.NONE) {
+                return SETTLED;
+            }
+            maxOrderId = ranges.settleNumbers(sessionId, range, held.firstSeqNum(), seqNum);
+        }
+        rows.raiseValue(sessionId, COPIED_END_SEQ_NUM, seqNum + 1);
+        if (request.sessionEpoch() != sessions.getEpoch(sessionId)) {
+            // After a reset, the number belongs to another request, which this one's report must not answer.
+            requestEditor.wrap(requestBuffer, HEADER_LENGTH).inboundSeqNum(0);
+        }
+        return maxOrderId;
+    }
+
+    /** Returns the maxOrderId of an admitted request with PossDupFlag, which is late if a copy may have preceded it. */
+    public long getResentMaxOrderId(OrderRequestDecoder resent) {
+        boolean canBeHeld = switch (resent.requestType()) {
+            case CANCEL, MASS_CANCEL -> true;
+            case NEW_ORDER, REPLACE -> resent.refusal() != Reason.NONE;
+            default -> false;
+        };
+        return canBeHeld && resent.inboundSeqNum() < rows.getValue(resent.sessionId(), COPIED_END_SEQ_NUM)
+                ? lastOrderId.getAsLong()
+                : IN_ORDER;
+    }
+
+    void onInboundRecorded(int sessionId, long nextInboundSeqNum) {
+        if (rows.getFlag(sessionId, RAISED_SEQ_NUM)) {
+            rows.raiseValue(sessionId, UNRAISED_SEQ_NUM, nextInboundSeqNum);
+        }
+    }
+
+    /** A closing record follows every held request of its epoch. */
+    void onEpochClosed(int sessionId, int epoch) {
+        ranges.removeEpoch(sessionId, epoch);
+    }
+
+    void onSequenceReset(int sessionId) {
+        rows.setValue(sessionId, COPIED_END_SEQ_NUM, 0);
+    }
+
+    /** Must be called before a Logon or an operator changes the session's numbers. */
+    void endEpoch(int sessionId) {
+        int epoch = sessions.getEpoch(sessionId);
+        if (sessions.rows.getValue(sessionId, CONNECTION) != CLOSED && rows.getValue(sessionId, ENDED_EPOCH) != epoch) {
+            long nextSeqNum = sessions.rows.getValue(sessionId, NEXT_INBOUND_SEQ_NUM);
+            long logonId = sessions.rows.getValue(sessionId, LOGON_ID);
+            ranges.addRange(sessionId, epoch, logonId, nextSeqNum, Long.MAX_VALUE, lastOrderId.getAsLong());
+            if (nextSeqNum == rows.getValue(sessionId, RAISED_SEQ_NUM)) {
+                // The rejects between the copies were never committed, so the broker must resend their requests.
+                sessions.rows.setValue(
+                        sessionId,
+                        NEXT_INBOUND_SEQ_NUM,
+                        Math.min(nextSeqNum, rows.getValue(sessionId, UNRAISED_SEQ_NUM)));
+            }
+        }
+        rows.setValue(sessionId, ENDED_EPOCH, epoch);
+        rows.setValue(sessionId, RAISED_SEQ_NUM, 0);
+    }
+
+    /** The higher number also fences the originals of earlier requests, which must not execute after this one. */
+    private void raiseInboundSeqNum(int sessionId, long raisedSeqNum) {
+        long nextSeqNum = sessions.rows.getValue(sessionId, NEXT_INBOUND_SEQ_NUM);
+        ranges.addRange(
+                sessionId,
+                request.sessionEpoch(),
+                held.logonId(),
+                nextSeqNum,
+                held.firstSeqNum(),
+                lastOrderId.getAsLong());
+        if (nextSeqNum != rows.getValue(sessionId, RAISED_SEQ_NUM)) {
+            rows.setValue(sessionId, UNRAISED_SEQ_NUM, nextSeqNum);
+        }
+        rows.setValue(sessionId, RAISED_SEQ_NUM, raisedSeqNum);
+        sessions.rows.setValue(sessionId, NEXT_INBOUND_SEQ_NUM, raisedSeqNum);
+    }
+
+    /** The logonId names the connection, because a forced recovery can give an epoch number out again. */
+    private boolean isInOrder() {
+        int sessionId = request.sessionId();
+        return isKnownSession()
+                && sessions.getEpoch(sessionId) > rows.getValue(sessionId, ENDED_EPOCH)
+                && held.logonId() == sessions.rows.getValue(sessionId, LOGON_ID)
+                && request.inboundSeqNum() >= sessions.rows.getValue(sessionId, NEXT_INBOUND_SEQ_NUM);
+    }
+
+    private long findRange() {
+        return isKnownSession()
+                ? ranges.findRange(request.sessionId(), held.logonId(), request.inboundSeqNum())
+                : UnsettledRanges.NONE;
+    }
+
+    private boolean isKnownSession() {
+        return sessions.getEpoch(request.sessionId()) > 0;
+    }
+}

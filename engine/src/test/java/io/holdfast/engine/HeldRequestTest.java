@@ -1,0 +1,192 @@
+package io.holdfast.engine;
+
+import static io.holdfast.engine.EngineFixture.BACKUP;
+import static io.holdfast.engine.EngineFixture.PRIMARY;
+import static io.holdfast.protocol.Messages.HEADER_LENGTH;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.holdfast.engine.session.SessionListener;
+import io.holdfast.protocol.Messages;
+import io.holdfast.protocol.sbe.HeldRequestEncoder;
+import io.holdfast.protocol.sbe.MessageHeaderDecoder;
+import io.holdfast.protocol.sbe.MessageHeaderEncoder;
+import io.holdfast.protocol.sbe.OrderRequestEncoder;
+import io.holdfast.protocol.sbe.Reason;
+import io.holdfast.protocol.sbe.ReportDecoder;
+import io.holdfast.protocol.sbe.RequestType;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The first connection has sent the day orders A, B and C as 2, 3 and 4. A report is "ClOrdID:ExecType". */
+class HeldRequestTest {
+    private final EngineFixture fixture = new EngineFixture(1);
+    private final TestSession session = fixture.addSession("F");
+    private final long logonId = session.logOn(PRIMARY).logonId();
+    private final byte[] heldCancelOfA = encodeHeld(1, encodeCancel(1, 6, "a", "A", false));
+    private final byte[] heldCancelOfB = encodeHeld(7, encodeCancel(1, 8, "b", "B", false));
+    private final byte[] heldCancelOfC = encodeHeld(9, encodeCancel(1, 9, "c", "C", false));
+    private int takenCount;
+
+    @BeforeEach
+    void openOrders() {
+        fixture.applyRequests(PRIMARY, encodeOrder(1, 2, "A"), encodeOrder(1, 3, "B"), encodeOrder(1, 4, "C"));
+        assertThat(takeReports()).containsExactly("A:0", "B:0", "C:0");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"nothing", "move", "reset", "restart", "operator"})
+    void appliesEachCancelOnceInAnyOrderAfter(String event) {
+        switch (event) {
+            case "move", "reset" ->
+                fixture.applyRequests(
+                        BACKUP, TestMessages.encodeLogon(session.sessionId, 99, 10, 99, event.equals("reset")));
+            case "restart" -> fixture.restartClient(PRIMARY, 0);
+            case "operator" -> {
+                fixture.restartClient(PRIMARY, 0);
+                fixture.applyOperatorCommand(TestMessages.encodeSetNumbers(session.sessionId, 50, 50));
+            }
+            default -> {}
+        }
+
+        forwardCopies(heldCancelOfC, heldCancelOfC, heldCancelOfA);
+        assertThat(fixture.restoreSnapshot(fixture.takeSnapshot())).isTrue();
+        fixture.applyRequests(PRIMARY, heldCancelOfA, heldCancelOfB, heldCancelOfC);
+        forwardCopies(heldCancelOfB);
+
+        assertThat(takeReports()).containsExactly("c:4", "a:4", "b:4");
+        assertThat(fixture.engine.isHeldRequestSettled(new UnsafeBuffer(heldCancelOfB)))
+                .isTrue();
+    }
+
+    @Test
+    void ignoresTheCopyOfAnAppliedOriginalOnAnyLaterDay() {
+        assertThat(fixture.engine.isHeldRequestSettled(new UnsafeBuffer(heldCancelOfA)))
+                .isFalse();
+        fixture.applyRequests(PRIMARY, encodeCancel(1, 6, "a", "A", false));
+        closeDay();
+        session.logOn(BACKUP, true);
+
+        forwardCopies(heldCancelOfA);
+
+        assertThat(takeReports()).isEmpty();
+    }
+
+    @Test
+    void keepsAnEarlierOriginalFromExecutingAfterItsCancel() {
+        byte[] expiry = encodeRequest(1, 5, "D", "", request -> request.refusal(Reason.EXPIRED));
+        forwardCopies(encodeHeld(6, encodeCancel(1, 6, "d", "D", false)));
+
+        fixture.applyRequests(PRIMARY, encodeOrder(1, 5, "D"), encodeHeld(1, expiry));
+
+        assertThat(takeReports()).containsExactly("d:8", "D:8");
+    }
+
+    @Test
+    void sparesALaterOrderThatReusesTheClOrdId() {
+        closeDay();
+        session.logOn(BACKUP, true);
+        fixture.applyRequests(BACKUP, encodeOrder(2, 2, "A"));
+
+        forwardCopies(heldCancelOfA);
+
+        assertThat(takeReports()).containsExactly("A:0", "a:8");
+        assertThat(fixture.engine.getCounters().restingOrderCount()).isOne();
+    }
+
+    @Test
+    void limitsAMassCancelToTheOrdersBeforeTheMove() {
+        session.logOn(BACKUP, true);
+        fixture.applyRequests(BACKUP, encodeOrder(2, 2, "D"));
+
+        forwardCopies(
+                encodeHeld(1, encodeRequest(1, 5, "M", "", request -> request.requestType(RequestType.MASS_CANCEL))));
+        fixture.finishBackgroundWork();
+
+        assertThat(takeReports()).containsExactly("D:0", "M:4", "A:4", "B:4", "C:4");
+    }
+
+    @Test
+    void answersOnceWhetherTheCopyOrTheBrokersResendIsFirst() {
+        forwardCopies(heldCancelOfA);
+        fixture.applyRequests(BACKUP, TestMessages.encodeLogon(session.sessionId, 99, 10, 99, false));
+        assertThat(session.getState(BACKUP).nextInboundSeqNum())
+                .as("the request before the copy")
+                .isEqualTo(5);
+
+        forwardCopies(heldCancelOfB);
+        fixture.applyRequests(
+                BACKUP,
+                encodeCancel(2, 6, "a", "A", true),
+                encodeCancel(2, 8, "b", "B", true),
+                encodeCancel(2, 9, "c", "C", true));
+        forwardCopies(heldCancelOfC);
+
+        assertThat(takeReports()).containsExactly("a:4", "b:4", "c:4");
+    }
+
+    private void closeDay() {
+        fixture.applyOperatorCommand(TestMessages.encodeCloseDay(0));
+        fixture.finishBackgroundWork();
+        takeReports();
+    }
+
+    private void forwardCopies(byte[]... copies) {
+        fixture.applyCommands(TestMessages.encodeBatch(SessionListener.NO_CLIENT, 0, 0, copies));
+    }
+
+    private List<String> takeReports() {
+        List<String> reports = session.getReports().stream()
+                .skip(takenCount)
+                .map(bytes ->
+                        new ReportDecoder().wrapAndApplyHeader(new UnsafeBuffer(bytes), 0, new MessageHeaderDecoder()))
+                .map(report -> report.clOrdId() + ":" + (char) report.execType())
+                .toList();
+        takenCount += reports.size();
+        return reports;
+    }
+
+    private byte[] encodeOrder(int epoch, long seqNum, String clOrdId) {
+        return encodeRequest(epoch, seqNum, clOrdId, "", _ -> {});
+    }
+
+    private byte[] encodeCancel(int epoch, long seqNum, String clOrdId, String origClOrdId, boolean isResent) {
+        return encodeRequest(
+                epoch,
+                seqNum,
+                clOrdId,
+                origClOrdId,
+                request -> request.requestType(RequestType.CANCEL).possDup(Messages.toFlag(isResent)));
+    }
+
+    private byte[] encodeRequest(
+            int epoch, long seqNum, String clOrdId, String origClOrdId, Consumer<OrderRequestEncoder> setFields) {
+        byte[] bytes = Arrays.copyOf(
+                TestMessages.encodeOrder(session.sessionId, epoch, seqNum, RequestType.NEW_ORDER, TestSession.BUY, 1),
+                Messages.MAX_REQUEST_LENGTH);
+        OrderRequestEncoder request = new OrderRequestEncoder().wrap(new UnsafeBuffer(bytes), HEADER_LENGTH);
+        setFields.accept(request.clOrdId(clOrdId)
+                .origClOrdId(origClOrdId)
+                .symbol(TestMessages.SYMBOL)
+                .account("")
+                .attributes(""));
+        return Arrays.copyOf(bytes, request.limit());
+    }
+
+    private byte[] encodeHeld(long firstSeqNum, byte[] request) {
+        byte[] bytes = new byte[Messages.MAX_REQUEST_LENGTH];
+        HeldRequestEncoder held =
+                new HeldRequestEncoder().wrapAndApplyHeader(new UnsafeBuffer(bytes), 0, new MessageHeaderEncoder());
+        return Arrays.copyOf(
+                bytes,
+                held.logonId(logonId)
+                        .firstSeqNum(firstSeqNum)
+                        .putRequest(request, 0, request.length)
+                        .limit());
+    }
+}

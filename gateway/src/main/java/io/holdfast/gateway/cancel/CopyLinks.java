@@ -1,0 +1,71 @@
+package io.holdfast.gateway.cancel;
+
+import static io.holdfast.protocol.Messages.HEADER_LENGTH;
+
+import io.holdfast.cancel.CopyStore;
+import io.holdfast.cancel.LeaderChannel;
+import io.holdfast.gateway.cluster.ClusterClient;
+import io.holdfast.platform.Environment;
+import io.holdfast.platform.link.Link;
+import io.holdfast.platform.link.LinkHandler;
+import io.holdfast.platform.link.MalformedMessageException;
+import io.holdfast.protocol.MessageLayout;
+import io.holdfast.protocol.Messages;
+import io.holdfast.protocol.sbe.HeldCopiesCommittedDecoder;
+import io.holdfast.protocol.sbe.HeldCopiesDecoder;
+import io.holdfast.protocol.sbe.HeldCopiesStoredDecoder;
+import java.util.Objects;
+import org.agrona.DirectBuffer;
+
+/** Handles the links to other gateways, and the messages about copies of held requests on any link. */
+public final class CopyLinks implements LinkHandler, LeaderChannel {
+    private final ClusterClient client;
+    private final CopySender sender;
+    private final CopyStore store;
+
+    public CopyLinks(Environment environment, int gatewayCount, ClusterClient client, CopySender sender) {
+        this.client = client;
+        this.sender = sender;
+        store = new CopyStore(environment, gatewayCount, this);
+    }
+
+    public void doWork(long nowNs) {
+        sender.doWork(hasLeader(), nowNs);
+        store.doWork(nowNs);
+    }
+
+    @Override
+    public void onLinkOpened(Link link) {
+        sender.addLink(link);
+    }
+
+    @Override
+    public void onLinkClosed(Link link, String reason) {}
+
+    @Override
+    public boolean onMessage(Link link, DirectBuffer buffer, int offset, int length) {
+        try {
+            int templateId = length < HEADER_LENGTH ? MessageLayout.MALFORMED : Messages.getTemplateId(buffer, offset);
+            switch (templateId) {
+                case HeldCopiesDecoder.TEMPLATE_ID -> store.onCopies(link, buffer, offset, length);
+                case HeldCopiesCommittedDecoder.TEMPLATE_ID -> store.onCommitted(buffer, offset, length);
+                case HeldCopiesStoredDecoder.TEMPLATE_ID ->
+                    sender.onStored(link, CopyStore.decodeStoredPosition(buffer, offset, length));
+                default -> link.close("unexpected message template " + templateId);
+            }
+        } catch (MalformedMessageException e) {
+            link.close("malformed message: " + e.getMessage());
+        }
+        return true;
+    }
+
+    @Override
+    public boolean hasLeader() {
+        return client.getLeaderLink() != null;
+    }
+
+    @Override
+    public void sendToLeader(DirectBuffer buffer, int length) {
+        Objects.requireNonNull(client.getLeaderLink()).offer(buffer, 0, length);
+    }
+}

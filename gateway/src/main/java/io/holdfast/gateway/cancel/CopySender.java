@@ -1,0 +1,158 @@
+package io.holdfast.gateway.cancel;
+
+import static io.holdfast.protocol.Messages.LENGTH_PREFIX_SIZE;
+
+import io.holdfast.cancel.CopyStore;
+import io.holdfast.gateway.buffer.ByteQueue;
+import io.holdfast.gateway.journal.RecordStream;
+import io.holdfast.platform.link.Link;
+import io.holdfast.protocol.Messages;
+import io.holdfast.protocol.sbe.HeldCopiesEncoder;
+import io.holdfast.protocol.sbe.HeldRequestEncoder;
+import io.holdfast.protocol.sbe.MessageHeaderEncoder;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import org.agrona.DirectBuffer;
+import org.agrona.ExpandableArrayBuffer;
+
+/**
+ * Appends held requests to the record stream, and copies them to every linked node. What follows one in the stream is not
+ * released until each of those nodes has stored it or timed out.
+ */
+public final class CopySender {
+    /** Each batch costs every node an fsync. */
+    private static final long SEND_INTERVAL_NS = 50_000_000L;
+
+    /** Part of the 900 ms that a response has after its request became late. */
+    private static final long STORE_TIMEOUT_NS = 300_000_000L;
+
+    private final RecordStream records;
+    private final long incarnation;
+    private final List<Holder> holders = new ArrayList<>();
+    private final ArrayDeque<Batch> unconfirmedBatches = new ArrayDeque<>();
+    private final ByteQueue unsent = new ByteQueue(1024);
+    private final ExpandableArrayBuffer heldBuffer = new ExpandableArrayBuffer();
+    private final ExpandableArrayBuffer message = new ExpandableArrayBuffer();
+    private final HeldRequestEncoder held = new HeldRequestEncoder();
+    private final HeldCopiesEncoder copies = new HeldCopiesEncoder();
+    private final MessageHeaderEncoder header = new MessageHeaderEncoder();
+    private long unsentStartPosition;
+    private long endPosition;
+
+    /** The holders have been told that the stream is committed up to here. */
+    private long announcedPosition;
+
+    private long sentNs;
+
+    /** The positions are those of the record stream. */
+    private record Batch(long startPosition, long endPosition, long sentNs) {}
+
+    private static final class Holder {
+        private final Link link;
+        private long sentPosition;
+        private long storedPosition;
+
+        /** It has timed out, and is not waited for until it answers again. */
+        private boolean isLate;
+
+        Holder(Link link) {
+            this.link = link;
+        }
+
+        boolean isAwaited(Batch batch) {
+            return link.isOpen() && !isLate && storedPosition < Math.min(sentPosition, batch.endPosition());
+        }
+    }
+
+    /** {@code incarnation} must differ for each process, because stream positions repeat after a restart. */
+    public CopySender(RecordStream records, long incarnation, long nowNs) {
+        this.records = records;
+        this.incarnation = incarnation;
+        sentNs = nowNs;
+    }
+
+    /** Holds the OrderRequest at {@code offset}. The other arguments are the fields of a HeldRequest. */
+    public void holdRequest(long logonId, long firstSeqNum, DirectBuffer buffer, int offset, int length, long nowNs) {
+        int heldLength = held.wrapAndApplyHeader(heldBuffer, 0, header)
+                .logonId(logonId)
+                .firstSeqNum(firstSeqNum)
+                .putRequest(buffer, offset, length)
+                .limit();
+        if (unsent.getSize() + LENGTH_PREFIX_SIZE + heldLength > CopyStore.MAX_BATCH_LENGTH) {
+            sendCopies(/* hasLeader= */ false, nowNs);
+        }
+        endPosition = records.append(heldBuffer, 0, heldLength);
+        if (unsent.isEmpty()) {
+            unsentStartPosition = endPosition - LENGTH_PREFIX_SIZE - heldLength;
+        }
+        unsent.appendFrame(heldBuffer, 0, heldLength);
+        updateReleaseLimit();
+    }
+
+    public void addLink(Link link) {
+        holders.removeIf(holder -> !holder.link.isOpen());
+        holders.add(new Holder(link));
+    }
+
+    public void doWork(boolean hasLeader, long nowNs) {
+        if (nowNs - sentNs >= SEND_INTERVAL_NS
+                && (!unsent.isEmpty() || (hasLeader && announcedPosition < endPosition))) {
+            sendCopies(hasLeader, nowNs);
+        }
+        while (!unconfirmedBatches.isEmpty() && confirmBatch(unconfirmedBatches.element(), nowNs)) {
+            unconfirmedBatches.remove();
+            updateReleaseLimit();
+        }
+    }
+
+    void onStored(Link link, long storedPosition) {
+        for (Holder holder : holders) {
+            if (holder.link.equals(link)) {
+                holder.storedPosition = storedPosition;
+                holder.isLate = false;
+            }
+        }
+    }
+
+    private void sendCopies(boolean hasLeader, long nowNs) {
+        sentNs = nowNs;
+        announcedPosition = records.getCommittedPosition();
+        copies.wrapAndApplyHeader(message, 0, header)
+                .incarnation(incarnation)
+                .endPosition(endPosition)
+                .committedPosition(announcedPosition)
+                .hasLeader(Messages.toFlag(hasLeader))
+                .putRequests(unsent.getBuffer(), unsent.getHeadOffset(), unsent.getSize());
+        for (Holder holder : holders) {
+            if (holder.link.offer(message, 0, copies.limit()) && !unsent.isEmpty()) {
+                holder.sentPosition = endPosition;
+            }
+        }
+        if (!unsent.isEmpty()) {
+            unconfirmedBatches.add(new Batch(unsentStartPosition, endPosition, nowNs));
+            unsent.consumeTo(unsent.getTail());
+        }
+    }
+
+    private boolean confirmBatch(Batch batch, long nowNs) {
+        for (Holder holder : holders) {
+            if (holder.isAwaited(batch)) {
+                if (nowNs - batch.sentNs() < STORE_TIMEOUT_NS) {
+                    return false;
+                }
+                // A holder drops committed copies without an answer.
+                holder.isLate = records.getCommittedPosition() < batch.endPosition();
+            }
+        }
+        return true;
+    }
+
+    private void updateReleaseLimit() {
+        long unsentLimit = unsent.isEmpty() ? Long.MAX_VALUE : unsentStartPosition;
+        records.setReleaseLimit(
+                unconfirmedBatches.isEmpty()
+                        ? unsentLimit
+                        : unconfirmedBatches.element().startPosition());
+    }
+}

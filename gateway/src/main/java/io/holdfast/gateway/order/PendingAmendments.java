@@ -1,0 +1,66 @@
+package io.holdfast.gateway.order;
+
+import io.holdfast.protocol.sbe.ReportDecoder;
+import org.agrona.collections.Long2LongHashMap;
+
+/** One connection's cancels and replaces that have a pending notice and no outcome, by the order that they name. */
+public final class PendingAmendments {
+    public static final byte NOT_PENDING = 0;
+
+    /** Orders with an OrderID are open, which bounds them. Nothing bounds the orders that are pending themselves. */
+    private static final int MAX_UNRESOLVED_COUNT = 8192;
+
+    private static final byte EXEC_TYPE_TRADE = 'F';
+
+    // From an order's key to the inbound number of its last such request. A ClOrdID's key is odd, an OrderID's even.
+    private Long2LongHashMap cancels = new Long2LongHashMap(0);
+    private Long2LongHashMap replaces = new Long2LongHashMap(0);
+    private int unresolvedCount;
+    private long lastSeqNum;
+    private long answeredSeqNum;
+
+    public boolean isEmpty() {
+        return lastSeqNum == 0;
+    }
+
+    /** {@code orderId} is 0 if no report has shown the order that {@code origClOrdIdKey} names. */
+    void addAmendment(boolean isCancel, long inboundSeqNum, long orderId, long origClOrdIdKey) {
+        if (orderId != 0 || unresolvedCount++ < MAX_UNRESOLVED_COUNT) {
+            (isCancel ? cancels : replaces).put(orderId == 0 ? origClOrdIdKey : orderId << 1, inboundSeqNum);
+            lastSeqNum = inboundSeqNum;
+        }
+    }
+
+    /** Takes note of the next report, and returns the OrdStatus that replaces its own, or {@link #NOT_PENDING}. */
+    public byte onReport(ReportDecoder report, long inboundSeqNum, OrderCache cache) {
+        answeredSeqNum = Math.max(answeredSeqNum, inboundSeqNum);
+        if (answeredSeqNum >= lastSeqNum) {
+            cancels = new Long2LongHashMap(0);
+            replaces = new Long2LongHashMap(0);
+            unresolvedCount = 0;
+            lastSeqNum = 0;
+        }
+        if (isEmpty() || report.orderId() == 0) {
+            return NOT_PENDING;
+        }
+        long clOrdIdKey = OrderTracker.readKey(cache, report);
+        report.sbeRewind();
+        boolean isCancelPending = resolveOrder(cancels, report.orderId(), clOrdIdKey) > answeredSeqNum;
+        boolean isReplacePending = resolveOrder(replaces, report.orderId(), clOrdIdKey) > answeredSeqNum;
+        if (report.execType() != EXEC_TYPE_TRADE || report.leavesQuantity() == 0) {
+            return NOT_PENDING;
+        }
+        return isCancelPending
+                ? OrderTracker.PENDING_CANCEL
+                : isReplacePending ? OrderTracker.PENDING_REPLACE : NOT_PENDING;
+    }
+
+    /** Moves the entry of a ClOrdID to its order, and returns the order's inbound number, or 0. */
+    private static long resolveOrder(Long2LongHashMap seqNums, long orderId, long clOrdIdKey) {
+        long seqNum = Math.max(seqNums.remove(clOrdIdKey), seqNums.get(orderId << 1));
+        if (seqNum != 0) {
+            seqNums.put(orderId << 1, seqNum);
+        }
+        return seqNum;
+    }
+}

@@ -1,0 +1,104 @@
+package io.holdfast.gateway.order;
+
+import io.holdfast.gateway.buffer.ByteBudget;
+import io.holdfast.protocol.sbe.MessageHeaderDecoder;
+import io.holdfast.protocol.sbe.OrderRequestDecoder;
+import io.holdfast.protocol.sbe.RequestType;
+import org.agrona.DirectBuffer;
+import org.agrona.collections.Long2ObjectHashMap;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One connection's replaces that got a BusinessMessageReject. No matcher knows their ClOrdIDs, so a cancel or replace that
+ * names one is rewritten to name what that replace named.
+ */
+public final class RefusedReplaces {
+    /** About twice the replaces that the busiest session sends while one waits for its response. */
+    private static final int MAX_COUNT_PER_GENERATION = 4096;
+
+    /** The same limit while the budget of all sessions is exhausted. */
+    private static final int MIN_COUNT_PER_GENERATION = 64;
+
+    private static final long BYTES_PER_REPLACE = 80;
+    private static final long GENERATION_NS = 30_000_000_000L;
+
+    private final OrderCache cache;
+    private final ByteBudget budget;
+    private final OrderRequestDecoder request = new OrderRequestDecoder();
+    private final MessageHeaderDecoder header = new MessageHeaderDecoder();
+    private Long2ObjectHashMap<byte[]> recentTargets = new Long2ObjectHashMap<>();
+    private Long2ObjectHashMap<byte[]> olderTargets = new Long2ObjectHashMap<>();
+    private long recentCount;
+    private long olderCount;
+    private long generationStartNs;
+
+    public RefusedReplaces(OrderCache cache, ByteBudget budget, long nowNs) {
+        generationStartNs = nowNs;
+        this.cache = cache;
+        this.budget = budget;
+    }
+
+    /** {@code replace} must have passed {@link #rewriteRequest}. */
+    public void addReplace(OrderRequestDecoder replace, long nowNs) {
+        long key = readKey(replace.sbeRewind());
+        if (cache.containsOrder(key)) {
+            return;
+        }
+        if (nowNs - generationStartNs >= GENERATION_NS
+                || recentCount >= (budget.isExhausted() ? MIN_COUNT_PER_GENERATION : MAX_COUNT_PER_GENERATION)) {
+            budget.addBytes(-olderCount * BYTES_PER_REPLACE);
+            olderCount = recentCount;
+            recentCount = 0;
+            generationStartNs = nowNs;
+            olderTargets = recentTargets;
+            recentTargets = new Long2ObjectHashMap<>();
+        }
+        byte[] target = new byte[replace.origClOrdIdLength()];
+        replace.getOrigClOrdId(target, 0, target.length);
+        recentTargets.put(key, target);
+        recentCount++;
+        budget.addBytes(BYTES_PER_REPLACE);
+    }
+
+    /** Tells whether every replace is so old that no request that names it can still be on its way. */
+    public boolean isExpired(long nowNs) {
+        return nowNs - generationStartNs >= 2 * GENERATION_NS;
+    }
+
+    /** Ends the use of this instance. */
+    public void releaseBudget() {
+        budget.addBytes(-(recentCount + olderCount) * BYTES_PER_REPLACE);
+    }
+
+    /** Returns a changed copy of the OrderRequest at {@code offset}, or null if it names no refused replace. */
+    public @Nullable UnsafeBuffer rewriteRequest(DirectBuffer buffer, int offset, int length) {
+
+        RequestType type = request.wrapAndApplyHeader(buffer, offset, header).requestType();
+        long key = readKey(request);
+        if (type != RequestType.STATUS) {
+            // The broker uses the ClOrdID again, as it may after a BusinessMessageReject.
+            recentTargets.remove(key);
+            olderTargets.remove(key);
+        }
+        int prefixLength = request.limit() - offset;
+        long origKey = readKey(request);
+        byte[] target = recentTargets.containsKey(origKey) ? recentTargets.get(origKey) : olderTargets.get(origKey);
+        if (target == null || (type != RequestType.CANCEL && type != RequestType.REPLACE)) {
+            return null;
+        }
+        int suffixLength = offset + length - request.limit();
+        UnsafeBuffer copy = new UnsafeBuffer(new byte[prefixLength + Byte.BYTES + target.length + suffixLength]);
+        copy.putBytes(0, buffer, offset, prefixLength);
+        copy.putByte(prefixLength, (byte) target.length);
+        copy.putBytes(prefixLength + Byte.BYTES, target);
+        copy.putBytes(copy.capacity() - suffixLength, buffer, request.limit(), suffixLength);
+        return copy;
+    }
+
+    /** Consumes the next text field, and returns its key. */
+    private long readKey(OrderRequestDecoder decoder) {
+        int textOffset = decoder.limit() + OrderRequestDecoder.clOrdIdHeaderLength();
+        return cache.computeKey(decoder.buffer(), textOffset, decoder.skipClOrdId());
+    }
+}

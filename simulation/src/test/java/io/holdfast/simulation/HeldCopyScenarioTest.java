@@ -1,0 +1,143 @@
+package io.holdfast.simulation;
+
+import static io.holdfast.simulation.Durations.MILLISECOND_NS;
+import static io.holdfast.simulation.Durations.SECOND_NS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.holdfast.config.GatewaySettings;
+import io.holdfast.config.MatcherSettings;
+import io.holdfast.platform.simulation.SimulatedNode;
+import io.holdfast.platform.simulation.Simulator;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The orders O0, O1 and O2 rest, the matchers are down, and the session's gateway holds cancels. */
+class HeldCopyScenarioTest {
+    private static final String COPY_FILE = "held/gateway-0.v1";
+
+    private final ClusterPlan plan =
+            Scenarios.createPlan(ClusterPlan.createConfig(3, 2, MatcherSettings.DEFAULT, GatewaySettings.DEFAULT)
+                    .withDefinitions(List.of(ClusterPlan.createSession(0)), ClusterPlan.createInstruments(1)));
+    private final Simulator simulator = new Simulator(1, plan.machines());
+    private final SimulatedCluster cluster = new SimulatedCluster(plan, simulator, new RunReport(simulator, false));
+    private final SimulatedNode origin = cluster.gateways.getFirst().node;
+    private final ScriptedBroker broker = new ScriptedBroker(simulator, plan.createBroker(0));
+
+    @BeforeEach
+    void openOrdersAndStopAllOtherNodes() {
+        cluster.repairAll();
+        cluster.waitUntilLive();
+        broker.logOn(true);
+        for (int index = 0; index < 3; index++) {
+            broker.sendMessage("D", "11=O" + index + "|55=SYM0|54=1|38=10|40=2|44=5");
+        }
+        simulator.runFor(SECOND_NS);
+        listOtherNodes().forEach(SimulatedNode::kill);
+        simulator.runFor(SECOND_NS);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2, 3})
+    void anyOneNodeKeepsTheCancelThroughItsOwnPowerLoss(int nodeIndex) {
+        SimulatedNode holder = startNode(nodeIndex);
+        holdCancel(0);
+        origin.powerOff();
+        holder.powerOff();
+
+        startOtherNodes();
+
+        waitUntilRestingOrderCount(2);
+        cluster.waitUntil("the copy is deleted", () -> !holder.getDisk().hasFile(COPY_FILE));
+    }
+
+    @Test
+    void keepsTheOrderOfCancelsThatAMatcherHasOnlyInPart() {
+        holdCancel(0);
+        startNode(0);
+        holdCancel(1);
+        origin.pause();
+
+        startOtherNodes();
+        cluster.waitUntil("a leader exists", () -> cluster.findLeader().isPresent());
+        simulator.runFor(300 * MILLISECOND_NS);
+        origin.resume();
+        simulator.runFor(2 * SECOND_NS);
+
+        assertThat(broker.listMessages("150=4"))
+                .satisfiesExactly(
+                        first -> assertThat(first).contains("|11=C0|"),
+                        second -> assertThat(second).contains("|11=C1|"));
+    }
+
+    @Test
+    void appliesTheCopiesBehindADamagedOne() {
+        SimulatedNode holder = startNode(3);
+        IntStream.range(0, 3).forEach(this::holdCancel);
+        origin.powerOff();
+        holder.kill();
+        holder.getDisk().corruptByte(COPY_FILE, 4);
+
+        startOtherNodes();
+        waitUntilRestingOrderCount(1);
+
+        origin.start();
+        waitUntilRestingOrderCount(0);
+    }
+
+    @Test
+    void sendsTheNoticeInTimeAlthoughOneNodeIsPausedAndAnotherIsFull() {
+        SimulatedNode full = startNode(3);
+        full.getDisk().setFull(true);
+        startNode(0).pause();
+
+        holdCancel(0);
+
+        full.getDisk().setFull(false);
+        cluster.waitUntil("the copy is stored", () -> full.getDisk().hasFile(COPY_FILE));
+    }
+
+    @Test
+    void stopsAtAFileOfALaterVersion() {
+        SimulatedNode holder = listOtherNodes().getLast();
+        holder.getDisk().openFile("held/gateway-0.v2").close();
+
+        assertThatThrownBy(holder::start).hasMessageContaining("held/gateway-0.v2 has format version 2");
+    }
+
+    private void holdCancel(int orderIndex) {
+        broker.sendMessage("F", "11=C%d|41=O%<d|55=SYM0|54=1".formatted(orderIndex));
+        simulator.runFor(2 * SECOND_NS);
+        assertThat(broker.listMessages("150=6")).hasSize(orderIndex + 1);
+    }
+
+    private List<SimulatedNode> listOtherNodes() {
+        return cluster.members.stream()
+                .map(member -> member.node)
+                .filter(node -> !node.equals(origin))
+                .toList();
+    }
+
+    private SimulatedNode startNode(int nodeIndex) {
+        SimulatedNode node = listOtherNodes().get(nodeIndex);
+        node.start();
+        simulator.runFor(200 * MILLISECOND_NS);
+        return node;
+    }
+
+    private void startOtherNodes() {
+        listOtherNodes().stream().filter(node -> !node.isRunning()).forEach(SimulatedNode::start);
+    }
+
+    private void waitUntilRestingOrderCount(long orderCount) {
+        cluster.waitUntil(
+                orderCount + " orders rest",
+                () -> cluster.findLeader()
+                        .filter(leader -> leader.getGauge("resting_orders") == orderCount)
+                        .isPresent());
+    }
+}
