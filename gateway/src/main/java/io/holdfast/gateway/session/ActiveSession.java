@@ -356,7 +356,7 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
             // The cluster could refuse it only with 39=8, which is false for a live order.
             sendBusinessReject(
                     rejects.encodeRequestReject(message, BusinessRejectReason.THROTTLED, clock.getEpochNs()), true);
-        } else if (flow.addRequest(message, identity.getVersion(), refusal, socket.getArrivalNs(), protocol)) {
+        } else if (flow.addRequest(message, refusal, socket.getArrivalNs(), protocol)) {
             scheduler.scheduleTransmit(this);
         }
     }

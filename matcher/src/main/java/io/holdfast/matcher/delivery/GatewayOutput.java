@@ -6,7 +6,9 @@ import io.holdfast.platform.Agent;
 import io.holdfast.platform.Environment;
 import io.holdfast.platform.Worker;
 import io.holdfast.platform.link.Link;
+import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.NodeState;
+import io.holdfast.protocol.sbe.ReportDecoder;
 import java.util.function.IntPredicate;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
@@ -82,7 +84,10 @@ public final class GatewayOutput implements Agent {
                 subscriptions.subscribeAtHead(owner, sessionId, reportIndex);
             }
         }
-        fairRate.countReport();
+        // A drop copy costs little, and is no flow of its own.
+        if (buffer.getInt(offset + Messages.HEADER_LENGTH + ReportDecoder.sessionIdEncodingOffset()) == sessionId) {
+            fairRate.countReport(sessionId);
+        }
         subscriptions.onReportAppended(sessionId, reportIndex, buffer, offset, length);
     }
 
