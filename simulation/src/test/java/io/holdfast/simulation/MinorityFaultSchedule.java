@@ -4,6 +4,7 @@ import static io.holdfast.simulation.Durations.MILLISECOND_NS;
 import static io.holdfast.simulation.Durations.SECOND_NS;
 
 import io.holdfast.loadgen.broker.Phase;
+import io.holdfast.loadgen.history.Codes;
 import io.holdfast.loadgen.history.Event;
 import io.holdfast.loadgen.history.EventType;
 import io.holdfast.loadgen.history.SessionHistory;
@@ -117,8 +118,8 @@ final class MinorityFaultSchedule {
         for (int index = 0;
                 index < history.getEventCount() && !history.getProfile().delaysItself();
                 index++) {
-            boolean isLate =
-                    history.getEvent(index, event).isPendingNotice() || event.getType() == EventType.BUSINESS_REJECT;
+            boolean isLate = history.getEvent(index, event).isPendingNotice()
+                    || (event.getType() == EventType.BUSINESS_REJECT && event.getCode() != Codes.BUSINESS_REJECT_OTHER);
             Map.Entry<Long, FaultType> fault =
                     isLate && !event.hasFlag(Event.POSS_DUP) ? faultsByTime.floorEntry(event.getTimeNs()) : null;
             if (fault != null && event.getTimeNs() - fault.getKey() < FAULT_INTERVAL_NS) {
