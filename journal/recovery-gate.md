@@ -102,6 +102,12 @@ terms only in an election was not enough: a paused leader of term t could resume
 the absent member held an entry of term t+1 that would later win an election and erase them all. The step went from 16 to
 1,000. It must exceed the elections that the absent members held with the forgotten disk while no gateway saw a commit.
 
+Condition 2 alone kept a bare majority waiting after a gateway had restarted in the outage, which is just when a held cancel
+has to outlive its gateway. Nothing commits then, so the position can be stored for free: after 500 ms the gateway creates
+a file that is named after it, and deletes that durably before it accepts a later commit. A name needs no checksum, and a
+lost file only makes the cluster wait. The end of such an outage costs one more fsync. The fence is not stored, since a new
+process has no session before it has registered.
+
 An operator's confirmation passes no gateway. It waits until a gateway reports the entry or a spare copy exists. Waiting
 for a gateway in every case would have added up to two status intervals, 100 ms, to each command.
 
@@ -112,7 +118,7 @@ Rejected:
 | No reports from gateways | One dead matcher of three and a restart of another would need an operator. |
 | Fencing after the election | The new leader's first entry already outranks the absent log, before anyone knows that it is complete. |
 | Fencing at every higher term that a gateway sees | Each handover would close the old leader's links under its last reports. Only a recovering matcher's term fences. |
-| A gateway stores its position | It would put an fsync on the order path. |
+| A gateway stores every position | It would put an fsync on the order path. |
 
 What no rule can tell apart: a bare majority of empty formatted logs, with no gateway that has seen a commit, is a new
 cluster. It is also what remains if one member has never run and another is restored to its state right after `format`.
@@ -123,3 +129,5 @@ cluster. It is also what remains if one member has never run and another is rest
   simulation's seeds lost power after a fence, elected below it, and left a gateway without a leader for good.
 - A stalled leader first stepped down only if the followers that it heard were a majority without it. In 1 of 4,000 seeds
   it heard one follower of two, and kept it from electing with the other. It now stays only if a majority is known to be stalled.
+- Only writes counted as a stall at first. In 4 of 12,000 seeds the member with the longest log won after a restart, and then
+  could not read the entries that every follower lacked.

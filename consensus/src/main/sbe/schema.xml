@@ -62,7 +62,7 @@
       <choice name="isFitToLead">3</choice>
       <choice name="isSnapshotDue">4</choice>
       <choice name="isWritingSnapshot">5</choice>
-      <!-- Its log has waited too long for a write, so it can neither vote nor lead. -->
+      <!-- Its log has waited too long for a write or a read, so it cannot lead. -->
       <choice name="isDiskStalled">6</choice>
     </set>
   </types>

@@ -61,7 +61,8 @@ final class Election {
 
     boolean isFitToLead(long nowNs) {
         return log.getCommitIndex() - applier.getAppliedIndex() <= MAX_FIT_APPLY_LAG
-                && replica.writeMonitor.getWriteAgeNs(nowNs) < detector.getTimeoutNs();
+                && !replica.diskMonitor.isStalled()
+                && replica.diskMonitor.getWriteAgeNs(nowNs) < detector.getTimeoutNs();
     }
 
     void onStatus(Peer peer, long nowNs) {
@@ -130,7 +131,7 @@ final class Election {
                 startSuspicion("the election timed out", nowNs);
             }
         }
-        if (offersVote() && hasMajorityOffer(nowNs)) {
+        if (offersVote() && !replica.diskMonitor.isStalled() && hasMajorityOffer(nowNs)) {
             considerCampaign(nowNs);
         } else {
             majoritySinceNs = NEVER;

@@ -34,6 +34,7 @@ final class Leader {
     private long termStartIndex;
     private long majorityContactNs;
     private long diskUsableNs;
+    private long checkedCommitIndex;
     private @Nullable ReplicationStream successor;
     private long handoverDeadlineNs;
     private boolean isHandoverSent;
@@ -241,6 +242,7 @@ final class Leader {
         if (!mayElectionEndStall(followerSet, nowNs)) {
             diskUsableNs = runningTimeNs;
         }
+        checkedCommitIndex = log.getCommitIndex();
         // A status stays valid for the contact timeout. The extra wait lets a new or a stalled leader hear again.
         if (runningTimeNs - majorityContactNs > 4 * replica.detector.getTimeoutNs()) {
             replica.suspectLeader("no majority follows it");
@@ -253,9 +255,12 @@ final class Leader {
     /** The members that this replica does not hear may complete a majority of working disks for another leader. */
     private boolean mayElectionEndStall(int followerSet, long nowNs) {
         int stalledSet = replica.getStalledSet(nowNs);
-        boolean isAffected = (stalledSet & replica.selfSet) != 0
-                || !replica.membership.isQuorum((followerSet | replica.selfSet) & ~stalledSet);
-        return stalledSet != 0 && isAffected && !replica.membership.isQuorum(stalledSet);
+        boolean isCommitWaiting = log.getCommitIndex() == checkedCommitIndex && checkedCommitIndex < log.getLastIndex();
+        boolean needsStalledFollower =
+                isCommitWaiting && !replica.membership.isQuorum((followerSet | replica.selfSet) & ~stalledSet);
+        return stalledSet != 0
+                && !replica.membership.isQuorum(stalledSet)
+                && (replica.diskMonitor.isStalled() || needsStalledFollower);
     }
 
     private long getRunningTimeNs(long nowNs) {

@@ -183,7 +183,7 @@ public final class RaftLog implements ReplicatedLog {
 
     @Override
     public long getWriteAgeNs() {
-        return replica.writeMonitor.getWriteAgeNs(clock.getNanoTime());
+        return replica.diskMonitor.getWriteAgeNs(clock.getNanoTime());
     }
 
     @Override
@@ -259,7 +259,7 @@ public final class RaftLog implements ReplicatedLog {
         long nowNs = clock.getNanoTime();
         detector.advanceTime(nowNs);
         log.doWork(nowNs);
-        replica.writeMonitor.doWork(nowNs);
+        replica.diskMonitor.doWork(nowNs);
         follower.acknowledgeEntries();
         gate.doWork(nowNs);
         election.doWork(nowNs);
@@ -337,7 +337,7 @@ public final class RaftLog implements ReplicatedLog {
     }
 
     private void onWriteCompleted(long durationNs) {
-        replica.writeMonitor.onWriteCompleted();
+        replica.diskMonitor.onWriteCompleted();
         timers.write().accept(durationNs);
     }
 

@@ -29,7 +29,7 @@ final class Replica {
     final int selfSet;
 
     final LogStore log;
-    final WriteMonitor writeMonitor;
+    final DiskMonitor diskMonitor;
     final Outbox outbox;
     final FailureDetector detector;
 
@@ -48,7 +48,7 @@ final class Replica {
         this.detector = detector;
         membership = config.getMembership();
         selfSet = Membership.toSet(config.selfIndex());
-        writeMonitor = new WriteMonitor(log, config.timing().getYieldTimeoutNs());
+        diskMonitor = new DiskMonitor(log, config.timing().getYieldTimeoutNs());
         peers = IntStream.range(0, membership.memberCount())
                 .filter(member -> member != config.selfIndex())
                 .mapToObj(member -> new Peer(member, config.timing().getContactTimeoutNs()))
@@ -75,7 +75,7 @@ final class Replica {
 
     /** Returns the members of {@link #getHeardSet} whose disks have stalled. */
     int getStalledSet(long nowNs) {
-        int stalledSet = writeMonitor.isStalled(nowNs) ? selfSet : 0;
+        int stalledSet = diskMonitor.isStalled() ? selfSet : 0;
         for (Peer peer : peers) {
             stalledSet |= peer.isHeard(nowNs) && peer.isDiskStalled ? Membership.toSet(peer.index) : 0;
         }

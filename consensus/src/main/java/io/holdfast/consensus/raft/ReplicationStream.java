@@ -33,6 +33,7 @@ final class ReplicationStream {
         this.maxMessageBytes = maxMessageBytes;
         log = replica.log;
         reader = log.createReader(1);
+        replica.diskMonitor.watchReader(reader);
     }
 
     long getMatchIndex() {

@@ -40,7 +40,7 @@ final class StatusBroadcaster {
         int heardMembers = replica.getHeardSet(nowNs);
         int summary = (heardMembers << 16)
                 | ((getSupportedLeader() + 1) << 8)
-                | (replica.writeMonitor.isStalled(nowNs) ? 16 : 0)
+                | (replica.diskMonitor.isStalled() ? 16 : 0)
                 | (snapshots.isWritingSnapshot() ? 8 : 0)
                 | (snapshots.isSnapshotDue() ? 4 : 0)
                 | (gate.isClosed() ? 2 : 0)
@@ -87,7 +87,7 @@ final class StatusBroadcaster {
                 .isReplacement(gate.isReplacement())
                 .isSnapshotDue(snapshots.isSnapshotDue())
                 .isWritingSnapshot(snapshots.isWritingSnapshot())
-                .isDiskStalled(replica.writeMonitor.isStalled(nowNs))
+                .isDiskStalled(replica.diskMonitor.isStalled())
                 .offersVote(election.offersVote())
                 .isFitToLead(election.isFitToLead(nowNs));
         replica.outbox.broadcastStatus();

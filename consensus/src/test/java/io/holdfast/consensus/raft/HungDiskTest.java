@@ -104,6 +104,20 @@ class HungDiskTest {
     }
 
     @Test
+    void replacesLeaderThatCannotReadWhatFollowersLack() {
+        cluster.gateways.startAll();
+        cluster.simulator.getNetwork().isolate(cluster.getNode(leader));
+        cluster.runFor(5 * MS);
+        cluster.simulator.getNodes().forEach(SimulatedNode::kill);
+        cluster.simulator.getNetwork().healAll();
+        cluster.getNode(leader).getDisk().getFaults().hangOperations("raft/", DiskOperation.READ);
+
+        cluster.simulator.getNodes().forEach(SimulatedNode::start);
+
+        cluster.waitForCommits();
+    }
+
+    @Test
     void electsAnotherMemberWhenSuccessorHangs() {
         hangDisks(minority);
         long term = cluster.getLog(leader).getTerm();

@@ -18,12 +18,10 @@ import io.holdfast.consensus.sbe.StatusEncoder;
 import io.holdfast.consensus.sbe.VoteGrantedEncoder;
 import io.holdfast.consensus.sbe.VoteRequestEncoder;
 import io.holdfast.platform.NodeId;
-import io.holdfast.platform.link.Link;
 import io.holdfast.platform.logging.Logging;
 import java.util.Arrays;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
-import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -85,53 +83,5 @@ class MessageFuzzTest {
             buffer.putByte(random.nextInt(64), (byte) random.nextInt());
         }
         return new UnsafeBuffer(Arrays.copyOf(buffer.byteArray(), length));
-    }
-
-    private static final class DiscardingLink implements Link {
-        private final NodeId peer;
-        private int closeCount;
-
-        DiscardingLink(NodeId peer) {
-            this.peer = peer;
-        }
-
-        @Override
-        public NodeId getPeer() {
-            return peer;
-        }
-
-        @Override
-        public boolean isOpen() {
-            return true;
-        }
-
-        @Override
-        public boolean offer(DirectBuffer buffer, int offset, int length) {
-            return true;
-        }
-
-        @Override
-        public boolean offer(
-                DirectBuffer header,
-                int headerOffset,
-                int headerLength,
-                DirectBuffer body,
-                int bodyOffset,
-                int bodyLength) {
-            return true;
-        }
-
-        @Override
-        public int getQueuedBytes() {
-            return 0;
-        }
-
-        @Override
-        public void flush() {}
-
-        @Override
-        public void close(String reason) {
-            closeCount++;
-        }
     }
 }

@@ -8,6 +8,7 @@ final class CommitWitness {
     private long term;
     private long index;
     private long fenceTerm;
+    private boolean isComplete;
 
     long getTerm() {
         return term;
@@ -21,20 +22,30 @@ final class CommitWitness {
         return fenceTerm;
     }
 
+    /** Tells whether the commit also covers all that earlier processes of this gateway have accepted. */
+    boolean isComplete() {
+        return isComplete;
+    }
+
+    void markComplete() {
+        isComplete = true;
+    }
+
     void raiseFenceTerm(long newFenceTerm) {
         fenceTerm = Math.max(fenceTerm, newFenceTerm);
     }
 
     /** Returns false if the cluster may go on without this entry, so that no broker may see its effect. */
     boolean acceptCommit(long commitTerm, long commitIndex) {
-        // Only within one term does a lower index prove that the entry precedes the accepted one.
-        if (commitTerm < fenceTerm && (commitTerm != term || commitIndex > index)) {
-            return false;
-        }
-        if (commitTerm > term || (commitTerm == term && commitIndex > index)) {
+        if (isAdvancedBy(commitTerm, commitIndex)) {
             term = commitTerm;
             index = commitIndex;
         }
-        return true;
+        // Only within one term does a lower index prove that the entry precedes the accepted one.
+        return commitTerm >= fenceTerm || (commitTerm == term && commitIndex <= index);
+    }
+
+    boolean isAdvancedBy(long commitTerm, long commitIndex) {
+        return commitTerm >= fenceTerm && (commitTerm > term || (commitTerm == term && commitIndex > index));
     }
 }

@@ -20,7 +20,6 @@ final class MatcherLinks {
     private final GatewayStatusEncoder statusEncoder = new GatewayStatusEncoder();
     private final CommitWitness witness = new CommitWitness();
     private long highestLeaderTerm;
-    private boolean isRegistered;
     private boolean isStatusDue;
     private long statusSentNs;
     private int readCursor;
@@ -37,6 +36,10 @@ final class MatcherLinks {
         return matchers[link.getPeer().index()];
     }
 
+    CommitWitness getWitness() {
+        return witness;
+    }
+
     long getWitnessedIndex() {
         return witness.getIndex();
     }
@@ -47,7 +50,7 @@ final class MatcherLinks {
 
     /** This process's registration follows, in the log, every entry that an earlier process can have seen. */
     void onRegistered() {
-        isRegistered = true;
+        witness.markComplete();
     }
 
     void onStatus(MatcherView matcher, MatcherStatusDecoder status) {
@@ -116,7 +119,7 @@ final class MatcherLinks {
                     .witnessedTerm(witness.getTerm())
                     .witnessedIndex(witness.getIndex())
                     .fenceTerm(witness.getFenceTerm())
-                    .isRegistered(Messages.toFlag(isRegistered))
+                    .isRegistered(Messages.toFlag(witness.isComplete()))
                     .hearsMatcher(Messages.toFlag(matcher.isHeard(nowNs)))
                     .directoryVersion(directoryVersion);
             link.offer(statusBuffer, 0, statusBuffer.capacity());

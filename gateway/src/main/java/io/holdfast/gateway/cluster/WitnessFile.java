@@ -1,0 +1,94 @@
+package io.holdfast.gateway.cluster;
+
+import io.holdfast.platform.CallbackTask;
+import io.holdfast.platform.Disk;
+import io.holdfast.platform.Environment;
+import io.holdfast.platform.Worker;
+import java.io.UncheckedIOException;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps a {@link CommitWitness} complete across a restart during an outage. The empty file {@code witness-TERM-INDEX}
+ * exists only while no process of this gateway has accepted a later commit.
+ */
+final class WitnessFile {
+    private static final Logger LOG = LoggerFactory.getLogger(WitnessFile.class);
+    private static final Pattern NAME_PATTERN = Pattern.compile("witness-(\\d{1,18})-(\\d{1,18})");
+
+    /** Longer than a failover, which must not wait for a deletion, and shorter than the wait for a pending notice. */
+    private static final long MIN_OUTAGE_NS = 500_000_000L;
+
+    private final CommitWitness witness;
+    private final Disk disk;
+    private final Worker worker;
+    private @Nullable String path;
+    private boolean isDeleting;
+    private long advancedNs;
+
+    /** Restores {@code witness} from the file, if there is one. It blocks. */
+    WitnessFile(CommitWitness witness, Environment environment) {
+        this.witness = witness;
+        disk = environment.getDisk();
+        worker = environment.createWorker("witness-file");
+        advancedNs = environment.getClock().getNanoTime();
+        // The previous process may have died between a deletion and its directory sync.
+        disk.syncDirectory("");
+        for (String name : disk.listFiles("")) {
+            Matcher match = NAME_PATTERN.matcher(name);
+            if (match.matches()) {
+                path = name;
+                witness.acceptCommit(Long.parseLong(match.group(1)), Long.parseLong(match.group(2)));
+                witness.markComplete();
+            }
+        }
+    }
+
+    /** {@code outageNs} is for how long the gateway has had no leader, or no answer from it. */
+    void createIfDue(long outageNs, long nowNs) {
+        if (Math.min(outageNs, nowNs - advancedNs) >= MIN_OUTAGE_NS && path == null && witness.isComplete()) {
+            String newPath = "witness-" + witness.getTerm() + "-" + witness.getIndex();
+            path = newPath;
+            worker.submit(new CallbackTask(() -> createFile(newPath), () -> {}));
+        }
+    }
+
+    /** Returns false while the message that names this commit must wait for the file's deletion. */
+    boolean prepareForCommit(long term, long index, long nowNs) {
+        if (!witness.isAdvancedBy(term, index)) {
+            return true;
+        }
+        advancedNs = nowNs;
+        String oldPath = path;
+        if (oldPath != null && !isDeleting) {
+            isDeleting = true;
+            worker.submit(new CallbackTask(() -> deleteFile(oldPath), this::onDeleted));
+        }
+        return oldPath == null;
+    }
+
+    private void createFile(String newPath) {
+        try {
+            disk.openFile(newPath).close();
+            disk.syncDirectory("");
+        } catch (UncheckedIOException e) {
+            LOG.warn(
+                    "{} was not created, so this gateway will be no witness after a restart: {}",
+                    newPath,
+                    e.toString());
+        }
+    }
+
+    private void deleteFile(String oldPath) {
+        disk.deleteFile(oldPath);
+        disk.syncDirectory("");
+    }
+
+    private void onDeleted() {
+        path = null;
+        isDeleting = false;
+    }
+}
