@@ -32,6 +32,17 @@ trying each byte offset finds the next record behind damage without an index.
   installed a peer's snapshot instead of replaying. They now stay, and a replay overwrites them with the same bytes.
 - A restart still does not read the segments, which would add a pass over all retained days. The scrub starts at once instead.
 
+Single runs with three matchers on one busy machine, each damaged differently:
+
+| damage | result |
+| --- | --- |
+| A deleted 64 MiB segment, from the restart, partly under 50,000 requests/s | Byte-identical after 15 s |
+| A deleted compacted file of 7.8 MB, with the peers reading their index in 8 KiB calls per request | Unfinished after 25 s |
+| The same in 128 KiB calls, which end at the requested range | Byte-identical after 2.5 s |
+
+The last run had a leader change 46 ms into a repair. The event loop then compared 50,000 locators in one step, which the
+worker now does.
+
 ## Images
 
 Members snapshot in turns, so their images are of different entries: even an idle cluster's were at 917, 917 and 918. Under

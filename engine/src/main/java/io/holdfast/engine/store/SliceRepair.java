@@ -20,7 +20,7 @@ final class SliceRepair {
 
     private final @Nullable RetainedRecords references;
     private final LongArrayList scannedLocators = new LongArrayList();
-    private long[] referencedLocators = {};
+    private long[] missingLocators = {};
     private int foundLocatorCount;
 
     SliceRepair(ReportStore store, StoreConfig config, long slice, RetainedRecords.Factory scanFactory) {
@@ -49,12 +49,16 @@ final class SliceRepair {
 
     /** Runs on the scanner's worker. */
     void readLocalRecords(SegmentScanner scanner) {
-        referencedLocators = scannedLocators.longStream().sorted().distinct().toArray();
         if (compactedFile == null) {
             scanner.readLocalRecords(range, records);
         } else {
             scanner.readRecords(compactedFile.path(), range, records);
         }
+        missingLocators = scannedLocators
+                .longStream()
+                .filter(locator -> !records.hasRecord(locator))
+                .sorted()
+                .toArray();
     }
 
     /** A compacted file has no room for the reclaimed records that a peer may still hold. */
@@ -62,7 +66,7 @@ final class SliceRepair {
         RecordSet.decodeRecords(encodedRecords, (locator, buffer, offset) -> {
             if (compactedFile == null
                     ? range.overlapsRecord(locator)
-                    : Arrays.binarySearch(referencedLocators, locator) >= 0) {
+                    : Arrays.binarySearch(missingLocators, locator) >= 0) {
                 records.onRecord(locator, buffer, offset);
             }
         });
@@ -70,12 +74,11 @@ final class SliceRepair {
 
     @Nullable
     MissingRecord findMissingRecord() {
-        while (foundLocatorCount < referencedLocators.length
-                && records.hasRecord(referencedLocators[foundLocatorCount])) {
+        while (foundLocatorCount < missingLocators.length && records.hasRecord(missingLocators[foundLocatorCount])) {
             foundLocatorCount++;
         }
-        if (foundLocatorCount < referencedLocators.length) {
-            return describeRecord(Locator.getPosition(referencedLocators[foundLocatorCount]));
+        if (foundLocatorCount < missingLocators.length) {
+            return describeRecord(Locator.getPosition(missingLocators[foundLocatorCount]));
         }
         long gapPosition = records.findGap(denseRange.start());
         return gapPosition < denseRange.end() ? describeRecord(gapPosition) : null;

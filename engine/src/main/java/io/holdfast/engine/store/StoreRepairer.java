@@ -7,6 +7,7 @@ import io.holdfast.platform.FileExtent;
 import io.holdfast.platform.IoPacer;
 import io.holdfast.platform.ScrubCounters;
 import io.holdfast.platform.Worker;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -80,10 +81,11 @@ public final class StoreRepairer {
         }
     }
 
-    /** Gives up on the missing record until its slice has its next turn. */
+    /** Gives up on the missing record until its slice has its next turn, which reads a compacted file whole again. */
     public void postponeRepair(long nowNs) {
+        long fileLength = repair == null || repair.compactedFile == null ? 0 : repair.compactedFile.length();
+        pacer.pause(RETRY_DELAY_NS + TimeUnit.SECONDS.toNanos(fileLength) / IoPacer.SCRUB_BYTES_PER_SECOND, nowNs);
         endRepair();
-        pacer.pause(RETRY_DELAY_NS, nowNs);
     }
 
     public int doWork(long nowNs) {

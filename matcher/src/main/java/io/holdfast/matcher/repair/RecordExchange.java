@@ -107,7 +107,7 @@ public final class RecordExchange implements LinkHandler {
             }
             return;
         }
-        if (round == null || !round.missing.equals(missing)) {
+        if (round == null || round.missing.range().start() != missing.range().start()) {
             round = new Round(missing, nowNs + ROUND_TIMEOUT_NS);
         }
         boolean isResponseExpected = false;
