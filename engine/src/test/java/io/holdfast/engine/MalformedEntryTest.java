@@ -20,11 +20,15 @@ import static io.holdfast.engine.TestMessages.encodeVerifyChecksum;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.holdfast.protocol.ClusterVersion;
+import io.holdfast.protocol.Messages;
+import io.holdfast.protocol.sbe.ActivateVersionDecoder;
 import io.holdfast.protocol.sbe.RequestType;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.Predicate;
 import java.util.stream.LongStream;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -37,25 +41,55 @@ class MalformedEntryTest {
     /** The second replica splits entries differently, so it also checks that the step budget changes no result. */
     @ParameterizedTest
     @MethodSource("getSeeds")
-    void appliesMutatedEntriesIdenticallyOnEveryReplica(long seed) {
-        EngineFixture fixture = new EngineFixture(seed, EngineConfig.forSimulation(), ClusterVersion.V1);
+    void appliesMutatedEntriesOfVersionOneIdenticallyOnEveryReplica(long seed) {
+        assertThat(replayMutatedEntries(seed, ClusterVersion.V1, _ -> true).malformedMessageCount())
+                .isPositive();
+    }
+
+    @ParameterizedTest
+    @MethodSource("getSeeds")
+    void appliesEveryMutatedEntryThatALeaderWouldPropose(long seed) {
+        EngineCounters counters = replayMutatedEntries(seed, ClusterVersion.LATEST, MalformedEntryTest::isProposable);
+        assertThat(counters.malformedMessageCount()).isZero();
+    }
+
+    private static boolean isProposable(byte[] entry) {
+        UnsafeBuffer buffer = new UnsafeBuffer(entry);
+        for (int offset = 0; offset < entry.length; ) {
+            int length = MessageValidator.getItemLength(buffer, offset, entry.length);
+            offset += Messages.LENGTH_PREFIX_SIZE;
+            if (!MessageValidator.isValidCommand(buffer, offset, length)
+                    || Messages.getTemplateId(buffer, offset) == ActivateVersionDecoder.TEMPLATE_ID) {
+                return false;
+            }
+            offset += length;
+        }
+        return true;
+    }
+
+    private static EngineCounters replayMutatedEntries(long seed, int clusterVersion, Predicate<byte[]> isAppended) {
+        EngineFixture fixture = new EngineFixture(seed, EngineConfig.forSimulation(), clusterVersion);
         RandomWorkload workload = new RandomWorkload(fixture, seed);
         workload.runSteps(30);
         SplittableRandom random = new SplittableRandom(seed);
         for (int i = 0; i < 1000; i++) {
-            fixture.appendEntry(mutateEntry(createEntry(fixture, workload, random), random));
+            byte[] entry = mutateEntry(createEntry(fixture, workload, random), random);
+            if (isAppended.test(entry)) {
+                fixture.appendEntry(entry);
+            }
         }
         EngineConfig base = EngineConfig.forSimulation();
         EngineFixture replica = new EngineFixture(
                 seed,
                 new EngineConfig(base.allocatorFactory(), base.store(), base.snapshot(), 1, 3, base.runsWarmUp()),
-                ClusterVersion.V1);
+                clusterVersion);
         replica.log.addAll(fixture.log.subList(replica.log.size(), fixture.log.size()));
         replica.replayLog();
 
-        assertThat(fixture.engine.getCounters().malformedMessageCount()).isPositive();
         assertThat(replica.engine.getCounters()).isEqualTo(fixture.engine.getCounters());
         assertThat(replica.engine.getChecksum()).isEqualTo(fixture.engine.getChecksum());
+        assertThat(fixture.log).hasSizeGreaterThan(200);
+        return fixture.engine.getCounters();
     }
 
     @Test

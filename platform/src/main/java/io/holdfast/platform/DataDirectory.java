@@ -68,7 +68,7 @@ public final class DataDirectory {
             requireEqual("belongs to node", identity.nodeName(), nodeId.toString());
             origin = identity.origin();
             if (identity.matcherCount() != 0) {
-                requireMatcherCount(identity.matcherCount());
+                requireMatcherCount(identity.matcherCount(), origin);
             } else if (origin == Origin.FORMATTED) {
                 migrateFormatted.run();
             }
@@ -109,11 +109,14 @@ public final class DataDirectory {
         return copy;
     }
 
-    private void requireMatcherCount(int storedCount) {
+    private void requireMatcherCount(int storedCount, Origin origin) {
         if (storedCount != matcherCount) {
             throw new DataDirectoryException("the data directory belongs to a cluster with a matcher count of "
                     + storedCount + ", but cluster.toml lists " + matcherCount
-                    + "; the matchers of a cluster are fixed, so restore the list");
+                    + "; the matchers of a cluster are fixed, so restore the list"
+                    + (origin == Origin.REPLACEMENT
+                            ? ", or empty the directory if this replacement first started with a wrong one"
+                            : ""));
         }
     }
 
