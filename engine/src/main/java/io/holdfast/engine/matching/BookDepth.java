@@ -34,6 +34,9 @@ final class BookDepth {
     /** The count of barriers that the tries reflect. */
     long barrierCount;
 
+    /** How many more orders {@link DepthExtender} may index without a taker that needs them. */
+    long extensionCredit;
+
     int orderCount;
     long updatesSinceQuery;
     long bulkRemovalsSinceQuery;
@@ -48,5 +51,9 @@ final class BookDepth {
         this.isBuy = isBuy;
         this.totalTrie = totalTrie;
         this.barrierCount = barrierCount;
+    }
+
+    int getBook() {
+        return instrument.getBook(isBuy);
     }
 }

@@ -62,8 +62,12 @@ final class DepthIndex {
         return slot < depths.length ? depths[slot] : null;
     }
 
-    /** Returns a depth that covers no key yet. */
-    BookDepth createDepth(int instrumentIndex, boolean isBuy) {
+    /** A new depth covers no key yet. */
+    BookDepth findOrCreateDepth(int instrumentIndex, boolean isBuy) {
+        BookDepth existing = findDepth(instrumentIndex, isBuy);
+        if (existing != null) {
+            return existing;
+        }
         int slot = toPairKey(instrumentIndex, isBuy);
         if (slot >= depths.length) {
             depths = Arrays.copyOf(depths, 2 * slot);

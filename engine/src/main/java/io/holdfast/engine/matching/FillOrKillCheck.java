@@ -15,8 +15,6 @@ final class FillOrKillCheck {
         PURGE,
         /** The taker's firm, at the covered keys. */
         FIRM,
-        /** Further levels, until they hold the taker's quantity. */
-        LEVELS,
         /** The positions within the level of the firm's first order. */
         POSITIONS
     }
@@ -27,19 +25,20 @@ final class FillOrKillCheck {
     private final DepthIndex index;
     private final QuantityTries tries;
     private final Taker taker;
+    private final DepthExtender extender;
 
-    private Scan scan = Scan.LEVELS;
+    private Scan scan = Scan.PURGE;
     /** The next order of the scan, or 0 between scans. */
     private int scanOrder;
 
     private long scanMaxKey;
     private int purgeSessionId = SweepQueue.NO_SESSION;
-    private long missingQuantity;
     // The nested tries that POSITIONS fills. The first is 0 if it exists already.
     private int totalPositions;
     private int firmPositions;
 
-    FillOrKillCheck(MatchingState state, Taker taker) {
+    FillOrKillCheck(MatchingState state, Taker taker, DepthExtender extender) {
+        this.extender = extender;
         this.state = state;
         this.orders = state.orders;
         this.books = state.books;
@@ -51,12 +50,11 @@ final class FillOrKillCheck {
     /** Visits at most one order. Returns NONE if the taker fills, the reason to kill it, or null if it is undecided. */
     @Nullable
     Reason runStep() {
-        BookDepth depth = findDepth();
-        if (depth == null) {
-            depth = index.createDepth(orders.getInstrumentIndex(taker.order), taker.isMakerBuy);
-            scanOrder = 0;
-            purgeSessionId = SweepQueue.NO_SESSION;
+        if (extender.isRunning()) {
+            extender.runStep();
+            return null;
         }
+        BookDepth depth = index.findOrCreateDepth(orders.getInstrumentIndex(taker.order), taker.isMakerBuy);
         if (scanOrder != 0) {
             scanOrder = visitOrder(depth, scanOrder);
             return null;
@@ -115,9 +113,7 @@ final class FillOrKillCheck {
         }
         long availableQuantity = sumForeignQuantity(depth, taker.maxMakerKey);
         if (availableQuantity < taker.getQuantity() && depth.coveredKey < taker.maxMakerKey) {
-            missingQuantity = taker.getQuantity() - availableQuantity;
-            startScan(Scan.LEVELS, depth.coveredKey, taker.maxMakerKey);
-            depth.coveredKey = taker.maxMakerKey;
+            extender.startForTaker(depth, taker.getQuantity() - availableQuantity);
             return null;
         }
         long ownKey = taker.stopsAtOwnOrder() ? tries.findFirstKey(getFirmTrie(depth), taker.maxMakerKey) : -1;
@@ -172,9 +168,7 @@ final class FillOrKillCheck {
     private void startScan(Scan kind, long precedingKey, long maxKey) {
         scan = kind;
         scanMaxKey = maxKey;
-        scanOrder = precedingKey < 0
-                ? books.getFirstOrder(taker.makerBook, maxKey)
-                : books.getFirstOrderAbove(taker.makerBook, precedingKey, maxKey);
+        scanOrder = books.getFirstOrderAbove(taker.makerBook, precedingKey, maxKey);
     }
 
     /** Returns the next order of the scan, or 0. */
@@ -183,11 +177,7 @@ final class FillOrKillCheck {
             return index.purgeOrder(depth, purgeSessionId, order);
         }
         int nextOrder = books.getNextOrder(taker.makerBook, scanMaxKey, books.skipCancelledRun(order));
-        int sessionId = orders.getSessionId(order);
-        if (scan == Scan.LEVELS) {
-            return coverOrder(depth, sessionId, order, nextOrder);
-        }
-        boolean isOwnOrder = taker.isSelfTrade(sessionId);
+        boolean isOwnOrder = taker.isSelfTrade(orders.getSessionId(order));
         if (scan == Scan.POSITIONS && totalPositions != 0) {
             index.copyByPosition(depth, order, totalPositions);
         }
@@ -195,22 +185,6 @@ final class FillOrKillCheck {
             index.copyByPosition(depth, order, firmPositions);
         } else if (isOwnOrder) {
             index.copyByKey(depth, order, books.getLevelKey(order), getFirmTrie(depth));
-        }
-        return nextOrder;
-    }
-
-    /** The scan ends early only between two levels, because a level is covered completely or not at all. */
-    private int coverOrder(BookDepth depth, int sessionId, int order, int nextOrder) {
-        long key = books.getLevelKey(order);
-        if (state.barriers.isCancelled(sessionId, order)) {
-            depth.cleanKey = Math.min(depth.cleanKey, key - 1);
-        } else {
-            index.countOrder(depth, sessionId, order, key);
-            missingQuantity -= taker.isSelfTrade(sessionId) ? 0 : orders.getLeavesQuantity(order);
-        }
-        if (missingQuantity <= 0 && nextOrder != 0 && orders.getPrice(nextOrder) != orders.getPrice(order)) {
-            depth.coveredKey = key;
-            return 0;
         }
         return nextOrder;
     }

@@ -24,12 +24,6 @@ public final class MatchingEngine {
     /** The capacity that the queue of {@link #finishGroup} needs. */
     public static final int MAX_PREFETCH_LINE_COUNT = 16 * MAX_GROUP_SIZE;
 
-    /** How many orders one step visits. Replicas must agree on it, because it decides the order of reports. */
-    static final int QUANTUM = 256;
-
-    /** A fill-or-kill order counts this many makers before it uses the index. Replicas must agree on it too. */
-    static final int MAX_COUNTED_MAKERS = 32;
-
     /** Freeing a record writes no report, so a step can free more records than it can cancel orders. */
     private static final int RECLAIMED_RECORDS_PER_ORDER = 4;
 
@@ -52,17 +46,17 @@ public final class MatchingEngine {
 
     /** {@code memory} is new or restored from a snapshot. */
     public MatchingEngine(StateMemory memory, ReportSink sink) {
-        this(memory, sink, QUANTUM, MAX_COUNTED_MAKERS);
+        this(memory, sink, WorkLimits.PRODUCTION);
     }
 
-    MatchingEngine(StateMemory memory, ReportSink sink, int quantum, int maxCountedMakers) {
+    MatchingEngine(StateMemory memory, ReportSink sink, WorkLimits limits) {
         quota = new StorageQuota(memory, sink::countRetainedReports);
-        this.quantum = quantum;
-        state = new MatchingState(memory);
+        quantum = limits.quantum();
+        state = new MatchingState(memory, limits.minDeepOrderCount());
         reports = new ReportWriter(state, sink);
         OrderCloser closer = new OrderCloser(state, reports);
         sweeps = new SweepScheduler(memory, state, closer, reports, quantum);
-        matcher = new OrderMatcher(state, closer, sweeps, reports, maxCountedMakers);
+        matcher = new OrderMatcher(state, closer, sweeps, reports, limits.maxCountedMakers());
         handler = new RequestHandler(state, new RequestValidator(state, quota), closer, matcher, sweeps, reports);
         reclaimer = new MemoryReclaimer(memory, state);
         scanner = new OpenOrderScanner(state, reclaimer, reports);

@@ -27,7 +27,10 @@ final class MatchingState {
     final DepthIndex depthIndex;
     private final ActiveVersion version;
 
-    MatchingState(StateMemory memory) {
+    /** The version never falls, so the order path need not read it again. */
+    private boolean hasSeenVersion2;
+
+    MatchingState(StateMemory memory, int minDeepOrderCount) {
         TextPool clOrdIdTexts = new TextPool(memory, "matching.clOrdIds.texts");
         RecordTable sessionRecords = new RecordTable(memory, "matching.sessions", SessionRecord.SIZE);
         levels = new PriceLevels(memory);
@@ -42,13 +45,16 @@ final class MatchingState {
         sessionOrders = new SessionOrders(sessionRecords, orders, counters);
         barriers = new CancelBarriers(memory, sessionRecords, orders, counters);
         depthIndex = new DepthIndex(memory.getCacheMemory(), orders, instruments, policies, barriers);
-        books = new OrderBooks(orders, levels, instruments, barriers, depthIndex);
+        books = new OrderBooks(orders, levels, instruments, barriers, depthIndex, minDeepOrderCount);
         sweepQueue = new SweepQueue(memory);
         selfTradeCancels = new SelfTradeCancels(sessionRecords, orders, levels, depthIndex, sweepQueue);
     }
 
     boolean isVersion2Active() {
-        return version.isAtLeast(ClusterVersion.V2);
+        if (!hasSeenVersion2) {
+            hasSeenVersion2 = version.isAtLeast(ClusterVersion.V2);
+        }
+        return hasSeenVersion2;
     }
 
     boolean isAtOpenOrderLimit(int sessionId) {

@@ -5,6 +5,7 @@ import static io.holdfast.engine.matching.Orders.PREVIOUS_IN_LEVEL;
 import static io.holdfast.engine.matching.PriceLevels.FIRST_ORDER;
 import static io.holdfast.engine.matching.PriceLevels.LAST_ORDER;
 
+import java.util.Arrays;
 import org.agrona.collections.Hashing;
 
 /**
@@ -24,13 +25,19 @@ final class OrderBooks {
     private final PriceLevels levels;
     private final Instruments instruments;
     private final DepthIndex depthIndex;
+    private final int minDeepOrderCount;
+
+    /** A lower bound of each book's orders. It is not replicated, and starts at 0 after a restore. */
+    private int[] orderCounts = new int[0];
 
     OrderBooks(
             Orders orders,
             PriceLevels levels,
             Instruments instruments,
             CancelBarriers barriers,
-            DepthIndex depthIndex) {
+            DepthIndex depthIndex,
+            int minDeepOrderCount) {
+        this.minDeepOrderCount = minDeepOrderCount;
         this.depthIndex = depthIndex;
         this.runs = new LevelRuns(levels);
         this.barriers = barriers;
@@ -39,7 +46,8 @@ final class OrderBooks {
         this.instruments = instruments;
     }
 
-    void addOrder(int sessionId, int order) {
+    /** Tells whether the book is now so deep that it should be indexed before a FOK order needs that. */
+    boolean addOrder(int sessionId, int order) {
         Instrument instrument = instruments.getInstrument(orders.getInstrumentIndex(order));
         boolean isBuy = orders.isBuy(order);
         long key = instrument.toLevelKey(isBuy, orders.getPrice(order));
@@ -54,6 +62,7 @@ final class OrderBooks {
         linkNeighbors(last == 0 ? -run : last, order);
         linkNeighbors(order, -run);
         depthIndex.onOrderAdded(sessionId, order, key);
+        return addToOrderCount(instrument.index(), isBuy, 1) > minDeepOrderCount;
     }
 
     /** Takes the first run out of a book and returns it, or returns 0 if it has orders of several sessions. */
@@ -113,6 +122,7 @@ final class OrderBooks {
         depthIndex.onQuantityLowered(order, 0);
         int previous = orders.getLink(order, PREVIOUS_IN_LEVEL);
         int next = orders.getLink(order, NEXT_IN_LEVEL);
+        addToOrderCount(orders.getInstrumentIndex(order), orders.isBuy(order), previous == 0 ? 0 : -1);
         if (previous != next) {
             linkNeighbors(previous, next);
         } else if (previous != 0) {
@@ -130,7 +140,7 @@ final class OrderBooks {
 
     /** Returns the order with the highest priority among the levels above {@code key} and up to {@code maxKey}, or 0. */
     int getFirstOrderAbove(int book, long key, long maxKey) {
-        return getFirstOrderOfRun(levels.findLevelAbove(book, key), maxKey);
+        return getFirstOrderOfRun(key < 0 ? levels.getBestLevel(book) : levels.findLevelAbove(book, key), maxKey);
     }
 
     long getLevelKey(int order) {
@@ -157,6 +167,15 @@ final class OrderBooks {
                                         runs.getSessionId(run), order, runs.hasGoodTillCancelOrder(run))
                 ? run
                 : 0;
+    }
+
+    private int addToOrderCount(int instrumentIndex, boolean isBuy, int delta) {
+        int slot = 2 * instrumentIndex + (isBuy ? 1 : 0);
+        if (slot >= orderCounts.length) {
+            orderCounts = Arrays.copyOf(orderCounts, 2 * slot);
+        }
+        orderCounts[slot] = Math.max(0, orderCounts[slot] + delta);
+        return orderCounts[slot];
     }
 
     private int getFirstOrderOfRun(int run, long maxKey) {

@@ -17,7 +17,9 @@ final class OrderMatcher {
         COUNTING,
         /** They did not decide it, so the {@link FillOrKillCheck} does. */
         CHECKING,
-        MATCHING
+        MATCHING,
+        /** The taker rests in a deep book, and adds some of that to the index. */
+        INDEXING
     }
 
     private final MatchingState state;
@@ -25,6 +27,7 @@ final class OrderMatcher {
     private final OrderBooks books;
     private final Taker taker;
     private final CancelledLevelRemover levelRemover;
+    private final DepthExtender extender;
     private final FillOrKillCheck fillOrKillCheck;
     private final OrderCloser closer;
     private final SweepScheduler sweeps;
@@ -51,7 +54,8 @@ final class OrderMatcher {
         this.books = state.books;
         this.taker = new Taker(orders, state.policies);
         this.levelRemover = new CancelledLevelRemover(state, taker);
-        this.fillOrKillCheck = new FillOrKillCheck(state, taker);
+        this.extender = new DepthExtender(state, taker);
+        this.fillOrKillCheck = new FillOrKillCheck(state, taker, extender);
         this.closer = closer;
         this.sweeps = sweeps;
         this.reports = reports;
@@ -81,8 +85,12 @@ final class OrderMatcher {
                 matchNextMaker();
             } else if (phase == Phase.COUNTING) {
                 countNextMaker();
-            } else {
+            } else if (phase == Phase.CHECKING) {
                 runCheckStep();
+            } else if (extender.isRunning()) {
+                extender.runStep();
+            } else {
+                taker.order = 0;
             }
         }
     }
@@ -226,9 +234,13 @@ final class OrderMatcher {
     private void restOrCancelTaker() {
         int order = taker.order;
         if (Orders.canRest(orders.getOrderType(order), orders.getTimeInForce(order))) {
-            books.addOrder(taker.sessionId, order);
             state.sessionOrders.addOrder(taker.sessionId, order);
-            taker.order = 0;
+            if (books.addOrder(taker.sessionId, order)) {
+                extender.startForAddedOrder(order);
+                phase = Phase.INDEXING;
+            } else {
+                taker.order = 0;
+            }
         } else {
             cancelTaker(Reason.UNFILLED_REMAINDER);
         }

@@ -40,7 +40,7 @@ class MassStatusTest {
     @ParameterizedTest
     @ValueSource(ints = {ClusterVersion.V1, ClusterVersion.V2})
     void floodGetsFewWholeAnswersAndThenRefusals(int versionOfRequests) {
-        fixture = new MatchingFixture(QUANTUM, MatchingEngine.MAX_COUNTED_MAKERS, versionOfRequests);
+        fixture = new MatchingFixture(WorkLimits.PRODUCTION, versionOfRequests);
         List<TestReport> reports = submitFlood('\0');
         fixture.activateVersion(ClusterVersion.V2);
         reports.addAll(runBoundedBackgroundWork(MAX_STEP_COUNT));

@@ -49,8 +49,7 @@ final class MatchingFixture {
     long inboundSeqNum;
     int resumeCount;
 
-    private final int quantum;
-    private final int maxCountedMakers;
+    private final WorkLimits limits;
     private final UnsafeBuffer buffer = new UnsafeBuffer(new byte[1024]);
     private final List<TestReport> reports = new ArrayList<>();
     private final Map<Long, Long> orderNumbersById = new HashMap<>();
@@ -61,12 +60,14 @@ final class MatchingFixture {
     private long lastOrderId;
 
     MatchingFixture(int quantum) {
-        this(quantum, MatchingEngine.MAX_COUNTED_MAKERS, ClusterVersion.LATEST);
+        this(
+                new WorkLimits(
+                        quantum, WorkLimits.PRODUCTION.maxCountedMakers(), WorkLimits.PRODUCTION.minDeepOrderCount()),
+                ClusterVersion.LATEST);
     }
 
-    MatchingFixture(int quantum, int maxCountedMakers, int clusterVersion) {
-        this.maxCountedMakers = maxCountedMakers;
-        this.quantum = quantum;
+    MatchingFixture(WorkLimits limits, int clusterVersion) {
+        this.limits = limits;
         activateVersion(clusterVersion);
         engine = createEngine();
         for (int sessionId = 0; sessionId < SESSION_COUNT; sessionId++) {
@@ -210,7 +211,7 @@ final class MatchingFixture {
     }
 
     private MatchingEngine createEngine() {
-        return new MatchingEngine(memory, this::onReport, quantum, maxCountedMakers);
+        return new MatchingEngine(memory, this::onReport, limits);
     }
 
     private void onReport(int sessionId, DirectBuffer encoded, int offset, int length) {

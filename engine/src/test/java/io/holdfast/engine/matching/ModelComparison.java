@@ -28,7 +28,8 @@ final class ModelComparison {
     /** {@code random} chooses the inputs that only version 2 has. */
     ModelComparison(int quantum, Random random) {
         this.random = random;
-        fixture = new MatchingFixture(quantum, /* maxCountedMakers= */ 1, ClusterVersion.V1);
+        fixture =
+                new MatchingFixture(new WorkLimits(quantum, 1, random.nextBoolean() ? 20 : 100_000), ClusterVersion.V1);
         for (int sessionId = 0; sessionId < SESSION_COUNT; sessionId++) {
             defineSession(sessionId, TestPolicy.createUnlimited(sessionId, SelfTradePolicy.ALLOW));
         }

@@ -66,6 +66,18 @@ class RequestCostTest {
         assertFilled(ORDER_COUNT);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {1, 200, HIGHEST_PRICE})
+    void veryDeepBookIsIndexedWhileItGrows(int levelCount) {
+        int orderCount = WorkLimits.PRODUCTION.minDeepOrderCount() * 3 / 2;
+        enterSellOrders(MAKER, orderCount, levelCount);
+        fixture.resumeCount = 0;
+
+        assertKilled(orderCount + 1, HIGHEST_PRICE, Reason.UNFILLED_REMAINDER);
+        assertThat(fixture.resumeCount).isZero();
+        assertFilled(orderCount);
+    }
+
     @Test
     void unreportedCancelsCostKilledOrdersNoFurtherPass() {
         enterSellOrders(MAKER, ORDER_COUNT, 200);
@@ -81,7 +93,7 @@ class RequestCostTest {
 
     @Test
     void replayOfVersion1KillsOrdersAsCheaply() {
-        MatchingFixture replay = new MatchingFixture(QUANTUM, MatchingEngine.MAX_COUNTED_MAKERS, ClusterVersion.V1);
+        MatchingFixture replay = new MatchingFixture(WorkLimits.PRODUCTION, ClusterVersion.V1);
         for (int index = 0; index < ORDER_COUNT; index++) {
             replay.submitRequests(createSell(index % 100 == 0 ? 2 : MAKER, "o" + index, 1, 1 + index % 199));
         }

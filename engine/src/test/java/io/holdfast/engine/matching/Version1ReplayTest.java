@@ -21,7 +21,8 @@ class Version1ReplayTest {
     void givesResultsOfReleasedEngine(int maxCountedMakers) {
         long checksum = 0;
         for (int seed = 0; seed < RUN_COUNT; seed++) {
-            MatchingFixture fixture = new MatchingFixture(1 + seed % 4, maxCountedMakers, ClusterVersion.V1);
+            MatchingFixture fixture =
+                    new MatchingFixture(new WorkLimits(1 + seed % 4, maxCountedMakers, seed), ClusterVersion.V1);
             checksum = 31 * checksum + runWorkload(fixture, seed) + fixture.getChecksum();
         }
         assertThat(checksum).isEqualTo(RELEASED_CHECKSUM);
