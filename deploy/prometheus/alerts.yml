@@ -67,3 +67,7 @@ groups:
         for: 1m
         labels: {severity: warning}
         annotations: {summary: "The clock of {{ $labels.instance }} differs from the majority's by {{ $value }} ms."}
+      - alert: HoldfastGatewayDiskFailed
+        expr: holdfast_gateway_journal_bypassed == 1
+        labels: {severity: warning}
+        annotations: {summary: "The disk of {{ $labels.instance }} is full or failing."}
