@@ -19,6 +19,7 @@ import org.slf4j.LoggerFactory;
 final class Leader {
     private static final Logger LOG = LoggerFactory.getLogger(Leader.class);
     private static final DirectBuffer EMPTY_PAYLOAD = new UnsafeBuffer(new byte[0]);
+    private static final long STEP_DOWN_DELAY_NS = 200_000_000;
 
     private final Replica replica;
     private final RaftConfig config;
@@ -91,6 +92,7 @@ final class Leader {
     boolean propose(DirectBuffer buffer, int offset, int length) {
         long nowNs = clock.getNanoTime();
         if (successor != null
+                || !logClock.updateAgreement(nowNs)
                 || !log.isNearEnd(applier.getAppliedIndex())
                 || !appendEntry(buffer, offset, length, nowNs)) {
             return false;
@@ -243,10 +245,12 @@ final class Leader {
             diskUsableNs = runningTimeNs;
         }
         checkedCommitIndex = log.getCommitIndex();
+        long timeoutNs = replica.detector.getTimeoutNs();
+        long delayNs = Math.max(timeoutNs, STEP_DOWN_DELAY_NS);
         // A status stays valid for the contact timeout. The extra wait lets a new or a stalled leader hear again.
-        if (runningTimeNs - majorityContactNs > 4 * replica.detector.getTimeoutNs()) {
+        if (runningTimeNs - majorityContactNs > Math.min(4 * timeoutNs, delayNs)) {
             replica.suspectLeader("no majority follows it");
-        } else if (runningTimeNs - diskUsableNs > config.timing().getYieldTimeoutNs()) {
+        } else if (runningTimeNs - diskUsableNs > delayNs) {
             // A handover comes earlier, unless no follower qualifies or nothing commits.
             replica.suspectLeader("a disk that it needs has stalled");
         }

@@ -65,7 +65,7 @@ final class LogClock {
     }
 
     /** Returns whether there is an agreement. */
-    private boolean updateAgreement(long nowNs) {
+    boolean updateAgreement(long nowNs) {
         if (nowNs - updateDeadlineNs >= 0) {
             updateDeadlineNs = nowNs + replica.config.timing().getStatusIntervalNs();
             if (replica.membership.isQuorum(replica.getHeardSet(nowNs))) {

@@ -34,7 +34,8 @@ public record RaftConfig(
     }
 
     /**
-     * Failure detection.
+     * Failure detection. The derived times stop growing with {@code minTimeoutNs} where they can, because a gateway
+     * answers in place of a leader after a fixed time.
      *
      * @param heartbeatIntervalNs the longest time that a leader sends nothing to a follower
      * @param minTimeoutNs the silence after which a follower suspects the leader on a cluster without jitter
@@ -61,12 +62,11 @@ public record RaftConfig(
 
         /** Returns the silence after which a member counts as unreachable. */
         long getContactTimeoutNs() {
-            return 12 * minTimeoutNs;
+            return Math.clamp(400_000_000, 4 * minTimeoutNs, 12 * minTimeoutNs);
         }
 
         /** Returns how long a follower must do better than the leader before it yields, and when a write has stalled. */
         long getYieldTimeoutNs() {
-            // A gateway answers in place of the leader after a fixed time, whatever the machine.
             return Math.clamp(400_000_000, 2 * minTimeoutNs, 20 * minTimeoutNs);
         }
 

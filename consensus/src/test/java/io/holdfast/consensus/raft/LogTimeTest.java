@@ -7,6 +7,7 @@ import io.holdfast.consensus.ReplicatedLog;
 import io.holdfast.platform.simulation.SimulatedNode;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -75,6 +76,19 @@ class LogTimeTest {
         cluster.waitForLeaderOtherThan(ReplicatedLog.NO_NODE);
 
         assertThat(cluster.history.getLastTimestampNs()).isCloseTo(cluster.getTrueTimeNs(), within(50 * MS));
+        assertLogTimeIsTrue(cluster);
+    }
+
+    @Test
+    void refusesEntryAfterLongPauseUntilMajorityIsHeard() {
+        SimulatedCluster cluster = SimulatedCluster.startLoaded(1, 3);
+        RaftLog leader = cluster.getLog(cluster.findLeader());
+
+        cluster.simulator.getNodes().forEach(SimulatedNode::pause);
+        cluster.runFor(3000 * MS);
+
+        assertThat(leader.propose(new UnsafeBuffer(new byte[1]), 0, 1)).isFalse();
+        cluster.simulator.getNodes().forEach(SimulatedNode::resume);
         assertLogTimeIsTrue(cluster);
     }
 
