@@ -41,7 +41,7 @@ Single runs with three matchers on one busy machine, each damaged differently:
 | The same in 128 KiB calls, which end at the requested range | Byte-identical after 2.5 s |
 
 The last run had a leader change 46 ms into a repair. The event loop then compared 50,000 locators in one step, which the
-worker now does.
+worker now does. One repeat of the run had no leader change.
 
 ## Images
 

@@ -217,7 +217,7 @@ public final class ReportStore {
 
     /** Names the file and the segment offset of {@code position}. */
     String describePosition(long position) {
-        return getPath(position / config.segmentSize()) + " at offset " + position % config.segmentSize();
+        return getPath(position / config.segmentSize()) + " at segment offset " + position % config.segmentSize();
     }
 
     /** Returns the bytes between two positions, with zeros for those that are not in memory. */
