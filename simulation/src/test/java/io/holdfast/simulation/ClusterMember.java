@@ -94,10 +94,12 @@ abstract sealed class ClusterMember permits MatcherMember, GatewayMember {
         try {
             node.start();
             damagedIdentityCount = 0;
+            allowedStopCauses.remove(StopCause.LOST_IDENTITY);
         } catch (DataDirectoryException | UnsupportedVersionException | UncheckedIOException e) {
             if (recordStop(e.toString()).equals(Optional.of(StopCause.LOST_IDENTITY))) {
                 // The operator does what the message says.
                 node.getDisk().removeFiles(DataDirectory.IDENTITY_FILE);
+                allowedStopCauses.remove(StopCause.LOST_IDENTITY);
                 startIfStopped();
             }
         }

@@ -55,7 +55,7 @@ final class FaultInjector {
     void injectFault(FaultType type, MatcherMember matcher, long durationNs) {
         GatewayMember gateway = Draws.drawValue(random, cluster.gateways);
         damage.pollMembers();
-        if (timeline.hasEnded() || !type.isEnabled() || !damage.allowsFault(type, matcher, gateway)) {
+        if (timeline.hasEnded() || !damage.allowsFault(type, matcher, gateway)) {
             return;
         }
         MatcherMember leader = findLeader();

@@ -53,11 +53,6 @@ enum FaultType {
     BROKER_CONNECTION_RESET,
     ALL_NODES_POWER_LOSS;
 
-    /** The nodes do not tolerate the others yet. */
-    boolean isEnabled() {
-        return !name().matches(System.getProperty("holdfast.disabledFaults", "GATEWAY_CORRUPT_FILE"));
-    }
-
     boolean isGatewayFault() {
         return name().startsWith("GATEWAY_");
     }

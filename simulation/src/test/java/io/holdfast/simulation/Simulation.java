@@ -189,10 +189,6 @@ final class Simulation {
         CheckResult result = HistoryChecker.checkRecordings(List.of(recording), options);
         boolean mayHaveReclaimed = plan.reclaimsReports() && hasOperatorClosedDay;
         result.examples().stream()
-                .filter(violation -> Boolean.getBoolean("holdfast.strict")
-                        || !violation
-                                .toString()
-                                .matches("(PENDING_STATUS_MISSING|HELD_CANCEL_LOST|WRONG_PENDING.*151=0:).*"))
                 .filter(violation -> !(mayHaveReclaimed && violation.kind() == ViolationKind.REPORT_GAP_FILLED))
                 .forEach(violation -> report.addFailure(violation.toString()));
         result.counts().forEach((counter, count) -> report.addCount("brokers " + counter, count));

@@ -26,7 +26,6 @@ class SimulationTest {
                 .toList();
         assertThat(reachedPaths)
                 .containsAll(Stream.of(FaultType.values())
-                        .filter(FaultType::isEnabled)
                         .map(FaultType::getCountName)
                         .toList())
                 .contains(

@@ -23,8 +23,8 @@ final class OrderChecker {
     /** By each ClOrdID of the order's chain, accepted or refused. */
     private final @Nullable OrderState[] orders;
 
-    /** The ClOrdIDs in {@link #orders} that got a BusinessMessageReject, which may never reach the log. */
-    private final BitSet uncommittedClOrdIds = new BitSet();
+    /** The cancels and replaces that got a BusinessMessageReject. */
+    private final BitSet businessRejects = new BitSet();
 
     OrderChecker(SessionHistory history, CheckOptions options, CancelChecker cancelChecker, Findings findings) {
         this.history = history;
@@ -53,7 +53,7 @@ final class OrderChecker {
                 if (report.getLink() == 0) {
                     findings.addViolation(ViolationKind.REPORT_MISMATCH, report, "refers to no request");
                 } else if (isChangeRequest()) {
-                    uncommittedClOrdIds.set(request.getIndex());
+                    businessRejects.set(request.getIndex());
                 }
             }
         }
@@ -201,7 +201,7 @@ final class OrderChecker {
     /** Takes an answer that finds no order by {@code clOrdId}. The close of the day forgets the finished orders. */
     private void checkUnknownOrder(Event report, int clOrdId) {
         OrderState order = findOrder(clOrdId);
-        if (order != null && !uncommittedClOrdIds.get(clOrdId) && (order.isOpen() || !options.allowOperatorActions())) {
+        if (order != null && mustLeadToOrder(clOrdId) && (order.isOpen() || !options.allowOperatorActions())) {
             findings.addViolation(ViolationKind.ORDER_LOST, report, order);
         }
     }
@@ -250,7 +250,7 @@ final class OrderChecker {
             findings.addViolation(ViolationKind.WRONG_PENDING_NOTICE, notice, "does not fit " + request);
         } else if (order != null
                 && order.isOpen()
-                && !(uncommittedClOrdIds.get(request.getOrigClOrdId()) && notice.getLeavesQuantity() == 0)
+                && !(!mustLeadToOrder(request.getOrigClOrdId()) && notice.getLeavesQuantity() == 0)
                 && !hasQuantitiesOf(notice, order)) {
             findings.addViolation(ViolationKind.WRONG_PENDING_NOTICE, notice, order);
         }
@@ -272,13 +272,27 @@ final class OrderChecker {
         return request.getType() == expectedType;
     }
 
-    /** A BusinessMessageReject may overtake the answer to the request that it names, so its order is resolved late. */
+    /** Follows OrigClOrdID through the requests that no matcher has answered. */
     private @Nullable OrderState findOrder(int clOrdId) {
         int index = clOrdId;
-        while (orders[index] == null && uncommittedClOrdIds.get(index)) {
+        while (orders[index] == null && index > 0) {
             index = history.getEvent(index, target).getOrigClOrdId();
         }
         return orders[index];
+    }
+
+    /** Only its connection knows a ClOrdID with a BusinessMessageReject, for the requests that are already on their way. */
+    private boolean mustLeadToOrder(int clOrdId) {
+        int index = clOrdId;
+        int firstRejectedIndex = request.getIndex();
+        while (orders[index] == null
+                && businessRejects.get(index)
+                && isChangeRequest()
+                && !request.hasFlag(Event.POSS_DUP)) {
+            firstRejectedIndex = index;
+            index = history.getEvent(index, target).getOrigClOrdId();
+        }
+        return orders[index] != null && pendingRequests.isOneConnection(firstRejectedIndex, request.getIndex());
     }
 
     private @Nullable OrderState findOpenOrder(Event report, int clOrdId) {

@@ -52,11 +52,15 @@ final class PendingRequests {
                         .anyMatch(notice -> isOriginalOnConnectionOf(notice.noticeIndex(), report));
     }
 
+    boolean isOneConnection(int firstIndex, int lastIndex) {
+        return IntStream.range(firstIndex, lastIndex)
+                .noneMatch(index -> history.getEvent(index, event).getType() == EventType.DISCONNECTED);
+    }
+
     private boolean isOriginalOnConnectionOf(int noticeIndex, Event report) {
         return noticeIndex < report.getIndex()
                 && !history.getEvent(noticeIndex, event).hasFlag(Event.POSS_DUP)
-                && IntStream.range(noticeIndex, report.getIndex())
-                        .noneMatch(index -> history.getEvent(index, event).getType() == EventType.DISCONNECTED);
+                && isOneConnection(noticeIndex, report.getIndex());
     }
 
     private List<Notice> listNotices(OrderState order) {

@@ -14,6 +14,9 @@ final class RequestChecker {
     private static final long NEVER = Long.MAX_VALUE;
     private static final long NO_MESSAGE = Long.MIN_VALUE;
 
+    /** A gateway holds no request that has waited for less than this. */
+    private static final long MIN_HOLD_DELAY_NS = 1_000_000_000;
+
     private final SessionHistory history;
     private final List<Fault> faults;
     private final long responseTimeoutNs;
@@ -27,6 +30,7 @@ final class RequestChecker {
     private final BitSet hasPendingNotice = new BitSet();
 
     private int lastAnsweredIndex;
+    private int lastUnheldIndex;
 
     RequestChecker(SessionHistory history, List<Fault> faults, CheckOptions options, Findings findings) {
         this.history = history;
@@ -94,15 +98,32 @@ final class RequestChecker {
             }
         } else if (type != EventType.MASS_CANCEL && type != EventType.MASS_STATUS) {
             // A mass request runs in steps, so later requests may overtake its answer.
-            // A gateway that was cut off submits its held cancels and expiries late, after the session has moved.
-            boolean mayBeHeld =
-                    (type == EventType.CANCEL || outcome == Outcome.REJECTED) && request.hasFlag(Event.GAP_FILLED);
-            if (request.getIndex() < lastAnsweredIndex && !mayBeHeld) {
-                findings.addViolation(
-                        ViolationKind.REQUEST_OUT_OF_ORDER, response, "follows the answer to #" + lastAnsweredIndex);
-            }
-            lastAnsweredIndex = Math.max(lastAnsweredIndex, request.getIndex());
+            checkOrderOfOutcome(response, outcome);
         }
+    }
+
+    /**
+     * Once its connection has ended, a held cancel or expiry reaches the log from whichever node has a copy, before or
+     * after its neighbours are resent. It never lets an earlier order or replace execute late.
+     */
+    private void checkOrderOfOutcome(Event response, Outcome outcome) {
+        boolean isCancel = request.getType() == EventType.CANCEL;
+        boolean mayBeHeld = (isCancel || outcome == Outcome.REJECTED)
+                && request.hasFlag(Event.GAP_FILLED | Event.POSS_DUP)
+                && response.getTimeNs() - request.getTimeNs() >= MIN_HOLD_DELAY_NS;
+        if (!mayBeHeld) {
+            boolean isExecution = !isCancel
+                    && request.getType().isOrderRequest()
+                    && outcome == Outcome.ACCEPTED
+                    && request.getType() != EventType.DUPLICATE_ORDER;
+            int previousIndex = isExecution ? lastAnsweredIndex : lastUnheldIndex;
+            if (request.getIndex() < previousIndex) {
+                findings.addViolation(
+                        ViolationKind.REQUEST_OUT_OF_ORDER, response, "follows the answer to #" + previousIndex);
+            }
+            lastUnheldIndex = Math.max(lastUnheldIndex, request.getIndex());
+        }
+        lastAnsweredIndex = Math.max(lastAnsweredIndex, request.getIndex());
     }
 
     private void checkSecondOutcome(Event response, Outcome outcome) {
