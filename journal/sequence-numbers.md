@@ -47,3 +47,36 @@ A disk image taken during an outage, or in the 250 ms before it, and restored af
 outage, looks current. Treating every journal that ends inside an outage as suspect would close this, at the price of
 exact numbering after every crash during an outage, which is the far likelier event. The limit is in
 `docs/guarantees.md`.
+
+## Moves between running gateways
+
+Each Logon at another gateway skipped a lease unless the closing record was committed first, so 512 quick moves used up
+31 bits.
+
+| option | verdict |
+| --- | --- |
+| A small lease that grows on demand | It cannot grow without a majority, which is when it is needed. |
+| The new gateway asks the old one directly | A stale Logon would disconnect a live session before the state machine refuses it. |
+| The Logon commits a request for a handover, and is submitted again | Chosen. It adds one commit to a takeover from a dead gateway, which the leader reports as unreachable at once. |
+
+## Refused Logons
+
+A refused Logon used to start an epoch, so that its Logout had a number. That took over a live session, fired
+cancel-on-disconnect and could skip a lease. A Logout that takes no number would be simplest, but an engine counts one that
+is in sequence, and would then skip the report that gets the same number. So the Logout takes a number when the session
+would continue exactly, and nothing else changes.
+
+## A journal that cannot be written
+
+| option | verdict |
+| --- | --- |
+| Stop the gateway | The old behaviour. It drops every session, although a majority makes the disk unnecessary. |
+| Preallocate the journal | Ten minutes need gigabytes on each gateway, and it does not help after EIO. |
+| Hold local messages until the majority is back | Heartbeats stop, so brokers disconnect. It remains for a disk that fails altogether during an outage. |
+| Make the disk look lost, and release from memory | Chosen. Overwriting the mark needs no space, and a committed mark above the disk's needs no disk. |
+
+## Pending status of fills
+
+Only the gateway knows that a notice preceded a fill. Storing the changed fill as a local message needed no new state, but
+hid its report index from the tracking of delivery, and a close could reclaim it undelivered. The status is now a byte of the
+fill's run. It is known only on the connection that got the notice.

@@ -12,6 +12,8 @@ import io.holdfast.protocol.sbe.MessageHeaderEncoder;
 import io.holdfast.protocol.sbe.OrderRequestDecoder;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The gateway's ordered stream of sequence records and held requests. An entry is <em>released</em> once it is
@@ -20,6 +22,7 @@ import org.agrona.concurrent.UnsafeBuffer;
  * process, which then skips every lease, and so late entries can be released from memory. See docs/sequence-numbers.md.
  */
 public final class RecordStream {
+    private static final Logger LOG = LoggerFactory.getLogger(RecordStream.class);
     private static final long COMMIT_TIMEOUT_NS = 200_000_000L;
 
     /** Commits may be late because a disk shared with a matcher is busy, and unpaced fsyncs would keep it so. */
@@ -74,6 +77,9 @@ public final class RecordStream {
 
     /** Starts the marks of a client epoch. They exceed those of every earlier epoch, whatever disk wrote them. */
     public void startMarks(int clientEpoch) {
+        if (clientEpoch > 1 && getRecoveredMark() == 0) {
+            LOG.warn("The journal of the previous process is missing or incomplete, so its sessions skip a lease");
+        }
         nextMark = ((long) clientEpoch << Integer.SIZE) + 1;
     }
 

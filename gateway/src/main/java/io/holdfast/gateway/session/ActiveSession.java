@@ -213,7 +213,7 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
         if (state == State.FINISHED) {
             return false;
         }
-        lateResponder.respondToLateRequests(flow, orders, outbound, output);
+        lateResponder.respondToLateRequests(flow, orders, outbound, output, isConnected());
         if (state == State.SETTLING) {
             return continueSettling();
         }

@@ -54,7 +54,12 @@ final class LateResponder {
     }
 
     /** Responds to a bounded number of one session's requests that are due. */
-    void respondToLateRequests(OrderFlow flow, ReportedOrders orders, OutboundSequence outbound, SessionOutput output) {
+    void respondToLateRequests(
+            OrderFlow flow,
+            ReportedOrders orders,
+            OutboundSequence outbound,
+            SessionOutput output,
+            boolean isConnected) {
         RequestQueue queue = flow.getQueue();
         for (int count = 0; count < MAX_RESPONSES_PER_STEP && flow.isResponseDue() && !records.isFull(); count++) {
             wrapHead(queue, orders);
@@ -73,7 +78,7 @@ final class LateResponder {
             } else {
                 // Even a committed cancel was ignored if a Logon elsewhere came before it.
                 if (isCancel() || !flow.isHeadCommitted()) {
-                    holdRequest(queue.getHeadRequestNumber(), outbound);
+                    holdRequest(queue.getHeadRequestNumber(), outbound, isConnected);
                 }
                 sendResponse(flow, outbound, notice, encodeNotice(orders, outbound));
             }
@@ -107,12 +112,17 @@ final class LateResponder {
     }
 
     /** Makes the outcome that the request's notice promises independent of this process. */
-    private void holdRequest(long requestNumber, OutboundSequence outbound) {
+    private void holdRequest(long requestNumber, OutboundSequence outbound, boolean isConnected) {
         if (!isCancel()) {
             requestEditor.wrap(requestBytes, HEADER_LENGTH).refusal(Reason.EXPIRED);
             if (requestNumber != 0) {
                 client.expireRequest(requestNumber);
             }
+        }
+        if (!isConnected) {
+            // No notice can reach the broker unless this epoch commits it, so the request must not outlive the epoch.
+            records.append(requestBytes, 0, requestBytes.capacity());
+            return;
         }
         long firstSeqNum = outbound.chainHeldRequest(request.inboundSeqNum());
         copySender.holdRequest(

@@ -98,6 +98,20 @@ class LateResponderTest {
     }
 
     @Test
+    void bindsACancelToItsEpochIfTheBrokerLeftBeforeTheNotice() {
+        fixture.loseMajority();
+        broker.sendCancel("C", "X");
+        fixture.runFor(100);
+        broker.closeConnection();
+        fixture.runFor(2000);
+
+        endOutage();
+
+        assertThat(listLaterRequests()).extracting(OrderRequestDecoder::clOrdId).containsExactly("C");
+        assertThat(fixture.log.listHeldRequests()).isEmpty();
+    }
+
+    @Test
     void keepsTheFinalStatusInTheNoticeForAFilledOrder() {
         sendFill(3, "X", 100);
         broker.expectMessage("150=F|39=2");

@@ -9,7 +9,6 @@ import io.holdfast.engine.session.SessionListener;
 import io.holdfast.matcher.replica.GatewayLiveness;
 import io.holdfast.matcher.replica.Proposer;
 import io.holdfast.matcher.replica.Replica;
-import io.holdfast.platform.link.MalformedMessageException;
 import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.CommitHeldCopiesDecoder;
 import io.holdfast.protocol.sbe.HeldCopiesCommittedEncoder;
@@ -19,15 +18,17 @@ import io.holdfast.protocol.sbe.MessageHeaderEncoder;
 import io.holdfast.protocol.sbe.OrderRequestDecoder;
 import io.holdfast.protocol.sbe.RequestBatchEncoder;
 import java.util.ArrayDeque;
-import java.util.List;
 import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
 import org.agrona.collections.Long2LongHashMap;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Proposes the forwarded copies that the engine has not applied, and confirms them after their commit. */
 final class CopyCommitter {
+    private static final Logger LOG = LoggerFactory.getLogger(CopyCommitter.class);
     private static final int BATCH_HEADER_LENGTH =
             HEADER_LENGTH + RequestBatchEncoder.BLOCK_LENGTH + RequestBatchEncoder.requestsHeaderLength();
 
@@ -44,7 +45,9 @@ final class CopyCommitter {
     private final ArrayDeque<PendingReply> pendingReplies = new ArrayDeque<>();
     private final ExpandableArrayBuffer batch = new ExpandableArrayBuffer();
 
-    private record PendingReply(long entryNumber, long forwardId, int byteCount, Consumer<DirectBuffer> receiver) {
+    private record PendingReply(long entryNumber, Reply reply) {}
+
+    private record Reply(long forwardId, int byteCount, Consumer<DirectBuffer> receiver) {
         void sendReply() {
             UnsafeBuffer reply = new UnsafeBuffer(new byte[HEADER_LENGTH + HeldCopiesCommittedEncoder.BLOCK_LENGTH]);
             new HeldCopiesCommittedEncoder()
@@ -69,10 +72,23 @@ final class CopyCommitter {
     void commitCopies(CommitHeldCopiesDecoder forward, Consumer<DirectBuffer> receiver) {
         boolean canPropose =
                 replica.isLeader() && engine.isVersionServed() && pendingReplies.size() < MAX_PENDING_REPLIES;
+        UnsafeBuffer requests = new UnsafeBuffer();
+        forward.wrapRequests(requests);
+        if (!canPropose) {
+            new Reply(forward.forwardId(), 0, receiver).sendReply();
+        } else if (areHeldRequests(requests)) {
+            proposeRequests(forward.forwardId(), requests, receiver);
+        } else {
+            LOG.error("dropping {} bytes of copies that are no valid HeldRequests", requests.capacity());
+            new Reply(forward.forwardId(), requests.capacity(), receiver).sendReply();
+        }
+    }
+
+    private void proposeRequests(long forwardId, DirectBuffer requests, Consumer<DirectBuffer> receiver) {
         int batchLength = BATCH_HEADER_LENGTH;
         int byteCount = 0;
         Long2LongHashMap nextSeqNums = new Long2LongHashMap(0);
-        for (UnsafeBuffer request : canPropose ? splitRequests(forward) : List.<UnsafeBuffer>of()) {
+        for (UnsafeBuffer request : Messages.splitItems(requests)) {
             int itemLength = LENGTH_PREFIX_SIZE + request.capacity();
             if (!engine.isHeldRequestSettled(request)) {
                 if (batchLength + itemLength > proposer.getMaxCommandLength()
@@ -84,19 +100,19 @@ final class CopyCommitter {
             byteCount += itemLength;
         }
         if (batchLength == BATCH_HEADER_LENGTH) {
-            new PendingReply(0, forward.forwardId(), byteCount, receiver).sendReply();
+            new Reply(forwardId, byteCount, receiver).sendReply();
         } else if (proposer.appendCommand(finishBatch(batchLength), 0, batchLength)) {
             pendingReplies.add(
-                    new PendingReply(proposer.getGatheredEntryNumber(), forward.forwardId(), byteCount, receiver));
+                    new PendingReply(proposer.getGatheredEntryNumber(), new Reply(forwardId, byteCount, receiver)));
         } else {
-            new PendingReply(0, forward.forwardId(), 0, receiver).sendReply();
+            new Reply(forwardId, 0, receiver).sendReply();
         }
     }
 
     void sendDueReplies() {
         while (!pendingReplies.isEmpty()
                 && proposer.isSettled(pendingReplies.element().entryNumber())) {
-            pendingReplies.remove().sendReply();
+            pendingReplies.remove().reply().sendReply();
         }
     }
 
@@ -121,18 +137,12 @@ final class CopyCommitter {
                 && liveness.getSilenceNs(ownerClientId) < OWNER_TIMEOUT_NS;
     }
 
-    private List<UnsafeBuffer> splitRequests(CommitHeldCopiesDecoder forward) {
-        UnsafeBuffer requests = new UnsafeBuffer();
-        forward.wrapRequests(requests);
+    private boolean areHeldRequests(DirectBuffer requests) {
         batch.putBytes(BATCH_HEADER_LENGTH, requests, 0, requests.capacity());
         int length = BATCH_HEADER_LENGTH + requests.capacity();
-        if (MessageValidator.isValidCommand(finishBatch(length), 0, length)) {
-            List<UnsafeBuffer> items = Messages.splitItems(requests);
-            if (items.stream().allMatch(item -> Messages.getTemplateId(item, 0) == HeldRequestDecoder.TEMPLATE_ID)) {
-                return items;
-            }
-        }
-        throw new MalformedMessageException("forwardId " + forward.forwardId() + " has an item that is no HeldRequest");
+        return MessageValidator.isValidCommand(finishBatch(length), 0, length)
+                && Messages.splitItems(requests).stream()
+                        .allMatch(item -> Messages.getTemplateId(item, 0) == HeldRequestDecoder.TEMPLATE_ID);
     }
 
     private DirectBuffer finishBatch(int length) {

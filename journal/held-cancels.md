@@ -1,0 +1,53 @@
+# Held cancels
+
+## Problem
+
+A cancel with a pending notice was an `OrderRequest` in its gateway's journal. A Logon elsewhere raised the session's
+epoch, and the state machine then ignored it. Without a reset the broker was asked to resend it; with 141=Y it vanished,
+and the order filled. It also died with the gateway's disk.
+
+## Applying it once
+
+A cancel can now arrive as the original, from the journal, from any node's copy, and as the broker's own resend.
+
+| option | verdict |
+| --- | --- |
+| Deduplicate by the cancel's ClOrdID | ClOrdIDs are free again after the close, so a node that returns a day later repeats every outcome. |
+| One inbound watermark for each ended epoch | A node that was down for part of an outage has only later copies. They would raise the watermark past the earlier ones. |
+| Keep every node's copies complete, from the journal | The newest copy would wait behind gigabytes, and the notice with it. |
+| Ranges of unsettled inbound numbers | Chosen. Each held request names the number after its predecessor, so copies that arrive in order leave no range, and the order path is unchanged. |
+
+A range also has the last OrderID at its creation, which keeps a cancel or mass cancel from later orders. It is keyed by the
+Logon's ID, because a forced recovery can give an epoch number out again.
+
+The broker's resend has a new epoch, so it is matched by ClOrdID: whichever comes second has its effect, and no reject.
+An exact set of resent numbers would fragment into one range for each cancel. The cost is that a cancel which arrives after
+both a move and a close, and finds its order gone, gets no OrderCancelReject.
+
+## Wrong guesses
+
+- **A copy may raise `nextInboundSeqNum`, as the journal's does.** The journal also holds the rejects between the cancels,
+  and a copy does not. An order whose reject was lost would have had no answer and no ResendRequest. The next Logon now
+  takes the number back to the last recorded one.
+- **Copies may apply in any order.** After a restart of all matchers, one that had only the newest copies proposed them
+  before the living gateway sent the older ones: 18 of 400 seeds had answers out of order. A copy with a missing predecessor
+  now waits until its gateway has been silent for 1 s. That left 3, as a lost predecessor must not block a cancel for ever.
+- **Every held request should outlive its epoch.** If the broker has left before the notice, it may gap-fill the cancel and
+  trust a status answer. Such a cancel stays bound to its epoch.
+
+## Where the copies go
+
+| option | verdict |
+| --- | --- |
+| Matchers only | No copy exists when all matchers are down, or the gateway is cut off from them. |
+| Other gateways put copies in their own record streams | Little code, but each cancel enters the log 12 times, ahead of every gateway's orders. |
+| One file for each gateway on every node, sent to the leader only if that gateway makes no progress | Chosen. The leader also skips what is applied. It needs links between gateways, which carry four keep-alives a second. |
+
+Copies leave every 50 ms, because each batch is an fsync on every node. The options were compared by reasoning, not by
+measurement.
+
+## A cancel of a rejected replace
+
+No matcher sees a replace Y that gets BusinessMessageReject 380=4, so a cancel of Y would find no order. The gateway
+remembers such replaces for 30 to 60 s and rewrites the cancel's OrigClOrdID. Keeping them for ten minutes grew the heap by
+356 KB in `MajorityLossScenarioTest`, which allows 100 KB.
