@@ -16,6 +16,7 @@ import io.holdfast.protocol.sbe.HeldCopiesStoredDecoder;
 import io.holdfast.protocol.sbe.MatcherStatusDecoder;
 import io.holdfast.protocol.sbe.MessageHeaderDecoder;
 import io.holdfast.protocol.sbe.MessageHeaderEncoder;
+import io.holdfast.protocol.sbe.NodeState;
 import io.holdfast.protocol.sbe.QuerySessionEncoder;
 import io.holdfast.protocol.sbe.RegisterClientEncoder;
 import io.holdfast.protocol.sbe.SequenceRecordDecoder;
@@ -43,6 +44,7 @@ public final class ClusterClient implements LinkHandler, RecordStream.EntryConsu
     private final RecordStream records;
     private final ClusterListener listener;
     private final MatcherLinks matchers;
+    private final WitnessFile witnessFile;
     private final InFlightRequests inFlight;
     private final int recordSlotCount;
     private final FailoverLog failoverLog;
@@ -90,6 +92,7 @@ public final class ClusterClient implements LinkHandler, RecordStream.EntryConsu
         maxClusterVersion = options.maxClusterVersion();
         incarnation = environment.getRandom().nextLong();
         matchers = new MatcherLinks(options.matcherCount());
+        witnessFile = new WitnessFile(matchers.getWitness(), environment);
         inFlight = new InFlightRequests(options.maxInFlightCount(), options.maxBatchLength());
         recordSlotCount = options.maxInFlightCount() / 8;
         failoverLog = new FailoverLog(metrics);
@@ -211,6 +214,8 @@ public final class ClusterClient implements LinkHandler, RecordStream.EntryConsu
         this.nowNs = nowNs;
         followLeader();
         failoverLog.logIfSettled(inFlight.getCommittedNumber(), repointNs, nowNs);
+        witnessFile.createIfDue(
+                inFlight.isEmpty() ? getLeaderlessNs() : Math.max(getLeaderlessNs(), nowNs - lastProgressNs), nowNs);
         matchers.sendStatusIfDue(listener.getDirectoryVersion(), nowNs);
         return transmitRequests();
     }
@@ -260,12 +265,22 @@ public final class ClusterClient implements LinkHandler, RecordStream.EntryConsu
         MatcherView matcher = matchers.getMatcher(link);
         int templateId = Messages.getTemplateId(buffer, offset);
         if (templateId == CommitPositionDecoder.TEMPLATE_ID) {
-            matchers.onCommitPosition(link, positionDecoder.wrapAndApplyHeader(buffer, offset, headerDecoder));
+            positionDecoder.wrapAndApplyHeader(buffer, offset, headerDecoder);
+            if (!witnessFile.prepareForCommit(positionDecoder.term(), positionDecoder.index(), nowNs)) {
+                return false;
+            }
+            matchers.onCommitPosition(link, positionDecoder);
         } else if (templateId == HeldCopiesStoredDecoder.TEMPLATE_ID
                 || templateId == HeldCopiesCommittedDecoder.TEMPLATE_ID) {
             listener.onCopyReply(link, buffer, offset, length);
         } else if (templateId == MatcherStatusDecoder.TEMPLATE_ID) {
-            onStatus(matcher, statusDecoder.wrapAndApplyHeader(buffer, offset, headerDecoder));
+            statusDecoder.wrapAndApplyHeader(buffer, offset, headerDecoder);
+            if (statusDecoder.state() != NodeState.RECOVERING
+                    && !witnessFile.prepareForCommit(
+                            statusDecoder.appliedTerm(), statusDecoder.appliedIndex(), nowNs)) {
+                return false;
+            }
+            onStatus(matcher, statusDecoder);
         } else {
             matcher.heardNs = nowNs;
             listener.onMatcherMessage(link, buffer, offset);
