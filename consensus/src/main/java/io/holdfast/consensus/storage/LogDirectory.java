@@ -3,6 +3,7 @@ package io.holdfast.consensus.storage;
 import io.holdfast.consensus.StateMachine;
 import io.holdfast.platform.DataDirectoryException;
 import io.holdfast.platform.Disk;
+import org.slf4j.LoggerFactory;
 
 /** Prepares the log of a new cluster's member, so that an absent log always means loss. Every method blocks. */
 public final class LogDirectory {
@@ -24,6 +25,10 @@ public final class LogDirectory {
     /** Completes a formatted data directory of version 1, which had no log until its first start. */
     public static void migrateFormatted(Disk disk) {
         if (!isUsed(disk) && !disk.hasFile(CheckpointFile.PATH)) {
+            LoggerFactory.getLogger(LogDirectory.class)
+                    .warn(
+                            "This data directory of format version 1 has no {}/, so it counts as never started",
+                            CheckpointFile.DIRECTORY);
             format(disk);
         }
     }
