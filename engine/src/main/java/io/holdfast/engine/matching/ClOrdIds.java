@@ -52,17 +52,10 @@ final class ClOrdIds {
     }
 
     void hashRequest(Request request) {
-        request.hashSeed = seed.getLong(0);
+        request.hasFinalHashes = !texts.isUnused();
         request.clOrdIdHash = computeHash(request.sessionId, request.clOrdId);
         if (request.isAmendment()) {
             request.origClOrdIdHash = computeHash(request.sessionId, request.origClOrdId);
-        }
-    }
-
-    /** Hashes {@code request} again if the seed has changed since {@link #hashRequest}. */
-    void refreshHashes(Request request) {
-        if (request.hashSeed != seed.getLong(0)) {
-            hashRequest(request);
         }
     }
 

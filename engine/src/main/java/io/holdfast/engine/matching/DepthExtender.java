@@ -8,8 +8,8 @@ import org.jspecify.annotations.Nullable;
  * level is covered completely or not at all, and relies on no replicated state changing until then.
  */
 final class DepthExtender {
-    /** How many orders of a deep book are indexed for each one that is added to it. */
-    private static final int INDEXED_ORDERS_PER_ADDED_ORDER = 4;
+    /** How many orders of a deep book are indexed for each sampled one that is added to it. */
+    private static final int INDEXED_ORDERS_PER_SAMPLE = 4 * OrderBooks.ORDERS_PER_SAMPLE;
 
     private final MatchingState state;
     private final Orders orders;
@@ -41,7 +41,7 @@ final class DepthExtender {
     void startForAddedOrder(int order) {
         BookDepth ownDepth = state.depthIndex.findOrCreateDepth(orders.getInstrumentIndex(order), orders.isBuy(order));
         if (ownDepth.coveredKey != Long.MAX_VALUE) {
-            ownDepth.extensionCredit += INDEXED_ORDERS_PER_ADDED_ORDER;
+            ownDepth.extensionCredit += INDEXED_ORDERS_PER_SAMPLE;
             if (ownDepth.extensionCredit > 0) {
                 startExtension(ownDepth, Long.MAX_VALUE, 0);
             }

@@ -266,7 +266,7 @@ final class DepthIndex {
         return block << BLOCK_BITS | (order & ((1 << BLOCK_BITS) - 1));
     }
 
-    private static int toPairKey(int index, boolean flag) {
+    static int toPairKey(int index, boolean flag) {
         return 2 * index + (flag ? 1 : 0);
     }
 }

@@ -148,8 +148,10 @@ public final class MatchingEngine {
     private boolean startRequest(Request nextRequest, long timestampNs) {
         request = nextRequest;
         isRequestUnanswered = state.policies.isDefined(request.sessionId);
-        state.clOrdIds.addSeedEntropy(timestampNs);
-        state.clOrdIds.refreshHashes(request);
+        if (!request.hasFinalHashes) {
+            state.clOrdIds.addSeedEntropy(timestampNs);
+            state.clOrdIds.hashRequest(request);
+        }
         reports.setTimestamp(timestampNs);
         return resumeRequest();
     }

@@ -13,6 +13,9 @@ import org.agrona.collections.Hashing;
  * outward link of a run's first and last order is the negated run, so an order needs no field for its level.
  */
 final class OrderBooks {
+    /** The sizes of the books are estimated from one order in this many, to spare the others the work. */
+    static final int ORDERS_PER_SAMPLE = 64;
+
     /** One OrderID in 256 starts a run. A hash picks them, because a level has no room for a count. */
     private static final int RUN_START_MASK = 255;
 
@@ -27,7 +30,7 @@ final class OrderBooks {
     private final DepthIndex depthIndex;
     private final int minDeepOrderCount;
 
-    /** A lower bound of each book's orders. It is not replicated, and starts at 0 after a restore. */
+    /** An estimate of each book's orders. It is not replicated, and starts at 0 after a restore. */
     private int[] orderCounts = new int[0];
 
     OrderBooks(
@@ -46,7 +49,7 @@ final class OrderBooks {
         this.instruments = instruments;
     }
 
-    /** Tells whether the book is now so deep that it should be indexed before a FOK order needs that. */
+    /** Returns true for a sampled order of a book that is deep enough to be indexed in advance. */
     boolean addOrder(int sessionId, int order) {
         Instrument instrument = instruments.getInstrument(orders.getInstrumentIndex(order));
         boolean isBuy = orders.isBuy(order);
@@ -62,7 +65,7 @@ final class OrderBooks {
         linkNeighbors(last == 0 ? -run : last, order);
         linkNeighbors(order, -run);
         depthIndex.onOrderAdded(sessionId, order, key);
-        return addToOrderCount(instrument.index(), isBuy, 1) > minDeepOrderCount;
+        return isSampled(order) && addToOrderCount(order, ORDERS_PER_SAMPLE) > minDeepOrderCount;
     }
 
     /** Takes the first run out of a book and returns it, or returns 0 if it has orders of several sessions. */
@@ -122,7 +125,9 @@ final class OrderBooks {
         depthIndex.onQuantityLowered(order, 0);
         int previous = orders.getLink(order, PREVIOUS_IN_LEVEL);
         int next = orders.getLink(order, NEXT_IN_LEVEL);
-        addToOrderCount(orders.getInstrumentIndex(order), orders.isBuy(order), previous == 0 ? 0 : -1);
+        if (isSampled(order) && previous != 0) {
+            addToOrderCount(order, -ORDERS_PER_SAMPLE);
+        }
         if (previous != next) {
             linkNeighbors(previous, next);
         } else if (previous != 0) {
@@ -169,8 +174,12 @@ final class OrderBooks {
                 : 0;
     }
 
-    private int addToOrderCount(int instrumentIndex, boolean isBuy, int delta) {
-        int slot = 2 * instrumentIndex + (isBuy ? 1 : 0);
+    private static boolean isSampled(int order) {
+        return (Hashing.hash(order) & (ORDERS_PER_SAMPLE - 1)) == 0;
+    }
+
+    private int addToOrderCount(int order, int delta) {
+        int slot = DepthIndex.toPairKey(orders.getInstrumentIndex(order), orders.isBuy(order));
         if (slot >= orderCounts.length) {
             orderCounts = Arrays.copyOf(orderCounts, 2 * slot);
         }

@@ -209,6 +209,10 @@ final class Orders extends RecordPool {
         return clOrdIdTexts.loadText(getInt(order, CL_ORD_ID), target);
     }
 
+    boolean hasAccountOrAttributes(int order) {
+        return getInt(order, ACCOUNT_OR_ATTRIBUTES) != 0;
+    }
+
     Text loadAccount(int order, Text target) {
         return texts.loadText(getAccountHandle(order), target);
     }

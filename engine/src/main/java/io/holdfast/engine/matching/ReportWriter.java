@@ -123,8 +123,13 @@ final class ReportWriter {
         if (instrumentIndex != 0) {
             symbol = instruments.getInstrument(instrumentIndex).symbol();
         }
-        account = orders.loadAccount(order, orderAccount);
-        orders.loadAttributes(order, orderAttributes);
+        if (orders.hasAccountOrAttributes(order)) {
+            account = orders.loadAccount(order, orderAccount);
+            orders.loadAttributes(order, orderAttributes);
+        } else {
+            account = EMPTY_TEXT;
+            orderAttributes.clear();
+        }
         report.setOrder(orders.getOrderId(order), orders.getStatus(order));
         report.setTerms(
                 orders.getSide(order),

@@ -52,7 +52,7 @@ final class Request {
     Instrument instrument;
 
     // Set by ClOrdIds.hashRequest. Only an amendment has an origClOrdIdHash.
-    long hashSeed;
+    boolean hasFinalHashes;
     int clOrdIdHash;
     int origClOrdIdHash;
 
