@@ -42,6 +42,35 @@ rolling upgrade, which would later hide live orders. Both need a new format vers
 ## What remains
 
 - The cost is per level. A level with several runs or sessions is still removed by itself, at about 1 µs.
-- A run that mixes sessions (or, at the end of the day, holds a GTC order) is unlinked order by order.
-- A killed FOK order counts live orders one by one. A quantity per level needs each order to know its level, and the
-  order's cache line is full.
+- A run that mixes sessions (or, at the end of the day, holds a GTC order) is unlinked order by order, at about 160 ns.
+
+## Bursts of bulk requests, and self-trade prevention
+
+Each mass cancel or mass status ran 256 steps of its sweep at once, so 2,000 of them ran a sweep of 500,000 orders in the
+foreground. An order with `cancel_resting` reported every own order that it crossed. And 1,024 mass status requests over
+200,000 orders asked for 200 million reports, whether or not the session was still there.
+
+Since cluster version 2, each session has two token buckets on log time: one for foreground steps and one for status
+reports. Self-trade cancels beyond the first leave the book as whole runs or levels, into a queue of their session.
+
+The matching engine alone, 500,000 orders, thread CPU time in ms on a busy 32-vCPU machine, two runs each:
+
+| book | self-trade, before | after | 2,000 mass cancels, before | after | the order that then crosses them |
+| --- | --- | --- | --- | --- | --- |
+| 1 level | 108, 71 | 30, 28 | 117, 110 | 10, 8 | 4, 4 |
+| 200 levels | 139, 87 | 31, 35 | 70, 96 | 5, 4 | 3, 3 |
+| 200 levels, three sessions in turn | 150, 57 | 100, 80 | 79, 107 | 4, 5 | 70, 82 |
+| 500,000 levels | 93, 121 | 71, 83 | 109, 135 | 3, 4 | 14, 18 |
+
+The sink discards the reports, which favours "before": a running venue waited 298 and 248 ms. Without the quantity index
+of fill-or-kill.md, the self-trade rows of one session took 5 to 37 ms.
+
+| rejected | why |
+| --- | --- |
+| A barrier for self-trade cancels | A replaced order keeps its OrderID, so one that later moves into the price range would count as cancelled. |
+| Cancelling the incoming order after a fixed number of own orders | It changes a policy that brokers chose. |
+| Pacing status answers instead of refusing them | The queued requests would still write everything, only later. |
+| Refusing a mass status on a drop copy | Listing the firm's sessions in turn needs one more field in the job. |
+
+A session could also keep a sweep pending for ever, and reclaiming waited for an empty queue. It now waits only until the
+close's own sweeps are done and no cursor rests on a closed order.

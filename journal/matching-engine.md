@@ -20,7 +20,7 @@ The alternatives were compared on paper only.
 | Cursors | A removed order keeps its forward link, so sweeps and scans need no repair. | Restarting when the cursor's order closes can livelock on a busy session. |
 | End of day | A day counter releases ClOrdIDs at once; a background pass refills the free lists. | Copying GTC orders to a new arena changes their handles. |
 
-How an incoming order passes the cancelled ones is in cancelled-makers.md.
+How an incoming order passes the cancelled ones is in cancelled-makers.md, and how a FOK order is decided in fill-or-kill.md.
 
 A barrier overwrites the previous one of its scope. The model test found the consequence: an order under three unswept
 bulk cancels can be reported with the second one's reason. It is cancelled either way, so the constant-time test stays.
@@ -128,7 +128,6 @@ over the code with no hot instruction. Memory alone would allow about 300 ns. No
 2. Validating and decoding a request in one pass, and encoding a report in the store's tail: about 5% each in the profile.
 3. Prefetching an entry while it waits for its fsync. It could hide about 10 µs of a 700 µs round trip, but decodes each
    request twice on the thread that limits the rate.
-4. A quantity per level, so that a FOK order is killed without visiting each resting order.
 
 ## First use
 
