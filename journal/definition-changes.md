@@ -13,7 +13,7 @@ halted 1,000 symbols and changed one tick size passed the dry run, halted 999 an
 | Two copies of every definition and a switch | No wait for orders, but each order would pay for the choice of copy. |
 
 Rows are staged in replicated state, 4 KB at a time and without effect. One small command then checks all of them and
-applies all of them. It yields every 64 rows, like a long order, so heartbeats flow, but no request or snapshot comes
+applies all of them. It yields every 75 rows, like a long order, so heartbeats flow, but no request or snapshot comes
 between its steps. There is one staging area: a new change set replaces an abandoned one, so nothing needs a timeout.
 Each row is a whole definition, so the command can repeat itself after a leader change. The dry run calls the same
 `DefinitionChecker` on the leader, and writes nothing to the log.
