@@ -16,6 +16,8 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.agrona.collections.Long2LongHashMap;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * The leader commits an order with one follower while the other lags. Then the leader is gone, and that follower returns
@@ -57,17 +59,14 @@ class OldDiskScenarioTest {
         network.partition(leader.node, lagging.node);
     }
 
-    @Test
-    void waitsForOrderThatOnlyPreviousGatewayProcessSaw() {
+    @ParameterizedTest
+    @ValueSource(longs = {0, SECOND_NS})
+    void waitsForOrderThatOnlyPreviousGatewayProcessSaw(long outageNs) {
         sendOrder();
         assertThat(broker.listMessages("150=0")).hasSize(1);
 
-        leader.node.powerOff();
-        simulator.getNodes().stream()
-                .filter(node -> node.getName().equals("broker"))
-                .forEach(network::isolate);
-        gateway.node.powerOff();
-        gateway.startIfStopped();
+        loseMajority(outageNs);
+        restartGateway();
         restartOnBackup();
 
         assertThat(simulator.runUntil(this::isOtherMemberElected, 3 * SECOND_NS))
@@ -98,6 +97,52 @@ class OldDiskScenarioTest {
         simulator.runFor(SECOND_NS);
         assertThat(broker.listMessages("150=0")).hasSize(1);
         assertThat(gateway.hasState(NodeState.READY)).isTrue();
+    }
+
+    @Test
+    void resumesWithBareMajorityAfterGatewayRestartsDuringOutage() {
+        sendOrder();
+        loseMajority(SECOND_NS);
+        restartGateway();
+
+        restored.startIfStopped();
+
+        waitUntil(() -> lagging.getGauge("resting_orders") == 1 && gateway.hasState(NodeState.READY));
+    }
+
+    @Test
+    void waitsForOrderThatFollowsEarlierOutage() {
+        loseMajority(SECOND_NS);
+        network.healAll();
+        matchers.forEach(MatcherMember::startIfStopped);
+        waitUntil(() -> matchers.stream().allMatch(MatcherMember::isServing));
+        lagging.node.powerOff();
+        simulator.runFor(100 * MILLISECOND_NS);
+        sendOrder();
+        assertThat(broker.listMessages("150=0")).hasSize(1);
+
+        loseMajority(0);
+        restartGateway();
+        restartOnBackup();
+        lagging.startIfStopped();
+
+        assertThat(simulator.runUntil(this::isOtherMemberElected, 3 * SECOND_NS))
+                .isFalse();
+    }
+
+    private void loseMajority(long outageNs) {
+        leader.node.kill();
+        restored.node.kill();
+        simulator.runFor(outageNs);
+    }
+
+    /** The broker is cut off first, since it treats a closed connection as a failure. */
+    private void restartGateway() {
+        simulator.getNodes().stream()
+                .filter(node -> node.getName().equals("broker"))
+                .forEach(network::isolate);
+        gateway.node.powerOff();
+        gateway.startIfStopped();
     }
 
     private void sendOrder() {

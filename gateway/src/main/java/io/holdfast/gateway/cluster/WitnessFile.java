@@ -2,6 +2,7 @@ package io.holdfast.gateway.cluster;
 
 import io.holdfast.platform.CallbackTask;
 import io.holdfast.platform.Disk;
+import io.holdfast.platform.DiskFile;
 import io.holdfast.platform.Environment;
 import io.holdfast.platform.Worker;
 import java.io.UncheckedIOException;
@@ -28,6 +29,9 @@ final class WitnessFile {
     private @Nullable String path;
     private boolean isDeleting;
     private long advancedNs;
+
+    /** Belongs to the worker. A file that could not be created needs no deletion, which would fail too. */
+    private boolean hasOpenFailed;
 
     /** Restores {@code witness} from the file, if there is one. It blocks. */
     WitnessFile(CommitWitness witness, Environment environment) {
@@ -72,7 +76,10 @@ final class WitnessFile {
 
     private void createFile(String newPath) {
         try {
-            disk.openFile(newPath).close();
+            hasOpenFailed = true;
+            DiskFile file = disk.openFile(newPath);
+            hasOpenFailed = false;
+            file.close();
             disk.syncDirectory("");
         } catch (UncheckedIOException e) {
             LOG.warn(
@@ -83,8 +90,10 @@ final class WitnessFile {
     }
 
     private void deleteFile(String oldPath) {
-        disk.deleteFile(oldPath);
-        disk.syncDirectory("");
+        if (!hasOpenFailed) {
+            disk.deleteFile(oldPath);
+            disk.syncDirectory("");
+        }
     }
 
     private void onDeleted() {
