@@ -131,3 +131,5 @@ cluster. It is also what remains if one member has never run and another is rest
   it heard one follower of two, and kept it from electing with the other. It now stays only if a majority is known to be stalled.
 - Only writes counted as a stall at first. In 4 of 12,000 seeds the member with the longest log won after a restart, and then
   could not read the entries that every follower lacked.
+- A member with the longest log, which reached only one member of a healthy majority, blocked that member's vote (1 seed in
+  about 26,000). A member that hears no majority is now treated like a stalled one.

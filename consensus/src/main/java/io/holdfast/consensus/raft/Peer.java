@@ -14,6 +14,7 @@ final class Peer {
     long appliedIndex;
     int clientCount;
     int linkEpoch;
+    int heardSet;
     int leaderIndex = ReplicatedLog.NO_NODE;
     boolean hearsThisReplica;
     boolean isGated;
@@ -48,7 +49,8 @@ final class Peer {
         clientCount = status.clientCount();
         linkEpoch = status.linkEpoch();
         leaderIndex = status.leaderIndex();
-        hearsThisReplica = (status.heardMembers() & Membership.toSet(selfIndex)) != 0;
+        heardSet = status.heardMembers();
+        hearsThisReplica = (heardSet & Membership.toSet(selfIndex)) != 0;
         isGated = status.flags().isGated();
         isReplacement = status.flags().isReplacement();
         offersVote = status.flags().offersVote();

@@ -101,8 +101,8 @@ final class RecoveryEvidence {
     private void classifyMembers(boolean isReplacement, long nowNs) {
         longestLog.set(replica.log.getLastTerm(), replica.log.getLastIndex());
         for (Peer peer : replica.peers) {
-            // A member with a stalled disk cannot campaign, so no candidate can be required to match it.
-            if (peer.isHeard(nowNs) && !peer.isDiskStalled) {
+            // No candidate can be required to match a member that cannot win an election itself.
+            if (peer.isHeard(nowNs) && !peer.isDiskStalled && membership.isQuorum(peer.heardSet)) {
                 longestLog.raiseTo(peer.last);
             }
         }

@@ -304,6 +304,23 @@ class RecoveryGateTest {
     }
 
     @Test
+    void electsWithoutLongestLogWhoseMemberReachesNoMajority() {
+        SimulatedCluster cluster = SimulatedCluster.startLoaded(1, 5);
+        cluster.gateways.startAll();
+        int leader = cluster.findLeader();
+        int[] majority = IntStream.of(1, 2, 3).map(cluster::findFollower).toArray();
+        cluster.simulator.getNetwork().isolate(cluster.getNode(leader));
+        cluster.runFor(8 * MS);
+        cluster.simulator.getNodes().forEach(SimulatedNode::powerOff);
+
+        cluster.simulator.getNetwork().heal(cluster.getNode(leader), cluster.getNode(majority[0]));
+        startMembers(cluster, leader);
+        startMembers(cluster, majority);
+
+        cluster.waitForCommits();
+    }
+
+    @Test
     void forcesRecoveryAboveTermsOfAbsentMembers() {
         SimulatedCluster cluster = startAndPowerOff();
         startMembers(cluster, 0, 1, 2);
