@@ -63,10 +63,13 @@ class DamagedStateFilesTest {
 
     @Test
     void resendsAndAuditsEveryReportWithDifferentDamageOnEachMatcher() throws IOException {
+        // After a restart the reports are no longer in memory.
+        MATCHERS.forEach(nodes::killNode);
         String expectedSegment = readText(getSegment(MATCHERS.getFirst()));
         for (NodeId matcher : MATCHERS) {
             flipReportBit(matcher, 10 + matcher.index());
         }
+        cluster.startAllNodes();
         assertNothingIsLost();
 
         for (NodeId matcher : MATCHERS) {
