@@ -9,9 +9,6 @@ import org.jspecify.annotations.Nullable;
 
 /** What one session has used of the venue at this gateway. It outlives the session's connections. */
 public final class SessionAdmission {
-    /** The answers that the matchers store for a restricted session: this many at once, then one per second. */
-    static final int RESTRICTED_BURST_COUNT = 100;
-
     private static final byte EXEC_TYPE_TRADE = 'F';
 
     /** The taker's report and the maker's. */
@@ -19,9 +16,8 @@ public final class SessionAdmission {
 
     private final int sessionId;
     private final StorageRestrictions restrictions;
-    private final RateLimiter orderLimiter = new RateLimiter(1);
-    private final RateLimiter cancelLimiter = new RateLimiter(1);
-    private final RateLimiter restrictedLimiter = new RateLimiter(RESTRICTED_BURST_COUNT);
+    private final RateLimiter orderLimiter = new RateLimiter();
+    private final RateLimiter cancelLimiter = new RateLimiter();
     private final WorkPacer pacer = new WorkPacer();
     private final FloodGuard guard = new FloodGuard();
 
@@ -69,15 +65,11 @@ public final class SessionAdmission {
         guard.chargeWaste(Waste.SESSION_REPLY, nowNs);
     }
 
-    /**
-     * Charges a request to the limits, and returns the reason to refuse it, or NONE. A refusal for STORAGE_BUDGET must
-     * not be stored. A stale request is not new traffic, so no rate limit applies to it.
-     */
+    /** Charges a request to the limits, and returns the reason to refuse it, or NONE. A stale one has no rate limit. */
     public Reason admitRequest(RequestType type, boolean isStale, SessionLimits limits, long nowNs) {
         boolean isCancel = type == RequestType.CANCEL || type == RequestType.MASS_CANCEL;
-        if (!isCancel && !canStoreAnswer(nowNs)) {
-            guard.chargeWaste(Waste.STORAGE_REFUSAL, nowNs);
-            return Reason.STORAGE_BUDGET;
+        if (!isCancel && restrictions.isRestricted(sessionId, nowNs)) {
+            guard.chargeWaste(restrictions.countAnswer(), nowNs);
         }
         if (isStale) {
             return type == RequestType.NEW_ORDER || type == RequestType.REPLACE ? Reason.RESENT_UNSEEN : Reason.NONE;
@@ -91,10 +83,8 @@ public final class SessionAdmission {
         return Reason.THROTTLED;
     }
 
-    /** Takes from the allowance of a restricted session. Returns false if the matchers must not store the answer. */
     public boolean canStoreAnswer(long nowNs) {
-        return !restrictions.isRestricted(sessionId, nowNs)
-                || (!restrictions.isExhausted() && restrictedLimiter.tryAcquire(1, nowNs));
+        return true;
     }
 
     /**
@@ -115,7 +105,7 @@ public final class SessionAdmission {
     /** Counts a request whose report the gateway does not wait for, so that not reading hides no stored refusal. */
     public void onUnseenAnswer(long nowNs) {
         if (restrictions.isRestricted(sessionId, nowNs)) {
-            guard.chargeWaste(Waste.STORAGE_REFUSAL, nowNs);
+            guard.chargeWaste(Waste.RESTRICTED_ANSWER, nowNs);
         }
     }
 
@@ -123,7 +113,7 @@ public final class SessionAdmission {
         Reason reason = report.reason();
         if (report.kind() != ReportKind.EXECUTION && restrictions.isRestricted(sessionId, nowNs)) {
             // Cancels always pass, so this is the only bound on what those without an effect store.
-            guard.chargeWaste(Waste.STORAGE_REFUSAL, nowNs);
+            guard.chargeWaste(Waste.RESTRICTED_ANSWER, nowNs);
         } else if (reason != Reason.NONE && reason != Reason.EXPIRED && !isChargedOnArrival(report)) {
             guard.chargeWaste(Waste.REFUSAL, nowNs);
         }

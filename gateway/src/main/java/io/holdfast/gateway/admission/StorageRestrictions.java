@@ -8,11 +8,16 @@ public final class StorageRestrictions {
     /** The leader repeats a BudgetState for as long as it holds, and sends nothing to end it. */
     private static final long VALIDITY_NS = 1_000_000_000L;
 
+    /** The answers that one gateway's sessions may store at the usual cost once the budget is exhausted. */
+    static final int RESERVED_ANSWER_COUNT = 50_000;
+
     private byte[] restrictedSessionBits = new byte[0];
     private boolean isExhausted;
+    private long exhaustedAnswerCount;
     private long receivedNs;
 
     public void onBudgetState(BudgetStateDecoder state, long nowNs) {
+        exhaustedAnswerCount = isExhausted && nowNs - receivedNs < VALIDITY_NS ? exhaustedAnswerCount : 0;
         receivedNs = nowNs;
         isExhausted = state.exhausted() == Flag.TRUE;
         restrictedSessionBits = new byte[state.restrictedSessionsLength()];
@@ -26,8 +31,10 @@ public final class StorageRestrictions {
         return (isListed || isExhausted) && nowNs - receivedNs < VALIDITY_NS;
     }
 
-    /** Tells whether a restricted session may store nothing but its cancels. */
-    boolean isExhausted() {
-        return isExhausted;
+    /** Counts an answer that the matchers will store for a restricted session, and returns what it costs that session. */
+    Waste countAnswer() {
+        return isExhausted && ++exhaustedAnswerCount > RESERVED_ANSWER_COUNT
+                ? Waste.ANSWER_WITHOUT_RESERVE
+                : Waste.RESTRICTED_ANSWER;
     }
 }

@@ -3,7 +3,8 @@ package io.holdfast.gateway.admission;
 /** The kinds of message that draw on a session's {@link FloodGuard}, each with the rate that it may keep up for ever. */
 enum Waste {
     RATE_LIMIT_REFUSAL(100, "Flooding: too many requests above the rate limit"),
-    STORAGE_REFUSAL(100, "Flooding: too many requests above the storage budget"),
+    RESTRICTED_ANSWER(100, "Flooding: too many requests near the storage limit"),
+    ANSWER_WITHOUT_RESERVE(2, "Flooding: too many requests at the storage limit"),
     SESSION_REPLY(100, "Flooding: too many invalid or session-level messages"),
     LOGON(25, "Flooding: too many Logons"),
 

@@ -43,9 +43,8 @@ public final class GatewayMetrics {
     public final Metrics.Counter throttledRequests =
             registry.addCounter("gateway_throttled_requests", "Requests above their session's rate limit.");
 
-    public final Metrics.Counter budgetRefusals = registry.addCounter(
-            "gateway_budget_refusals",
-            "Requests refused for the gateway's open-order budget or the matchers' storage budget.");
+    public final Metrics.Counter budgetRefusals =
+            registry.addCounter("gateway_budget_refusals", "New orders refused for the gateway's open-order budget.");
     public final Metrics.Histogram commitLatency = registry.addHistogram(
             "gateway_commit_seconds", "From a batch's transmission until the leader reports it applied; sampled.");
     private final Metrics.Counter failovers = registry.addCounter("gateway_failovers", "Leader changes settled.");

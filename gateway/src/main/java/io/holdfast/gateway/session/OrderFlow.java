@@ -11,7 +11,6 @@ import io.holdfast.gateway.metrics.GatewayMetrics;
 import io.holdfast.gateway.order.OrderCache;
 import io.holdfast.gateway.order.RequestQueue;
 import io.holdfast.gateway.order.RequestSubmitter;
-import io.holdfast.protocol.sbe.FixVersion;
 import io.holdfast.protocol.sbe.Reason;
 import io.holdfast.protocol.sbe.ReportDecoder;
 import io.holdfast.protocol.sbe.RequestType;
@@ -80,10 +79,6 @@ final class OrderFlow {
     }
 
     /** Queues a request. Returns false, after a Reject through {@code protocol}, if it cannot be represented. */
-    boolean addRequest(FixMessage message, FixVersion version, Reason refusal, long arrivalNs, FixSession protocol) {
-        return addRequest(message, refusal, arrivalNs, protocol);
-    }
-
     boolean addRequest(FixMessage message, Reason refusal, long arrivalNs, FixSession protocol) {
         int offset = queue.reserveRequest();
         int length = translator.translate(
@@ -167,13 +162,11 @@ final class OrderFlow {
     Reason findRefusal(RequestType type, boolean isStale, OrderCache orders) {
         Reason refusal =
                 admission.admitRequest(type, isStale, entry.getDefinition().limits(), clock.getNowNs());
-        if (refusal == Reason.NONE && type == RequestType.NEW_ORDER && !orders.hasCapacity()) {
-            refusal = Reason.CAPACITY_EXHAUSTED;
-        }
         if (refusal == Reason.THROTTLED) {
             metrics.throttledRequests.increment();
-        } else if (refusal == Reason.CAPACITY_EXHAUSTED || refusal == Reason.STORAGE_BUDGET) {
+        } else if (refusal == Reason.NONE && type == RequestType.NEW_ORDER && !orders.hasCapacity()) {
             metrics.budgetRefusals.increment();
+            return Reason.CAPACITY_EXHAUSTED;
         }
         return refusal;
     }

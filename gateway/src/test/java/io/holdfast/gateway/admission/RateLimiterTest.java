@@ -8,7 +8,7 @@ import org.junit.jupiter.api.Test;
 class RateLimiterTest {
     private static final long SECOND_NS = 1_000_000_000L;
 
-    private final RateLimiter limiter = new RateLimiter(1);
+    private final RateLimiter limiter = new RateLimiter();
 
     @Test
     void allowsOneSecondOfBurstAndThenTheRate() {

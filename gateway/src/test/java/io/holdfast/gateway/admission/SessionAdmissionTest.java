@@ -115,38 +115,39 @@ class SessionAdmissionTest {
     }
 
     @Test
-    void storesFewAnswersForARestrictedSessionUntilTheRestrictionLapses() {
+    void chargesEvenTheStatusRequestsOfARestrictedSession() {
         restrictSessions(false, (byte) 0, (byte) 0b10);
 
-        assertThat(IntStream.range(0, 1000)
-                        .filter(_ -> admission.canStoreAnswer(nowNs))
-                        .count())
-                .isEqualTo(SessionAdmission.RESTRICTED_BURST_COUNT);
-        assertThat(admitRequest(RequestType.STATUS)).isEqualTo(Reason.STORAGE_BUDGET);
+        assertThat(countStatusRequestsUntilFlooding()).isEqualTo(10_001);
+    }
 
+    @Test
+    void ignoresARestrictionThatHasLapsedOrIsOfOtherSessions() {
+        restrictSessions(true);
         nowNs += SECOND_NS;
-        assertThat(IntStream.range(0, 1000).allMatch(_ -> admission.canStoreAnswer(nowNs)))
-                .isTrue();
-    }
+        assertThat(countStatusRequestsUntilFlooding()).isEqualTo(MAX_ATTEMPT_COUNT);
 
-    @Test
-    void ignoresTheRestrictionOfOtherSessions() {
         restrictSessions(false, (byte) 0xFF, (byte) 0b1111_1101);
-
-        assertThat(IntStream.range(0, 1000).allMatch(_ -> admission.canStoreAnswer(nowNs)))
-                .isTrue();
+        assertThat(countStatusRequestsUntilFlooding()).isEqualTo(MAX_ATTEMPT_COUNT);
     }
 
     @Test
-    void admitsOnlyCancelsWhenStorageIsExhaustedAndBoundsTheirRejects() {
+    void allowsFewAnswersOnceOtherSessionsHaveUsedTheReserve() {
+        restrictSessions(true);
+        IntStream.range(0, StorageRestrictions.RESERVED_ANSWER_COUNT).forEach(_ -> restrictions.countAnswer());
+        restrictSessions(true);
+
+        assertThat(countStatusRequestsUntilFlooding()).isEqualTo(201);
+    }
+
+    @Test
+    void chargesARestrictedSessionOnlyForCancelsThatAreRefused() {
         restrictSessions(true);
         ReportDecoder reject = createReport(
                 report -> report.inboundSeqNum(2).kind(ReportKind.CANCEL_REJECT).reason(Reason.UNKNOWN_ORDER));
 
-        assertThat(admitRequest(RequestType.NEW_ORDER)).isEqualTo(Reason.STORAGE_BUDGET);
-        assertThat(admitRequest(RequestType.CANCEL)).isEqualTo(Reason.NONE);
-        assertThat(admitRequest(RequestType.MASS_CANCEL)).isEqualTo(Reason.NONE);
-        assertThat(countUntilFlooding(() -> admission.onReport(reject, nowNs))).isEqualTo(10_000);
+        assertThat(countUntilFlooding(() -> admitRequest(RequestType.CANCEL))).isEqualTo(MAX_ATTEMPT_COUNT);
+        assertThat(countUntilFlooding(() -> admission.onReport(reject, nowNs))).isEqualTo(10_001);
     }
 
     @Test
@@ -156,6 +157,10 @@ class SessionAdmissionTest {
 
     private Reason admitRequest(RequestType type) {
         return admission.admitRequest(type, false, LIMITS, nowNs);
+    }
+
+    private int countStatusRequestsUntilFlooding() {
+        return countUntilFlooding(() -> admission.admitRequest(RequestType.STATUS, false, SessionLimits.NONE, nowNs));
     }
 
     private int readMessages() {

@@ -7,8 +7,6 @@ import io.holdfast.gateway.fixture.GatewayFixture;
 import io.holdfast.gateway.metrics.GatewayMetrics;
 import io.holdfast.protocol.sbe.BudgetStateEncoder;
 import io.holdfast.protocol.sbe.Flag;
-import io.holdfast.protocol.sbe.RequestType;
-import io.holdfast.protocol.sbe.SequenceRecordDecoder;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -24,19 +22,15 @@ class FloodTranscriptTest {
             .toList());
 
     @Test
-    void refusesAnOrderWithoutStoringTheRejectWhenStorageIsExhaustedAndStillSubmitsACancel() {
+    void stopsSubmittingTheOrdersOfARestrictedSessionThatKeepsSending() {
         BrokerConnection broker = fixture.logOn(0);
         fixture.getLeader().sendMessage(new BudgetStateEncoder(), state -> state.exhausted(Flag.TRUE));
         fixture.runFor(5);
 
-        broker.sendOrder("X");
-        broker.expectMessage("35=j|34=2|379=X|380=0");
-        broker.sendCancel("C", "W");
+        IntStream.range(0, 11_000).forEach(index -> broker.sendOrder("X" + index));
+        fixture.runFor(900);
 
-        assertThat(fixture.waitForOrder(0).requestType()).isEqualTo(RequestType.CANCEL);
-        assertThat(fixture.log.listRequests(SequenceRecordDecoder::new))
-                .anyMatch(record -> record.seqNum() == 2)
-                .allMatch(record -> record.bodyLength() == 0);
+        assertThat(fixture.getGateway().getMetrics().requests.getValue()).isBetween(9_990L, 10_100L);
     }
 
     /** Without a gap the brokers' output piles up, and with one their input. */

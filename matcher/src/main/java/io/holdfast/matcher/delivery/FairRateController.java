@@ -51,10 +51,6 @@ final class FairRateController {
         return rate;
     }
 
-    void countReport() {
-        countReport(0);
-    }
-
     void countReport(int sessionId) {
         reportCounts[sessionId & (COUNTER_COUNT - 1)]++;
         hasReported = true;
