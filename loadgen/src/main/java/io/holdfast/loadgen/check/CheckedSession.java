@@ -6,10 +6,14 @@ import io.holdfast.loadgen.history.EventType;
 import io.holdfast.loadgen.history.Recording;
 import io.holdfast.loadgen.history.SessionHistory;
 import io.holdfast.loadgen.history.SessionProfile;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /** One session after the checks that need no other session, with its distinct reports for those that do. */
 final class CheckedSession {
+    private static final Set<ViolationKind> KINDS_SINCE_VERSION_2 = Set.of(
+            ViolationKind.HELD_CANCEL_LOST, ViolationKind.PENDING_STATUS_MISSING, ViolationKind.WRONG_TRANSACT_TIME);
+
     private final SessionHistory history;
     private final Findings findings;
     private final int[] messages;
@@ -24,6 +28,9 @@ final class CheckedSession {
         this.messages = sequenceChecker.checkSequence();
         if (!history.getProfile().dropCopy()) {
             checkOrders(recording, options);
+        }
+        if (recording.isVersion1()) {
+            findings.removeViolations(KINDS_SINCE_VERSION_2);
         }
     }
 
@@ -56,7 +63,7 @@ final class CheckedSession {
     private void checkOrders(Recording recording, CheckOptions options) {
         RequestChecker requestChecker = new RequestChecker(history, recording.faults(), options, findings);
         CancelChecker cancelChecker = new CancelChecker(history, recording.faults(), options, findings);
-        OrderChecker orderChecker = new OrderChecker(history, options, cancelChecker, findings);
+        OrderChecker orderChecker = new OrderChecker(history, options, recording.isVersion1(), cancelChecker, findings);
         Event report = new Event();
         for (int index : messages) {
             history.getEvent(index, report);

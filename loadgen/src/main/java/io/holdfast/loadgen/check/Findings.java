@@ -6,6 +6,7 @@ import java.util.Collections;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Supplier;
 
 /** Collects the violations and counts of one task. It keeps a bounded number of examples. */
@@ -34,6 +35,11 @@ final class Findings {
         if (violationCounts.merge(kind, 1L, Long::sum) <= MAX_EXAMPLES_PER_KIND) {
             examples.add(new Violation(kind, session, detail.get()));
         }
+    }
+
+    void removeViolations(Set<ViolationKind> kinds) {
+        violationCounts.keySet().removeAll(kinds);
+        examples.removeIf(example -> kinds.contains(example.kind()));
     }
 
     void addAll(Findings other) {

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 final class OrderChecker {
     private final SessionHistory history;
     private final CheckOptions options;
+    private final boolean isVersion1;
     private final CancelChecker cancelChecker;
     private final PendingRequests pendingRequests;
     private final Findings findings;
@@ -26,9 +27,15 @@ final class OrderChecker {
     /** The cancels and replaces that got a BusinessMessageReject. */
     private final BitSet businessRejects = new BitSet();
 
-    OrderChecker(SessionHistory history, CheckOptions options, CancelChecker cancelChecker, Findings findings) {
+    OrderChecker(
+            SessionHistory history,
+            CheckOptions options,
+            boolean isVersion1,
+            CancelChecker cancelChecker,
+            Findings findings) {
         this.history = history;
         this.options = options;
+        this.isVersion1 = isVersion1;
         this.cancelChecker = cancelChecker;
         this.pendingRequests = new PendingRequests(history);
         this.findings = findings;
@@ -52,7 +59,7 @@ final class OrderChecker {
             default -> {
                 if (report.getLink() == 0) {
                     findings.addViolation(ViolationKind.REPORT_MISMATCH, report, "refers to no request");
-                } else if (isChangeRequest()) {
+                } else if (isChangeRequest() && !isVersion1) {
                     businessRejects.set(request.getIndex());
                 }
             }
@@ -187,7 +194,7 @@ final class OrderChecker {
             checkUnknownOrder(report, request.getOrigClOrdId());
         } else if (order == null) {
             findings.addViolation(ViolationKind.STATUS_MISMATCH, report, "the order was never acknowledged");
-        } else {
+        } else if (!isVersion1) {
             orders[request.getIndex()] = order;
             if (report.getOrderIdHash() != order.orderIdHash || report.getOrigClOrdId() != order.currentClOrdId) {
                 findings.addViolation(ViolationKind.REPORT_MISMATCH, report, "wrong OrderID or OrigClOrdID, " + order);

@@ -30,7 +30,7 @@ public final class RecordingFile {
         try (DataOutputStream output = new DataOutputStream(new CheckedOutputStream(
                 new BufferedOutputStream(Files.newOutputStream(path), BUFFER_LENGTH), checksum))) {
             output.writeInt(MAGIC);
-            output.writeInt(VERSION);
+            output.writeInt(recording.isVersion1() ? 1 : VERSION);
             output.writeInt(recording.venueSessionCount());
             writeTimes(recording.times(), output);
             writeStatistics(recording.generator(), output);
@@ -58,10 +58,10 @@ public final class RecordingFile {
                 throw new IOException(path + ": not a load recording");
             }
             int version = input.readInt();
-            if (version != VERSION) {
-                throw new IOException(path + ": format version " + version + ", expected " + VERSION);
+            if (version < 1 || version > VERSION) {
+                throw new IOException(path + ": format version " + version + ", expected 1 to " + VERSION);
             }
-            Recording recording = readContent(input, pool);
+            Recording recording = readContent(input, pool, version);
             if ((int) checksum.getValue() != input.readInt()) {
                 throw new IOException(path + ": checksum mismatch");
             }
@@ -71,7 +71,7 @@ public final class RecordingFile {
         }
     }
 
-    private static Recording readContent(DataInput input, ChunkPool pool) throws IOException {
+    private static Recording readContent(DataInput input, ChunkPool pool, int version) throws IOException {
         int venueSessionCount = input.readInt();
         RunTimes times = new RunTimes(input.readLong(), input.readLong(), input.readLong(), input.readLong());
         GeneratorStatistics generator = new GeneratorStatistics(
@@ -86,7 +86,7 @@ public final class RecordingFile {
             session.readEvents(input);
             sessions.add(session);
         }
-        return new Recording(venueSessionCount, times, generator, faults, sessions);
+        return new Recording(venueSessionCount, times, generator, faults, sessions, version == 1);
     }
 
     private static void writeTimes(RunTimes times, DataOutput output) throws IOException {
