@@ -226,7 +226,7 @@ final class DiskDamage {
 
     private void applyDamage(FileDamage damage, ClusterMember member, String path, long position) {
         simulation.report.printTrace(() -> member.id + ": " + damage + " at byte " + position + " of " + path);
-        simulation.report.addCount("damage to " + path.replaceAll("[-0-9]+", ""), 1);
+        simulation.report.addCount("damage to " + FileDamage.getFileKind(path), 1);
         damage.applyTo(member.node.getDisk(), path, position, random);
         if (path.startsWith(DataDirectory.IDENTITY_FILE)) {
             member.onIdentityDamaged();

@@ -18,6 +18,10 @@ final class FaultSchedule {
             FaultType.MATCHER_OLD_DISK,
             FaultType.MATCHER_CORRUPT_FILE,
             FaultType.MATCHER_LOST_FILE,
+            FaultType.ALL_MATCHERS_CORRUPT_RECORDS,
+            FaultType.ALL_FOLLOWERS_DAMAGED_FILES,
+            FaultType.ALL_FOLLOWERS_DAMAGED_FILES,
+            FaultType.ALL_FOLLOWERS_DAMAGED_FILES,
             FaultType.GATEWAY_UNREACHABLE_UNTIL_TAKEOVER,
             FaultType.GATEWAY_UNREACHABLE_UNTIL_TAKEOVER);
 

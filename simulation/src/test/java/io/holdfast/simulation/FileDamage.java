@@ -15,20 +15,33 @@ enum FileDamage {
     REMOVAL,
     DIRECTORY_REMOVAL;
 
-    /** Most of a block is padding, so half of the positions lie in its first bytes. */
+    /** Prefers the last write, which looks most like a torn one, and the start of a block, which is not padding. */
     static long drawPosition(SimulatedDisk disk, String path, RandomGenerator random) {
         long size = disk.getFileSize(path);
-        long position = random.nextLong(size);
-        return random.nextBoolean()
-                ? position
-                : Math.min(size - 1, position / DiskFile.BLOCK_SIZE * DiskFile.BLOCK_SIZE + random.nextInt(64));
+        long position = random.nextInt(3) == 0 ? disk.getLastWritePosition(path) : random.nextLong(size);
+        int offset = random.nextInt(Draws.drawValue(random, List.of(64, 512, DiskFile.BLOCK_SIZE)));
+        return (position - position % DiskFile.BLOCK_SIZE + offset) % size;
     }
 
+    /** In half of the draws, each kind of file is equally likely, however many files it has. */
     static Optional<String> drawPath(SimulatedDisk disk, Predicate<String> filter, RandomGenerator random) {
         List<String> paths = disk.listAllFiles().stream()
                 .filter(path -> disk.getFileSize(path) > 0 && filter.test(path))
                 .toList();
-        return paths.isEmpty() ? Optional.empty() : Optional.of(Draws.drawValue(random, paths));
+        if (paths.isEmpty()) {
+            return Optional.empty();
+        }
+        List<String> kinds = paths.stream().map(FileDamage::getFileKind).toList();
+        String kind = Draws.drawValue(
+                random, random.nextBoolean() ? kinds : kinds.stream().distinct().toList());
+        return Optional.of(Draws.drawValue(
+                random,
+                paths.stream().filter(path -> getFileKind(path).equals(kind)).toList()));
+    }
+
+    /** Returns {@code path} without numbers, and the same for both copies of a file. */
+    static String getFileKind(String path) {
+        return path.replaceAll("[0-9]+", "N").replace(".copy", "");
     }
 
     /** Returns whether a device causes this, also under a running process. An operator or fsck causes the others. */

@@ -10,6 +10,8 @@ import io.holdfast.consensus.raft.RaftConfig;
 import io.holdfast.engine.EngineConfig;
 import io.holdfast.engine.memory.ChunkAllocator;
 import io.holdfast.engine.store.StoreConfig;
+import io.holdfast.loadgen.history.Event;
+import io.holdfast.loadgen.history.SessionHistory;
 import io.holdfast.loadgen.options.LoadOptions;
 import io.holdfast.loadgen.options.SessionSettings;
 import io.holdfast.loadgen.options.TrafficShape;
@@ -18,7 +20,9 @@ import io.holdfast.matcher.delivery.DeliveryLimits;
 import io.holdfast.platform.link.LinkTransport;
 import io.holdfast.platform.simulation.Simulator;
 import java.time.Duration;
+import java.util.List;
 import java.util.function.IntFunction;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /** Scripted runs with production timeouts, windows and buffer sizes, and brokers with HeartBtInt=1. */
@@ -86,6 +90,13 @@ final class Scenarios {
         simulation.cluster.waitUntil(
                 "a new leader exists", () -> simulation.cluster.findLeader().isPresent());
         return unansweredCount;
+    }
+
+    static List<Event> listEvents(SessionHistory history, Predicate<Event> filter) {
+        return IntStream.range(1, history.getEventCount())
+                .mapToObj(index -> history.getEvent(index, new Event()))
+                .filter(filter)
+                .toList();
     }
 
     /** The production limits on heap memory, with shorter files. */

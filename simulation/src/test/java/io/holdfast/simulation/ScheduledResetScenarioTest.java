@@ -6,6 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.holdfast.config.MatcherSettings;
 import io.holdfast.config.TradingDay;
+import io.holdfast.loadgen.history.Codes;
+import io.holdfast.loadgen.history.Event;
+import io.holdfast.loadgen.history.EventType;
+import io.holdfast.loadgen.history.SessionHistory;
 import io.holdfast.platform.simulation.SimulatedNode;
 import java.time.Duration;
 import java.time.Instant;
@@ -50,6 +54,16 @@ class ScheduledResetScenarioTest {
         assertThat(report.getCount("brokers LOGONS")).isEqualTo(SESSION_COUNT + RESET_SESSION_COUNT);
         assertThat(report.getCount("brokers FAILED_LOGONS")).isZero();
         assertThat(report.getCount("brokers DISCONNECTS")).isZero();
+        simulation.getRecording().sessions().forEach(ScheduledResetScenarioTest::assertExpiriesPrecedeLogout);
+    }
+
+    private static void assertExpiriesPrecedeLogout(SessionHistory history) {
+        Event logout = Scenarios.listEvents(history, event -> event.getType() == EventType.LOGOUT)
+                .getFirst();
+        assertThat(Scenarios.listEvents(
+                        history, event -> event.getExecType() == Codes.EXPIRED && !event.hasFlag(Event.POSS_DUP)))
+                .isNotEmpty()
+                .allMatch(expiry -> expiry.getIndex() < logout.getIndex());
     }
 
     private static MatcherSettings createMatcherSettings() {

@@ -150,11 +150,14 @@ final class Simulation {
     }
 
     private boolean mayHaveClosedDay() {
+        return hasOperatorClosedDay || getScheduledCloseNs() <= simulator.getNowNs() + maxClockOffsetNs;
+    }
+
+    /** Returns the first close of the day in the simulator's time. */
+    private long getScheduledCloseNs() {
         TradingDay schedule = plan.config().matcherSettings().tradingDay();
         long startNs = SimulatedNode.START_EPOCH_NS;
-        return hasOperatorClosedDay
-                || (schedule != null
-                        && schedule.getNextCloseNs(startNs) <= startNs + simulator.getNowNs() + maxClockOffsetNs);
+        return schedule == null ? Long.MAX_VALUE : schedule.getNextCloseNs(startNs) - startNs;
     }
 
     private void runPhases(Runnable injectFaults) {
@@ -162,12 +165,21 @@ final class Simulation {
         cluster.waitUntilLive();
         brokerNode.start();
         waitUntilPhase(Phase.TIMED);
+        long loadStartNs = simulator.getNowNs();
         injectFaults.run();
         report.printTrace(() -> "all faults end");
         cluster.repairAll();
         cluster.waitUntilLive();
         waitUntilPhase(Phase.DONE);
         cluster.waitUntilLive();
+        if (!hasOperatorClosedDay
+                && getScheduledCloseNs() > loadStartNs
+                && getScheduledCloseNs() < simulator.getNowNs()) {
+            cluster.waitUntil(
+                    "the scheduled close of the day",
+                    () -> report.getCounts().keySet().stream()
+                            .anyMatch(name -> name.startsWith("log DayCloseScheduler: closing")));
+        }
         cluster.compareReplicas();
     }
 

@@ -36,7 +36,12 @@ class SimulationTest {
                         "metric gateway_in_doubt_orders",
                         "metric gateway_throttled_requests",
                         "reconnects checked for exact numbering",
-                        "stops on a full disk")
+                        "audits with a faulty minority",
+                        "metric storage_damaged {data=log}",
+                        "metric storage_damaged {data=reports}",
+                        StopCause.FULL_DISK.countName,
+                        StopCause.IO_ERROR.countName,
+                        StopCause.OLD_RELEASE.countName)
                 .anyMatch(path -> path.startsWith("log SnapshotInstaller"))
                 .anyMatch(path -> path.startsWith("log DayCloseScheduler"));
     }

@@ -25,9 +25,14 @@ final class FileContent {
     private byte[][] pages = new byte[0][];
     private long size;
     private long durableSize;
+    private long lastWritePosition;
 
     long getSize() {
         return size;
+    }
+
+    long getLastWritePosition() {
+        return lastWritePosition;
     }
 
     int read(ByteBuffer target, long position, boolean isDirect) {
@@ -45,6 +50,7 @@ final class FileContent {
     }
 
     void write(ByteBuffer source, long position) {
+        lastWritePosition = position;
         long current = position;
         while (source.hasRemaining()) {
             int offset = (int) (current % PAGE_BYTES);
@@ -118,6 +124,7 @@ final class FileContent {
         durablePages.keySet().forEach(pageIndex -> copy.pages[pageIndex] = pages[pageIndex].clone());
         copy.badPages.or(badPages);
         copy.size = size;
+        copy.lastWritePosition = lastWritePosition;
         copy.durableSize = size;
         return copy;
     }

@@ -145,6 +145,11 @@ public final class SimulatedDisk implements Disk {
         return getContent(path).getSize();
     }
 
+    /** Returns where the last write to {@code path} began. */
+    public long getLastWritePosition(String path) {
+        return getContent(path).getLastWritePosition();
+    }
+
     /** Returns the sorted paths of the files in all directories. */
     public List<String> listAllFiles() {
         return List.copyOf(files.keySet());
