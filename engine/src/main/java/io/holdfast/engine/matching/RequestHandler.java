@@ -84,6 +84,7 @@ final class RequestHandler {
             return;
         }
         if (isClOrdIdFree) {
+            useLastAcceptedClOrdId(request, order);
             cancelOrder(request, order);
         } else {
             closer.cancelOrder(request.sessionId, order, Reason.NONE);
@@ -122,6 +123,9 @@ final class RequestHandler {
             refuseUpdate(request, order, reason);
             return;
         }
+        if (state.isVersion2Active()) {
+            useLastAcceptedClOrdId(request, order);
+        }
         orders.setClOrdId(order, clOrdIds.addClOrdId(request.sessionId, request.clOrdId, hash, order));
         if (request.type == RequestType.CANCEL) {
             cancelOrder(request, order);
@@ -130,6 +134,11 @@ final class RequestHandler {
         } else {
             replaceOrder(request, order);
         }
+    }
+
+    /** The answer's OrigClOrdID is the order's, also if the request named a refused or an earlier one. */
+    private void useLastAcceptedClOrdId(Request request, int order) {
+        orders.loadClOrdId(order, request.origClOrdId);
     }
 
     private int findAmendedOrder(Request request) {

@@ -93,7 +93,7 @@ class OrderStateChangesTest {
         enterOrder(80);
         fixture.defineInstrument("AAA", 0, 1, 1, true);
         assertAnswer(createReplace(0, "Y", "X", 90, PRICE), "Y(X) #1 reject/1 100 80 20 INSTRUMENT_HALTED");
-        assertAnswer(createReplace(0, "Z", "Y", 70, PRICE), "Z(Y) #1 5/2 80 80 0");
+        assertAnswer(createReplace(0, "Z", "Y", 70, PRICE), "Z(X) #1 5/2 80 80 0");
     }
 
     @ParameterizedTest
@@ -105,7 +105,7 @@ class OrderStateChangesTest {
         assertAnswer(createReplace(0, "Z", "Y", 70, -1), "Z(X) #1 reject/1 100 10 90 INVALID_PRICE");
         assertFill(10, "X #1 F/1 100 20 80");
         assertAnswer(createStatus(0, "Z"), "Z #1 I/1 100 20 80");
-        assertAnswer(createCancel(0, "C", "Z"), "C(Z) #1 4/4 100 20 0");
+        assertAnswer(createCancel(0, "C", "Z"), "C(X) #1 4/4 100 20 0");
     }
 
     @Test

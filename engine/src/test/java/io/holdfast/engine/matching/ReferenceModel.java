@@ -208,6 +208,7 @@ final class ReferenceModel {
             addAnswer(request, order, '8', reason);
             return isVersion2 ? order : null;
         }
+        request.withOrigClOrdId(isVersion2 ? order.clOrdId : request.origClOrdId);
         order.clOrdId = request.clOrdId;
         if (request.type == RequestType.CANCEL) {
             order.status = '4';
