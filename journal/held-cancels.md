@@ -20,9 +20,9 @@ A cancel can now arrive as the original, from the journal, from any node's copy,
 A range also has the last OrderID at its creation, which keeps a cancel or mass cancel from later orders. It is keyed by the
 Logon's ID, because a forced recovery can give an epoch number out again.
 
-The broker's resend has a new epoch, so it is matched by ClOrdID: whichever comes second has its effect, and no reject.
-An exact set of resent numbers would fragment into one range for each cancel. The cost is that a cancel which arrives after
-both a move and a close, and finds its order gone, gets no OrderCancelReject.
+The broker's resend has a new epoch. If it comes second, a bitmap of the applied inbound numbers identifies it. If the copy
+comes second, its ClOrdID is in use, or a close may have freed it; the copy then has its effect, and no reject. The cost is
+that a cancel which arrives after both a move and a close, and finds its order gone, gets no OrderCancelReject.
 
 ## Wrong guesses
 
@@ -30,8 +30,12 @@ both a move and a close, and finds its order gone, gets no OrderCancelReject.
   and a copy does not. An order whose reject was lost would have had no answer and no ResendRequest. The next Logon now
   takes the number back to the last recorded one.
 - **Copies may apply in any order.** After a restart of all matchers, one that had only the newest copies proposed them
-  before the living gateway sent the older ones: 18 of 400 seeds had answers out of order. A copy with a missing predecessor
-  now waits until its gateway has been silent for 1 s. That left 3, as a lost predecessor must not block a cancel for ever.
+  before the living gateway sent the older ones: 18 of 400 seeds had answers out of order. Making a copy with a missing
+  predecessor wait until its gateway had been silent for 1 s still failed after longer partitions. A node that links later
+  now gets the earlier copies too, up to 1 MiB. The wait remains for larger gaps and for damage, at 10 s, because a lost
+  predecessor must not block a cancel for ever.
+- **The ClOrdID identifies a resend that follows its copy.** After a close the resend got a second outcome, and an unseen
+  order with a reused ClOrdID got none: 4 of 3,000 seeds.
 - **Every held request should outlive its epoch.** If the broker has left before the notice, it may gap-fill the cancel and
   trust a status answer. Such a cancel stays bound to its epoch.
 

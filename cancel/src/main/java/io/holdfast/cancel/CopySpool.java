@@ -15,7 +15,7 @@ import org.slf4j.LoggerFactory;
 /** A durable FIFO of one gateway's copies. Its disk work runs on a worker, and is repeated after an error. */
 final class CopySpool {
     private static final Logger LOG = LoggerFactory.getLogger(CopySpool.class);
-    private static final int MAX_UNWRITTEN_BYTES = 1024 * 1024;
+    private static final int MAX_UNWRITTEN_BYTES = 2 * 1024 * 1024;
     private static final long RETRY_DELAY_NS = 100_000_000L;
 
     /** A block that stays unreadable must not hold back the copies behind it for ever. */

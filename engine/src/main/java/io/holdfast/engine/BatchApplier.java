@@ -7,7 +7,6 @@ import io.holdfast.engine.session.HeldRequestTable;
 import io.holdfast.engine.session.SessionListener;
 import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.Messages;
-import io.holdfast.protocol.sbe.Flag;
 import io.holdfast.protocol.sbe.HeldRequestDecoder;
 import io.holdfast.protocol.sbe.JournalMarkDecoder;
 import io.holdfast.protocol.sbe.LogonDecoder;
@@ -136,13 +135,10 @@ final class BatchApplier {
 
     private void applyOrder(int clientId, long timestampNs, OrderRequestDecoder request, int groupIndex) {
         orderSessionId = request.sessionId();
-        if (state.numbering.admitRequest(clientId, orderSessionId, request.sessionEpoch(), request.inboundSeqNum())) {
+        if (state.numbering.admitRequest(clientId, orderSessionId, request.sessionEpoch(), request.inboundSeqNum())
+                && !state.heldRequests.isAppliedResend(request)) {
             state.venue.recordOrderRequest();
-            long maxOrderId = getResentMaxOrderId(request);
-            onOrderProgress(
-                    maxOrderId == HeldRequestTable.IN_ORDER
-                            ? state.matching.applyRequest(groupIndex, timestampNs)
-                            : state.matching.applyHeldRequest(request, maxOrderId, timestampNs));
+            onOrderProgress(state.matching.applyRequest(groupIndex, timestampNs));
         }
     }
 
@@ -168,15 +164,8 @@ final class BatchApplier {
         if (maxOrderId != HeldRequestTable.SETTLED) {
             orderSessionId = request.sessionId();
             state.venue.recordOrderRequest();
-            onOrderProgress(state.matching.applyHeldRequest(
-                    request, Math.min(maxOrderId, getResentMaxOrderId(request)), timestampNs));
+            onOrderProgress(state.matching.applyHeldRequest(request, maxOrderId, timestampNs));
         }
-    }
-
-    private long getResentMaxOrderId(OrderRequestDecoder request) {
-        return request.possDupRaw() == Flag.TRUE.value()
-                ? state.heldRequests.getResentMaxOrderId(request)
-                : HeldRequestTable.IN_ORDER;
     }
 
     private void applyMark(int clientId, long journalMark) {

@@ -130,6 +130,31 @@ class HeldRequestTest {
         assertThat(takeReports()).containsExactly("a:4", "b:4", "c:4");
     }
 
+    @Test
+    void ignoresExactlyTheResendsOfAppliedCopiesAlsoAfterAClose() {
+        forwardCopies(heldCancelOfA);
+        closeDay();
+        fixture.applyRequests(BACKUP, TestMessages.encodeLogon(session.sessionId, 99, 10, 99, false));
+
+        fixture.applyRequests(
+                BACKUP,
+                encodeCancel(2, 5, "x", "B", true),
+                encodeCancel(2, 6, "a", "A", true),
+                encodeCancel(2, 7, "x", "C", true));
+
+        assertThat(takeReports()).containsExactly("x:8", "x:8");
+    }
+
+    @Test
+    void answersAResendWhoseNumberACopyHadBeforeAReset() {
+        session.logOn(BACKUP, true);
+        forwardCopies(heldCancelOfA);
+
+        fixture.applyRequests(BACKUP, encodeCancel(2, 6, "b", "B", true));
+
+        assertThat(takeReports()).containsExactly("a:4", "b:4");
+    }
+
     private void closeDay() {
         fixture.applyOperatorCommand(TestMessages.encodeCloseDay(0));
         fixture.finishBackgroundWork();

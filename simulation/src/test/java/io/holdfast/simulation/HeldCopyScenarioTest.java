@@ -57,10 +57,12 @@ class HeldCopyScenarioTest {
 
     @Test
     void keepsTheOrderOfCancelsThatAMatcherHasOnlyInPart() {
+        SimulatedNode holder = startNode(0);
         holdCancel(0);
-        startNode(0);
         holdCancel(1);
         origin.pause();
+        holder.kill();
+        holder.getDisk().corruptByte(COPY_FILE, 4);
 
         startOtherNodes();
         cluster.waitUntil("a leader exists", () -> cluster.findLeader().isPresent());
@@ -72,6 +74,17 @@ class HeldCopyScenarioTest {
                 .satisfiesExactly(
                         first -> assertThat(first).contains("|11=C0|"),
                         second -> assertThat(second).contains("|11=C1|"));
+    }
+
+    @Test
+    void copiesEarlierCancelsToANodeThatStartsLater() {
+        holdCancel(0);
+        startNode(0);
+        origin.powerOff();
+
+        startOtherNodes();
+
+        waitUntilRestingOrderCount(2);
     }
 
     @Test

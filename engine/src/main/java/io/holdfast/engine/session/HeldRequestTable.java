@@ -9,11 +9,11 @@ import static io.holdfast.protocol.Messages.HEADER_LENGTH;
 import io.holdfast.engine.memory.LongTable;
 import io.holdfast.engine.memory.StateMemory;
 import io.holdfast.protocol.Messages;
+import io.holdfast.protocol.sbe.Flag;
 import io.holdfast.protocol.sbe.HeldRequestDecoder;
 import io.holdfast.protocol.sbe.MessageHeaderDecoder;
 import io.holdfast.protocol.sbe.OrderRequestDecoder;
 import io.holdfast.protocol.sbe.OrderRequestEncoder;
-import io.holdfast.protocol.sbe.Reason;
 import java.util.function.LongSupplier;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -27,7 +27,7 @@ public final class HeldRequestTable {
     public static final long SETTLED = -1;
 
     /** The maxOrderId of a request that no later one of its session has overtaken. */
-    public static final long IN_ORDER = Long.MAX_VALUE;
+    private static final long IN_ORDER = Long.MAX_VALUE;
 
     /** The last epoch whose remaining numbers have become a range. */
     private static final int ENDED_EPOCH = 0;
@@ -38,8 +38,8 @@ public final class HeldRequestTable {
     /** What NEXT_INBOUND_SEQ_NUM would be without the held requests, while it equals RAISED_SEQ_NUM. */
     private static final int UNRAISED_SEQ_NUM = 2;
 
-    /** A request below this number that the broker resends may have been applied from a copy. */
-    private static final int COPIED_END_SEQ_NUM = 3;
+    /** The inbound numbers of the epochs up to this one were given out again by a reset. */
+    private static final int RESET_EPOCH = 3;
 
     private static final int COLUMN_COUNT = 4;
 
@@ -47,6 +47,7 @@ public final class HeldRequestTable {
     private final LongSupplier lastOrderId;
     private final LongTable rows;
     private final UnsettledRanges ranges;
+    private final AppliedSeqNums appliedSeqNums;
     private final MessageHeaderDecoder header = new MessageHeaderDecoder();
     private final HeldRequestDecoder held = new HeldRequestDecoder();
     private final OrderRequestDecoder request = new OrderRequestDecoder();
@@ -58,6 +59,7 @@ public final class HeldRequestTable {
         this.lastOrderId = lastOrderId;
         rows = new LongTable(memory, "held-requests.sessions", COLUMN_COUNT);
         ranges = new UnsettledRanges(memory);
+        appliedSeqNums = new AppliedSeqNums(memory);
     }
 
     /** Tells whether the HeldRequest {@code message} can never be admitted, also by a replica that is further ahead. */
@@ -97,7 +99,12 @@ public final class HeldRequestTable {
             }
             maxOrderId = ranges.settleNumbers(sessionId, range, held.firstSeqNum(), seqNum);
         }
-        rows.raiseValue(sessionId, COPIED_END_SEQ_NUM, seqNum + 1);
+        if (request.sessionEpoch() > rows.getValue(sessionId, RESET_EPOCH)) {
+            if (isAppliedResend(request)) {
+                return SETTLED;
+            }
+            appliedSeqNums.addSeqNum(sessionId, seqNum, getUnraisedSeqNum(sessionId));
+        }
         if (request.sessionEpoch() != sessions.getEpoch(sessionId)) {
             // After a reset, the number belongs to another request, which this one's report must not answer.
             requestEditor.wrap(requestBuffer, HEADER_LENGTH).inboundSeqNum(0);
@@ -105,19 +112,14 @@ public final class HeldRequestTable {
         return maxOrderId;
     }
 
-    /** Returns the maxOrderId of an admitted request with PossDupFlag, which is late if a copy may have preceded it. */
-    public long getResentMaxOrderId(OrderRequestDecoder resent) {
-        boolean canBeHeld = switch (resent.requestType()) {
-            case CANCEL, MASS_CANCEL -> true;
-            case NEW_ORDER, REPLACE -> resent.refusal() != Reason.NONE;
-            default -> false;
-        };
-        return canBeHeld && resent.inboundSeqNum() < rows.getValue(resent.sessionId(), COPIED_END_SEQ_NUM)
-                ? lastOrderId.getAsLong()
-                : IN_ORDER;
+    /** Tells whether {@code order} is the broker's resend of a held request that has been applied. */
+    public boolean isAppliedResend(OrderRequestDecoder order) {
+        return order.possDupRaw() == Flag.TRUE.value()
+                && appliedSeqNums.containsSeqNum(order.sessionId(), order.inboundSeqNum());
     }
 
     void onInboundRecorded(int sessionId, long nextInboundSeqNum) {
+        appliedSeqNums.clearIfBelow(sessionId, nextInboundSeqNum);
         if (rows.getFlag(sessionId, RAISED_SEQ_NUM)) {
             rows.raiseValue(sessionId, UNRAISED_SEQ_NUM, nextInboundSeqNum);
         }
@@ -129,7 +131,8 @@ public final class HeldRequestTable {
     }
 
     void onSequenceReset(int sessionId) {
-        rows.setValue(sessionId, COPIED_END_SEQ_NUM, 0);
+        rows.setValue(sessionId, RESET_EPOCH, sessions.getEpoch(sessionId));
+        appliedSeqNums.clearIfBelow(sessionId, Long.MAX_VALUE);
     }
 
     /** Must be called before a Logon or an operator changes the session's numbers. */
@@ -139,13 +142,8 @@ public final class HeldRequestTable {
             long nextSeqNum = sessions.rows.getValue(sessionId, NEXT_INBOUND_SEQ_NUM);
             long logonId = sessions.rows.getValue(sessionId, LOGON_ID);
             ranges.addRange(sessionId, epoch, logonId, nextSeqNum, Long.MAX_VALUE, lastOrderId.getAsLong());
-            if (nextSeqNum == rows.getValue(sessionId, RAISED_SEQ_NUM)) {
-                // The rejects between the copies were never committed, so the broker must resend their requests.
-                sessions.rows.setValue(
-                        sessionId,
-                        NEXT_INBOUND_SEQ_NUM,
-                        Math.min(nextSeqNum, rows.getValue(sessionId, UNRAISED_SEQ_NUM)));
-            }
+            // The rejects between the copies were never committed, so the broker must resend their requests.
+            sessions.rows.setValue(sessionId, NEXT_INBOUND_SEQ_NUM, getUnraisedSeqNum(sessionId));
         }
         rows.setValue(sessionId, ENDED_EPOCH, epoch);
         rows.setValue(sessionId, RAISED_SEQ_NUM, 0);
@@ -161,11 +159,16 @@ public final class HeldRequestTable {
                 nextSeqNum,
                 held.firstSeqNum(),
                 lastOrderId.getAsLong());
-        if (nextSeqNum != rows.getValue(sessionId, RAISED_SEQ_NUM)) {
-            rows.setValue(sessionId, UNRAISED_SEQ_NUM, nextSeqNum);
-        }
+        rows.setValue(sessionId, UNRAISED_SEQ_NUM, getUnraisedSeqNum(sessionId));
         rows.setValue(sessionId, RAISED_SEQ_NUM, raisedSeqNum);
         sessions.rows.setValue(sessionId, NEXT_INBOUND_SEQ_NUM, raisedSeqNum);
+    }
+
+    private long getUnraisedSeqNum(int sessionId) {
+        long nextSeqNum = sessions.rows.getValue(sessionId, NEXT_INBOUND_SEQ_NUM);
+        return nextSeqNum == rows.getValue(sessionId, RAISED_SEQ_NUM)
+                ? Math.min(nextSeqNum, rows.getValue(sessionId, UNRAISED_SEQ_NUM))
+                : nextSeqNum;
     }
 
     /** The logonId names the connection, because a forced recovery can give an epoch number out again. */

@@ -201,6 +201,7 @@ public final class SessionNumbering {
         }
         endEpoch(sessionId);
         if (nextInboundSeqNum != 0) {
+            heldRequests.onSequenceReset(sessionId);
             rows.setValue(sessionId, NEXT_INBOUND_SEQ_NUM, nextInboundSeqNum);
         }
         if (nextOutboundSeqNum != 0) {

@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
 
 /**
  * Appends held requests to the record stream, and copies them to every linked node. What follows one in the stream is not
@@ -27,6 +28,9 @@ public final class CopySender {
     /** Part of the 900 ms that a response has after its request became late. */
     private static final long STORE_TIMEOUT_NS = 300_000_000L;
 
+    /** About 8,000 requests, which fit in a new link's send buffer. */
+    private static final int MAX_RETAINED_BYTES = 1024 * 1024;
+
     private final RecordStream records;
     private final long incarnation;
     private final List<Holder> holders = new ArrayList<>();
@@ -37,6 +41,11 @@ public final class CopySender {
     private final HeldRequestEncoder held = new HeldRequestEncoder();
     private final HeldCopiesEncoder copies = new HeldCopiesEncoder();
     private final MessageHeaderEncoder header = new MessageHeaderEncoder();
+
+    /** The messages sent since all was committed, for a node that links later. Empty once they exceed their limit. */
+    private final ByteQueue retained = new ByteQueue(MAX_RETAINED_BYTES + 2 * CopyStore.MAX_BATCH_LENGTH);
+
+    private boolean isRetaining = true;
     private long unsentStartPosition;
     private long endPosition;
 
@@ -93,6 +102,10 @@ public final class CopySender {
     public void addLink(Link link) {
         holders.removeIf(holder -> !holder.link.isOpen());
         holders.add(new Holder(link));
+        if (!retained.isEmpty()) {
+            Messages.splitItems(new UnsafeBuffer(retained.getBuffer(), retained.getHeadOffset(), retained.getSize()))
+                    .forEach(sent -> link.offer(sent, 0, sent.capacity()));
+        }
     }
 
     public void doWork(boolean hasLeader, long nowNs) {
@@ -132,6 +145,13 @@ public final class CopySender {
         if (!unsent.isEmpty()) {
             unconfirmedBatches.add(new Batch(unsentStartPosition, endPosition, nowNs));
             unsent.consumeTo(unsent.getTail());
+            if (isRetaining) {
+                retained.appendFrame(message, 0, copies.limit());
+            }
+        }
+        if (announcedPosition >= endPosition || retained.getSize() > MAX_RETAINED_BYTES) {
+            isRetaining = announcedPosition >= endPosition;
+            retained.consumeTo(retained.getTail());
         }
     }
 

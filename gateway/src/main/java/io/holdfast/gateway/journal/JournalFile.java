@@ -58,25 +58,19 @@ final class JournalFile {
         return chunk.getLong(ChunkFile.HEADER_LENGTH);
     }
 
-    /** Returns null if the header is damaged. */
+    /** Returns null if the header is damaged. Every version must keep its checksum, magic and length. */
     static @Nullable Header readHeader(DiskFile file) {
         ByteBuffer header = ChunkFile.allocateBuffer(HEADER_LENGTH);
-        if (file.read(header, 0) < HEADER_LENGTH || header.getInt(MAGIC_OFFSET) != MAGIC) {
+        if (file.read(header, 0) < HEADER_LENGTH
+                || header.getInt(MAGIC_OFFSET) != MAGIC
+                || !ChunkFile.hasValidChecksum(header)) {
             return null;
         }
         int version = header.getInt(VERSION_OFFSET);
-        // A checksum that matches a known version shows that only the version field is damaged.
-        for (int knownVersion = MIN_FORMAT_VERSION; knownVersion <= FORMAT_VERSION; knownVersion++) {
-            if (ChunkFile.hasValidChecksum(header.putInt(VERSION_OFFSET, knownVersion))) {
-                return version == knownVersion
-                        ? new Header(header.getLong(MARK_OFFSET), header.getLong(END_OFFSET_OFFSET))
-                        : null;
-            }
-        }
-        if (version > FORMAT_VERSION) {
+        if (version < MIN_FORMAT_VERSION || version > FORMAT_VERSION) {
             throw new UnsupportedVersionException("the file " + PATH, version, MIN_FORMAT_VERSION, FORMAT_VERSION);
         }
-        return null;
+        return new Header(header.getLong(MARK_OFFSET), header.getLong(END_OFFSET_OFFSET));
     }
 
     /** Reads the chunk at {@code offset} into {@code chunk}, up to its limit. */

@@ -43,12 +43,10 @@ public final class OrderTracker {
     /** Records what {@code report}, of which no text has been read, says about its order. */
     public void trackReport(OrderCache cache, ReportDecoder report, long nowNs) {
         byte execType = report.execType();
-        if (report.kind() == ReportKind.CANCEL_REJECT
-                && report.orderId() != 0
-                && report.reason() != Reason.DUPLICATE_CL_ORD_ID) {
-            trackRefusal(cache, report, nowNs);
-        }
         if (report.kind() != ReportKind.EXECUTION || execType == EXEC_TYPE_REJECTED || execType == EXEC_TYPE_STATUS) {
+            if (report.requestType() != RequestType.STATUS && report.requestType() != RequestType.MASS_STATUS) {
+                trackRefusal(cache, report, nowNs);
+            }
             return;
         }
         readState(report);
@@ -57,7 +55,7 @@ public final class OrderTracker {
         boolean isCancelAnswer = origKey != 0 && execType == EXEC_TYPE_CANCELED;
         cache.putOrder(isCancelAnswer ? origKey : key, state, state.leavesQuantity == 0, nowNs);
         if (origKey != 0 && execType == EXEC_TYPE_REPLACED) {
-            putAlias(cache, origKey, key, nowNs);
+            putAlias(cache, origKey, key, true, nowNs);
         }
     }
 
@@ -144,21 +142,27 @@ public final class OrderTracker {
     /** The ClOrdID of a refused request leads to its order, whose last accepted ClOrdID the reject names. */
     private void trackRefusal(OrderCache cache, ReportDecoder reject, long nowNs) {
         long key = readKey(cache, reject);
-        if (reject.leavesQuantity() > 0) {
-            putAlias(cache, key, readKey(cache, reject), nowNs);
+        if (reject.kind() != ReportKind.CANCEL_REJECT
+                || reject.orderId() == 0
+                || reject.reason() == Reason.DUPLICATE_CL_ORD_ID) {
+            if (cache.findOrder(key, state) && (state.ordStatus == PENDING_NEW || state.ordStatus == ALIAS)) {
+                cache.putOrder(key, state, true, nowNs);
+            }
+        } else if (reject.leavesQuantity() > 0) {
+            putAlias(cache, key, readKey(cache, reject), true, nowNs);
         } else {
             readState(reject);
             cache.putOrder(key, state, true, nowNs);
         }
     }
 
-    /** A later cancel or replace may name this request's ClOrdID before any report has. */
+    /** A later cancel or replace may name this request's ClOrdID until its outcome ends the entry. */
     private void trackRequest(OrderCache cache, RequestType type, long nowNs) {
         long key = computeKey(cache, clOrdId);
         if (type == RequestType.NEW_ORDER && !cache.containsOrder(key)) {
-            cache.putOrder(key, state, true, nowNs);
+            cache.putOrder(key, state, false, nowNs);
         } else if (type == RequestType.REPLACE && !cache.containsOrder(key)) {
-            putAlias(cache, key, followAliases(cache, computeKey(cache, origClOrdId)), nowNs);
+            putAlias(cache, key, followAliases(cache, computeKey(cache, origClOrdId)), false, nowNs);
         }
     }
 
@@ -172,11 +176,11 @@ public final class OrderTracker {
         return key;
     }
 
-    private void putAlias(OrderCache cache, long key, long targetKey, long nowNs) {
+    private void putAlias(OrderCache cache, long key, long targetKey, boolean isFinished, long nowNs) {
         state.ordStatus = ALIAS;
         state.orderId = targetKey;
         if (key != targetKey) {
-            cache.putOrder(key, state, true, nowNs);
+            cache.putOrder(key, state, isFinished, nowNs);
         }
     }
 

@@ -1,9 +1,13 @@
 package io.holdfast.gateway.order;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import io.holdfast.gateway.buffer.ByteBudget;
+import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.MessageHeaderDecoder;
 import io.holdfast.protocol.sbe.OrderRequestDecoder;
 import io.holdfast.protocol.sbe.RequestType;
+import java.util.Objects;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -39,10 +43,9 @@ public final class RefusedReplaces {
         this.budget = budget;
     }
 
-    /** {@code replace} must have passed {@link #rewriteRequest}. */
-    public void addReplace(OrderRequestDecoder replace, long nowNs) {
-        long key = readKey(replace.sbeRewind());
-        if (cache.containsOrder(key)) {
+    public void addReplace(String clOrdId, String origClOrdId, long nowNs) {
+        long key = computeKey(clOrdId.getBytes(ISO_8859_1));
+        if (cache.containsOrder(key) || origClOrdId.length() > Messages.MAX_CL_ORD_ID_LENGTH) {
             return;
         }
         if (nowNs - generationStartNs >= GENERATION_NS
@@ -54,9 +57,7 @@ public final class RefusedReplaces {
             olderTargets = recentTargets;
             recentTargets = new Long2ObjectHashMap<>();
         }
-        byte[] target = new byte[replace.origClOrdIdLength()];
-        replace.getOrigClOrdId(target, 0, target.length);
-        recentTargets.put(key, target);
+        recentTargets.put(key, followChain(origClOrdId.getBytes(ISO_8859_1)));
         recentCount++;
         budget.addBytes(BYTES_PER_REPLACE);
     }
@@ -82,11 +83,11 @@ public final class RefusedReplaces {
             olderTargets.remove(key);
         }
         int prefixLength = request.limit() - offset;
-        long origKey = readKey(request);
-        byte[] target = recentTargets.containsKey(origKey) ? recentTargets.get(origKey) : olderTargets.get(origKey);
-        if (target == null || (type != RequestType.CANCEL && type != RequestType.REPLACE)) {
+        byte[] firstTarget = findTarget(readKey(request));
+        if (firstTarget == null || (type != RequestType.CANCEL && type != RequestType.REPLACE)) {
             return null;
         }
+        byte[] target = followChain(firstTarget);
         int suffixLength = offset + length - request.limit();
         UnsafeBuffer copy = new UnsafeBuffer(new byte[prefixLength + Byte.BYTES + target.length + suffixLength]);
         copy.putBytes(0, buffer, offset, prefixLength);
@@ -94,6 +95,18 @@ public final class RefusedReplaces {
         copy.putBytes(prefixLength + Byte.BYTES, target);
         copy.putBytes(copy.capacity() - suffixLength, buffer, request.limit(), suffixLength);
         return copy;
+    }
+
+    private byte[] followChain(byte[] clOrdId) {
+        return Objects.requireNonNullElse(findTarget(computeKey(clOrdId)), clOrdId);
+    }
+
+    private byte @Nullable [] findTarget(long key) {
+        return recentTargets.containsKey(key) ? recentTargets.get(key) : olderTargets.get(key);
+    }
+
+    private long computeKey(byte[] clOrdId) {
+        return cache.computeKey(new UnsafeBuffer(clOrdId), 0, clOrdId.length);
     }
 
     /** Consumes the next text field, and returns its key. */

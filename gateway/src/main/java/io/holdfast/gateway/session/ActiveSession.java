@@ -5,6 +5,7 @@ import static io.holdfast.protocol.Messages.HEADER_LENGTH;
 import io.holdfast.fix.codec.FixMessage;
 import io.holdfast.fix.codec.FixWriter;
 import io.holdfast.fix.codec.MsgTypes;
+import io.holdfast.fix.codec.Tags;
 import io.holdfast.fix.session.DisconnectReason;
 import io.holdfast.fix.session.FixSession;
 import io.holdfast.fix.session.LogonRequest;
@@ -349,6 +350,9 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
         RequestType type = RequestTranslator.getRequestType(message.getMsgType());
         Reason refusal = flow.findRefusal(type, protocol.isStaleRequest(message), orders.getCache());
         if (refusal == Reason.STORAGE_BUDGET) {
+            if (type == RequestType.REPLACE) {
+                orders.onReplaceRefused(message.getString(Tags.CL_ORD_ID), message.getString(Tags.ORIG_CL_ORD_ID));
+            }
             sendBusinessReject(
                     rejects.encodeRequestReject(message, BusinessRejectReason.STORAGE_BUDGET, clock.getEpochNs()),
                     false);

@@ -68,7 +68,7 @@ final class LateResponder {
             } else if (canRefuse(queue.getHeadRequestNumber() != 0)) {
                 metrics.unavailableRejects.increment();
                 if (request.requestType() == RequestType.REPLACE) {
-                    orders.onReplaceRefused(request);
+                    orders.onReplaceRefused(request.clOrdId(), request.origClOrdId());
                 }
                 sendResponse(
                         flow,

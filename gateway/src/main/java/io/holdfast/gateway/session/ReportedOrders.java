@@ -15,7 +15,6 @@ import io.holdfast.protocol.sbe.FetchStatus;
 import io.holdfast.protocol.sbe.MessageHeaderDecoder;
 import io.holdfast.protocol.sbe.MessageHeaderEncoder;
 import io.holdfast.protocol.sbe.OpenOrdersDecoder;
-import io.holdfast.protocol.sbe.OrderRequestDecoder;
 import io.holdfast.protocol.sbe.ReportDecoder;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
@@ -80,11 +79,11 @@ final class ReportedOrders implements Fetch {
         return amendments;
     }
 
-    void onReplaceRefused(OrderRequestDecoder replace) {
+    void onReplaceRefused(String clOrdId, String origClOrdId) {
         if (refusedReplaces == null) {
             refusedReplaces = new RefusedReplaces(cache, refusalBudget, clock.getNowNs());
         }
-        refusedReplaces.addReplace(replace, clock.getNowNs());
+        refusedReplaces.addReplace(clOrdId, origClOrdId, clock.getNowNs());
     }
 
     /** See {@link RefusedReplaces#rewriteRequest}. */

@@ -4,17 +4,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.holdfast.gateway.fixture.BrokerConnection;
 import io.holdfast.gateway.fixture.GatewayFixture;
+import io.holdfast.gateway.fixture.SbeMessages;
 import io.holdfast.gateway.fixture.ScriptedMatcher;
 import io.holdfast.protocol.sbe.HeldCopiesDecoder;
 import io.holdfast.protocol.sbe.HeldCopiesStoredEncoder;
 import io.holdfast.protocol.sbe.OrderRequestDecoder;
 import io.holdfast.protocol.sbe.Reason;
+import io.holdfast.protocol.sbe.ReportDeliveryEncoder;
+import io.holdfast.protocol.sbe.ReportEncoder;
 import io.holdfast.protocol.sbe.ReportKind;
 import io.holdfast.protocol.sbe.RequestType;
 import io.holdfast.protocol.sbe.SequenceRecordDecoder;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -219,6 +223,31 @@ class LateResponderTest {
         assertThat(listLaterRequests())
                 .extracting(request -> request.clOrdId() + ":" + request.origClOrdId() + ":" + request.symbol())
                 .containsExactly("later:X:SYM0", "Y1::SYM0", "reused:Y1:SYM0", "held:X:SYM0");
+    }
+
+    @Test
+    void describesTheOrderForACancelOfARefusedReplace() {
+        UnsafeBuffer reject = SbeMessages.encodeMessage(
+                new ReportEncoder(),
+                report -> report.kind(ReportKind.CANCEL_REJECT)
+                        .requestType(RequestType.REPLACE)
+                        .reason(Reason.EXPIRED)
+                        .ordStatus((byte) '1')
+                        .orderId(1)
+                        .leavesQuantity(70)
+                        .clOrdId("Y")
+                        .origClOrdId("X"));
+        fixture.getLeader()
+                .sendMessage(
+                        new ReportDeliveryEncoder(),
+                        delivery -> delivery.reportIndex(3).putReport(reject, 0, reject.capacity()));
+        sendFill(4, "X", 40);
+        broker.expectMessage("35=9|11=Y");
+        broker.expectMessage("150=F");
+
+        broker.sendCancel("C", "Y");
+
+        broker.expectMessage("150=6|37=1|14=40|151=60");
     }
 
     @Test

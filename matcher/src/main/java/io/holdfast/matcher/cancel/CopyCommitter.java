@@ -36,7 +36,7 @@ final class CopyCommitter {
     private static final int MAX_PENDING_REPLIES = 64;
 
     /** A copy overtakes an earlier one of its session only when the gateway that has both is silent for this long. */
-    private static final long OWNER_TIMEOUT_NS = 1_000_000_000L;
+    private static final long OWNER_TIMEOUT_NS = 10_000_000_000L;
 
     private final Engine engine;
     private final Replica replica;
