@@ -5,7 +5,6 @@ import static io.holdfast.protocol.Messages.HEADER_LENGTH;
 import io.holdfast.fix.codec.FixMessage;
 import io.holdfast.fix.codec.FixWriter;
 import io.holdfast.fix.codec.MsgTypes;
-import io.holdfast.fix.codec.Tags;
 import io.holdfast.fix.session.DisconnectReason;
 import io.holdfast.fix.session.FixSession;
 import io.holdfast.fix.session.LogonRequest;
@@ -342,24 +341,15 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
     public void onApplicationMessage(FixMessage message) {
         if (!RequestTranslator.isRequest(message.getMsgType())) {
             admission.onSessionReply(clock.getNowNs());
-            sendBusinessReject(
-                    rejects.encodeUnsupportedReject(message, clock.getEpochNs()),
-                    admission.canStoreAnswer(clock.getNowNs()));
+            sendBusinessReject(rejects.encodeUnsupportedReject(message, clock.getEpochNs()));
             return;
         }
         RequestType type = RequestTranslator.getRequestType(message.getMsgType());
         Reason refusal = flow.findRefusal(type, protocol.isStaleRequest(message), orders.getCache());
-        if (refusal == Reason.STORAGE_BUDGET) {
-            if (type == RequestType.REPLACE) {
-                orders.onReplaceRefused(message.getString(Tags.CL_ORD_ID), message.getString(Tags.ORIG_CL_ORD_ID));
-            }
-            sendBusinessReject(
-                    rejects.encodeRequestReject(message, BusinessRejectReason.STORAGE_BUDGET, clock.getEpochNs()),
-                    false);
-        } else if (refusal == Reason.THROTTLED && (type == RequestType.STATUS || type == RequestType.MASS_STATUS)) {
+        if (refusal == Reason.THROTTLED && (type == RequestType.STATUS || type == RequestType.MASS_STATUS)) {
             // The cluster could refuse it only with 39=8, which is false for a live order.
             sendBusinessReject(
-                    rejects.encodeRequestReject(message, BusinessRejectReason.THROTTLED, clock.getEpochNs()), true);
+                    rejects.encodeRequestReject(message, BusinessRejectReason.THROTTLED, clock.getEpochNs()));
         } else if (flow.addRequest(message, refusal, socket.getArrivalNs(), protocol)) {
             scheduler.scheduleTransmit(this);
         }
@@ -370,6 +360,16 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
         admission.onSessionReply(clock.getNowNs());
         resender.addRange(beginSeqNum, endSeqNum, outbound.appendWatermark(), clock.getNowNs());
         scheduler.scheduleWork(this);
+    }
+
+    @Override
+    public boolean tryReserveBytes(int byteCount) {
+        return socket.tryReserveBytes(byteCount);
+    }
+
+    @Override
+    public void releaseBytes(int byteCount) {
+        socket.releaseBytes(byteCount);
     }
 
     @Override
@@ -475,8 +475,8 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
         }
     }
 
-    private void sendBusinessReject(int length, boolean isStored) {
-        outbound.sendLocalMessage(rejects.getBuffer(), isStored ? length : 0);
+    private void sendBusinessReject(int length) {
+        outbound.sendLocalMessage(rejects.getBuffer(), length);
         onOutputQueued();
     }
 }

@@ -100,13 +100,10 @@ final class OutboundSequence {
         encoder.finishMessage(output.getMessages());
     }
 
-    /**
-     * Sends the PendingNotice or BusinessReject at the start of {@code body}. A resend reproduces it, or gap-fills it if
-     * {@code storedLength} is 0.
-     */
-    void sendLocalMessage(DirectBuffer body, int storedLength) {
+    /** Sends the PendingNotice or BusinessReject at the start of {@code body}, which a resend will reproduce. */
+    void sendLocalMessage(DirectBuffer body, int length) {
         beginLocalRecord();
-        output.holdUntil(recordWriter.appendRecord(body, storedLength));
+        output.holdUntil(recordWriter.appendRecord(body, length));
 
         encoder.writeStoredMessage(
                 output.getMessages(), nextSeqNum++, body, 0, PendingAmendments.NOT_PENDING, false, false);
