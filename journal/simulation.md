@@ -36,6 +36,47 @@ so a broker with a full socket noticed a rebooted gateway only by its heartbeat 
 Limiting the seeds to 5 s only hid that. With probes alone and 30 s restored, 3 of 1,200 seeds failed, because data sent
 to a powered-off host was never retransmitted either. The simulator now does both.
 
+## Damage, device errors, clocks and versions
+
+The first schedule repaired every fault before it checked anything, and damaged one matcher at a time. So it could find
+neither a healthy majority that does not serve nor replicas that all destroy their copy.
+
+| question | options | choice |
+| --- | --- | --- |
+| A hung operation | Delay all of a node's worker tasks, select workers by name, or block inside the operation. | Block inside it. While a hang is set, each task runs as a coroutine on a virtual thread. Only that can hang reads alone, which found a bug, or leave a worker without disk work running. |
+| One good copy | Parse the formats and count copies, or use rules that need no format. | Rules for the seeds, so that they survive format changes. The named tests find a record by searching for its ClOrdID. |
+| Where to damage | Uniform over files and bytes, or weighted. | Weighted by kind of file, and towards the last write. With uniform files, 3,000 seeds hit a snapshot image 60 times and an identity file 2,372 times. |
+| A healthy majority | Leave faults in place at the end of any seed, or a schedule of its own. | Its own. After arbitrary faults a bare majority may rightly wait, and the check would have to repeat the recovery gate. |
+
+These bugs were in new code, and were found before a release.
+
+| seed | symptom | cause |
+| --- | --- | --- |
+| 167, 256 | A gateway had no leader for ever. | It took its fence from a term that no matcher had fsynced, and the cluster then elected below it. |
+| 305, 371, 209 | One fault of the leader caused pending notices. | The handover and step-down delays grew with the failure timeout, to over 1 s at 50 ms. |
+| 2400 | Three healthy matchers of five committed nothing. | A follower with a hung disk counted towards the majority that keeps a leader in office. |
+| 5357, 7933 | A session got no reports. | A leader that could write but not read kept leading. |
+| 10730 | An election took 2 s. | Two followers asked a matcher with a hung disk for its snapshot. |
+| 93 | A node advised removing an intact identity. | A transient read error counted as damage. |
+| 1680, 6838 | TransactTime was up to seconds before the order was sent. | A leader that resumed from a pause used the time from before it. |
+| 1134 | An order never got an answer. | Its flood reject was not stored, and a later cancel raised the inbound number past it. |
+| 8589, 7877 | The same. | Journal records after a damaged one raised the inbound number. |
+| 108, 744 | A request had two outcomes. | A held copy and the broker's resend were matched by a ClOrdID that a close had freed. |
+| 1533, 7213 | Cancels took effect out of order. | A node that had only the later held copies submitted them first. |
+| 111, 884 | A cancel of a rejected replace had a wrong OrigClOrdID, or found no order. | The gateway's alias ended at a refused replace, or did not cover that kind of reject. |
+| 629, 25 | A gateway refused to start. | A flipped bit in the journal's version counted as a later release, and an unreadable block was fatal. |
+
+The checks were wrong in these cases:
+
+| seed | the check | why it was wrong |
+| --- | --- | --- |
+| 341, 7108 | Outcomes follow the order of the requests. | After a move, held copies and the broker's resend race. Refusals have no effect, so only executions and status answers keep their order against them. |
+| 202, 959 | A cancel finds an order only through answered requests. | The gateway knew a rejected replace whose reject the broker never read. |
+| 348 | TransactTime is right with one slow clock. | With one matcher of three down as well, no majority of clocks had reached true time. |
+| 2923, 45 | A healthy majority causes no BusinessMessageReject. | A slow reader and a throttled session cause their own. |
+| 3717 | The scheduled close happens. | An operator's close had replaced it. |
+| 5496 | No session is lost without a gateway fault. | It had sent over 10,000 requests beyond its rate limit. |
+
 ## What the planted bugs showed
 
 - Blind resubmission alone changes nothing that a broker sees: the state machine also deduplicates by inbound MsgSeqNum.

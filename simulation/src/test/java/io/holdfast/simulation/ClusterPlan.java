@@ -11,9 +11,11 @@ import io.holdfast.config.PasswordHash;
 import io.holdfast.config.Secret;
 import io.holdfast.config.SessionDefinition;
 import io.holdfast.config.SessionLimits;
+import io.holdfast.config.TradingDay;
 import io.holdfast.loadgen.options.VenueDescription;
 import io.holdfast.matcher.MatcherOptions;
 import io.holdfast.platform.NodeId;
+import io.holdfast.platform.simulation.SimulatedNode;
 import io.holdfast.platform.simulation.Simulator;
 import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.FixVersion;
@@ -123,6 +125,13 @@ record ClusterPlan(
     /** Returns whether each close of the day reclaims the reports of the day before. */
     boolean reclaimsReports() {
         return config.matcherSettings().storage().reportRetention().isZero();
+    }
+
+    /** Returns the first close of the day in the simulator's time. */
+    long getScheduledCloseNs() {
+        TradingDay schedule = config.matcherSettings().tradingDay();
+        long startNs = SimulatedNode.START_EPOCH_NS;
+        return schedule == null ? Long.MAX_VALUE : schedule.getNextCloseNs(startNs) - startNs;
     }
 
     long getSequenceLease() {

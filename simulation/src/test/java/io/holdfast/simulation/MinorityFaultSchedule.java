@@ -119,7 +119,8 @@ final class MinorityFaultSchedule {
                 index < history.getEventCount() && !history.getProfile().delaysItself();
                 index++) {
             boolean isLate = history.getEvent(index, event).isPendingNotice()
-                    || (event.getType() == EventType.BUSINESS_REJECT && event.getCode() != Codes.BUSINESS_REJECT_OTHER);
+                    || (event.getType() == EventType.BUSINESS_REJECT
+                            && event.getCode() == Codes.APPLICATION_NOT_AVAILABLE);
             Map.Entry<Long, FaultType> fault =
                     isLate && !event.hasFlag(Event.POSS_DUP) ? faultsByTime.floorEntry(event.getTimeNs()) : null;
             if (fault != null && event.getTimeNs() - fault.getKey() < FAULT_INTERVAL_NS) {

@@ -3,26 +3,16 @@ package io.holdfast.simulation;
 import static io.holdfast.simulation.Durations.MILLISECOND_NS;
 import static io.holdfast.simulation.Durations.SECOND_NS;
 
-import io.holdfast.config.TradingDay;
 import io.holdfast.loadgen.broker.BrokerFleet;
 import io.holdfast.loadgen.broker.Phase;
-import io.holdfast.loadgen.check.CheckOptions;
-import io.holdfast.loadgen.check.CheckResult;
-import io.holdfast.loadgen.check.Counter;
-import io.holdfast.loadgen.check.HistoryChecker;
-import io.holdfast.loadgen.check.ViolationKind;
-import io.holdfast.loadgen.history.Event;
 import io.holdfast.loadgen.history.Fault;
 import io.holdfast.loadgen.history.Recording;
-import io.holdfast.loadgen.history.SessionHistory;
 import io.holdfast.loadgen.options.LoadOptions;
 import io.holdfast.platform.Clock;
 import io.holdfast.platform.simulation.SimulatedNode;
 import io.holdfast.platform.simulation.Simulator;
 import java.io.PrintWriter;
 import java.io.StringWriter;
-import java.time.Duration;
-import java.util.List;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 
@@ -31,21 +21,16 @@ final class Simulation {
     /** The load generator's own timeouts end each phase before this. */
     private static final long PHASE_TIMEOUT_NS = 1000 * SECOND_NS;
 
-    /** A leader may use its own clock while that is close to the majority's. */
-    private static final long MAX_LOG_TIME_ERROR_NS = 500 * MILLISECOND_NS;
-
     final ClusterPlan plan;
     final LoadOptions load;
     final Simulator simulator;
     final RunReport report;
     final SimulatedCluster cluster;
     final SimulatedNode brokerNode;
+    final DeclaredFaults declaredFaults = new DeclaredFaults();
 
     private final BrokerFleet fleet;
     private Clock brokerClock;
-    private boolean mayDisconnectBrokers;
-    private boolean hasOperatorClosedDay;
-    private long maxClockOffsetNs;
 
     Simulation(long seed, ClusterPlan plan, LoadOptions load, boolean printsTrace) {
         this.plan = plan;
@@ -83,7 +68,7 @@ final class Simulation {
             try {
                 runPhases(injectFaults);
                 cluster.finishRun();
-                checkRecording(fleet.getRecording());
+                new RecordingChecker(this).checkRecording(fleet.getRecording());
             } catch (RuntimeException | AssertionError e) {
                 cluster.finishRun();
                 report.addFailure(e.toString());
@@ -111,7 +96,7 @@ final class Simulation {
 
     /** Declares a fault that may end broker connections, and may delay responses for {@code outageNs}. */
     void markGatewayFault(String name, long outageNs) {
-        mayDisconnectBrokers = true;
+        declaredFaults.hasGatewayFault = true;
         fleet.addFault(new Fault(name, getBrokerTimeNs(), outageNs));
     }
 
@@ -125,39 +110,28 @@ final class Simulation {
 
     /** Declares that the clock of a gateway, or of a majority of the matchers, may be off by {@code offsetNs}. */
     void allowClockError(long offsetNs) {
-        maxClockOffsetNs = Math.max(maxClockOffsetNs, offsetNs);
+        declaredFaults.maxClockErrorNs = Math.max(declaredFaults.maxClockErrorNs, offsetNs);
     }
 
     /** Does nothing if a close would turn a reused ClOrdID into a new order, or may reclaim reports that are unread. */
     void closeDay(MatcherMember leader) {
-        boolean hasReadEveryReport = !mayDisconnectBrokers
+        boolean hasReadEveryReport = !declaredFaults.hasGatewayFault
                 && !hasSlowReaders()
                 && fleet.getProgress().synchronizedCount()
                         == plan.config().sessions().size();
         if (load.misbehavior().duplicateRatio() == 0 && (hasReadEveryReport || !plan.reclaimsReports())) {
-            hasOperatorClosedDay = true;
+            declaredFaults.hasOperatorClosedDay = true;
             SimulatedOperator.closeDay(simulator, leader);
         }
     }
 
     /** Returns the start of the run on the brokers' clock. */
-    private long getBrokerOriginNs() {
+    long getBrokerOriginNs() {
         return getBrokerTimeNs() - simulator.getNowNs();
     }
 
-    private boolean hasSlowReaders() {
+    boolean hasSlowReaders() {
         return load.misbehavior().nonReaderCount() + load.misbehavior().slowReaderCount() > 0;
-    }
-
-    private boolean mayHaveClosedDay() {
-        return hasOperatorClosedDay || getScheduledCloseNs() <= simulator.getNowNs() + maxClockOffsetNs;
-    }
-
-    /** Returns the first close of the day in the simulator's time. */
-    private long getScheduledCloseNs() {
-        TradingDay schedule = plan.config().matcherSettings().tradingDay();
-        long startNs = SimulatedNode.START_EPOCH_NS;
-        return schedule == null ? Long.MAX_VALUE : schedule.getNextCloseNs(startNs) - startNs;
     }
 
     private void runPhases(Runnable injectFaults) {
@@ -172,77 +146,23 @@ final class Simulation {
         cluster.waitUntilLive();
         waitUntilPhase(Phase.DONE);
         cluster.waitUntilLive();
-        if (!hasOperatorClosedDay
-                && getScheduledCloseNs() > loadStartNs
-                && getScheduledCloseNs() < simulator.getNowNs()) {
+        waitForScheduledClose(loadStartNs);
+        cluster.compareReplicas();
+    }
+
+    /** A close by the operator replaces one that is overdue. */
+    private void waitForScheduledClose(long loadStartNs) {
+        long closeNs = plan.getScheduledCloseNs();
+        if (!declaredFaults.hasOperatorClosedDay && closeNs > loadStartNs && closeNs < simulator.getNowNs()) {
             cluster.waitUntil(
                     "the scheduled close of the day",
                     () -> report.getCounts().keySet().stream()
                             .anyMatch(name -> name.startsWith("log DayCloseScheduler: closing")));
         }
-        cluster.compareReplicas();
     }
 
     void waitUntilPhase(Phase phase) {
         cluster.waitUntil("phase " + phase, () -> fleet.getPhase().hasReached(phase), PHASE_TIMEOUT_NS);
-    }
-
-    private void checkRecording(Recording recording) {
-        recording.sessions().forEach(history -> report.printTrace(() -> formatHistory(history)));
-        // A gateway that has used up a session's lease stops reading from it, and in the end disconnects it.
-        long lateResponseCount = report.getCount("metric gateway_pending_notices")
-                + report.getCount("metric gateway_unavailable_rejects");
-        boolean mayExhaustLease = lateResponseCount >= plan.getSequenceLease() / 2;
-        CheckOptions options = new CheckOptions(
-                mayExhaustLease ? Duration.ofNanos(simulator.getNowNs()) : CheckOptions.DEFAULT.responseTimeout(),
-                cluster.gateways.stream().anyMatch(gateway -> !gateway.diskLossTimesNs.isEmpty()),
-                mayHaveClosedDay(),
-                Duration.ofNanos(maxClockOffsetNs + MAX_LOG_TIME_ERROR_NS));
-        CheckResult result = HistoryChecker.checkRecordings(List.of(recording), options);
-        boolean mayHaveReclaimed = plan.reclaimsReports() && hasOperatorClosedDay;
-        result.examples().stream()
-                .filter(violation -> !(mayHaveReclaimed && violation.kind() == ViolationKind.REPORT_GAP_FILLED))
-                .forEach(violation -> report.addFailure(violation.toString()));
-        result.counts().forEach((counter, count) -> report.addCount("brokers " + counter, count));
-        // A reclaimed range is gap-filled, as a skipped lease is.
-        for (SessionHistory history : mayHaveReclaimed ? List.<SessionHistory>of() : recording.sessions()) {
-            GatewayMember primary = cluster.gateways.get(
-                    plan.getPrimaryGatewayIndex(history.getProfile().name()));
-            new ExactNumberingChecker(
-                            history,
-                            primary.diskLossTimesNs.stream()
-                                    .map(timeNs -> getBrokerOriginNs() + timeNs)
-                                    .toList(),
-                            plan.getSequenceLease(),
-                            report)
-                    .checkLogons();
-        }
-        long lostSessionCount = result.getCount(Counter.LOGOUTS) + result.getCount(Counter.DISCONNECTS);
-        if (lostSessionCount > 0 && !mayDisconnectBrokers && !mayExhaustLease && !hasSlowReaders()) {
-            report.addFailure("sessions lost without a gateway fault: " + lostSessionCount);
-        }
-    }
-
-    private String formatHistory(SessionHistory history) {
-        long originNs = getBrokerOriginNs();
-        StringBuilder text = new StringBuilder(history.getProfile().toString());
-        Event event = new Event();
-        for (int index = 1; index < history.getEventCount(); index++) {
-            history.getEvent(index, event);
-            text.append("%n%11.6f %s %s link=#%d code=%d range=%d-%d%s%s%s"
-                    .formatted(
-                            (event.getTimeNs() - originNs) / 1e9,
-                            history.getProfile().name(),
-                            event,
-                            event.getLink(),
-                            event.getCode(),
-                            event.getRangeBegin(),
-                            event.getRangeEnd(),
-                            event.hasFlag(Event.POSS_DUP) ? " 43=Y" : "",
-                            event.hasFlag(Event.POSS_RESEND) ? " 97=Y" : "",
-                            event.hasFlag(Event.RESET) ? " 141=Y" : ""));
-        }
-        return text.toString();
     }
 
     private static String formatStackTrace(Throwable error) {

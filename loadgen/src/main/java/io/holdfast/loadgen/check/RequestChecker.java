@@ -107,15 +107,13 @@ final class RequestChecker {
      * after its neighbours are resent. It never lets an earlier order or replace execute late.
      */
     private void checkOrderOfOutcome(Event response, Outcome outcome) {
-        boolean isCancel = request.getType() == EventType.CANCEL;
-        boolean mayBeHeld = (isCancel || outcome == Outcome.REJECTED)
+        EventType type = request.getType();
+        boolean isExecution = (type == EventType.NEW_ORDER || type == EventType.REPLACE) && outcome == Outcome.ACCEPTED;
+        boolean mayBeHeld = !isExecution
+                && type != EventType.STATUS
                 && request.hasFlag(Event.GAP_FILLED | Event.POSS_DUP)
                 && response.getTimeNs() - request.getTimeNs() >= MIN_HOLD_DELAY_NS;
         if (!mayBeHeld) {
-            boolean isExecution = !isCancel
-                    && request.getType().isOrderRequest()
-                    && outcome == Outcome.ACCEPTED
-                    && request.getType() != EventType.DUPLICATE_ORDER;
             int previousIndex = isExecution ? lastAnsweredIndex : lastUnheldIndex;
             if (request.getIndex() < previousIndex) {
                 findings.addViolation(

@@ -229,10 +229,6 @@ final class SequenceChecker {
     private void checkGapFilledMessages(LongHashSet repeatedIdentities) {
         for (int position = 0; position < gapFilledMessages.size(); position++) {
             history.getEvent(gapFilledMessages.getInt(position), event);
-            if (event.getType() == EventType.BUSINESS_REJECT && event.getCode() == Codes.BUSINESS_REJECT_OTHER) {
-                // It is never committed, because a flood must cost the matchers nothing.
-                continue;
-            }
             boolean isLocal = event.isPendingNotice() || event.getType() == EventType.BUSINESS_REJECT;
             if (isLocal ? firstRepeatableIndex == NEVER : !repeatedIdentities.contains(getIdentity())) {
                 findings.addViolation(ViolationKind.REPORT_GAP_FILLED, event, "a gap fill covers its number");

@@ -34,8 +34,8 @@ public final class Codes {
     /** OrdRejReason(103) and CxlRejReason(102). */
     public static final int DUPLICATE_CL_ORD_ID = 6;
 
-    /** BusinessRejectReason(380) of a request beyond a rate limit or a storage budget. */
-    public static final int BUSINESS_REJECT_OTHER = 0;
+    /** BusinessRejectReason(380). */
+    public static final int APPLICATION_NOT_AVAILABLE = 4;
 
     /** MassCancelResponse(531). */
     public static final int MASS_CANCEL_REJECTED = 0;

@@ -1,0 +1,8 @@
+package io.holdfast.simulation;
+
+/** The faults of one run that excuse something in the brokers' record. */
+final class DeclaredFaults {
+    boolean hasGatewayFault;
+    boolean hasOperatorClosedDay;
+    long maxClockErrorNs;
+}
