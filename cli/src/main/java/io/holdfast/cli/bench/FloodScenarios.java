@@ -17,9 +17,6 @@ import java.util.Locale;
 
 /** The scenarios in which one session misbehaves. Each compares the other brokers' latency with their usual one. */
 final class FloodScenarios {
-    /** The load that is reserved for placing a flood's resting orders, as a multiple of {@code --fault-time}. */
-    private static final int PREPARATION_FAULT_TIMES = 2;
-
     private static final double BUSY_SHARE = 0.5;
     private static final Target P99_RATIO = Target.atMost(2);
     private static final List<Counter> REJECTS = List.of(
@@ -27,16 +24,14 @@ final class FloodScenarios {
 
     private FloodScenarios() {}
 
-    /** One load covers the usual phase, the placing of the resting orders, and the flood. */
+    /** The flood's resting orders are placed first. One load then covers the usual phase and the flood. */
     static void runFlood(Bench bench, Figures figures, Flood flood) {
         BenchOptions options = bench.options;
-        Duration loadTime = getUsualDuration(options)
-                .plus(options.faultTime.multipliedBy(PREPARATION_FAULT_TIMES))
-                .plus(options.floodTime);
-        Measurement measurement = bench.measureLoad(figures, bench.planLoad(loadTime), steps -> {
-            LatencyWindow usual = steps.timeWindow(() -> Polling.sleepFor(getUsualDuration(options)));
-            try (ActiveFlood active = new ActiveFlood(bench.getCluster(), flood, options.bookDepth)) {
-                active.waitUntilPrepared();
+        Duration loadTime = getUsualDuration(options).plus(options.floodTime).plus(options.faultTime);
+        try (ActiveFlood active = new ActiveFlood(bench.getCluster(), flood, options.bookDepth)) {
+            active.waitUntilPrepared();
+            Measurement measurement = bench.measureLoad(figures, bench.planLoad(loadTime), steps -> {
+                LatencyWindow usual = steps.timeWindow(() -> Polling.sleepFor(getUsualDuration(options)));
                 LatencyWindow flooded = steps.timeWindow(() -> driveFlood(bench, figures, flood, active));
                 addFloodCounts(active.broker, figures.createGroup("flooder"));
                 steps.addAnalysis((recording, check) -> addComparison(
@@ -45,9 +40,9 @@ final class FloodScenarios {
                         usual.summarizeLatency(recording.sessions()),
                         flooded.summarizeLatency(recording.sessions()),
                         flood.isSingleSweep()));
-            }
-        });
-        addClusterFigures(bench, measurement, figures);
+            });
+            addClusterFigures(bench, measurement, figures);
+        }
     }
 
     /** The busy session is one of the load, so the checker covers it, and the total stays at the peak rate. */

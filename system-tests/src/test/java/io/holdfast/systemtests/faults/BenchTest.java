@@ -12,13 +12,19 @@ class BenchTest {
     @Test
     void reportsCheckedFiguresAndRemovesItsCluster(@TempDir Path directory, @TempDir Path outputDirectory) {
         CommandRun run = SmallVenue.runCommand(
-                "bench steady failover mass-operations --share-cluster --duration 1 --warm-up 1 --faults 2 --mass-orders 1000",
+                "bench steady failover mass-operations throttled-flood busy-session --share-cluster --duration 1 --warm-up 1 --faults 2"
+                        + " --mass-orders 1000 --flood-time 1",
                 directory,
                 "--output",
                 outputDirectory.toString());
 
         assertThat(run.output().lines())
-                .contains("steady.violations 0", "failover.violations 0", "mass-operations.violations 0")
+                .contains(
+                        "steady.violations 0",
+                        "failover.violations 0",
+                        "mass-operations.violations 0",
+                        "throttled-flood.violations 0",
+                        "busy-session.violations 0")
                 .noneMatch(line -> line.contains(".invalid ") && !line.contains("the load was not offered"));
         assertThat(run.output())
                 .contains(
@@ -27,7 +33,10 @@ class BenchTest {
                         "failover.fault_2.pause_ms ",
                         "failover.kill.election_detection_ms ",
                         "failover.kill.gateway_settled_ms ",
-                        "mass-operations.close_day.duration_s ");
+                        "mass-operations.close_day.duration_s ",
+                        "throttled-flood.flooder.refusal_count ",
+                        "throttled-flood.p99_ratio ",
+                        "busy-session.own_p99_ms ");
         assertThat(run.exitCode()).isEqualTo(run.output().contains(".invalid ") ? 1 : 0);
         assertThat(outputDirectory.resolve("failover.svg")).content().contains("<polyline");
         assertThat(outputDirectory.resolve("failover/matcher-0.log")).isNotEmptyFile();
