@@ -3,10 +3,8 @@ package io.holdfast.fix.session;
 /** The memory that all sessions share for the messages that arrive ahead of a gap. */
 public interface GapQueueBudget {
     /** Returns false if the message must be dropped. */
-    default boolean tryReserveBytes(int byteCount) {
-        return true;
-    }
+    boolean tryReserveBytes(int byteCount);
 
     /** Not called for what is still queued when the connection ends. */
-    default void releaseBytes(int byteCount) {}
+    void releaseBytes(int byteCount);
 }

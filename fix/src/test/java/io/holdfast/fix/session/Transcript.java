@@ -165,6 +165,14 @@ final class Transcript implements SessionHost {
     }
 
     @Override
+    public boolean tryReserveBytes(int byteCount) {
+        return true;
+    }
+
+    @Override
+    public void releaseBytes(int byteCount) {}
+
+    @Override
     public boolean isResending() {
         return isResending;
     }
