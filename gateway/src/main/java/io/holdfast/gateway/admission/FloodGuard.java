@@ -24,6 +24,13 @@ final class FloodGuard {
         }
     }
 
+    /** Uses up the allowance at once. */
+    void markFlooding(Waste cause, long nowNs) {
+        debtNs = Math.max(computeDebtNs(nowNs), MAX_DEBT_NS);
+        updateNs = nowNs;
+        floodCause = cause;
+    }
+
     /** Returns the waste that used up the allowance since the last Logon, or null. */
     @Nullable
     Waste getFloodCause() {

@@ -65,9 +65,21 @@ public final class SessionAdmission {
         guard.chargeWaste(Waste.SESSION_REPLY, nowNs);
     }
 
+    /**
+     * Returns false if the matchers have no room for the answer to a request. The session is then flooding, and the request
+     * must not use up its MsgSeqNum.
+     */
+    public boolean checkStorage(RequestType type, long nowNs) {
+        if (!restrictions.isReserveUsedUp(nowNs) || isCancel(type)) {
+            return true;
+        }
+        guard.markFlooding(Waste.ANSWER_AT_STORAGE_LIMIT, nowNs);
+        return false;
+    }
+
     /** Charges a request to the limits, and returns the reason to refuse it, or NONE. A stale one has no rate limit. */
     public Reason admitRequest(RequestType type, boolean isStale, SessionLimits limits, long nowNs) {
-        boolean isCancel = type == RequestType.CANCEL || type == RequestType.MASS_CANCEL;
+        boolean isCancel = isCancel(type);
         if (!isCancel && restrictions.isRestricted(sessionId, nowNs)) {
             guard.chargeWaste(restrictions.countAnswer(), nowNs);
         }
@@ -81,10 +93,6 @@ public final class SessionAdmission {
         }
         guard.chargeWaste(Waste.RATE_LIMIT_REFUSAL, nowNs);
         return Reason.THROTTLED;
-    }
-
-    public boolean canStoreAnswer(long nowNs) {
-        return true;
     }
 
     /**
@@ -117,6 +125,10 @@ public final class SessionAdmission {
         } else if (reason != Reason.NONE && reason != Reason.EXPIRED && !isChargedOnArrival(report)) {
             guard.chargeWaste(Waste.REFUSAL, nowNs);
         }
+    }
+
+    private static boolean isCancel(RequestType type) {
+        return type == RequestType.CANCEL || type == RequestType.MASS_CANCEL;
     }
 
     /** The matchers throttle mass status requests by themselves. */

@@ -8,7 +8,7 @@ public final class StorageRestrictions {
     /** The leader repeats a BudgetState for as long as it holds, and sends nothing to end it. */
     private static final long VALIDITY_NS = 1_000_000_000L;
 
-    /** The answers that one gateway's sessions may store at the usual cost once the budget is exhausted. */
+    /** With the budget exhausted, a gateway passes this many requests at the usual cost and as many at a high one. */
     static final int RESERVED_ANSWER_COUNT = 50_000;
 
     private byte[] restrictedSessionBits = new byte[0];
@@ -31,10 +31,14 @@ public final class StorageRestrictions {
         return (isListed || isExhausted) && nowNs - receivedNs < VALIDITY_NS;
     }
 
+    boolean isReserveUsedUp(long nowNs) {
+        return exhaustedAnswerCount >= 2 * RESERVED_ANSWER_COUNT && isExhausted && nowNs - receivedNs < VALIDITY_NS;
+    }
+
     /** Counts an answer that the matchers will store for a restricted session, and returns what it costs that session. */
     Waste countAnswer() {
         return isExhausted && ++exhaustedAnswerCount > RESERVED_ANSWER_COUNT
-                ? Waste.ANSWER_WITHOUT_RESERVE
+                ? Waste.ANSWER_AT_STORAGE_LIMIT
                 : Waste.RESTRICTED_ANSWER;
     }
 }

@@ -4,7 +4,7 @@ package io.holdfast.gateway.admission;
 enum Waste {
     RATE_LIMIT_REFUSAL(100, "Flooding: too many requests above the rate limit"),
     RESTRICTED_ANSWER(100, "Flooding: too many requests near the storage limit"),
-    ANSWER_WITHOUT_RESERVE(2, "Flooding: too many requests at the storage limit"),
+    ANSWER_AT_STORAGE_LIMIT(2, "Flooding: too many requests at the storage limit"),
     SESSION_REPLY(100, "Flooding: too many invalid or session-level messages"),
     LOGON(25, "Flooding: too many Logons"),
 

@@ -141,6 +141,21 @@ class SessionAdmissionTest {
     }
 
     @Test
+    void passesOnlyCancelsWithoutAReserveUntilStorageIsFreed() {
+        restrictSessions(true);
+        IntStream.range(0, 2 * StorageRestrictions.RESERVED_ANSWER_COUNT).forEach(_ -> restrictions.countAnswer());
+
+        assertThat(admission.checkStorage(RequestType.CANCEL, nowNs)).isTrue();
+        assertThat(admission.getFloodText()).isNull();
+        assertThat(admission.checkStorage(RequestType.NEW_ORDER, nowNs)).isFalse();
+        assertThat(admission.getFloodText()).contains("at the storage limit");
+        assertThat(admission.canLogOn(nowNs + SECOND_NS)).isTrue();
+
+        restrictSessions(false);
+        assertThat(admission.checkStorage(RequestType.NEW_ORDER, nowNs)).isTrue();
+    }
+
+    @Test
     void chargesARestrictedSessionOnlyForCancelsThatAreRefused() {
         restrictSessions(true);
         ReportDecoder reject = createReport(
