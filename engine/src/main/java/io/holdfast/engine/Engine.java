@@ -116,6 +116,11 @@ public final class Engine implements Agent {
         lifecycle.getRecordSource().readRecords(getState().store, range, reclaimPass, onRead);
     }
 
+    /** Returns for how long a read of the report store has made no progress. The caller polls it in every iteration. */
+    public long measureReadStallNs(long nowNs) {
+        return reader.measureStallNs(nowNs);
+    }
+
     public StorageCounters getStorageCounters() {
         return lifecycle.getCounters();
     }

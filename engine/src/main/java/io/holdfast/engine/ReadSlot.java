@@ -35,6 +35,8 @@ final class ReadSlot implements Worker.Task {
     private final ResendItemEncoder item = new ResendItemEncoder();
     private final ResendBatchEncoder batch = new ResendBatchEncoder();
     private @Nullable Runnable onLoaded;
+    private long observedLoadedCount = -1;
+    private long lastProgressNs;
 
     ReadSlot(MessageBatch messages, int maxMessageCount, Worker worker, Consumer<Runnable> delayResponse) {
         this.messages = messages;
@@ -48,6 +50,19 @@ final class ReadSlot implements Worker.Task {
 
     boolean isIdle() {
         return onLoaded == null;
+    }
+
+    /** Returns for how long the running read has loaded no message, as seen by regular calls. */
+    long measureStallNs(long nowNs) {
+        if (isIdle()) {
+            return 0;
+        }
+        long loadedCount = messages.getLoadedCount();
+        if (loadedCount != observedLoadedCount) {
+            observedLoadedCount = loadedCount;
+            lastProgressNs = nowNs;
+        }
+        return nowNs - lastProgressNs;
     }
 
     void startReportRead(EngineState state, int sessionId, long fromIndex, ReportConsumer consumer, Runnable onDone) {
@@ -100,6 +115,7 @@ final class ReadSlot implements Worker.Task {
 
     @Override
     public void onComplete() {
+        observedLoadedCount = -1;
         Objects.requireNonNull(onLoaded).run();
     }
 

@@ -54,6 +54,14 @@ final class ReportReader {
                 .toList();
     }
 
+    long measureStallNs(long nowNs) {
+        long stallNs = 0;
+        for (int i = 0; i < slots.size(); i++) {
+            stallNs = Math.max(stallNs, slots.get(i).measureStallNs(nowNs));
+        }
+        return stallNs;
+    }
+
     void sendDelayedResponses(long nowNs) {
         while (!delayedResponses.isEmpty() && delayedResponses.element().dueNs <= nowNs) {
             delayedResponses.remove().respond.run();

@@ -4,6 +4,8 @@ import static io.holdfast.engine.TestMessages.encodeBatch;
 import static io.holdfast.engine.TestMessages.encodeItems;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.holdfast.platform.simulation.DiskFaults;
+import io.holdfast.platform.simulation.DiskOperation;
 import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.FetchStatus;
 import io.holdfast.protocol.sbe.MessageHeaderDecoder;
@@ -108,6 +110,32 @@ class ReportStoreTest {
             }
             assertThat(batch.nextSeqNum()).isEqualTo(seqNum);
         }
+    }
+
+    @Test
+    void measuresHungRead() {
+        session.sendOrders(500);
+        fixture.restoreSnapshot(fixture.takeSnapshot());
+        fixture.node.getDisk().getFaults().hangOperations("state/", DiskOperation.READ);
+        fixture.engine.readStoredReports(0, 1, (_, _, _, _, _) -> true, () -> {});
+        assertThat(fixture.engine.measureReadStallNs(100)).isZero();
+        fixture.runFor(10_000_000);
+        assertThat(fixture.engine.measureReadStallNs(150)).isEqualTo(50);
+
+        fixture.node.getDisk().getFaults().releaseOperations();
+        fixture.runFor(10_000_000);
+        assertThat(fixture.engine.measureReadStallNs(200)).isZero();
+    }
+
+    @Test
+    void stopsWhenRepairedBlocksCannotBeReadBack() {
+        session.sendOrders(5);
+        fixture.takeSnapshot();
+        fixture.node.getDisk().getFaults().failOperations(DiskFaults.PERSISTENT, "state/reports-", DiskOperation.READ);
+
+        fixture.scrubFiles();
+
+        assertThat(fixture.node.getStopReason()).get().asString().contains("state/reports-", "Input/output error");
     }
 
     @Test

@@ -6,6 +6,7 @@ import io.holdfast.platform.FileExtent;
 import io.holdfast.protocol.Messages;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.util.concurrent.atomic.AtomicLong;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +25,7 @@ public final class MessageBatch {
     private final ByteBuffer windowBytes;
     private final UnsafeBuffer window;
     private final RecordFormat format = new RecordFormat();
+    private final AtomicLong loadedCount = new AtomicLong();
     private int messageCount;
     private boolean needsDiskRead;
     private long damagedLocator = RecordFormat.NO_RECORD;
@@ -73,6 +75,11 @@ public final class MessageBatch {
 
     public long getDamagedLocator() {
         return damagedLocator;
+    }
+
+    /** Returns how many messages were ever read from disk. It may be called while a read runs. */
+    public long getLoadedCount() {
+        return loadedCount.get();
     }
 
     public int getMessageCount() {
@@ -163,6 +170,7 @@ public final class MessageBatch {
     }
 
     private void loadMessage(int index, int windowOffset, boolean isRead) {
+        loadedCount.incrementAndGet();
         if (isRead && format.isIntact(window, windowOffset, locators[index])) {
             messages.putBytes(getOffset(index), window, windowOffset + RecordFormat.HEADER_SIZE, getLength(index));
         } else {

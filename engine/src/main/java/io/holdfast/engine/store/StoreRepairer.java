@@ -2,12 +2,14 @@ package io.holdfast.engine.store;
 
 import io.holdfast.platform.CallbackTask;
 import io.holdfast.platform.Disk;
+import io.holdfast.platform.DiskFile;
 import io.holdfast.platform.Environment;
 import io.holdfast.platform.FileExtent;
 import io.holdfast.platform.IoPacer;
 import io.holdfast.platform.ScrubCounters;
 import io.holdfast.platform.Worker;
 import java.util.concurrent.TimeUnit;
+import org.agrona.BufferUtil;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -155,6 +157,10 @@ public final class StoreRepairer {
             writer.writeIndex(SegmentFormat.parseSegmentIndex(file.path()), records.getLocators());
             records.forEachRecord(writer);
             writer.finishFile(file.length());
+        }
+        // A device that fails every read must stop the node here, as it does in SegmentPatcher.
+        try (DiskFile written = disk.openDirectFile(TEMPORARY_PATH)) {
+            written.read(BufferUtil.allocateDirectAligned(DiskFile.BLOCK_SIZE, DiskFile.BLOCK_SIZE), 0);
         }
         disk.renameFile(TEMPORARY_PATH, file.path());
         disk.syncDirectory(SegmentFormat.DIRECTORY);
