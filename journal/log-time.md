@@ -31,10 +31,12 @@ delay out of TransactTime, the leader uses its own clock while it is within 100 
 - The agreement first expired after 2 s without a majority. `LogTimeTest` then showed a bare majority with a slow clock
   4.9 s behind after an outage of 5 s. It now expires only after a 2 s gap in the member's own updates, since that could
   be a jump of the monotonic clock itself.
+- A leader that resumed from a pause read the statuses that had waited in its sockets, and took them for slow clocks. The
+  cluster simulation found TransactTimes 574 ms and more before the order. A lower agreed time is now adopted only once it
+  has outlasted such statuses, and a leader without an agreed time proposes nothing.
 
 ## A log that is already in the future
 
 A cluster of one, a majority of wrong clocks and a log of release 0.1 can all hold a future timestamp. Standing still is
 the fault itself, and running at half speed would give wrong times for twice as long as the error. So timestamps step back
-when a majority's clocks are more than 10 s behind the log. The condition must last for 2 s, because the statuses that a
-healed partition delivers look like slow clocks. Smaller corrections keep the timestamps monotonic.
+when a majority's clocks are more than 10 s behind the log. Smaller corrections keep the timestamps monotonic.

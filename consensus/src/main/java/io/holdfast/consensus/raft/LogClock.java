@@ -20,23 +20,21 @@ final class LogClock {
     private final Replica replica;
     private final Clock clock;
     private final long[] memberOffsetsNs;
-    private long agreedOffsetNs;
-    private long agreementDeadlineNs;
-    private long stepBackDeadlineNs;
-    private long updateDeadlineNs;
+    private long agreedOffsetNs = Long.MIN_VALUE;
+    private boolean hasAgreement;
+    private boolean isUpdateDue = true;
+    private long updatedNs;
+    private long decreaseSinceNs;
 
     LogClock(Replica replica, Clock clock) {
         this.replica = replica;
         this.clock = clock;
         memberOffsetsNs = new long[replica.membership.memberCount()];
-        long nowNs = clock.getNanoTime();
-        agreementDeadlineNs = nowNs;
-        stepBackDeadlineNs = nowNs;
-        updateDeadlineNs = nowNs;
+        updatedNs = clock.getNanoTime();
     }
 
-    void onStatus(long nowNs) {
-        updateDeadlineNs = nowNs;
+    void onStatus() {
+        isUpdateDue = true;
     }
 
     /** Returns {@link ReplicatedLog#NO_TIME} until a majority has been heard. */
@@ -60,26 +58,32 @@ final class LogClock {
     /** Returns the timestamp for the leader's next entry. */
     long getNextTimestampNs(long nowNs) {
         long timeNs = getAgreedTimeNs(nowNs);
-        boolean mayStepBack = timeNs != ReplicatedLog.NO_TIME && stepBackDeadlineNs - nowNs <= 0;
-        return mayStepBack ? timeNs : Math.max(timeNs, replica.log.getLastTimestampNs());
+        long lastNs = replica.log.getLastTimestampNs();
+        return hasAgreement && lastNs - timeNs > MAX_FREEZE_NS ? timeNs : Math.max(timeNs, lastNs);
     }
 
     /** Returns whether there is an agreement. */
     boolean updateAgreement(long nowNs) {
-        if (nowNs - updateDeadlineNs >= 0) {
-            updateDeadlineNs = nowNs + replica.config.timing().getStatusIntervalNs();
-            if (replica.membership.isQuorum(replica.getHeardSet(nowNs))) {
-                agreedOffsetNs = computeAgreedOffsetNs(nowNs);
-                extendAgreement(nowNs);
-            } else if (hasAgreement(nowNs)) {
-                extendAgreement(nowNs);
-            }
+        long gapNs = nowNs - updatedNs;
+        if (!isUpdateDue && gapNs < replica.config.timing().getStatusIntervalNs()) {
+            return hasAgreement;
         }
-        return hasAgreement(nowNs);
-    }
-
-    private boolean hasAgreement(long nowNs) {
-        return agreementDeadlineNs - nowNs > 0;
+        isUpdateDue = false;
+        updatedNs = nowNs;
+        hasAgreement &= gapNs < AGREEMENT_TIMEOUT_NS;
+        boolean hasQuorum = replica.membership.isQuorum(replica.getHeardSet(nowNs));
+        long offsetNs = computeAgreedOffsetNs(nowNs);
+        boolean isDecrease = offsetNs + MAX_OWN_SKEW_NS < agreedOffsetNs;
+        // Statuses that a pause or a partition has delayed look like slow clocks, until they are replaced or expire.
+        long expiryNs = replica.config.timing().getContactTimeoutNs();
+        if (!hasQuorum || !isDecrease || gapNs >= expiryNs) {
+            decreaseSinceNs = nowNs;
+        }
+        if (hasQuorum && (!isDecrease || nowNs - decreaseSinceNs > 2 * expiryNs)) {
+            agreedOffsetNs = offsetNs;
+            hasAgreement = true;
+        }
+        return hasAgreement;
     }
 
     private long computeAgreedOffsetNs(long nowNs) {
@@ -92,16 +96,8 @@ final class LogClock {
         return replica.membership.getQuorumValue(memberOffsetsNs);
     }
 
-    private void extendAgreement(long nowNs) {
-        agreementDeadlineNs = nowNs + AGREEMENT_TIMEOUT_NS;
-        // Delayed statuses look like slow clocks, but not for a whole timeout.
-        if (replica.log.getLastTimestampNs() - (nowNs + agreedOffsetNs) <= MAX_FREEZE_NS) {
-            stepBackDeadlineNs = agreementDeadlineNs;
-        }
-    }
-
     private long findPreviousOffsetNs(long nowNs) {
-        long offsetNs = hasAgreement(nowNs) ? agreedOffsetNs : Long.MIN_VALUE;
+        long offsetNs = hasAgreement ? agreedOffsetNs : Long.MIN_VALUE;
         for (Peer peer : replica.peers) {
             if (peer.isHeard(nowNs)) {
                 offsetNs = Math.max(offsetNs, peer.agreedOffsetNs);

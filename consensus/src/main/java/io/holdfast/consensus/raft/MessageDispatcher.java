@@ -94,7 +94,7 @@ final class MessageDispatcher {
             case StatusDecoder.TEMPLATE_ID -> {
                 Peer peer = replica.getPeer(member);
                 peer.onStatus(status.wrapAndApplyHeader(message, 0, header), replica.config.selfIndex(), nowNs);
-                logClock.onStatus(nowNs);
+                logClock.onStatus();
                 election.onStatus(peer, nowNs);
             }
             case VoteRequestDecoder.TEMPLATE_ID ->
