@@ -31,7 +31,9 @@ public final class StateLayout {
                 store.header store.mark-passes venue
                 """);
         addRegions(new Region(1, ClusterVersion.V2), """
-                budget.quota change-set.header change-set.rows cluster-version held-requests.first-ranges
+                budget.quota change-set.header change-set.rows cluster-version held-requests.applied
+                held-requests.applied.free-nodes held-requests.applied.lists held-requests.applied.nodes
+                held-requests.first-ranges
                 held-requests.ranges held-requests.sessions matching.attributes
                 matching.foregroundCredits matching.statusCredits retention retention.closed-days
                 """);
