@@ -9,7 +9,6 @@ import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.HeldRequestDecoder;
 import io.holdfast.protocol.sbe.JournalMarkEncoder;
 import io.holdfast.protocol.sbe.MessageHeaderEncoder;
-import io.holdfast.protocol.sbe.OrderRequestDecoder;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.slf4j.Logger;
@@ -190,12 +189,11 @@ public final class RecordStream {
         }
     }
 
-    /** A sequence record after a lost one would contradict the numbering, whereas a held request stands alone. */
+    /** After lost entries, any but a HeldRequest would contradict the numbering or skip their inbound numbers. */
     private boolean canReplay(DirectBuffer buffer, int offset) {
-        int templateId = Messages.getTemplateId(buffer, offset);
+
         return !journal.getRecovered().isAfterDamage(transmitPosition)
-                || templateId == HeldRequestDecoder.TEMPLATE_ID
-                || templateId == OrderRequestDecoder.TEMPLATE_ID;
+                || Messages.getTemplateId(buffer, offset) == HeldRequestDecoder.TEMPLATE_ID;
     }
 
     private void bypassJournal(long nowNs) {

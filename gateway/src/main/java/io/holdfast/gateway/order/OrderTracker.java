@@ -79,6 +79,13 @@ public final class OrderTracker {
                 && !cache.containsOrder(cache.computeKey(origClOrdId, 0, origClOrdId.capacity()));
     }
 
+    /** Takes note of a committed request that gets no notice, and whose report is still to come. */
+    public void trackUnreportedRequest(OrderCache cache, OrderRequestDecoder request, long nowNs) {
+        request.wrapClOrdId(clOrdId);
+        request.wrapOrigClOrdId(origClOrdId);
+        trackRequest(cache, request.requestType(), nowNs);
+    }
+
     /** Encodes the PendingNotice that answers {@code request} under {@code seqNum}, and returns its length. */
     public int encodeNotice(
             OrderCache cache,

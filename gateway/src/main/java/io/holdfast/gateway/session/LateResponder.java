@@ -64,6 +64,9 @@ final class LateResponder {
         for (int count = 0; count < MAX_RESPONSES_PER_STEP && flow.isResponseDue() && !records.isFull(); count++) {
             wrapHead(queue, orders);
             if (flow.isHeadCommitted() && client.getLeaderLink() != null && !isReportOverdue(output)) {
+                if (request.possDup() != Flag.TRUE) {
+                    orderTracker.trackUnreportedRequest(orders.getCache(), request, clock.getNowNs());
+                }
                 flow.removeHead();
             } else if (canRefuse(queue.getHeadRequestNumber() != 0)) {
                 metrics.unavailableRejects.increment();
