@@ -1,5 +1,6 @@
 package io.holdfast.gateway.order;
 
+import io.holdfast.gateway.buffer.ByteBudget;
 import io.holdfast.protocol.sbe.ReportDecoder;
 import org.agrona.collections.Long2LongHashMap;
 
@@ -12,12 +13,32 @@ public final class PendingAmendments {
 
     private static final byte EXEC_TYPE_TRADE = 'F';
 
+    /** Two longs in a map that has just doubled. */
+    private static final int ENTRY_BYTES = 50;
+
+    private final ByteBudget budget;
+
     // From an order's key to the inbound number of its last such request. A ClOrdID's key is odd, an OrderID's even.
     private Long2LongHashMap cancels = new Long2LongHashMap(0);
     private Long2LongHashMap replaces = new Long2LongHashMap(0);
     private int unresolvedCount;
+    private long usedBytes;
     private long lastSeqNum;
     private long answeredSeqNum;
+
+    /** The amendments count against {@code budget} until they are cleared. Few are kept while it is exhausted. */
+    public PendingAmendments(ByteBudget budget) {
+        this.budget = budget;
+    }
+
+    public void clearAmendments() {
+        cancels = new Long2LongHashMap(0);
+        replaces = new Long2LongHashMap(0);
+        unresolvedCount = 0;
+        lastSeqNum = 0;
+        budget.addBytes(-usedBytes);
+        usedBytes = 0;
+    }
 
     public boolean isEmpty() {
         return lastSeqNum == 0;
@@ -25,7 +46,10 @@ public final class PendingAmendments {
 
     /** {@code orderId} is 0 if no report has shown the order that {@code origClOrdIdKey} names. */
     void addAmendment(boolean isCancel, long inboundSeqNum, long orderId, long origClOrdIdKey) {
-        if (orderId != 0 || unresolvedCount++ < MAX_UNRESOLVED_COUNT) {
+        if (usedBytes < budget.limitSize(Integer.MAX_VALUE)
+                && (orderId != 0 || unresolvedCount++ < MAX_UNRESOLVED_COUNT)) {
+            usedBytes += ENTRY_BYTES;
+            budget.addBytes(ENTRY_BYTES);
             (isCancel ? cancels : replaces).put(orderId == 0 ? origClOrdIdKey : orderId << 1, inboundSeqNum);
             lastSeqNum = inboundSeqNum;
         }
@@ -35,10 +59,7 @@ public final class PendingAmendments {
     public byte onReport(ReportDecoder report, long inboundSeqNum, OrderCache cache) {
         answeredSeqNum = Math.max(answeredSeqNum, inboundSeqNum);
         if (answeredSeqNum >= lastSeqNum) {
-            cancels = new Long2LongHashMap(0);
-            replaces = new Long2LongHashMap(0);
-            unresolvedCount = 0;
-            lastSeqNum = 0;
+            clearAmendments();
         }
         if (isEmpty() || report.orderId() == 0) {
             return NOT_PENDING;

@@ -104,7 +104,7 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
         OutputQueue queue = new OutputQueue(socket, nowNs);
         delivery = new DeliveryTracker(grant, nowNs);
         flow = factory.createOrderFlow(logon);
-        orders = factory.createOrders(this);
+        orders = factory.createOrders(this, socket.getBudget());
         protocol = factory.createProtocol(this, identity, logon);
         MessageEncoder encoder = factory.createEncoder(entry.getSessionId(), identity);
         outbound = factory.createOutbound(logon, encoder, queue, delivery, this::getDurableInboundSeqNum);
@@ -285,7 +285,11 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
     public void onMessage(FixMessage message, int offset, int length) {
         delivery.onBrokerMessage();
         admission.onMessage();
-        protocol.onMessage(message, offset, length, clock.getNowNs(), clock.getEpochNs());
+        int msgType = message.getMsgType();
+        if (!RequestTranslator.isRequest(msgType)
+                || admission.checkStorage(RequestTranslator.getRequestType(msgType), clock.getNowNs())) {
+            protocol.onMessage(message, offset, length, clock.getNowNs(), clock.getEpochNs());
+        }
         logOutIfFlooding();
         if (!protocol.canAcceptMessage() || client.getLeaderLink() == null) {
             scheduler.scheduleWork(this);
@@ -315,7 +319,9 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
 
     @Override
     public void onClosedByBroker() {
-        disconnect(closeReason == null ? DisconnectReason.CLOSED_BY_BROKER : closeReason, false);
+        DisconnectReason reason =
+                admission.getFloodText() == null ? DisconnectReason.CLOSED_BY_BROKER : DisconnectReason.FLOODING;
+        disconnect(closeReason == null ? reason : closeReason, false);
     }
 
     @Override

@@ -32,7 +32,7 @@ final class ReportedOrders implements Fetch {
     private final FetchOwner session;
     private final OrderCache cache;
     private final ByteBudget refusalBudget;
-    private final PendingAmendments amendments = new PendingAmendments();
+    private final PendingAmendments amendments;
 
     /** Null until a replace is refused, so that the order path reads one field. */
     private @Nullable RefusedReplaces refusedReplaces;
@@ -49,12 +49,14 @@ final class ReportedOrders implements Fetch {
             OrderTracker orderTracker,
             FetchOwner session,
             OrderCache cache,
+            PendingAmendments amendments,
             ByteBudget refusalBudget) {
         this.clock = clock;
         this.fetches = fetches;
         this.orderTracker = orderTracker;
         this.session = session;
         this.cache = cache;
+        this.amendments = amendments;
         this.refusalBudget = refusalBudget;
     }
 
@@ -97,6 +99,7 @@ final class ReportedOrders implements Fetch {
 
     void releaseOrders() {
         cache.releaseOrders();
+        amendments.clearAmendments();
         dropRefusedReplaces();
     }
 

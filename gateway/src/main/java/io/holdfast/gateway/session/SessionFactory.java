@@ -18,6 +18,7 @@ import io.holdfast.gateway.metrics.GatewayMetrics;
 import io.holdfast.gateway.order.OrderCache;
 import io.holdfast.gateway.order.OrderTable;
 import io.holdfast.gateway.order.OrderTracker;
+import io.holdfast.gateway.order.PendingAmendments;
 import java.util.function.LongSupplier;
 
 /** Creates the parts of each {@link ActiveSession}, and gives each part only the shared services that it uses. */
@@ -87,9 +88,15 @@ public final class SessionFactory {
         return new OrderFlow(clock, client, translator, totalQueued, metrics, logon);
     }
 
-    ReportedOrders createOrders(FetchOwner session) {
+    ReportedOrders createOrders(FetchOwner session, ByteBudget bufferBudget) {
         return new ReportedOrders(
-                clock, fetches.openOrders(), orderTracker, session, new OrderCache(orderTable), totalRefusedReplaces);
+                clock,
+                fetches.openOrders(),
+                orderTracker,
+                session,
+                new OrderCache(orderTable),
+                new PendingAmendments(bufferBudget),
+                totalRefusedReplaces);
     }
 
     MessageEncoder createEncoder(int sessionId, SessionIdentity identity) {
