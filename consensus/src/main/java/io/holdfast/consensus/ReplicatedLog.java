@@ -60,6 +60,9 @@ public interface ReplicatedLog extends Agent, LinkHandler {
     /** Reports how many gateways this replica reaches both ways. A leader yields to a follower that reaches more. */
     void setReachableClientCount(int clientCount);
 
+    /** Reports for how long the state machine has waited for one read. A replica whose disk is stalled does not lead. */
+    default void setReadStallNs(long stallNs) {}
+
     /**
      * Reports the highest committed entry that a gateway has seen, for the recovery gate.
      *

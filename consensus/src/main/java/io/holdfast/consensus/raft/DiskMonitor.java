@@ -16,6 +16,7 @@ final class DiskMonitor {
     private final long stallTimeoutNs;
     private final WaitTimer writeTimer = new WaitTimer();
     private final List<WatchedReader> readers = new ArrayList<>();
+    private long stateReadStallNs;
     private boolean isStalled;
 
     DiskMonitor(LogStore log, long stallTimeoutNs) {
@@ -27,6 +28,10 @@ final class DiskMonitor {
         readers.add(new WatchedReader(reader, new WaitTimer()));
     }
 
+    void setStateReadStallNs(long stallNs) {
+        stateReadStallNs = stallNs;
+    }
+
     void onWriteCompleted() {
         writeTimer.isWaiting = false;
     }
@@ -34,7 +39,7 @@ final class DiskMonitor {
     void doWork(long nowNs) {
         writeTimer.setWaiting(
                 log.getDurableIndex() < log.getLastIndex() || !log.isVoteDurable() || log.isSuspended(), nowNs);
-        isStalled = writeTimer.getAgeNs(nowNs) > stallTimeoutNs;
+        isStalled = Math.max(writeTimer.getAgeNs(nowNs), stateReadStallNs) > stallTimeoutNs;
         for (int readerIndex = 0; readerIndex < readers.size(); readerIndex++) {
             WatchedReader watched = readers.get(readerIndex);
             watched.timer().setWaiting(watched.reader().isLoading(), nowNs);

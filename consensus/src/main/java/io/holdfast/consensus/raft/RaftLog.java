@@ -221,6 +221,11 @@ public final class RaftLog implements ReplicatedLog {
     }
 
     @Override
+    public void setReadStallNs(long stallNs) {
+        replica.diskMonitor.setStateReadStallNs(stallNs);
+    }
+
+    @Override
     public void onClientWitness(int clientIndex, long term, long index, long fenceTerm, boolean isRegistered) {
         witnesses.onReport(clientIndex, term, index, fenceTerm, isRegistered);
         // That gateway ignores a leader of a lower term, even if the member that raised the term is gone.
