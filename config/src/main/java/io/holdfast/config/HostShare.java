@@ -52,7 +52,9 @@ public record HostShare(int matcherCount, int gatewayCount, StorageSettings sett
         return Math.min(Math.max(matcherBytes - MATCHER_OVERHEAD_BYTES, matcherBytes / 5), MAX_DERIVED_MEMORY_BYTES);
     }
 
-    /** Returns the disk space for one matcher's data directory. It blocks, and assumes one file system for each host. */
+    /**
+     * Returns the disk space for one matcher's data directory. It blocks, and assumes one file system for each host.
+     */
     public long measureDiskBudget(Disk disk) {
         long usableBytes = disk.getUsableBytes();
         if (usableBytes < MIB) {
@@ -65,7 +67,9 @@ public record HostShare(int matcherCount, int gatewayCount, StorageSettings sett
                 : Math.min(settings.diskBudgetBytes(), usedBytes + usableBytes);
     }
 
-    /** Lowers the snapshot threshold to a quarter of the disk budget, so that the log alone cannot fill a small disk. */
+    /**
+     * Lowers the snapshot threshold to a quarter of the disk budget, so that the log alone cannot fill a small disk.
+     */
     public MatcherSettings limitSnapshotThreshold(MatcherSettings matcherSettings, Disk disk) {
         return new MatcherSettings(
                 matcherSettings.sequenceLease(),

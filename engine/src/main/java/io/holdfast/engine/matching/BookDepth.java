@@ -4,7 +4,10 @@ import org.agrona.collections.Int2IntCounterMap;
 import org.agrona.collections.Int2IntHashMap;
 import org.agrona.collections.Long2LongHashMap;
 
-/** What {@link DepthIndex} knows about one side of one instrument: the live orders at the keys up to {@link #coveredKey}. */
+/**
+ * What {@link DepthIndex} knows about one side of one instrument: the live orders at the keys up to {@link
+ * #coveredKey}.
+ */
 final class BookDepth {
     /** Differs from that of every earlier instance, so that no order has to be visited when one is dropped. */
     final int generation;

@@ -110,8 +110,8 @@ final class CancelBarriers {
     }
 
     /**
-     * Returns the OrderID below which every order of a run is cancelled, given the run's summary. {@code order} gives the
-     * instrument and the side.
+     * Returns the OrderID below which every order of a run is cancelled, given the run's summary. {@code order} gives
+     * the instrument and the side.
      */
     long findRunBarrier(int sessionId, int order, boolean hasGoodTillCancelOrder) {
         if (sessionId == LevelRuns.MIXED_SESSIONS) {

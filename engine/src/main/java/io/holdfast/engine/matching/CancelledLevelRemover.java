@@ -38,8 +38,8 @@ final class CancelledLevelRemover {
     }
 
     /**
-     * Removes the taker's levels from {@code minKey} on until one is not a single cancelled run, and returns their count.
-     * {@code bookOrder} is any order of the book's instrument and side.
+     * Removes the taker's levels from {@code minKey} on until one is not a single cancelled run, and returns their
+     * count. {@code bookOrder} is any order of the book's instrument and side.
      */
     int removeCancelledLevels(long minKey, int bookOrder) {
         cachedSessionId = NO_SESSION;

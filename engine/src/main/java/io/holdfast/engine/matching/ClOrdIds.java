@@ -89,7 +89,9 @@ final class ClOrdIds {
         index.removeHandle(computeHash(texts.getSessionId(clOrdId), texts.loadText(clOrdId, storedText)), clOrdId);
     }
 
-    /** Frees the ClOrdID after {@code cursor} if it is released. Returns the next cursor; 0 is the start and the end. */
+    /**
+     * Frees the ClOrdID after {@code cursor} if it is released. Returns the next cursor; 0 is the start and the end.
+     */
     int reclaimNextClOrdId(int cursor) {
         int clOrdId = texts.getNextHandle(cursor);
         if (clOrdId != 0 && isReleased(clOrdId)) {

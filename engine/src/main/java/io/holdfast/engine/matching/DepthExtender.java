@@ -4,8 +4,8 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Adds further levels of a book to the {@link DepthIndex}, one order per step. It stops only between two levels, because a
- * level is covered completely or not at all, and relies on no replicated state changing until then.
+ * Adds further levels of a book to the {@link DepthIndex}, one order per step. It stops only between two levels,
+ * because a level is covered completely or not at all, and relies on no replicated state changing until then.
  */
 final class DepthExtender {
     /** How many orders of a deep book are indexed for each sampled one that is added to it. */

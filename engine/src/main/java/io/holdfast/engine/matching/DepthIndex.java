@@ -160,8 +160,9 @@ final class DepthIndex {
     }
 
     /**
-     * Empties a session's list if a barrier has been added for it, and returns its first order or 0. The caller must pass
-     * each of its orders to {@link #purgeOrder}. If the list holds most of the orders, it drops {@code depth} instead.
+     * Empties a session's list if a barrier has been added for it, and returns its first order or 0. The caller must
+     * pass each of its orders to {@link #purgeOrder}. If the list holds most of the orders, it drops {@code depth}
+     * instead.
      */
     int takeListToPurge(BookDepth depth, int sessionId, boolean isGoodTillCancel) {
         int listKey = toPairKey(sessionId, isGoodTillCancel);

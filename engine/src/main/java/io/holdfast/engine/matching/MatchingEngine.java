@@ -172,7 +172,9 @@ public final class MatchingEngine {
         return !matcher.hasTaker();
     }
 
-    /** Aborts the session's mass status requests, and cancels its open orders except GTC if its policy asks for that. */
+    /**
+     * Aborts the session's mass status requests, and cancels its open orders except GTC if its policy asks for that.
+     */
     public void cancelOnDisconnect(int sessionId) {
         if (!state.policies.isDefined(sessionId)) {
             return;

@@ -9,8 +9,8 @@ import java.util.Arrays;
 import org.agrona.collections.Hashing;
 
 /**
- * The time-priority queue of each price level, as {@link LevelRuns} that are doubly linked lists through the orders. The
- * outward link of a run's first and last order is the negated run, so an order needs no field for its level.
+ * The time-priority queue of each price level, as {@link LevelRuns} that are doubly linked lists through the orders.
+ * The outward link of a run's first and last order is the negated run, so an order needs no field for its level.
  */
 final class OrderBooks {
     /** The sizes of the books are estimated from one order in this many, to spare the others the work. */
@@ -88,8 +88,9 @@ final class OrderBooks {
     }
 
     /**
-     * Takes a logically cancelled order out of its book, with cancelled ones that follow it in its run. Returns the order
-     * after them among the levels up to {@code maxKey}, or 0. The orders stay open until their sweep reports them.
+     * Takes a logically cancelled order out of its book, with cancelled ones that follow it in its run. Returns the
+     * order after them among the levels up to {@code maxKey}, or 0. The orders stay open until their sweep reports
+     * them.
      */
     int removeCancelledOrders(int book, long maxKey, int firstOrder) {
         int run = findCancelledRun(firstOrder);
@@ -143,7 +144,9 @@ final class OrderBooks {
         return levels.hasLevelUpTo(book, maxKey) ? levels.getOrder(levels.getBestLevel(book), FIRST_ORDER) : 0;
     }
 
-    /** Returns the order with the highest priority among the levels above {@code key} and up to {@code maxKey}, or 0. */
+    /**
+     * Returns the order with the highest priority among the levels above {@code key} and up to {@code maxKey}, or 0.
+     */
     int getFirstOrderAbove(int book, long key, long maxKey) {
         return getFirstOrderOfRun(key < 0 ? levels.getBestLevel(book) : levels.findLevelAbove(book, key), maxKey);
     }

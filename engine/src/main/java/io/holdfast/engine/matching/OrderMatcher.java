@@ -5,8 +5,8 @@ import io.holdfast.protocol.sbe.SelfTradePolicy;
 import io.holdfast.protocol.sbe.TimeInForce;
 
 /**
- * Matches one {@link Taker} in steps of one maker. Its fields are not replicated, so no snapshot may start while a taker
- * is active.
+ * Matches one {@link Taker} in steps of one maker. Its fields are not replicated, so no snapshot may start while a
+ * taker is active.
  */
 final class OrderMatcher {
     /** Removing this many cancelled levels takes about as long as visiting one maker. */
@@ -95,7 +95,9 @@ final class OrderMatcher {
         }
     }
 
-    /** Makes the decisions of {@link #matchNextMaker} without any effect that a broker sees, except killing the taker. */
+    /**
+     * Makes the decisions of {@link #matchNextMaker} without any effect that a broker sees, except killing the taker.
+     */
     private void countNextMaker() {
         int maker = nextMakerToCount;
         if (maker == 0) {

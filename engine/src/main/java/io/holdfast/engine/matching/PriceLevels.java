@@ -154,7 +154,8 @@ final class PriceLevels {
     }
 
     /**
-     * Removes the levels from {@code minKey} upwards until {@code isRemovable} refuses one. The caller frees their records.
+     * Removes the levels from {@code minKey} upwards until {@code isRemovable} refuses one. The caller frees their
+     * records.
      */
     void removeLevelsWhile(int book, long minKey, IntPredicate isRemovable) {
         int root = getRoot(book);

@@ -5,8 +5,8 @@ import io.holdfast.engine.memory.StateMemory;
 import org.agrona.collections.IntArrayList;
 
 /**
- * Ordered maps from a key to a positive quantity, with prefix sums: tries of {@link PriceLevels} in which each node holds
- * the sum below it. An entry may have a nested trie, which splits its quantity by a second key, the position.
+ * Ordered maps from a key to a positive quantity, with prefix sums: tries of {@link PriceLevels} in which each node
+ * holds the sum below it. An entry may have a nested trie, which splits its quantity by a second key, the position.
  */
 final class QuantityTries {
     private static final int NODE_SUM = PriceLevels.UNUSED_NODE_OFFSET;

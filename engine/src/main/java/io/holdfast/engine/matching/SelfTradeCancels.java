@@ -6,8 +6,8 @@ import static io.holdfast.engine.matching.SessionRecord.LAST_SELF_TRADE_RUN;
 import io.holdfast.engine.matching.table.RecordTable;
 
 /**
- * The resting orders that self-trade prevention has cancelled and that wait for their reports: for each session, a queue
- * of {@link LevelRuns} that have left their books.
+ * The resting orders that self-trade prevention has cancelled and that wait for their reports: for each session, a
+ * queue of {@link LevelRuns} that have left their books.
  */
 final class SelfTradeCancels {
     private final RecordTable sessionRecords;
@@ -60,7 +60,10 @@ final class SelfTradeCancels {
         return link != 0 && runs.isQueued(-link);
     }
 
-    /** Returns the first order of the first run, or frees that run and returns 0 if it is empty. Requires {@link #hasRuns}. */
+    /**
+     * Returns the first order of the first run, or frees that run and returns 0 if it is empty. Requires {@link
+     * #hasRuns}.
+     */
     int pollOrder(int sessionId) {
         int run = sessionRecords.getInt(sessionId, FIRST_SELF_TRADE_RUN);
         int order = levels.getOrder(run, PriceLevels.FIRST_ORDER);

@@ -74,9 +74,9 @@ final class SweepScheduler {
     }
 
     /**
-     * Reports cancelled orders until the session is below its open-order limit. Returns false if the session has overdrawn
-     * its credit by two passes over its orders, the running one and the next.
-     * A step that closes an order is not charged.
+     * Reports cancelled orders until the session is below its open-order limit. Returns false if the session has
+     * overdrawn its credit by two passes over its orders, the running one and the next. A step that closes an order is
+     * not charged.
      */
     boolean trySweepForOpenOrderLimit(int sessionId) {
         if (!state.isVersion2Active()) {

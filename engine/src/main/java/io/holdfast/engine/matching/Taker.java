@@ -3,7 +3,9 @@ package io.holdfast.engine.matching;
 import io.holdfast.protocol.sbe.OrderType;
 import io.holdfast.protocol.sbe.SelfTradePolicy;
 
-/** The incoming order that is being matched, and the resting orders of the other side, the makers, that it may reach. */
+/**
+ * The incoming order that is being matched, and the resting orders of the other side, the makers, that it may reach.
+ */
 final class Taker {
     /** 0 between two takers. */
     int order;

@@ -16,7 +16,10 @@ import java.util.List;
 import java.util.Random;
 import java.util.stream.Stream;
 
-/** Runs the engine beside the {@link ReferenceModel}. Reports of bulk cancels may come late, so they are compared as sets. All others are compared in order. */
+/**
+ * Runs the engine beside the {@link ReferenceModel}. Reports of bulk cancels may come late, so they are compared as
+ * sets. All others are compared in order.
+ */
 final class ModelComparison {
     final MatchingFixture fixture;
     private final Random random;

@@ -21,7 +21,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * The scenarios of the FIX 4.4 order state change matrices that this venue can reach, without the pending states, which
- * are the gateway's. Each line is ClOrdID(OrigClOrdID), OrderID, ExecType/OrdStatus, then OrderQty, CumQty and LeavesQty.
+ * are the gateway's. Each line is ClOrdID(OrigClOrdID), OrderID, ExecType/OrdStatus, then OrderQty, CumQty and
+ * LeavesQty.
  */
 class OrderStateChangesTest {
     private static final long PRICE = 10;

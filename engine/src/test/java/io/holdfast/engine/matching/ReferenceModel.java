@@ -19,7 +19,9 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 
-/** The matching rules on plain collections, with no deferred work. It has the instruments of {@link MatchingFixture}. */
+/**
+ * The matching rules on plain collections, with no deferred work. It has the instruments of {@link MatchingFixture}.
+ */
 final class ReferenceModel {
     private static final Map<String, Integer> TICK_SIZES = Map.of("AAA", 1, "BBB", 5);
     private static final Map<String, Integer> LOT_SIZES = Map.of("AAA", 1, "BBB", 10);

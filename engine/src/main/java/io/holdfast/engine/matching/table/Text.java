@@ -4,7 +4,9 @@ import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
 import org.agrona.DirectBuffer;
 
-/** A mutable string of bytes, held as five zero-padded words, so that it is copied, hashed and compared without a loop. */
+/**
+ * A mutable string of bytes, held as five zero-padded words, so that it is copied, hashed and compared without a loop.
+ */
 public final class Text {
     public static final int MAX_LENGTH = 40;
 
@@ -45,7 +47,9 @@ public final class Text {
         return declaredLength;
     }
 
-    /** Writes an SBE text field, padded with zeros to {@link #MAX_LENGTH}. Returns the offset at which the field ends. */
+    /**
+     * Writes an SBE text field, padded with zeros to {@link #MAX_LENGTH}. Returns the offset at which the field ends.
+     */
     public int encodeField(byte[] bytes, int offset) {
         bytes[offset] = (byte) length;
         ByteArrays.putLong(bytes, offset + 1, word0);
