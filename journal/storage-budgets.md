@@ -16,11 +16,14 @@ The options were compared on paper, unless a row says otherwise.
 | Who is refused | A session may hold four times what is free below 90%. It needs no sorting, and each further flood can take only 80% of the rest. | A fixed quota refuses a large, honest broker on an empty venue. |
 | The disk budget | The data directory plus a share of the free space, against the peak that a snapshot needs. | Free space alone swings by an image and the log at each snapshot, so restrictions would come and go. |
 | Cancels | Each resting order reserves the memory and disk of its cancel. | A fixed margin: cancelling adds half of an order's memory again. |
-| Refusals | The leader tells the gateways who is restricted, and they refuse without storing. | Any answer of a matcher is stored, so no rule inside the engine can bound them. |
+| Refusals | The leader tells the gateways who is restricted, and they log out a session that keeps sending. | A rule inside the engine, since every answer of a matcher is stored. Unstored rejects were built, but a resend gap-fills them, so a request could lose its only response. |
 
 At first the smallest running member always decided. The simulation's full-disk fault showed what that means: one disk
 that something else fills would make the venue refuse every order, although a minority failure must not. A member that
 is over its budget or down now counts as 80% used while a majority is healthy.
+
+Three real matchers with a disk budget of 400 MiB peaked at 419 MiB while the estimate said 349. It had left out the log's
+spare and partly used segments, and now counts five.
 
 ## What remains
 

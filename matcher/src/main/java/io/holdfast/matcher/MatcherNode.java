@@ -130,7 +130,7 @@ public final class MatcherNode implements Agent {
         budgetMonitor = new BudgetMonitor(
                 config,
                 index,
-                new BudgetMonitor.Limits(hostMemoryBytes, options.logSizes().snapshotThresholdBytes()),
+                new BudgetMonitor.Limits(hostMemoryBytes, options.logSizes()),
                 environment,
                 engine,
                 replica,

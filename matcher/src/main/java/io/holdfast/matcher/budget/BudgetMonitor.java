@@ -3,6 +3,7 @@ package io.holdfast.matcher.budget;
 import io.holdfast.config.ClusterConfig;
 import io.holdfast.config.HostShare;
 import io.holdfast.config.Metrics;
+import io.holdfast.consensus.raft.RaftConfig;
 import io.holdfast.engine.Engine;
 import io.holdfast.engine.EngineCounters;
 import io.holdfast.engine.MessageConsumer;
@@ -30,7 +31,7 @@ public final class BudgetMonitor {
     private static final int EXCESS_MEMORY_WEIGHT = 4;
 
     /** {@code hostMemoryBytes} is all that the nodes of this matcher's host share. */
-    public record Limits(long hostMemoryBytes, long snapshotThresholdBytes) {}
+    public record Limits(long hostMemoryBytes, RaftConfig.Sizes logSizes) {}
 
     private final Engine engine;
     private final Replica replica;
@@ -38,7 +39,7 @@ public final class BudgetMonitor {
     private final DiskBudgetProbe diskProbe;
     private final QuotaPublisher publisher;
     private final BudgetMetrics metrics;
-    private final long snapshotThresholdBytes;
+    private final RaftConfig.Sizes logSizes;
     private final long maxAllocatedBytes;
     private final BitSet restrictedSessions = new BitSet();
 
@@ -62,7 +63,7 @@ public final class BudgetMonitor {
         this.engine = engine;
         this.replica = replica;
         this.metrics = new BudgetMetrics(metrics);
-        snapshotThresholdBytes = limits.snapshotThresholdBytes();
+        logSizes = limits.logSizes();
         maxAllocatedBytes = Math.max(memoryBudgetBytes, share.deriveMemoryBudget(limits.hostMemoryBytes()));
         members = new MemberBudgets(matcherIndex, config.matchers().size());
         publisher = new QuotaPublisher(engine, proposer, gateways);
@@ -107,7 +108,7 @@ public final class BudgetMonitor {
         EngineCounters counters = engine.getCounters();
         long excessBytes = Math.max(0, counters.stateBytes() - maxAllocatedBytes);
         usage = StorageSize.estimateUsage(
-                counters, engine.getUsedStateBytes() + EXCESS_MEMORY_WEIGHT * excessBytes, snapshotThresholdBytes);
+                counters, engine.getUsedStateBytes() + EXCESS_MEMORY_WEIGHT * excessBytes, logSizes);
         double usedFraction = members.computeUsedFraction(usage);
         updateRestrictedSessions(usedFraction);
         metrics.setValues(usage, members.getOwnBudget(), restrictedSessions.cardinality());

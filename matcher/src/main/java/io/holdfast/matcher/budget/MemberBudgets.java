@@ -53,8 +53,9 @@ final class MemberBudgets implements LinkHandler {
     }
 
     /**
-     * Returns the fraction that {@code usage} takes of the smallest budget. A matcher has failed if it is down, or over its
-     * budget, which takes an outside cause. A failed minority must not stop the venue, so it counts only up to a limit.
+     * Returns the fraction that {@code usage} takes of the smallest budget. A matcher has failed if it is down, or over
+     * its budget, which takes an outside cause. A failed minority must not stop the venue, so it counts only up to a
+     * limit.
      */
     double computeUsedFraction(StorageSize usage) {
         double maxFraction = 0;

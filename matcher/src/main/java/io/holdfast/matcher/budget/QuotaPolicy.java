@@ -11,7 +11,7 @@ final class QuotaPolicy {
     /** From here on every session is restricted. */
     static final double FULL_FRACTION = 0.9;
 
-    /** From here on the gateways pass nothing but cancels. */
+    /** From here on the gateways log out sessions that send more than cancels. */
     static final double EXHAUSTED_FRACTION = 0.95;
 
     private static final int SESSION_TO_FREE_RATIO = 4;

@@ -1,5 +1,6 @@
 package io.holdfast.matcher.budget;
 
+import io.holdfast.consensus.raft.RaftConfig;
 import io.holdfast.engine.EngineCounters;
 
 /** An amount of one matcher's memory and disk space: what it has, or what the replicated state needs. */
@@ -10,13 +11,18 @@ record StorageSize(long memoryBytes, long diskBytes) {
     private static final long CANCEL_MEMORY_BYTES = 64;
     private static final long CANCEL_REPORT_BYTES = 176;
 
+    /** The spare segments, and the unused parts of the first and the last one. */
+    private static final long EXTRA_LOG_SEGMENT_COUNT = 5;
+
     /** Returns what a matcher needs at the peak of a snapshot, once every resting order has been cancelled. */
-    static StorageSize estimateUsage(EngineCounters counters, long usedStateBytes, long snapshotThresholdBytes) {
+    static StorageSize estimateUsage(EngineCounters counters, long usedStateBytes, RaftConfig.Sizes logSizes) {
         long cancelMemoryBytes = counters.restingOrderCount() * CANCEL_MEMORY_BYTES;
         long imageBytes = counters.stateBytes() + cancelMemoryBytes;
         long reportBytes = counters.storeBytes() + counters.restingOrderCount() * CANCEL_REPORT_BYTES;
         // The log is smaller than its results, and a quarter of it outlasts each snapshot.
-        long logBytes = Math.min(Math.max(snapshotThresholdBytes, imageBytes), reportBytes + imageBytes) * 5 / 4;
+        long logBytes =
+                Math.min(Math.max(logSizes.snapshotThresholdBytes(), imageBytes), reportBytes + imageBytes) * 5 / 4
+                        + EXTRA_LOG_SEGMENT_COUNT * logSizes.segmentBytes();
         return new StorageSize(usedStateBytes + cancelMemoryBytes, reportBytes + 2 * imageBytes + logBytes);
     }
 

@@ -7,6 +7,7 @@ import io.holdfast.config.MatcherSettings;
 import io.holdfast.config.StorageSettings;
 import io.holdfast.engine.EngineCounters;
 import io.holdfast.engine.budget.StorageQuota;
+import io.holdfast.matcher.MatcherOptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -37,7 +38,7 @@ class QuotaPolicyTest {
         StorageSize usage = StorageSize.estimateUsage(
                 new EngineCounters(0, 0, 0, 2_000_000, 0, stateBytes, 5 * 1250 * MIB),
                 stateBytes,
-                MatcherSettings.DEFAULT.snapshotThresholdBytes());
+                MatcherOptions.createForProduction(MatcherSettings.DEFAULT).logSizes());
         StorageSize budget = new StorageSize(
                 new HostShare(1, 0, StorageSettings.DEFAULT).computeMemoryBudget(4096 * MIB), 20_000_000_000L);
 
