@@ -191,6 +191,7 @@ public final class MatcherNode implements Agent {
         workCount += gatewayOutput.doWork(nowNs);
         workCount += engine.doWork(nowNs);
         log.setReachableClientCount(liveness.countReachableGateways());
+        log.setReadStallNs(engine.measureReadStallNs(nowNs));
         recordExchange.doWork(nowNs);
         operators.sendResults();
         heldCopies.doWork(nowNs);
