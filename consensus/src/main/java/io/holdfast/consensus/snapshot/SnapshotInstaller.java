@@ -28,6 +28,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class SnapshotInstaller {
     private static final Logger LOG = LoggerFactory.getLogger(SnapshotInstaller.class);
+    private static final long STALLED_SOURCE_TIMEOUT_NS = 150_000_000;
     private static final Pattern STATE_PATH =
             Pattern.compile(StateMachine.STATE_DIRECTORY + "(/(?!\\.\\.?(/|$))[^/\\x00]+)+");
     private static final long REPAIR_INTERVAL_NS = 20_000_000;
@@ -149,6 +150,13 @@ public final class SnapshotInstaller {
     public void onLinkClosed(int member) {
         if (member == source && phase != Phase.VERIFYING) {
             cancelTransfer("the link closed");
+        }
+    }
+
+    /** Tries another source without the full timeout. One that only cannot write may still serve. */
+    public void onDiskStalled(int member, long nowNs) {
+        if (member == source && phase != Phase.IDLE && nowNs - lastProgressNs > STALLED_SOURCE_TIMEOUT_NS) {
+            cancelTransfer("the source's disk has stalled");
         }
     }
 
