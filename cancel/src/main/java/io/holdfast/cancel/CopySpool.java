@@ -34,6 +34,7 @@ final class CopySpool {
     private boolean isBusy;
     private boolean isReading;
     private int failureCount;
+    private int readAttemptCount;
     private long attemptNs;
 
     /** The file holds {@code endOffset} bytes from an earlier process. */
@@ -88,10 +89,11 @@ final class CopySpool {
     }
 
     private void readHead() {
-        long offset = readOffset + (long) (failureCount / READ_ATTEMPTS_PER_BLOCK) * DiskFile.BLOCK_SIZE;
+        long offset = readOffset + (long) (readAttemptCount++ / READ_ATTEMPTS_PER_BLOCK) * DiskFile.BLOCK_SIZE;
         ByteBuffer target = head.duplicate().clear();
         isReading = true;
         runTask(() -> file.readBatches(offset, endOffset, target), nextOffset -> {
+            readAttemptCount = 0;
             readOffset = Math.min(nextOffset, endOffset);
             head.clear().limit(target.position());
         });

@@ -115,6 +115,21 @@ class HeldCopyScenarioTest {
     }
 
     @Test
+    void keepsTheStoredCopiesWhileLaterOnesCannotBeWritten() {
+        SimulatedNode holder = startNode(3);
+        holdCancel(0);
+        holdCancel(1);
+        holder.getDisk().setFull(true);
+        holdCancel(2);
+        origin.powerOff();
+        simulator.runFor(10 * SECOND_NS);
+
+        startOtherNodes();
+
+        waitUntilRestingOrderCount(1);
+    }
+
+    @Test
     void stopsAtAFileOfALaterVersion() {
         SimulatedNode holder = listOtherNodes().getLast();
         holder.getDisk().openFile("held/gateway-0.v2").close();
