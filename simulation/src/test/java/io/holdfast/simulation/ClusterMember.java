@@ -46,6 +46,8 @@ abstract sealed class ClusterMember permits MatcherMember, GatewayMember {
 
     abstract void requestShutdown(Runnable onDone);
 
+    void onIteration() {}
+
     final void addMetrics(Metrics metrics) {
         metricsByProcess.add(metrics);
     }
@@ -166,6 +168,7 @@ abstract sealed class ClusterMember permits MatcherMember, GatewayMember {
         return nowNs -> {
             report.setNodeName(node.getName());
             int workCount = agent.doWork(nowNs);
+            onIteration();
             // Socket and worker callbacks run before doWork, outside this wrapper.
             report.setNodeName("-");
             return workCount;

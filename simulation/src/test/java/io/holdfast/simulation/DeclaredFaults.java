@@ -3,6 +3,6 @@ package io.holdfast.simulation;
 /** The faults of one run that excuse something in the brokers' record. */
 final class DeclaredFaults {
     boolean hasGatewayFault;
-    boolean hasOperatorClosedDay;
+    int operatorCloseCount;
     long maxClockErrorNs;
 }

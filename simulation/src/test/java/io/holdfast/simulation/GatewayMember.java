@@ -1,22 +1,32 @@
 package io.holdfast.simulation;
 
+import static io.holdfast.simulation.Durations.MILLISECOND_NS;
+import static io.holdfast.simulation.Durations.SECOND_NS;
+
 import io.holdfast.gateway.GatewayNode;
 import io.holdfast.platform.Agent;
 import io.holdfast.platform.Environment;
 import io.holdfast.platform.NodeId;
+import io.holdfast.platform.simulation.SimulatedDisk;
 import io.holdfast.platform.simulation.Simulator;
 import io.holdfast.protocol.Messages;
+import io.holdfast.protocol.sbe.NodeState;
 import java.util.ArrayList;
 import java.util.List;
 
 /** A machine that runs a {@link GatewayNode}. */
 final class GatewayMember extends ClusterMember {
+    /** With a leader and a working disk, a gateway must have its journal back after this time. */
+    private static final long JOURNAL_RECOVERY_NS = 2 * SECOND_NS;
+
     /** When its disk was replaced or damaged, in the simulator's time. */
     final List<Long> diskLossTimesNs = new ArrayList<>();
 
     private final Simulator simulator;
     private GatewayNode gateway;
     private boolean hasRunWithoutDisk;
+    private long lastImpairedNs;
+    private long lastIterationNs;
 
     GatewayMember(int index, ClusterPlan plan, Simulator simulator, RunReport report) {
         super(NodeId.ofGateway(index), plan, simulator, report);
@@ -30,6 +40,22 @@ final class GatewayMember extends ClusterMember {
     /** A gateway goes on without its journal while the disk fails, so a crash then counts as the loss of that disk. */
     void onDeviceFault() {
         hasRunWithoutDisk = true;
+        lastImpairedNs = simulator.getNowNs();
+    }
+
+    @Override
+    void onIteration() {
+        if (!hasRunWithoutDisk) {
+            return;
+        }
+        long nowNs = simulator.getNowNs();
+        SimulatedDisk disk = node.getDisk();
+        boolean wasPaused = nowNs - lastIterationNs > 20 * MILLISECOND_NS;
+        if (wasPaused || !hasState(NodeState.READY) || disk.getFaults().isAnyActive() || disk.getUsableBytes() == 0) {
+            lastImpairedNs = nowNs;
+        }
+        lastIterationNs = nowNs;
+        hasRunWithoutDisk = nowNs - lastImpairedNs < JOURNAL_RECOVERY_NS;
     }
 
     void recordDiskLoss() {

@@ -40,11 +40,11 @@ final class RecordingChecker {
         CheckOptions options = new CheckOptions(
                 mayExhaustLease() ? Duration.ofNanos(nowNs) : CheckOptions.DEFAULT.responseTimeout(),
                 simulation.cluster.gateways.stream().anyMatch(gateway -> !gateway.diskLossTimesNs.isEmpty()),
-                faults.hasOperatorClosedDay || plan.getScheduledCloseNs() <= nowNs + faults.maxClockErrorNs,
+                faults.operatorCloseCount > 0 || plan.getScheduledCloseNs() <= nowNs + faults.maxClockErrorNs,
                 Duration.ofNanos(faults.maxClockErrorNs + MAX_LOG_TIME_ERROR_NS));
         CheckResult result = HistoryChecker.checkRecordings(List.of(recording), options);
         // A reclaimed range is gap-filled, as a lost report or a skipped lease is.
-        boolean mayHaveReclaimed = plan.reclaimsReports() && faults.hasOperatorClosedDay;
+        boolean mayHaveReclaimed = plan.reclaimsReports() && faults.operatorCloseCount > 1;
         result.examples().stream()
                 .filter(violation -> !(mayHaveReclaimed && violation.kind() == ViolationKind.REPORT_GAP_FILLED))
                 .forEach(violation -> report.addFailure(violation.toString()));

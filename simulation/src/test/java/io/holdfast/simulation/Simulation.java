@@ -120,7 +120,7 @@ final class Simulation {
                 && fleet.getProgress().synchronizedCount()
                         == plan.config().sessions().size();
         if (load.misbehavior().duplicateRatio() == 0 && (hasReadEveryReport || !plan.reclaimsReports())) {
-            declaredFaults.hasOperatorClosedDay = true;
+            declaredFaults.operatorCloseCount++;
             SimulatedOperator.closeDay(simulator, leader);
         }
     }
@@ -153,7 +153,7 @@ final class Simulation {
     /** A close by the operator replaces one that is overdue. */
     private void waitForScheduledClose(long loadStartNs) {
         long closeNs = plan.getScheduledCloseNs();
-        if (!declaredFaults.hasOperatorClosedDay && closeNs > loadStartNs && closeNs < simulator.getNowNs()) {
+        if (declaredFaults.operatorCloseCount == 0 && closeNs > loadStartNs && closeNs < simulator.getNowNs()) {
             cluster.waitUntil(
                     "the scheduled close of the day",
                     () -> report.getCounts().keySet().stream()

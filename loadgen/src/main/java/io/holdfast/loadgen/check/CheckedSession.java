@@ -8,6 +8,7 @@ import io.holdfast.loadgen.history.SessionHistory;
 import io.holdfast.loadgen.history.SessionProfile;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 
 /** One session after the checks that need no other session, with its distinct reports for those that do. */
 final class CheckedSession {
@@ -27,7 +28,7 @@ final class CheckedSession {
         SequenceChecker sequenceChecker = new SequenceChecker(history, options, findings);
         this.messages = sequenceChecker.checkSequence();
         if (!history.getProfile().dropCopy()) {
-            checkOrders(recording, options);
+            checkOrders(recording, options, sequenceChecker::isAfterTakeover);
         }
         if (recording.isVersion1()) {
             findings.removeViolations(KINDS_SINCE_VERSION_2);
@@ -60,7 +61,7 @@ final class CheckedSession {
         }
     }
 
-    private void checkOrders(Recording recording, CheckOptions options) {
+    private void checkOrders(Recording recording, CheckOptions options, IntPredicate isAfterTakeover) {
         RequestChecker requestChecker = new RequestChecker(history, recording.faults(), options, findings);
         CancelChecker cancelChecker = new CancelChecker(history, recording.faults(), options, findings);
         OrderChecker orderChecker = new OrderChecker(history, options, recording.isVersion1(), cancelChecker, findings);
@@ -69,7 +70,7 @@ final class CheckedSession {
             history.getEvent(index, report);
             findings.incrementCounter(Counter.REPORTS);
             if (report.getLink() != 0) {
-                requestChecker.checkResponse(report);
+                requestChecker.checkResponse(report, isAfterTakeover.test(index));
             }
             if (isForeign(report)) {
                 findings.incrementCounter(Counter.FOREIGN_REPORTS);

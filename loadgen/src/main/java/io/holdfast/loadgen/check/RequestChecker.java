@@ -45,7 +45,7 @@ final class RequestChecker {
     }
 
     /** Takes the next application message that responds to a request. */
-    void checkResponse(Event response) {
+    void checkResponse(Event response, boolean isAfterTakeover) {
         int index = response.getLink();
         history.getEvent(index, request);
         firstResponseNs[index] = Math.min(firstResponseNs[index], response.getTimeNs());
@@ -56,7 +56,7 @@ final class RequestChecker {
             checkSecondOutcome(response, outcome);
         } else {
             outcomes[index] = outcome;
-            checkFirstOutcome(response, outcome);
+            checkFirstOutcome(response, outcome, isAfterTakeover);
         }
     }
 
@@ -89,7 +89,7 @@ final class RequestChecker {
         }
     }
 
-    private void checkFirstOutcome(Event response, Outcome outcome) {
+    private void checkFirstOutcome(Event response, Outcome outcome, boolean isAfterTakeover) {
         EventType type = request.getType();
         if (outcome == Outcome.BUSINESS_REJECTED) {
             findings.incrementCounter(Counter.BUSINESS_REJECTS);
@@ -98,18 +98,19 @@ final class RequestChecker {
             }
         } else if (type != EventType.MASS_CANCEL && type != EventType.MASS_STATUS) {
             // A mass request runs in steps, so later requests may overtake its answer.
-            checkOrderOfOutcome(response, outcome);
+            checkOrderOfOutcome(response, outcome, isAfterTakeover);
         }
     }
 
     /**
-     * Once its connection has ended, a held cancel or expiry reaches the log from whichever node has a copy, before or
+     * After a move, reset or lost disk, a held cancel or expiry reaches the log from whichever node has a copy, before or
      * after its neighbours are resent. It never lets an earlier order or replace execute late.
      */
-    private void checkOrderOfOutcome(Event response, Outcome outcome) {
+    private void checkOrderOfOutcome(Event response, Outcome outcome, boolean isAfterTakeover) {
         EventType type = request.getType();
         boolean isExecution = (type == EventType.NEW_ORDER || type == EventType.REPLACE) && outcome == Outcome.ACCEPTED;
-        boolean mayBeHeld = !isExecution
+        boolean mayBeHeld = isAfterTakeover
+                && !isExecution
                 && type != EventType.STATUS
                 && request.hasFlag(Event.GAP_FILLED | Event.POSS_DUP)
                 && response.getTimeNs() - request.getTimeNs() >= MIN_HOLD_DELAY_NS;

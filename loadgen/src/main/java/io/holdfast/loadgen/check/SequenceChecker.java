@@ -61,7 +61,7 @@ final class SequenceChecker {
     }
 
     /** Returns true if a move, a lost disk or a reset came before the event at {@code index}. */
-    private boolean isAfterTakeover(int index) {
+    boolean isAfterTakeover(int index) {
         return index > firstRepeatableIndex;
     }
 
