@@ -63,7 +63,6 @@ final class ReportTexts {
     private static String getText(BusinessRejectReason reason) {
         return switch (reason) {
             case THROTTLED -> getText(Reason.THROTTLED);
-            case STORAGE_BUDGET -> getText(Reason.STORAGE_BUDGET);
             case UNSUPPORTED_MESSAGE_TYPE -> "Unsupported Message Type";
             default -> "Matching engine unavailable; the request was not executed";
         };
