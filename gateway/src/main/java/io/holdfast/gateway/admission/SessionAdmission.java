@@ -24,6 +24,8 @@ public final class SessionAdmission {
     /** The order of the request that was answered last. Its fills follow that answer directly. */
     private long takerOrderId;
 
+    private boolean isAtOrderLimit;
+
     public SessionAdmission(int sessionId, StorageRestrictions restrictions) {
         this.sessionId = sessionId;
         this.restrictions = restrictions;
@@ -93,6 +95,15 @@ public final class SessionAdmission {
         }
         guard.chargeWaste(Waste.RATE_LIMIT_REFUSAL, nowNs);
         return Reason.THROTTLED;
+    }
+
+    /**
+     * Tells whether the gateway's order table admits a new order. Until a new connection has loaded the session's open
+     * orders, {@code hasCapacity} counts too few, so an earlier refusal stands.
+     */
+    public boolean admitOrder(boolean hasCapacity, boolean areOrdersLoaded) {
+        isAtOrderLimit = !hasCapacity || (isAtOrderLimit && !areOrdersLoaded);
+        return !isAtOrderLimit;
     }
 
     /**

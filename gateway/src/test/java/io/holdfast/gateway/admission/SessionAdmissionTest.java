@@ -99,6 +99,15 @@ class SessionAdmissionTest {
     }
 
     @Test
+    void keepsRefusingOrdersUntilANewConnectionHasCountedTheOpenOnes() {
+        assertThat(admission.admitOrder(true, false)).isTrue();
+        assertThat(admission.admitOrder(false, true)).isFalse();
+
+        assertThat(admission.admitOrder(true, false)).isFalse();
+        assertThat(admission.admitOrder(true, true)).isTrue();
+    }
+
+    @Test
     void endsAFloodOfRequestsThatTheMatchersRefuse() {
         ReportDecoder refusal = createReport(report -> report.inboundSeqNum(2).reason(Reason.CAPACITY_EXHAUSTED));
 
