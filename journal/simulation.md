@@ -75,6 +75,7 @@ The checks were wrong in these cases:
 | 348 | TransactTime is right with one slow clock. | With one matcher of three down as well, no majority of clocks had reached true time. |
 | 2923, 45 | A healthy majority causes no BusinessMessageReject. | A slow reader and a throttled session cause their own. |
 | 3717 | The scheduled close happens. | An operator's close had replaced it. |
+| 15146 | An image with an empty journal can be restored. | On a full disk the gateway had sent more without a journal, so it was the image that no mark detects. |
 | 5496 | No session is lost without a gateway fault. | It had sent over 10,000 requests beyond its rate limit. |
 
 ## What the planted bugs showed

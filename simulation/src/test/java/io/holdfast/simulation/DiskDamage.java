@@ -188,13 +188,13 @@ final class DiskDamage {
     }
 
     /**
-     * Excludes the one image that no mark can expose: the gateway has journaled since, and no later mark is committed.
+     * Excludes the one image that no mark can expose: the gateway has sent more, and no later mark is committed.
      * A gateway writes a mark only after the previous one of its client epoch is committed.
      */
     private boolean canRestoreGateway(GatewayMember gateway) {
         Backup backup = backups.get(gateway);
         SimulatedDisk disk = gateway.node.getDisk();
-        if (backup == null) {
+        if (backup == null || gateway.hasRunWithoutDisk()) {
             return false;
         }
         long mark = readJournalMark(disk).orElse(0);

@@ -58,6 +58,10 @@ final class GatewayMember extends ClusterMember {
         hasRunWithoutDisk = nowNs - lastImpairedNs < JOURNAL_RECOVERY_NS;
     }
 
+    boolean hasRunWithoutDisk() {
+        return hasRunWithoutDisk;
+    }
+
     void recordDiskLoss() {
         diskLossTimesNs.add(simulator.getNowNs());
     }

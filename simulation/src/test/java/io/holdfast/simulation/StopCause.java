@@ -5,7 +5,8 @@ import java.util.regex.Pattern;
 /** The reasons for which a node may stop itself or refuse to start, each only after a fault that explains it. */
 enum StopCause {
     FULL_DISK("a full disk", "No space left on device"),
-    LOST_IDENTITY("a lost identity", "identity.copy in the data directory are damaged|identity(.copy)?: Input/output"),
+    LOST_IDENTITY(
+            "a lost identity", "identity.copy in the data|identity has format version|identity(.copy)?: Input/output"),
     IO_ERROR("an I/O error", "Input/output error"),
     OLD_RELEASE("a later cluster version", "upgrade this|the cluster state in .* has format version");
 
