@@ -56,10 +56,11 @@ final class DeviceFaults {
     void failOperations(ClusterMember member, DiskOperation operation, long durationNs) {
         member.allowStop(StopCause.IO_ERROR);
         DiskFaults faults = member.node.getDisk().getFaults();
-        faults.failOperations(
-                Draws.drawValue(random, List.of(1L, 3L, DiskFaults.PERSISTENT)),
-                drawPathPrefix(member, operation),
-                operation);
+        long failureCount = Draws.drawValue(random, List.of(1L, 3L, DiskFaults.PERSISTENT));
+        faults.failOperations(failureCount, drawPathPrefix(member, operation), operation);
+        if (failureCount == DiskFaults.PERSISTENT && member instanceof GatewayMember gateway) {
+            timeline.markOutagesWithoutMajority(gateway, durationNs);
+        }
         timeline.scheduleRepair(random.nextLong(Math.min(durationNs + 1, SECOND_NS)), member::startIfStopped);
         scheduleRepair(member, durationNs, faults::clearFailures);
     }

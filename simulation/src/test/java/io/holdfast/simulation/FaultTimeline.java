@@ -2,10 +2,13 @@ package io.holdfast.simulation;
 
 import io.holdfast.platform.simulation.SimulatedNode;
 import io.holdfast.platform.simulation.Simulator;
+import io.holdfast.protocol.sbe.NodeState;
 import java.util.function.Consumer;
 
 /** Stops and pauses nodes, and schedules the repair of every fault for the end of the faults at the latest. */
 final class FaultTimeline {
+    private static final long POLL_INTERVAL_NS = 50 * Durations.MILLISECOND_NS;
+
     private final Simulation simulation;
     private final Simulator simulator;
     private final long endNs;
@@ -29,6 +32,23 @@ final class FaultTimeline {
         if (member instanceof GatewayMember) {
             simulation.markGatewayFault(member.id.toString(), outageNs);
         }
+    }
+
+    /** A gateway that can neither write nor commit must send nothing, because a restart would reuse the MsgSeqNums. */
+    void markOutagesWithoutMajority(GatewayMember gateway, long durationNs) {
+        if (durationNs <= 0 || !gateway.node.getDisk().getFaults().isAnyActive()) {
+            return;
+        }
+        boolean canCommit = gateway.hasState(NodeState.READY)
+                && simulation
+                        .cluster
+                        .findLeader()
+                        .filter(leader -> leader.getLog().findWaitReason() == null)
+                        .isPresent();
+        if (!canCommit) {
+            markFault(gateway, POLL_INTERVAL_NS);
+        }
+        simulator.schedule(POLL_INTERVAL_NS, () -> markOutagesWithoutMajority(gateway, durationNs - POLL_INTERVAL_NS));
     }
 
     void stopMember(ClusterMember member, Consumer<SimulatedNode> stopAction, long durationNs) {
