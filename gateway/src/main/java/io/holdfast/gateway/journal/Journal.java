@@ -22,6 +22,9 @@ final class Journal {
     private static final long WRITE_TIMEOUT_NS = 5_000_000_000L;
     private static final long RETRY_DELAY_NS = 250_000_000L;
 
+    /** Without a majority, every response waits for the write that removes the mark. */
+    private static final long MARK_REMOVAL_RETRY_DELAY_NS = 10_000_000L;
+
     private final Clock clock;
     private final Worker worker;
     private final JournalFile file;
@@ -61,7 +64,8 @@ final class Journal {
 
     /** The write after a first failure starts at once, because it is the one that removes the mark. */
     boolean canWrite(long nowNs) {
-        return !write.running && !read.running && (failureCount < 2 || nowNs - write.startNs >= RETRY_DELAY_NS);
+        long retryDelayNs = mayHaveMark ? MARK_REMOVAL_RETRY_DELAY_NS : RETRY_DELAY_NS;
+        return !write.running && !read.running && (failureCount < 2 || nowNs - write.startNs >= retryDelayNs);
     }
 
     /** Tells whether the last write has failed, or hangs. */

@@ -38,7 +38,7 @@ final class JournalFile {
     private static final int HEADER_LENGTH = 28;
 
     private final Disk disk;
-    private final ByteBuffer header = ChunkFile.allocateBuffer(HEADER_LENGTH);
+    private final ByteBuffer header = ChunkFile.allocateBuffer(DiskFile.BLOCK_SIZE);
 
     /** Opened by its first use, because a gateway must start on a full disk. */
     private @Nullable DiskFile file;
@@ -103,13 +103,15 @@ final class JournalFile {
         return endOffset;
     }
 
+    /** Writes the whole block, because a partial write must first read it, and so could never replace a bad one. */
     void writeHeader(long mark, long endOffset) {
         header.clear()
+                .limit(HEADER_LENGTH)
                 .putInt(MAGIC_OFFSET, MAGIC)
                 .putInt(VERSION_OFFSET, FORMAT_VERSION)
                 .putLong(MARK_OFFSET, mark)
                 .putLong(END_OFFSET_OFFSET, endOffset);
-        openFile().write(ChunkFile.putChecksum(header), 0);
+        openFile().write(ChunkFile.putChecksum(header).clear(), 0);
         openFile().sync();
     }
 

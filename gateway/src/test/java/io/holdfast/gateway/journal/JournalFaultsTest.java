@@ -84,6 +84,32 @@ class JournalFaultsTest {
     }
 
     @Test
+    void respondsInTimeAfterTransientWriteErrorsInAnOutage() {
+        BrokerConnection broker = fixture.logOn(0);
+        fixture.loseMajority();
+        fixture.runFor(1000);
+        disk.getFaults().failOperations(8, JournalFile.PATH);
+        long startNs = fixture.simulator.getNowNs();
+
+        broker.sendCancel("C1", "X");
+
+        broker.expectMessage("150=6|11=C1");
+        assertThat(fixture.simulator.getNowNs() - startNs).isLessThan(2_000_000_000L);
+    }
+
+    @Test
+    void replacesAnUnreadableHeaderBlock() {
+        holdCancels(fixture.logOn(0));
+        restartGateway(() -> disk.markBadBlock(JournalFile.PATH, 0));
+        fixture.runFor(1000);
+        assertThat(listCommittedCancels()).containsExactly("C1", "C2", "C3");
+
+        restartGateway(() -> {});
+
+        assertThat(fixture.log.getJournalMark()).isPositive();
+    }
+
+    @Test
     void startsOnAFullDiskWithoutAJournal() {
         restartGateway(() -> {
             disk.removeFiles(JournalFile.PATH);
