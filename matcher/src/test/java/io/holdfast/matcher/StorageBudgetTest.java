@@ -89,6 +89,15 @@ class StorageBudgetTest {
         gateway.client.waitForMessage(leader, new BudgetStateDecoder(), state -> state.exhausted() == Flag.TRUE);
     }
 
+    @Test
+    void oneSuddenlyFullDiskRestrictsNoSessionOfNearlyEmptyVenue() {
+        submitOrders(HEAVY_SESSION, 100);
+
+        resizeSmallDisk(smallNode.getDisk().getUsedBytes() + LAST_FREE_BYTES);
+
+        assertThat(submitOrders(HEAVY_SESSION, 100)).isEqualTo(Reason.NONE);
+    }
+
     private void resizeSmallDisk(long capacityBytes) {
         smallNode.getDisk().setCapacityBytes(capacityBytes);
         cluster.simulator.runFor(MEASUREMENT_DELAY_NS);

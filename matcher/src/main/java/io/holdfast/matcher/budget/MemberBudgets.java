@@ -29,11 +29,15 @@ final class MemberBudgets implements LinkHandler {
     private final @Nullable Link[] links;
     private final StorageSize[] budgets;
 
+    /** The budget with the most disk space among those that sufficed. A repair gives it back to a failed matcher. */
+    private final @Nullable StorageSize[] peakBudgets;
+
     MemberBudgets(int selfIndex, int memberCount) {
         this.selfIndex = selfIndex;
         membership = new Membership(memberCount);
         links = new Link[memberCount];
         budgets = new StorageSize[memberCount];
+        peakBudgets = new StorageSize[memberCount];
         Arrays.fill(budgets, StorageSize.UNLIMITED);
     }
 
@@ -54,24 +58,36 @@ final class MemberBudgets implements LinkHandler {
 
     /**
      * Returns the fraction that {@code usage} takes of the smallest budget. A matcher has failed if it is down, or over
-     * its budget, which takes an outside cause. A failed minority must not stop the venue, so it counts only up to a
-     * limit.
+     * its budget, which takes an outside cause. A failed minority must not stop the venue, so it counts with its peak
+     * budget, and only up to a limit.
      */
     double computeUsedFraction(StorageSize usage) {
         double maxFraction = 0;
-        double maxHealthyFraction = 0;
+        double maxCountedFraction = 0;
         int healthyMembers = 0;
         for (int index = 0; index < budgets.length; index++) {
             double fraction = usage.computeFractionOf(budgets[index]);
             maxFraction = Math.max(maxFraction, fraction);
             if (fraction <= 1 && (index == selfIndex || links[index] != null)) {
-                maxHealthyFraction = Math.max(maxHealthyFraction, fraction);
+                updatePeakBudget(index);
                 healthyMembers |= Membership.toSet(index);
+            } else {
+                StorageSize peakBudget = peakBudgets[index];
+                fraction = peakBudget == null
+                        ? 0
+                        : Math.min(usage.computeFractionOf(peakBudget), MAX_FRACTION_OF_FAILED_MEMBER);
             }
+            maxCountedFraction = Math.max(maxCountedFraction, fraction);
         }
-        return membership.isQuorum(healthyMembers)
-                ? Math.max(maxHealthyFraction, Math.min(maxFraction, MAX_FRACTION_OF_FAILED_MEMBER))
-                : maxFraction;
+        return membership.isQuorum(healthyMembers) ? maxCountedFraction : maxFraction;
+    }
+
+    private void updatePeakBudget(int index) {
+        StorageSize peakBudget = peakBudgets[index];
+        boolean isMeasured = budgets[index].diskBytes() != StorageSize.UNLIMITED.diskBytes();
+        if (isMeasured && (peakBudget == null || budgets[index].diskBytes() >= peakBudget.diskBytes())) {
+            peakBudgets[index] = budgets[index];
+        }
     }
 
     @Override
