@@ -1,7 +1,9 @@
 package io.holdfast.consensus.raft;
 
+import io.holdfast.consensus.Membership;
 import io.holdfast.consensus.ReplicatedLog;
 import io.holdfast.consensus.snapshot.Applier;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,25 +26,38 @@ final class HandoverPolicy {
     private final LagTimer diskLag = new LagTimer();
     private final LagTimer applyLag = new LagTimer();
     private final LagTimer applyStall = new LagTimer();
+    private final LagTimer[] followerStalls;
+    private long followerAppliedIndex;
+    private int stalledFollowerSet;
     private long reachedMostClientsNs;
 
     HandoverPolicy(Replica replica, Applier applier, ReplicationStream[] streams) {
         this.replica = replica;
         this.applier = applier;
         this.streams = streams;
+        followerStalls = new LagTimer[streams.length];
+        Arrays.setAll(followerStalls, _ -> new LagTimer());
     }
 
     void reset(long nowNs) {
         diskLag.restart(0, nowNs);
         applyLag.restart(0, nowNs);
         applyStall.restart(0, nowNs);
+        for (LagTimer stall : followerStalls) {
+            stall.restart(0, nowNs);
+        }
+        followerAppliedIndex = 0;
+        stalledFollowerSet = 0;
         reachedMostClientsNs = nowNs;
     }
 
     /** Returns why the leader should hand over now, or null. */
     @Nullable
     String findReason(int clientCount, boolean isWritingSnapshot, long nowNs) {
-        long followerAppliedIndex = 0;
+        long limitNs = replica.config.timing().getYieldTimeoutNs();
+        // Half of the limit, so that a follower that has stalled together with the leader is known in time.
+        stalledFollowerSet = findStalledFollowers(limitNs / 2, nowNs);
+        followerAppliedIndex = 0;
         int followerClientCount = -1;
         for (ReplicationStream stream : streams) {
             if (isEligible(stream, nowNs)) {
@@ -53,12 +68,10 @@ final class HandoverPolicy {
         if (followerClientCount <= clientCount) {
             reachedMostClientsNs = nowNs;
         }
-        long limitNs = replica.config.timing().getYieldTimeoutNs();
         long diskLagNs = diskLag.measureLagNs(replica.log.getDurableIndex(), replica.log.getCommitIndex(), nowNs);
         long appliedIndex = applier.getAppliedIndex();
         long applyLagNs = applyLag.measureLagNs(appliedIndex, followerAppliedIndex, nowNs);
-        long applyStallNs =
-                applyStall.measureLagNs(appliedIndex, Math.min(appliedIndex + 1, followerAppliedIndex), nowNs);
+        long applyStallNs = applyStall.measureStallNs(appliedIndex, followerAppliedIndex, nowNs);
         if (nowNs - reachedMostClientsNs > limitNs) {
             return "a follower reaches more gateways";
         }
@@ -93,6 +106,19 @@ final class HandoverPolicy {
         return best;
     }
 
+    /** Returns the set of followers that have applied nothing for {@code timeoutNs} while another one was ahead. */
+    private int findStalledFollowers(long timeoutNs, long nowNs) {
+        int followerSet = 0;
+        for (int streamIndex = 0; streamIndex < streams.length; streamIndex++) {
+            Peer peer = streams[streamIndex].peer;
+            if (followerStalls[streamIndex].measureStallNs(peer.appliedIndex, followerAppliedIndex, nowNs)
+                    > timeoutNs) {
+                followerSet |= Membership.toSet(peer.index);
+            }
+        }
+        return followerSet;
+    }
+
     private boolean isEligible(ReplicationStream stream, long nowNs) {
         Peer peer = stream.peer;
         return peer.isHeardWithin(
@@ -100,6 +126,7 @@ final class HandoverPolicy {
                 && peer.leaderIndex == replica.config.selfIndex()
                 && !peer.isGated
                 && peer.isFitToLead
+                && (stalledFollowerSet & Membership.toSet(peer.index)) == 0
                 && replica.log.isNearEnd(stream.getMatchIndex());
     }
 
@@ -109,7 +136,7 @@ final class HandoverPolicy {
                 : stream.peer.clientCount > other.peer.clientCount;
     }
 
-    /** Measures how long this replica takes to reach an index that others had reached. */
+    /** Measures how long a replica takes to reach an index that others had reached. */
     private static final class LagTimer {
         private long targetIndex;
         private long startNs;
@@ -124,6 +151,11 @@ final class HandoverPolicy {
                 restart(othersIndex, nowNs);
             }
             return nowNs - startNs;
+        }
+
+        /** Like {@link #measureLagNs}, but any progress restarts the timer. */
+        long measureStallNs(long ownIndex, long othersIndex, long nowNs) {
+            return measureLagNs(ownIndex, Math.min(ownIndex + 1, othersIndex), nowNs);
         }
     }
 }
