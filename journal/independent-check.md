@@ -1,6 +1,6 @@
 # The independent check
 
-Done by someone who had written none of the product, against the requirements, the interface and `docs/`. The promises
+Done by a model that had written none of the product, against the requirements, the interface and `docs/`. The promises
 are listed in [guarantees](../docs/guarantees.md).
 
 ## Method
@@ -80,7 +80,7 @@ order. The second checker covers the first, and counts the third by text: every 
 
 ## Second check, on e4fef6a
 
-The same topology, again by someone who had written none of the product, after the changes to the Logon reply, pending
+The same topology, again by a model that had written none of the product, after the changes to the Logon reply, pending
 notices, the response deadline, TLS, the matcher's socket writes, snapshots and the warm-up. A new second broker of 36
 sessions recorded raw traffic. It checks framing, numbering, resent bodies, ExecIDs, one outcome per request, the
 quantities of fills and pending notices, both sides of each trade, the 2 s limit, and at the end every order's status
@@ -139,7 +139,7 @@ The checker still does not time a request whose connection closes before its res
 
 ## Third check, on d54f12f to 92aca39
 
-The second check's topology, faults and second broker, by a third checker who had written none of the product. The
+The second check's topology, faults and second broker, by a model that had written none of the product. The
 product changed five times during it, so each row names its commit. The tunnel's idle round trip was 2.3 ms.
 
 No run on real processes lost, duplicated or reordered an order or a report. The simulation found one loss, with an old
@@ -221,7 +221,7 @@ These were read, not mutated.
 
 ## Fourth check, on 93a3d81 to 9d469f4
 
-By a fourth checker who had written none of the product, with the release archive, default settings, 4,000 sessions and
+By a model that had written none of the product, with the release archive, default settings, 4,000 sessions and
 400,000 resting orders. Five matchers ran on five machines of 8 vCPUs.
 
 | topology | gateways | load |
@@ -328,3 +328,68 @@ These were read, not mutated.
 | `recoversEveryReleasedEntryAfterPowerLoss` asserts that some entries are released and some are not | Stricter. |
 | Late reports, the order table, the scheduled reset, the spin policy and the gateway warm-up | New coverage. |
 | Shared fixtures for commands, sessions and tasks | As strict: no seed, limit or assertion changed. |
+
+## Fifth check, on 5a64bb3 to 330e1fc
+
+By a model that had written none of the product, after the changes to storage, versions, clocks and the FIX rules. It ran
+1 to 7 matchers and up to two gateways as real processes, on one overloaded machine, with the C1 compiler and mostly the
+serial collector. So it gives no speed figure. A preloaded library hung or failed fsync and shifted clocks.
+
+Its own FIX client recorded every message. After a fault, the record was checked for unique IDs, gaps, the order of reports,
+both sides of each trade, equal bodies in a full resend and each order's status. Under load, at about 300 requests/s, it was
+also checked for price-time priority, one outcome per request and the 2 s limit.
+
+| area | cases |
+| --- | --- |
+| Damage | Flipped bits and short or missing files, on one or all matchers, with one copy left or none |
+| Versions | Unknown versions of four formats; data of e4be452 after a stop, a crash and a held cancel |
+| Machines | An edited matcher list, hung disks, EIO, a clock that is three days off, flipped bits on a link |
+| Brokers | Each FIX case that e4be452 fails, held cancels, moves, and small floods |
+| Operators | `apply-config`, repeated closes, stopping a firm, `local`, `status` and `/ready` |
+
+**No run lost, duplicated or reordered an order or a report while one copy of it was left.** 860c5fc passed 171 of all 174
+checks, and 330e1fc 62 of the 63 that were repeated. The worst first response under load was 1.41 s. As a control, e4be452
+failed 44 of the 45 checks that it was given, a few of them before the step that they are for.
+
+### Findings
+
+| symptom | state at 330e1fc |
+| --- | --- |
+| Twice, a matcher's first snapshot was not logged as finished within 20 s. It kept serving. In the one case examined, the image was written and its peers took their turns, which points at the checkpoint. | **Cause unknown.** It did not recur in 168 further new clusters or 1,300 further snapshots. |
+| A cluster of one restarts empty if its data is from e4be452, has no snapshot and has lost `raft/`. | Such a directory looks newly formatted. It now logs a warning. |
+| A node on an empty directory records the matcher count of a wrong `cluster.toml`, and then refuses the right one. | Not fixed. |
+
+### Where a bare majority waits
+
+In each case a majority of the matchers was killed, and only enough for a bare majority restarted. Every wait ended without
+loss once the other nodes were started, and `status` named an absent matcher. These waits count as passes above, because
+[the recovery gate](recovery-gate.md) needs them to survive an old disk.
+
+| case | e4be452 | 860c5fc |
+| --- | --- | --- |
+| All gateways keep running | serves | serves |
+| A gateway restarts a second or more into the outage | serves | serves; it waited until this check found that |
+| A gateway is killed with the matchers, and restarts | serves | **waits** |
+| A gateway restarts on an empty disk | serves | **waits** |
+| Every node is killed; two of three matchers and all gateways restart | serves | **waits** |
+| All three matchers are killed, two restart, and a gateway is dead | serves | **waits** |
+| A matcher survives, and a gateway is dead or paused | waits | waits |
+| The restarted matcher has an empty disk | waits | waits |
+
+### Changes to tests and checkers since e4be452
+
+These were read, not mutated. Changes that are not listed are as strict or stricter.
+
+| change | verdict |
+| --- | --- |
+| Tests that expected a matcher to erase damaged data now expect a repair or a stop | They follow the new rules. `ReportDeliveryTest` allows 3 s for a repair that used to precede the install. |
+| `restartsTwoOfThreeMembersWithoutGateways` now expects a wait | Stricter on safety. The liveness that it held is gone, as the table above shows. |
+| After a move, reset or lost disk, a held cancel or a refusal may be answered out of order | **Looser**, since any node's copy may reach the log first. |
+| The simulation counts a gateway's crash within 2 s of a full or failing disk as a lost disk | **Looser**: a full disk used to require exact numbering. |
+| The simulation reuses ClOrdIDs in 57% of the seeds instead of 88% | **Less coverage**, in exchange for seeds that close the day. |
+| With no retention and two closes, the simulation ignores gap-filled reports and skipped leases | A blind spot in new seeds only. |
+| `SnapshotTest` accepts report segments beyond the snapshot | It follows the rule that a possible last copy stays. |
+| File faults were off in the simulation, the engine was fuzzed only under version 1, and a gap-filled 380=0 was excused | Temporary, and all restored. |
+
+Not checked: the venue's size and rate, power loss, partitions, TLS, full disks, a rolling upgrade, and Philadelphia itself,
+whose gap handling the client imitated.
