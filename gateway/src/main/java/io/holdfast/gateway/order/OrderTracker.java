@@ -83,6 +83,7 @@ public final class OrderTracker {
     public void trackUnreportedRequest(OrderCache cache, OrderRequestDecoder request, long nowNs) {
         request.wrapClOrdId(clOrdId);
         request.wrapOrigClOrdId(origClOrdId);
+        setUnreportedState(request);
         trackRequest(cache, request.requestType(), nowNs);
     }
 
@@ -129,11 +130,7 @@ public final class OrderTracker {
         long origKey = followAliases(cache, computeKey(cache, origClOrdId));
         boolean known = !isNew && cache.findOrder(origKey, state) && state.ordStatus != ALIAS;
         if (!known) {
-            state.orderId = 0;
-            state.averagePrice = 0;
-            state.orderQuantity = Math.clamp(request.quantity(), 0, Integer.MAX_VALUE);
-            state.cumulativeQuantity = 0;
-            state.leavesQuantity = isNew ? state.orderQuantity : 0;
+            setUnreportedState(request);
         }
         if (!known || state.leavesQuantity > 0) {
             state.ordStatus = isNew ? PENDING_NEW : type == RequestType.REPLACE ? PENDING_REPLACE : PENDING_CANCEL;
@@ -171,6 +168,15 @@ public final class OrderTracker {
         } else if (type == RequestType.REPLACE && !cache.containsOrder(key)) {
             putAlias(cache, key, followAliases(cache, computeKey(cache, origClOrdId)), false, nowNs);
         }
+    }
+
+    private void setUnreportedState(OrderRequestDecoder request) {
+        state.orderId = 0;
+        state.averagePrice = 0;
+        state.orderQuantity = Math.clamp(request.quantity(), 0, Integer.MAX_VALUE);
+        state.cumulativeQuantity = 0;
+        state.leavesQuantity = request.requestType() == RequestType.NEW_ORDER ? state.orderQuantity : 0;
+        state.ordStatus = PENDING_NEW;
     }
 
     private long followAliases(OrderCache cache, long firstKey) {

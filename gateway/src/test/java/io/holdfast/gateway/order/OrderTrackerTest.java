@@ -1,0 +1,55 @@
+package io.holdfast.gateway.order;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.holdfast.gateway.buffer.ByteBudget;
+import io.holdfast.gateway.fixture.SbeMessages;
+import io.holdfast.protocol.Messages;
+import io.holdfast.protocol.sbe.MessageHeaderDecoder;
+import io.holdfast.protocol.sbe.OrderRequestDecoder;
+import io.holdfast.protocol.sbe.OrderRequestEncoder;
+import io.holdfast.protocol.sbe.PendingNoticeDecoder;
+import io.holdfast.protocol.sbe.RequestType;
+import java.util.SplittableRandom;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.junit.jupiter.api.Test;
+
+class OrderTrackerTest {
+    private static final long MINUTE_NS = 60_000_000_000L;
+
+    private final OrderTracker tracker = new OrderTracker();
+    private final OrderCache cache = new OrderCache(new OrderTable(1, 1L << 30));
+    private final PendingAmendments amendments = new PendingAmendments(new ByteBudget(1L << 30));
+
+    @Test
+    void remembersUnreportedRequestsUntilTheirOutcome() {
+        tracker.trackUnreportedRequest(cache, createRequest(RequestType.NEW_ORDER, "X", "", 40), 0);
+        tracker.trackUnreportedRequest(cache, createRequest(RequestType.REPLACE, "Y", "X", 81), 0);
+        // Rebuilds every shard, which drops the finished entries.
+        new SplittableRandom(1)
+                .longs(20_000)
+                .forEach(key -> cache.putOrder(key | 1, new OrderState(), true, MINUTE_NS));
+        UnsafeBuffer buffer = new UnsafeBuffer(new byte[Messages.MAX_REQUEST_LENGTH]);
+
+        tracker.encodeNotice(
+                cache, amendments, createRequest(RequestType.CANCEL, "C", "Y", 0), 1, MINUTE_NS, 0, buffer);
+
+        PendingNoticeDecoder notice =
+                new PendingNoticeDecoder().wrapAndApplyHeader(buffer, 0, new MessageHeaderDecoder());
+        assertThat(notice.orderQuantity()).isEqualTo(40);
+        assertThat(notice.leavesQuantity()).isEqualTo(40);
+        assertThat(amendments.isEmpty()).isFalse();
+    }
+
+    private static OrderRequestDecoder createRequest(
+            RequestType type, String clOrdId, String origClOrdId, long quantity) {
+        UnsafeBuffer message = SbeMessages.encodeMessage(
+                new OrderRequestEncoder(),
+                request -> request.requestType(type)
+                        .inboundSeqNum(2)
+                        .quantity(quantity)
+                        .clOrdId(clOrdId)
+                        .origClOrdId(origClOrdId));
+        return new OrderRequestDecoder().wrapAndApplyHeader(message, 0, new MessageHeaderDecoder());
+    }
+}
