@@ -20,6 +20,11 @@ public final class SnapshotManager {
     /** A lagging or installing member holds back compaction until the log is this many thresholds long. */
     private static final int MAX_RETAINED_CYCLES = 4;
 
+    /** A download takes time in proportion to the whole snapshot, so a low threshold would cancel every one. */
+    private static final int RETAINED_BYTES_PER_SNAPSHOT_BYTE = 8;
+
+    private static final long MAX_DOWNLOAD_RETENTION_BYTES = 64 << 20;
+
     /** The wait after a snapshot that failed its read-back. */
     private static final long RETRY_DELAY_NS = 1_000_000_000;
 
@@ -141,12 +146,18 @@ public final class SnapshotManager {
         } else if (hasTurn && isSnapshotDue() && applier.isBetweenEntries()) {
             startSnapshot();
         } else if (phase == Phase.SNAPSHOT_WRITTEN && log.getDurableIndex() >= written.index()) {
-            if (log.getBytesBetween(log.getBaseIndex(), log.getLastIndex()) > MAX_RETAINED_CYCLES * thresholdBytes) {
+            if (log.getBytesBetween(log.getBaseIndex(), log.getLastIndex()) > getMaxRetainedBytes()) {
                 compactLog(Long.MAX_VALUE);
             } else if (!isServing) {
                 compactLog(neededIndex);
             }
         }
+    }
+
+    private long getMaxRetainedBytes() {
+        long downloadBytes =
+                RETAINED_BYTES_PER_SNAPSHOT_BYTE * log.getSnapshot().getByteCount();
+        return Math.max(MAX_RETAINED_CYCLES * thresholdBytes, Math.min(downloadBytes, MAX_DOWNLOAD_RETENTION_BYTES));
     }
 
     public boolean isWritingSnapshot() {
