@@ -61,6 +61,7 @@ final class Election {
 
     boolean isFitToLead(long nowNs) {
         return log.getCommitIndex() - applier.getAppliedIndex() <= MAX_FIT_APPLY_LAG
+                && !leader.hasStalledInTerm()
                 && !replica.diskMonitor.isStalled()
                 && replica.diskMonitor.getWriteAgeNs(nowNs) < detector.getTimeoutNs();
     }

@@ -34,8 +34,9 @@ final class Leader {
     private final DurationSampler replicationSampler;
     private long termStartIndex;
     private long majorityContactNs;
-    private long diskUsableNs;
+    private long unblockedNs;
     private long checkedCommitIndex;
+    private long stalledTerm = -1;
     private @Nullable ReplicationStream successor;
     private long handoverDeadlineNs;
     private boolean isHandoverSent;
@@ -66,6 +67,11 @@ final class Leader {
         return replica.isLeading() && applier.getAppliedIndex() >= termStartIndex;
     }
 
+    /** Tells whether this replica has stepped down in the current term so that another may do better. */
+    boolean hasStalledInTerm() {
+        return stalledTerm == replica.getTerm();
+    }
+
     /** Appends the term's first entry and starts to lead, unless the log has no room yet. */
     boolean tryStartTerm(long nowNs) {
         if (!appendEntry(EMPTY_PAYLOAD, 0, 0, nowNs)) {
@@ -73,7 +79,7 @@ final class Leader {
         }
         termStartIndex = log.getLastIndex();
         majorityContactNs = getRunningTimeNs(nowNs);
-        diskUsableNs = majorityContactNs;
+        unblockedNs = majorityContactNs;
         successor = null;
         replicationSampler.discardSample();
         handoverPolicy.reset(nowNs);
@@ -242,7 +248,7 @@ final class Leader {
             majorityContactNs = runningTimeNs;
         }
         if (!mayElectionEndStall(followerSet, nowNs)) {
-            diskUsableNs = runningTimeNs;
+            unblockedNs = runningTimeNs;
         }
         checkedCommitIndex = log.getCommitIndex();
         long timeoutNs = replica.detector.getTimeoutNs();
@@ -250,21 +256,31 @@ final class Leader {
         // A status stays valid for the contact timeout. The extra wait lets a new or a stalled leader hear again.
         if (runningTimeNs - majorityContactNs > Math.min(4 * timeoutNs, delayNs)) {
             replica.suspectLeader("no majority follows it");
-        } else if (runningTimeNs - diskUsableNs > delayNs) {
+        } else if (runningTimeNs - unblockedNs > delayNs) {
             // A handover comes earlier, unless no follower qualifies or nothing commits.
-            replica.suspectLeader("a disk that it needs has stalled");
+            stalledTerm = replica.getTerm();
+            replica.suspectLeader("its disk, or a follower that it needs, has stalled");
         }
     }
 
-    /** The members that this replica does not hear may complete a majority of working disks for another leader. */
+    /** The members that do not follow this replica may complete a working majority for another leader. */
     private boolean mayElectionEndStall(int followerSet, long nowNs) {
         int stalledSet = replica.getStalledSet(nowNs);
-        boolean isCommitWaiting = log.getCommitIndex() == checkedCommitIndex && checkedCommitIndex < log.getLastIndex();
-        boolean needsStalledFollower =
-                isCommitWaiting && !replica.membership.isQuorum((followerSet | replica.selfSet) & ~stalledSet);
-        return stalledSet != 0
-                && !replica.membership.isQuorum(stalledSet)
-                && (replica.diskMonitor.isStalled() || needsStalledFollower);
+        if (replica.membership.isQuorum(stalledSet)) {
+            return false;
+        }
+        int currentSet = replica.selfSet;
+        int runningSet = 0;
+        for (ReplicationStream stream : streams) {
+            currentSet |= stream.hasSentAll() ? Membership.toSet(stream.peer.index) & followerSet : 0;
+            runningSet |= stream.peer.isHeard(nowNs) ? stream.peer.heardSet : 0;
+        }
+        boolean isBlocked = log.getCommitIndex() == checkedCommitIndex
+                && checkedCommitIndex < log.getLastIndex()
+                && !replica.membership.isQuorum(currentSet & ~stalledSet);
+        // Otherwise a bare majority would elect again and again while one of its members downloads a snapshot.
+        boolean hasAlternative = stalledSet != 0 || (runningSet & ~(followerSet | replica.selfSet)) != 0;
+        return replica.diskMonitor.isStalled() || (isBlocked && hasAlternative);
     }
 
     private long getRunningTimeNs(long nowNs) {
