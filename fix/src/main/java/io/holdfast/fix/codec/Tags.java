@@ -60,7 +60,6 @@ public final class Tags {
     public static final int FOREX_REQ = 121;
     public static final int ORIG_SENDING_TIME = 122;
     public static final int GAP_FILL_FLAG = 123;
-    public static final int EXPIRE_TIME = 126;
     public static final int DELIVER_TO_COMP_ID = 128;
     public static final int DELIVER_TO_SUB_ID = 129;
     public static final int RESET_SEQ_NUM_FLAG = 141;
@@ -78,7 +77,6 @@ public final class Tags {
     public static final int BUSINESS_REJECT_REF_ID = 379;
     public static final int BUSINESS_REJECT_REASON = 380;
     public static final int PRICE_TYPE = 423;
-    public static final int EXPIRE_DATE = 432;
     public static final int CXL_REJ_RESPONSE_TO = 434;
     public static final int PRODUCT = 460;
     public static final int SECONDARY_EXEC_ID = 527;
