@@ -104,9 +104,13 @@ final class RequestValidator {
         if (instrument == null && !request.symbol.isEmpty()) {
             return Reason.UNKNOWN_SYMBOL;
         }
-        return request.side == FixCodes.BOTH_SIDES || FixCodes.isSupportedSide(request.side)
-                ? Reason.NONE
-                : Reason.UNSUPPORTED_SIDE;
+        if (request.side != FixCodes.BOTH_SIDES && !FixCodes.isSupportedSide(request.side)) {
+            return Reason.UNSUPPORTED_SIDE;
+        }
+        // A mass status stores a report for each order, and the budget reserves room only for their cancels.
+        return request.type == RequestType.MASS_STATUS && quota.isRestricted(request.sessionId)
+                ? Reason.STORAGE_BUDGET
+                : Reason.NONE;
     }
 
     /** A request that only reduces exposure is also applied on a disabled session. */

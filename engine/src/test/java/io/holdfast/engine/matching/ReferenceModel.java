@@ -356,7 +356,8 @@ final class ReferenceModel {
                         hasTerms && policy.maxQuantity() != 0 && request.quantity > policy.maxQuantity()),
                 Map.entry(Reason.NOTIONAL_LIMIT, hasTerms && exceedsNotional(policy, request.price, request.quantity)),
                 Map.entry(Reason.QUANTITY_NOT_ABOVE_FILLED, !isVersion2 && isFilledByReplace),
-                Map.entry(Reason.STORAGE_BUDGET, hasTerms && isBudgetUsedUp),
+                Map.entry(
+                        Reason.STORAGE_BUDGET, (hasTerms || request.type == RequestType.MASS_STATUS) && isBudgetUsedUp),
                 Map.entry(
                         Reason.OPEN_ORDER_LIMIT,
                         isNew
