@@ -24,6 +24,7 @@ final class HandoverPolicy {
     private final Applier applier;
     private final ReplicationStream[] streams;
     private final LagTimer diskLag = new LagTimer();
+    private final SlowDiskDetector slowDisk = new SlowDiskDetector();
     private final LagTimer applyLag = new LagTimer();
     private final LagTimer applyStall = new LagTimer();
     private final LagTimer[] followerStalls;
@@ -41,6 +42,7 @@ final class HandoverPolicy {
 
     void reset(long nowNs) {
         diskLag.restart(0, nowNs);
+        slowDisk.reset();
         applyLag.restart(0, nowNs);
         applyStall.restart(0, nowNs);
         for (LagTimer stall : followerStalls) {
@@ -58,10 +60,12 @@ final class HandoverPolicy {
         // Half of the limit, so that a follower that has stalled together with the leader is known in time.
         stalledFollowerSet = findStalledFollowers(limitNs / 2, nowNs);
         followerAppliedIndex = 0;
+        long followerDurableIndex = 0;
         int followerClientCount = -1;
         for (ReplicationStream stream : streams) {
             if (isEligible(stream, nowNs)) {
                 followerAppliedIndex = Math.max(followerAppliedIndex, stream.peer.appliedIndex);
+                followerDurableIndex = Math.max(followerDurableIndex, stream.getMatchIndex());
                 followerClientCount = Math.max(followerClientCount, stream.peer.clientCount);
             }
         }
@@ -69,6 +73,7 @@ final class HandoverPolicy {
             reachedMostClientsNs = nowNs;
         }
         long diskLagNs = diskLag.measureLagNs(replica.log.getDurableIndex(), replica.log.getCommitIndex(), nowNs);
+        long totalDiskLagNs = slowDisk.measureTotalLagNs(replica.log.getDurableIndex(), followerDurableIndex, nowNs);
         long appliedIndex = applier.getAppliedIndex();
         long applyLagNs = applyLag.measureLagNs(appliedIndex, followerAppliedIndex, nowNs);
         long applyStallNs = applyStall.measureStallNs(appliedIndex, followerAppliedIndex, nowNs);
@@ -79,7 +84,7 @@ final class HandoverPolicy {
         if (followerClientCount < clientCount) {
             return null;
         }
-        if (diskLagNs > limitNs) {
+        if (Math.max(diskLagNs, totalDiskLagNs) > limitNs) {
             return "its disk lags behind the followers'";
         }
         if (applyStallNs > limitNs) {

@@ -8,6 +8,8 @@ import io.holdfast.platform.simulation.SimulatedNetwork;
 import io.holdfast.platform.simulation.SimulatedNode;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Times are virtual, so the limits test the protocol's steps and not the machine. */
 class ElectionTest {
@@ -146,10 +148,34 @@ class ElectionTest {
     }
 
     @Test
+    void yieldsOnceWhenEveryWriteIsSlow() {
+        cluster.getNode(leader).getDisk().setExtraLatencyNs(15 * MS);
+
+        assertThat(cluster.waitForLeaderOtherThan(leader)).isBetween(200 * MS, 300 * MS);
+        cluster.runFor(1000 * MS);
+        assertLeader(cluster.findLeader(), term + 1);
+    }
+
+    @Test
     void yieldsWhenStateMachineIsStuck() {
         cluster.getStateMachine(leader).isStuck = true;
 
         assertThat(cluster.waitForLeaderOtherThan(leader)).isLessThan(250 * MS);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void skipsSuccessorWhoseStateMachineIsStuck(int stuckFollowerClientCount) {
+        cluster.setLoadIntervalNs(20 * MS);
+        cluster.getStateMachine(leader).isStuck = true;
+        int firstFollower = leader == 0 ? 1 : 0;
+        cluster.getStateMachine(firstFollower).isStuck = true;
+        cluster.getLog(firstFollower).setReachableClientCount(stuckFollowerClientCount);
+
+        cluster.runFor(1000 * MS);
+
+        assertThat(cluster.findLeader()).isNotIn(leader, firstFollower, ReplicatedLog.NO_NODE);
+        assertThat(cluster.getLog(cluster.findLeader()).getTerm()).isEqualTo(term + 1);
     }
 
     @Test
