@@ -62,6 +62,8 @@ These bugs were in new code, and were found before a release.
 | 1134 | An order never got an answer. | Its flood reject was not stored, and a later cancel raised the inbound number past it. |
 | 8589, 7877 | The same. | Journal records after a damaged one raised the inbound number. |
 | 108, 744 | A request had two outcomes. | A held copy and the broker's resend were matched by a ClOrdID that a close had freed. |
+| 1019701 | A resent order got no answer. | Its late held copy was dropped in silence for a reused ClOrdID, but still counted as the answer. |
+| 769, 16527 | A fill had the wrong pending OrdStatus. | In a deep backlog, the gateway's table of pending requests disagreed with the notices that it had sent. |
 | 1533, 7213 | Cancels took effect out of order. | A node that had only the later held copies submitted them first. |
 | 111, 884 | A cancel of a rejected replace had a wrong OrigClOrdID, or found no order. | The gateway's alias ended at a refused replace, or did not cover that kind of reject. |
 | 629, 25 | A gateway refused to start. | A flipped bit in the journal's version counted as a later release, and an unreadable block was fatal. |
@@ -72,9 +74,10 @@ The checks were wrong in these cases:
 | --- | --- | --- |
 | 341, 7108 | Outcomes follow the order of the requests. | After a move, held copies and the broker's resend race. Refusals have no effect, so only executions and status answers keep their order against them. |
 | 202, 959 | A cancel finds an order only through answered requests. | The gateway knew a rejected replace whose reject the broker never read. |
-| 348 | TransactTime is right with one slow clock. | With one matcher of three down as well, no majority of clocks had reached true time. |
+| 348, 1041515 | TransactTime is right with one slow clock. | With one matcher of three down as well, no majority of clocks had reached true time. |
 | 2923, 45 | A healthy majority causes no BusinessMessageReject. | A slow reader and a throttled session cause their own. |
 | 3717 | The scheduled close happens. | An operator's close had replaced it. |
+| 13977 | A damaged version digit never stops a node. | The other copy of the identity was unreadable too. |
 | 15146 | An image with an empty journal can be restored. | On a full disk the gateway had sent more without a journal, so it was the image that no mark detects. |
 | 5496 | No session is lost without a gateway fault. | It had sent over 10,000 requests beyond its rate limit. |
 

@@ -44,7 +44,7 @@ final class FaultSchedule {
         }
         if (injector.hasSetClockBack()) {
             // Log time stands still while the other faults leave no majority of clocks that have reached a later one.
-            simulation.allowClockError(loadNs);
+            simulation.allowClockError(simulation.declaredFaults.maxClockErrorNs + loadNs);
         }
     }
 
