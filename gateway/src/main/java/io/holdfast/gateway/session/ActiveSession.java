@@ -351,7 +351,7 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
             return;
         }
         RequestType type = RequestTranslator.getRequestType(message.getMsgType());
-        Reason refusal = flow.findRefusal(type, protocol.isStaleRequest(message), orders.getCache());
+        Reason refusal = flow.findRefusal(type, protocol.isStaleRequest(message), orders);
         if (refusal == Reason.THROTTLED && (type == RequestType.STATUS || type == RequestType.MASS_STATUS)) {
             // The cluster could refuse it only with 39=8, which is false for a live order.
             sendBusinessReject(

@@ -8,7 +8,6 @@ import io.holdfast.gateway.admission.SessionAdmission;
 import io.holdfast.gateway.buffer.ByteBudget;
 import io.holdfast.gateway.cluster.ClusterClient;
 import io.holdfast.gateway.metrics.GatewayMetrics;
-import io.holdfast.gateway.order.OrderCache;
 import io.holdfast.gateway.order.RequestQueue;
 import io.holdfast.gateway.order.RequestSubmitter;
 import io.holdfast.protocol.sbe.Reason;
@@ -159,12 +158,14 @@ final class OrderFlow {
     }
 
     /** Charges the request to the session's limits, and returns the gateway's own reason to refuse it, or NONE. */
-    Reason findRefusal(RequestType type, boolean isStale, OrderCache orders) {
+    Reason findRefusal(RequestType type, boolean isStale, ReportedOrders orders) {
         Reason refusal =
                 admission.admitRequest(type, isStale, entry.getDefinition().limits(), clock.getNowNs());
         if (refusal == Reason.THROTTLED) {
             metrics.throttledRequests.increment();
-        } else if (refusal == Reason.NONE && type == RequestType.NEW_ORDER && !orders.hasCapacity()) {
+        } else if (refusal == Reason.NONE
+                && type == RequestType.NEW_ORDER
+                && !admission.admitOrder(orders.getCache().hasCapacity(), orders.isComplete())) {
             metrics.budgetRefusals.increment();
             return Reason.CAPACITY_EXHAUSTED;
         }
