@@ -160,11 +160,12 @@ final class BatchApplier {
             return;
         }
         OrderRequestDecoder request = state.heldRequests.loadRequest(buffer, offset);
+        boolean mayBeAnswered = state.heldRequests.mayLoadedRequestBeAnswered();
         long maxOrderId = state.heldRequests.admitLoadedRequest();
         if (maxOrderId != HeldRequestTable.SETTLED) {
             orderSessionId = request.sessionId();
             state.venue.recordOrderRequest();
-            onOrderProgress(state.matching.applyHeldRequest(request, maxOrderId, timestampNs));
+            onOrderProgress(state.matching.applyHeldRequest(request, maxOrderId, mayBeAnswered, timestampNs));
         }
     }
 

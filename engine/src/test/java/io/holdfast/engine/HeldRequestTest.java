@@ -155,6 +155,16 @@ class HeldRequestTest {
         assertThat(takeReports()).containsExactly("a:4", "b:4");
     }
 
+    @Test
+    void answersACopyInFullThatPrecedesTheBrokersResend() {
+        fixture.applyRequests(BACKUP, TestMessages.encodeLogon(session.sessionId, 99, 10, 99, false));
+
+        forwardCopies(encodeHeld(1, encodeCancel(1, 5, "B", "A", false)));
+        fixture.applyRequests(BACKUP, encodeCancel(2, 5, "B", "A", true));
+
+        assertThat(takeReports()).containsExactly("B:8");
+    }
+
     private void closeDay() {
         fixture.applyOperatorCommand(TestMessages.encodeCloseDay(0));
         fixture.finishBackgroundWork();

@@ -133,13 +133,15 @@ public final class MatchingEngine {
     /**
      * Like {@link #applyRequest}, for a request that got a pending notice. It leaves the group as it is.
      *
-     * @param maxOrderId the highest OrderID that the request may affect, or Long.MAX_VALUE if no later request of its
-     *     session has been applied
+     * @param maxOrderId the highest OrderID that the request may affect
+     * @param mayBeAnswered whether the broker's own resend of the request may have been applied
      */
-    public boolean applyHeldRequest(OrderRequestDecoder decoder, long maxOrderId, long timestampNs) {
+    public boolean applyHeldRequest(
+            OrderRequestDecoder decoder, long maxOrderId, boolean mayBeAnswered, long timestampNs) {
         requireFinishedRequest();
         heldRequest.decodeRequest(decoder);
         heldRequest.maxOrderId = maxOrderId;
+        heldRequest.mayBeAnswered = mayBeAnswered;
         heldRequest.instrument = state.instruments.findInstrument(heldRequest.symbol);
         state.clOrdIds.hashRequest(heldRequest);
         return startRequest(heldRequest, timestampNs);

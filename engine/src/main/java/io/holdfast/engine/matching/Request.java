@@ -14,7 +14,6 @@ import org.jspecify.annotations.Nullable;
 
 /** A reusable copy of an {@code OrderRequest}, whose order fields are all safe to store and to echo. */
 final class Request {
-    static final long NOT_LATE = Long.MAX_VALUE;
 
     final Text clOrdId = new Text();
     final Text origClOrdId = new Text();
@@ -40,7 +39,10 @@ final class Request {
     long orderId;
 
     /** A request that was held while its session went on knows only the orders up to this ID. */
-    long maxOrderId = NOT_LATE;
+    long maxOrderId = Long.MAX_VALUE;
+
+    /** It is a held request whose resend by the broker may have been applied. */
+    boolean mayBeAnswered;
 
     /** A text exceeded its maximum length, so it must not be used as a key. */
     boolean isTruncated;

@@ -50,8 +50,7 @@ final class RequestHandler {
         }
         int hash = request.clOrdIdHash;
         int firstUse = findClOrdId(request.sessionId, request.clOrdId, hash);
-        if (request.maxOrderId != Request.NOT_LATE
-                && (firstUse != 0 || state.counters.getEndOfDayBarrier() > request.maxOrderId)) {
+        if (request.mayBeAnswered && (firstUse != 0 || state.counters.getEndOfDayBarrier() > request.maxOrderId)) {
             applyPossiblyAnsweredRequest(request, firstUse == 0);
         } else if (firstUse != 0) {
             handleDuplicate(request, clOrdIds.getOrder(firstUse));

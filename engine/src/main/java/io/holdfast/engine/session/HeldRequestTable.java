@@ -85,6 +85,15 @@ public final class HeldRequestTable {
         return request.wrapAndApplyHeader(requestBuffer, 0, header);
     }
 
+    /** Tells whether the session has passed the request's number, and so perhaps the broker's resend of it. */
+    public boolean mayLoadedRequestBeAnswered() {
+        int sessionId = request.sessionId();
+        return isKnownSession()
+                && request.sessionEpoch() != sessions.getEpoch(sessionId)
+                && (request.sessionEpoch() <= rows.getValue(sessionId, RESET_EPOCH)
+                        || request.inboundSeqNum() < getUnraisedSeqNum(sessionId));
+    }
+
     /** Returns the highest OrderID that the request may affect, or {@link #SETTLED}. */
     public long admitLoadedRequest() {
         int sessionId = request.sessionId();
