@@ -138,6 +138,10 @@ public final class Engine implements Agent {
         return getState().clients.getLastRequestNumber(clientId);
     }
 
+    public boolean isDropCopy(int sessionId) {
+        return getState().directory.isDropCopy(sessionId);
+    }
+
     public int getSessionCount() {
         return getState().directory.getSessionCount();
     }

@@ -9,6 +9,9 @@ import org.jspecify.annotations.Nullable;
 
 /** What one session has used of the venue at this gateway. It outlives the session's connections. */
 public final class SessionAdmission {
+    /** The cancels without an effect that a session may still store when the storage reserve is used up. */
+    static final int MAX_WASTED_CANCEL_COUNT = 500;
+
     private static final byte EXEC_TYPE_TRADE = 'F';
 
     /** The taker's report and the maker's. */
@@ -25,6 +28,7 @@ public final class SessionAdmission {
     private long takerOrderId;
 
     private boolean isAtOrderLimit;
+    private int wastedCancelCount;
 
     public SessionAdmission(int sessionId, StorageRestrictions restrictions) {
         this.sessionId = sessionId;
@@ -67,34 +71,33 @@ public final class SessionAdmission {
         guard.chargeWaste(Waste.SESSION_REPLY, nowNs);
     }
 
-    /**
-     * Returns false if the matchers have no room for the answer to a request. The session is then flooding, and the request
-     * must not use up its MsgSeqNum.
-     */
-    public boolean checkStorage(RequestType type, long nowNs) {
-        if (!restrictions.isReserveUsedUp(nowNs) || isCancel(type)) {
+    /** Tells whether the matchers have room for the answer to a request. */
+    public boolean hasStorageFor(RequestType type, long nowNs) {
+        if (!restrictions.isReserveUsedUp(nowNs)) {
+            wastedCancelCount = 0;
             return true;
         }
-        guard.markFlooding(Waste.ANSWER_AT_STORAGE_LIMIT, nowNs);
-        return false;
+        return isCancel(type) && wastedCancelCount < MAX_WASTED_CANCEL_COUNT;
+    }
+
+    /** Returns {@link #hasStorageFor}. If not, the session is flooding, and the request must keep its MsgSeqNum. */
+    public boolean checkStorage(RequestType type, long nowNs) {
+        boolean hasStorage = hasStorageFor(type, nowNs);
+        if (!hasStorage) {
+            guard.markFlooding(Waste.ANSWER_AT_STORAGE_LIMIT, nowNs);
+        }
+        return hasStorage;
     }
 
     /** Charges a request to the limits, and returns the reason to refuse it, or NONE. A stale one has no rate limit. */
     public Reason admitRequest(RequestType type, boolean isStale, SessionLimits limits, long nowNs) {
-        boolean isCancel = isCancel(type);
-        if (!isCancel && restrictions.isRestricted(sessionId, nowNs)) {
+        Reason refusal = findRefusal(type, isStale, limits, nowNs);
+        if (!isCancel(type) && restrictions.isRestricted(sessionId, nowNs)) {
             guard.chargeWaste(restrictions.countAnswer(), nowNs);
+        } else if (refusal == Reason.THROTTLED) {
+            guard.chargeWaste(Waste.RATE_LIMIT_REFUSAL, nowNs);
         }
-        if (isStale) {
-            return type == RequestType.NEW_ORDER || type == RequestType.REPLACE ? Reason.RESENT_UNSEEN : Reason.NONE;
-        }
-        if (isCancel
-                ? cancelLimiter.tryAcquire(limits.maxCancelsPerSecond(), nowNs)
-                : orderLimiter.tryAcquire(limits.maxOrdersPerSecond(), nowNs)) {
-            return Reason.NONE;
-        }
-        guard.chargeWaste(Waste.RATE_LIMIT_REFUSAL, nowNs);
-        return Reason.THROTTLED;
+        return refusal;
     }
 
     /**
@@ -124,15 +127,32 @@ public final class SessionAdmission {
     /** Counts a request whose report the gateway does not wait for, so that not reading hides no stored refusal. */
     public void onUnseenAnswer(long nowNs) {
         if (restrictions.isRestricted(sessionId, nowNs)) {
-            guard.chargeWaste(Waste.RESTRICTED_ANSWER, nowNs);
+            chargeWastedCancel(nowNs);
         }
+    }
+
+    private Reason findRefusal(RequestType type, boolean isStale, SessionLimits limits, long nowNs) {
+        if (isStale) {
+            return type == RequestType.NEW_ORDER || type == RequestType.REPLACE ? Reason.RESENT_UNSEEN : Reason.NONE;
+        }
+        boolean isWithinLimit = isCancel(type)
+                ? cancelLimiter.tryAcquire(limits.maxCancelsPerSecond(), nowNs)
+                : orderLimiter.tryAcquire(limits.maxOrdersPerSecond(), nowNs);
+        return isWithinLimit ? Reason.NONE : Reason.THROTTLED;
+    }
+
+    private void chargeWastedCancel(long nowNs) {
+        wastedCancelCount++;
+        guard.chargeWaste(Waste.RESTRICTED_ANSWER, nowNs);
     }
 
     private void onFirstAnswer(ReportDecoder report, long nowNs) {
         Reason reason = report.reason();
-        if (report.kind() != ReportKind.EXECUTION && restrictions.isRestricted(sessionId, nowNs)) {
-            // Cancels always pass, so this is the only bound on what those without an effect store.
-            guard.chargeWaste(Waste.RESTRICTED_ANSWER, nowNs);
+        if (report.kind() != ReportKind.EXECUTION
+                && isCancel(report.requestType())
+                && restrictions.isRestricted(sessionId, nowNs)) {
+            // Only its answer shows whether a cancel has had an effect. A mass cancel's own report never has one.
+            chargeWastedCancel(nowNs);
         } else if (reason != Reason.NONE && reason != Reason.EXPIRED && !isChargedOnArrival(report)) {
             guard.chargeWaste(Waste.REFUSAL, nowNs);
         }

@@ -160,6 +160,10 @@ class SessionAdmissionTest {
         assertThat(admission.getFloodText()).contains("at the storage limit");
         assertThat(admission.canLogOn(nowNs + SECOND_NS)).isTrue();
 
+        ReportDecoder reject = createCancelReject();
+        IntStream.range(0, SessionAdmission.MAX_WASTED_CANCEL_COUNT).forEach(_ -> admission.onReport(reject, nowNs));
+        assertThat(admission.hasStorageFor(RequestType.CANCEL, nowNs)).isFalse();
+
         restrictSessions(false);
         assertThat(admission.checkStorage(RequestType.NEW_ORDER, nowNs)).isTrue();
     }
@@ -167,8 +171,7 @@ class SessionAdmissionTest {
     @Test
     void chargesARestrictedSessionOnlyForCancelsThatAreRefused() {
         restrictSessions(true);
-        ReportDecoder reject = createReport(
-                report -> report.inboundSeqNum(2).kind(ReportKind.CANCEL_REJECT).reason(Reason.UNKNOWN_ORDER));
+        ReportDecoder reject = createCancelReject();
 
         assertThat(countUntilFlooding(() -> admitRequest(RequestType.CANCEL))).isEqualTo(MAX_ATTEMPT_COUNT);
         assertThat(countUntilFlooding(() -> admission.onReport(reject, nowNs))).isEqualTo(10_001);
@@ -229,6 +232,13 @@ class SessionAdmissionTest {
                                 0,
                                 new MessageHeaderDecoder()),
                 nowNs);
+    }
+
+    private static ReportDecoder createCancelReject() {
+        return createReport(report -> report.inboundSeqNum(2)
+                .kind(ReportKind.CANCEL_REJECT)
+                .requestType(RequestType.CANCEL)
+                .reason(Reason.UNKNOWN_ORDER));
     }
 
     private static ReportDecoder createReport(Consumer<ReportEncoder> setFields) {

@@ -64,11 +64,12 @@ final class QuotaPublisher {
         gateways.onMessage(buffer, 0, length);
     }
 
+    /** A drop copy refers to the reports of other sessions, and stores none. */
     private long countRetainedReports() {
         StorageQuota quota = engine.getStorageQuota();
         long reportCount = 0;
         for (int sessionId = engine.getSessionCount() - 1; sessionId >= 0; sessionId--) {
-            reportCount += quota.countRetainedReports(sessionId);
+            reportCount += engine.isDropCopy(sessionId) ? 0 : quota.countRetainedReports(sessionId);
         }
         return reportCount;
     }
