@@ -7,6 +7,7 @@ import java.util.concurrent.locks.LockSupport;
 final class WorkerThread implements Worker {
     private static final int INDEX_MASK = MAX_PENDING_TASKS - 1;
     private static final int MAX_COMPLETIONS_PER_POLL = 256;
+    private static final Task NO_TASK = new CallbackTask(() -> {}, () -> {});
 
     private final Task[] tasks = new Task[MAX_PENDING_TASKS];
     private final AtomicLong submittedCount = new AtomicLong();
@@ -53,7 +54,11 @@ final class WorkerThread implements Worker {
     int runCompletions() {
         int completionCount = (int) Math.min(executedCount.get() - completedCount, MAX_COMPLETIONS_PER_POLL);
         for (int i = 0; i < completionCount; i++) {
-            tasks[(int) completedCount++ & INDEX_MASK].onComplete();
+            int index = (int) completedCount++ & INDEX_MASK;
+            Task task = tasks[index];
+            // Otherwise the ring keeps the data of the last MAX_PENDING_TASKS tasks on the heap.
+            tasks[index] = NO_TASK;
+            task.onComplete();
         }
         return completionCount;
     }

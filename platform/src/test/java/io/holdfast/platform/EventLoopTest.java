@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.holdfast.platform.simulation.ScriptedPeer;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.ref.WeakReference;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
@@ -85,6 +86,18 @@ final class EventLoopTest {
     }
 
     @Test
+    void releasesACompletedTask() {
+        Worker worker = loop.createWorker("test");
+        WeakReference<Worker.Task> completedTask = submitEmptyTask(worker);
+        worker.submit(new CallbackTask(() -> {}, loop::stop));
+        loop.run(_ -> 0);
+
+        System.gc();
+
+        assertThat(completedTask.get()).isNull();
+    }
+
+    @Test
     void stopsTheNodeWhenATaskThrows() {
         loop.createWorker("disk")
                 .submit(new CallbackTask(
@@ -117,6 +130,12 @@ final class EventLoopTest {
         Thread.ofPlatform().start(() -> loop.execute(() -> threads.add(Thread.currentThread())));
         runUntil(() -> !threads.isEmpty());
         assertThat(threads).containsExactly(Thread.currentThread());
+    }
+
+    private static WeakReference<Worker.Task> submitEmptyTask(Worker worker) {
+        Worker.Task task = new CallbackTask(() -> {}, () -> {});
+        worker.submit(task);
+        return new WeakReference<>(task);
     }
 
     private void connectClient(InetSocketAddress address) {
