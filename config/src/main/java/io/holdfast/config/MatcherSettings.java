@@ -36,9 +36,4 @@ public record MatcherSettings(
                 tradingDay,
                 StorageSettings.DEFAULT);
     }
-
-    public MatcherSettings withStorage(StorageSettings newStorage) {
-        return new MatcherSettings(
-                sequenceLease, gatewayLostTimeout, minFailureTimeout, snapshotThresholdBytes, tradingDay, newStorage);
-    }
 }

@@ -86,10 +86,11 @@ final class SliceRepair {
 
     /** Returns whether an uncompacted slice has bytes that are neither records nor padding. */
     boolean isSparse() {
+        if (compactedFile != null) {
+            return false;
+        }
         long gapPosition = records.findGap(firstRecordPosition);
-        return compactedFile == null
-                && gapPosition < range.end()
-                && (gapPosition <= denseRange.end() || records.hasRecordAfter(gapPosition));
+        return gapPosition < range.end() && (gapPosition <= denseRange.end() || records.hasRecordAfter(gapPosition));
     }
 
     private MissingRecord describeRecord(long position) {
