@@ -61,6 +61,11 @@ delete nothing.
 A new image is read back before the log goes, in direct reads of 128 KiB, which [background-io.md](background-io.md) found
 harmless. New segments are left to the scrub: peers hold the same bytes, and reading them would more than double that I/O.
 
+An idle matcher replaces a damaged image at the same entry, and so at the same path. A crash during that write, or a peer's
+download across it, gave a file with valid blocks of both writes. It loaded as intact, although the two order their pages
+differently. A temporary file and a rename would cover only the crash, so each block carries a write ID instead. Parity
+blocks do too, since an old one would rebuild a wrong block.
+
 ## Versions
 
 A segment header has no checksum, so a flipped bit in its version looks like a newer release. A second header format was

@@ -13,6 +13,7 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.zip.CRC32C;
@@ -77,6 +78,28 @@ class SnapshotDamageTest {
         assertThat(fixture.restoreAndScrub(fixture.takeSnapshot())).isTrue();
         assertThat(fixture.engine.getStorageCounters().image().getUnrepairedCount())
                 .isZero();
+    }
+
+    /** A crash during the second write leaves such a file, and a peer's download across it gets one. */
+    @Test
+    void neverLoadsPagesFromTwoWritesOfOneImage() {
+        ByteBuffer firstImage = readFile(image.path());
+        damageTwoBlocks();
+        fixture.scrubFiles();
+        CompletableFuture<List<FileExtent>> rewrite = fixture.startSnapshot();
+        // The pages that these steps change come first in the second image.
+        workload.runSteps(20);
+        assertThat(fixture.waitFor(rewrite).getFirst()).isEqualTo(image);
+        ByteBuffer secondImage = readFile(image.path());
+
+        for (int length = BLOCK_SIZE; length < image.length() - BLOCK_SIZE; length += BLOCK_SIZE) {
+            writeFile(image.path(), firstImage.duplicate());
+            writeFile(image.path(), secondImage.slice(0, length));
+
+            assertThat(fixture.loadSnapshot(snapshot))
+                    .as("%d bytes of the second image", length)
+                    .isInstanceOf(SnapshotCheck.Damaged.class);
+        }
     }
 
     @Test

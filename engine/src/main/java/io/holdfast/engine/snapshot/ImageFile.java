@@ -29,6 +29,7 @@ public final class ImageFile {
     private long logIndex;
     private int blockCount;
     private int version;
+    private int writeId;
 
     public ImageFile(Disk disk, SnapshotConfig config) {
         this.disk = disk;
@@ -38,7 +39,7 @@ public final class ImageFile {
     }
 
     /**
-     * Selects {@code image}, which lies at {@code filePath}, and reads its version from the first intact block.
+     * Selects {@code image}, which lies at {@code filePath}, and reads its version and write ID from the first intact block.
      *
      * @throws UnsupportedVersionException if this release cannot read that version
      */
@@ -53,6 +54,7 @@ public final class ImageFile {
                         && scratchBlock.hasMagic()
                         && scratchBlock.hasValidChecksum()) {
                     version = scratchBlock.getSupportedVersion(name);
+                    writeId = scratchBlock.getWriteId();
                     return;
                 }
             }
@@ -108,11 +110,11 @@ public final class ImageFile {
     }
 
     boolean isIntact(SnapshotBlock block, int blockNumber) {
-        boolean isLast = blockNumber == blockCount - (hasParity() ? 2 : 1);
         return block.hasValidChecksum()
                 && (isParityBlock(blockNumber)
-                        || (block.hasHeader(logIndex, blockNumber, isLast)
-                                && block.getSupportedVersion(name) == version));
+                        || (block.hasHeader(logIndex, blockNumber, hasLastFlag(blockNumber))
+                                && block.getSupportedVersion(name) == version))
+                && block.getWriteId() == writeId;
     }
 
     /** Reads or rebuilds a block without a change to the file. The result is valid until the next call. */
@@ -127,6 +129,11 @@ public final class ImageFile {
             throw new IOException(name + " is missing");
         }
         return disk.openDirectFile(path);
+    }
+
+    /** The last data block has the flag, and so has its parity block. */
+    private boolean hasLastFlag(int blockNumber) {
+        return blockNumber >= blockCount - (hasParity() ? 2 : 1);
     }
 
     private boolean hasParity() {
@@ -148,6 +155,7 @@ public final class ImageFile {
                 rebuiltBlock.xorBlock(scratchBlock);
             }
         }
+        rebuiltBlock.setWriteId(writeId, hasLastFlag(blockNumber));
         rebuiltBlock.writeChecksum();
         if (!isRecoverable || !isIntact(rebuiltBlock, blockNumber)) {
             throw new IOException("block " + blockNumber + " of " + name + " is corrupt, absent or unreadable");

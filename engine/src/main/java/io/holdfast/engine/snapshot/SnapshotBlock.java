@@ -22,7 +22,10 @@ final class SnapshotBlock {
     private static final int VERSION_OFFSET = 8;
     private static final int USED_SIZE_OFFSET = 12;
     private static final int BLOCK_NUMBER_OFFSET = 16;
-    private static final int IS_LAST_OFFSET = 20;
+
+    /** The lowest bit is the last-block flag. The others are the write ID, which is 0 in version 1. */
+    private static final int WRITE_ID_OFFSET = 20;
+
     private static final int LOG_INDEX_OFFSET = 24;
     private static final int HEADER_SIZE = 32;
 
@@ -81,15 +84,25 @@ final class SnapshotBlock {
     }
 
     /** Writes the header and returns the whole block. */
-    ByteBuffer sealBlock(long logIndex, int blockNumber, boolean isLast) {
+    ByteBuffer sealBlock(long logIndex, int writeId, int blockNumber, boolean isLast) {
         buffer.putInt(MAGIC_OFFSET, MAGIC);
         buffer.putInt(VERSION_OFFSET, VERSION);
         buffer.putInt(USED_SIZE_OFFSET, usedSize);
         buffer.putInt(BLOCK_NUMBER_OFFSET, blockNumber);
-        buffer.putInt(IS_LAST_OFFSET, isLast ? 1 : 0);
+        setWriteId(writeId, isLast);
         buffer.putLong(LOG_INDEX_OFFSET, logIndex);
         writeChecksum();
         return getBytes();
+    }
+
+    /** Two writes of one image differ in the order of their pages, so blocks with different IDs must never be combined. */
+    int getWriteId() {
+        return buffer.getInt(WRITE_ID_OFFSET) >>> 1;
+    }
+
+    /** {@code writeId} is not negative. */
+    void setWriteId(int writeId, boolean isLast) {
+        buffer.putInt(WRITE_ID_OFFSET, (writeId << 1) | (isLast ? 1 : 0));
     }
 
     void writeChecksum() {
@@ -109,7 +122,7 @@ final class SnapshotBlock {
         return hasMagic()
                 && buffer.getLong(LOG_INDEX_OFFSET) == logIndex
                 && buffer.getInt(BLOCK_NUMBER_OFFSET) == blockNumber
-                && (buffer.getInt(IS_LAST_OFFSET) != 0) == isLast;
+                && ((buffer.getInt(WRITE_ID_OFFSET) & 1) != 0) == isLast;
     }
 
     /** Throws if this release cannot read the version. */

@@ -34,6 +34,7 @@ public final class SnapshotWriter implements Agent, Worker.Task {
     private final ChunkAllocator allocator;
     private final SnapshotConfig config;
     private final long logIndex;
+    private final int writeId;
     private final Consumer<FileExtent> onDurable;
     private final Consumer<String> onDamaged;
     private final long writeIntervalNs;
@@ -69,6 +70,7 @@ public final class SnapshotWriter implements Agent, Worker.Task {
         this.allocator = allocator;
         this.config = config;
         this.logIndex = logIndex;
+        this.writeId = Long.hashCode(environment.getClock().getEpochNanos()) & Integer.MAX_VALUE;
         this.onDurable = onDurable;
         this.writeIntervalNs = TimeUnit.SECONDS.toNanos(config.blockSize()) / config.bytesPerSecond();
         this.nextWriteNs = environment.getClock().getNanoTime();
@@ -114,10 +116,11 @@ public final class SnapshotWriter implements Agent, Worker.Task {
         }
         for (int i = 0; i < taskBlocks.size(); i++) {
             boolean isLast = isLastTask && i == taskBlocks.size() - 1;
-            file.write(taskBlocks.get(i).sealBlock(logIndex, writtenBlockCount, isLast), getWrittenSize());
+            file.write(taskBlocks.get(i).sealBlock(logIndex, writeId, writtenBlockCount, isLast), getWrittenSize());
             writtenBlockCount++;
             parityBlock.xorBlock(taskBlocks.get(i));
             if (isLast || (writtenBlockCount + 1) % ImageFile.GROUP_BLOCK_COUNT == 0) {
+                parityBlock.setWriteId(writeId, isLast);
                 parityBlock.writeChecksum();
                 file.write(parityBlock.getBytes(), getWrittenSize());
                 writtenBlockCount++;
