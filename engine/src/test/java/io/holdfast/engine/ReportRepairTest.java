@@ -86,6 +86,20 @@ class ReportRepairTest {
     }
 
     @Test
+    void appendsToTheRepairedFileAfterTheOpenSegmentIsDeleted() {
+        String path = damaged.fixture.takeSnapshot().getLast().path();
+        damaged.disk.removeFiles(path);
+        damaged.fixture.scrubFiles();
+        damaged.repairFrom(peer);
+
+        damaged.busy.sendOrders(1);
+        List<FileExtent> snapshot = damaged.fixture.takeSnapshot();
+
+        assertThat(snapshot.getLast().path()).isEqualTo(path);
+        assertThat(damaged.fixture.restoreAndScrub(snapshot)).isTrue();
+    }
+
+    @Test
     void mergesCopiesWithDifferentDamageInOneBlock() {
         Member third = new Member();
         List<Member> members = List.of(damaged, peer, third);

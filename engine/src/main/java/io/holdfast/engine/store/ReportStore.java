@@ -248,8 +248,12 @@ public final class ReportStore {
             tail.putBytes(tailStart, blocks, (int) (tailStart - range.start()), (int) (restoredPosition - tailStart));
         }
         String path = SegmentFormat.getPath(range.start() / config.segmentSize());
-        writeWorker.submit(new CallbackTask(
-                () -> patcher.writeBlocks(path, range.start() % config.segmentSize(), blocks), onWritten));
+        Runnable writeSlice = () -> {
+            // If the open segment was deleted, later appends must go to the file that replaces it.
+            writer.closeFile();
+            patcher.writeBlocks(path, range.start() % config.segmentSize(), blocks);
+        };
+        writeWorker.submit(new CallbackTask(writeSlice, onWritten));
         return true;
     }
 
