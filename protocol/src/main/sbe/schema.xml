@@ -594,7 +594,7 @@
     <field name="lastReportIndex" id="6" type="int64"
            description="The orders are as the session's reports through this index left them. Absent in release 0.1.0"/>
     <data name="orders" id="5" type="Payload"
-           description="Reports, each behind an int32 length"/>
+           description="Reports, each behind an int32 length. One with an origClOrdId repeats its order for that refused ClOrdID"/>
   </sbe:message>
 
   <!-- Precedes the first message that may show the effect of entries up to this one. -->

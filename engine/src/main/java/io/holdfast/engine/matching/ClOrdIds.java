@@ -78,6 +78,10 @@ final class ClOrdIds {
         return clOrdId == 0 ? 0 : Math.max(0, texts.getOwner(clOrdId));
     }
 
+    Text loadText(int clOrdId, Text target) {
+        return texts.loadText(clOrdId, target);
+    }
+
     /** Tells whether the ClOrdID is left over from an earlier day and may be used again. */
     boolean isReleased(int clOrdId) {
         int owner = texts.getOwner(clOrdId);

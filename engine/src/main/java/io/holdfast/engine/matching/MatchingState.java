@@ -18,6 +18,7 @@ final class MatchingState {
     final Instruments instruments;
     final Orders orders;
     final ClOrdIds clOrdIds;
+    final RefusedClOrdIds refusedClOrdIds;
     final PriceLevels levels;
     final OrderBooks books;
     final SessionOrders sessionOrders;
@@ -42,6 +43,7 @@ final class MatchingState {
         attributes = new AttributePool(memory, "matching.attributes");
         orders = new Orders(memory, clOrdIdTexts, texts, attributes);
         clOrdIds = new ClOrdIds(memory, clOrdIdTexts, orders, counters);
+        refusedClOrdIds = new RefusedClOrdIds(memory);
         sessionOrders = new SessionOrders(sessionRecords, orders, counters);
         barriers = new CancelBarriers(memory, sessionRecords, orders, counters);
         depthIndex = new DepthIndex(memory.getCacheMemory(), orders, instruments, policies, barriers);

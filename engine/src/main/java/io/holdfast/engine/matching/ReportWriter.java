@@ -98,9 +98,13 @@ final class ReportWriter {
 
     /** Describes an order to {@code target} with ExecID 0, and changes no replicated state. */
     void describeOrder(int order, long nowNs, ReportSink target) {
+        describeOrder(order, EMPTY_TEXT, nowNs, target);
+    }
+
+    void describeOrder(int order, Text origClOrdId, long nowNs, ReportSink target) {
         report.setEvent(RequestType.NONE, 0, FixCodes.EXEC_ORDER_STATUS, Reason.NONE);
         report.setExecution(0, nowNs);
-        publishOrder(order, target);
+        publishOrder(order, origClOrdId, target);
     }
 
     private void encodeOrderOrRequest(Request request, int order) {
@@ -143,13 +147,13 @@ final class ReportWriter {
 
     private void publishUnsolicitedReport(int order) {
         report.setExecution(counters.allocateExecId(), timestampNs);
-        publishOrder(order, sink);
+        publishOrder(order, EMPTY_TEXT, sink);
     }
 
-    private void publishOrder(int order, ReportSink target) {
+    private void publishOrder(int order, Text origClOrdId, ReportSink target) {
         int sessionId = orders.getSessionId(order);
         encodeOrder(order);
-        report.setTexts(sessionId, orders.loadClOrdId(order, orderClOrdId), EMPTY_TEXT, symbol, account);
+        report.setTexts(sessionId, orders.loadClOrdId(order, orderClOrdId), origClOrdId, symbol, account);
         report.publishReport(target, sessionId, orderAttributes, state.isVersion2Active());
     }
 

@@ -118,7 +118,11 @@ final class RequestHandler {
         int order = findAmendedOrder(request);
         Reason reason = validator.validateAmendment(request, order);
         if (reason != Reason.NONE) {
-            clOrdIds.addClOrdId(request.sessionId, request.clOrdId, hash, state.isVersion2Active() ? order : 0);
+            int namedOrder = state.isVersion2Active() ? order : 0;
+            int clOrdId = clOrdIds.addClOrdId(request.sessionId, request.clOrdId, hash, namedOrder);
+            if (namedOrder != 0 && orders.isOpen(namedOrder)) {
+                state.refusedClOrdIds.addClOrdId(request.sessionId, clOrdId);
+            }
             refuseUpdate(request, order, reason);
             return;
         }

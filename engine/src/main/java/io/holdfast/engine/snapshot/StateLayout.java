@@ -35,7 +35,7 @@ public final class StateLayout {
                 held-requests.applied.free-nodes held-requests.applied.lists held-requests.applied.nodes
                 held-requests.first-ranges
                 held-requests.ranges held-requests.sessions matching.attributes
-                matching.foregroundCredits matching.statusCredits retention retention.closed-days
+                matching.foregroundCredits matching.refusedClOrdIds matching.statusCredits retention retention.closed-days
                 """);
     }
 

@@ -166,11 +166,17 @@ final class MatchingFixture {
     }
 
     List<TestReport> scanOpenOrders(int sessionId) {
-        List<TestReport> orders = new ArrayList<>();
+        List<TestReport> items = new ArrayList<>();
         long cursor = 0;
         do {
-            cursor = scanPage(sessionId, cursor, 3, orders);
+            cursor = scanPage(sessionId, cursor, 3, items);
         } while (cursor != 0);
+        List<TestReport> orders =
+                items.stream().filter(item -> item.origClOrdId().isEmpty()).toList();
+        // The item of a refused ClOrdID must repeat a listed order.
+        assertThat(items)
+                .map(TestReport::order)
+                .isSubsetOf(orders.stream().map(TestReport::order).toList());
         return orders;
     }
 

@@ -67,6 +67,11 @@ public final class OrderTracker {
             readState(report);
             cache.putOrder(key, state, false, nowNs);
         }
+        // An OrigClOrdID is that of a refused request, which still leads to the order.
+        long refusedKey = report.origClOrdIdLength() == 0 ? 0 : readKey(cache, report);
+        if (refusedKey != 0 && !cache.containsOrder(refusedKey)) {
+            putAlias(cache, refusedKey, key, false, nowNs);
+        }
     }
 
     /** Tells whether {@code request} is a cancel or replace of an order that {@code cache} lacks. */
