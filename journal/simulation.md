@@ -63,7 +63,7 @@ These bugs were in new code, and were found before a release.
 | 8589, 7877 | The same. | Journal records after a damaged one raised the inbound number. |
 | 108, 744 | A request had two outcomes. | A held copy and the broker's resend were matched by a ClOrdID that a close had freed. |
 | 1019701 | A resent order got no answer. | Its late held copy was dropped in silence for a reused ClOrdID, but still counted as the answer. |
-| 769, 16527 | A fill had the wrong pending OrdStatus. | In a deep backlog, the gateway's table of pending requests disagreed with the notices that it had sent. |
+| 769, 16527 | A fill had the wrong pending OrdStatus. | In a deep backlog, an unacknowledged order got another order's quantities in the gateway's order table. |
 | 1533, 7213 | Cancels took effect out of order. | A node that had only the later held copies submitted them first. |
 | 111, 884 | A cancel of a rejected replace had a wrong OrigClOrdID, or found no order. | The gateway's alias ended at a refused replace, or did not cover that kind of reject. |
 | 629, 25 | A gateway refused to start. | A flipped bit in the journal's version counted as a later release, and an unreadable block was fatal. |
@@ -73,6 +73,8 @@ The checks were wrong in these cases:
 | seed | the check | why it was wrong |
 | --- | --- | --- |
 | 341, 7108 | Outcomes follow the order of the requests. | After a move, held copies and the broker's resend race. Refusals have no effect, so only executions and status answers keep their order against them. |
+| 29053, 1038640 | The same, without a move. | A crash lost an order's BusinessMessageReject, but not the copy of a later cancel. The refusal of the resent order stands for that reject, which may overtake too. |
+| 1024379 | A pending notice has its order's quantities. | Its cancel named a replace that was refused on an earlier connection. A gateway does not load such ClOrdIDs, which is a stated limit; the cancel itself works. |
 | 202, 959 | A cancel finds an order only through answered requests. | The gateway knew a rejected replace whose reject the broker never read. |
 | 348, 1041515 | TransactTime is right with one slow clock. | With one matcher of three down as well, no majority of clocks had reached true time. |
 | 2923, 45 | A healthy majority causes no BusinessMessageReject. | A slow reader and a throttled session cause their own. |

@@ -14,9 +14,6 @@ final class RequestChecker {
     private static final long NEVER = Long.MAX_VALUE;
     private static final long NO_MESSAGE = Long.MIN_VALUE;
 
-    /** A gateway holds no request that has waited for less than this. */
-    private static final long MIN_HOLD_DELAY_NS = 1_000_000_000;
-
     private final SessionHistory history;
     private final List<Fault> faults;
     private final long responseTimeoutNs;
@@ -31,6 +28,7 @@ final class RequestChecker {
 
     private int lastAnsweredIndex;
     private int lastUnheldIndex;
+    private int lastUnrecoveredIndex;
 
     RequestChecker(SessionHistory history, List<Fault> faults, CheckOptions options, Findings findings) {
         this.history = history;
@@ -109,18 +107,22 @@ final class RequestChecker {
     private void checkOrderOfOutcome(Event response, Outcome outcome, boolean isAfterTakeover) {
         EventType type = request.getType();
         boolean isExecution = (type == EventType.NEW_ORDER || type == EventType.REPLACE) && outcome == Outcome.ACCEPTED;
-        boolean mayBeHeld = isAfterTakeover
-                && !isExecution
-                && type != EventType.STATUS
-                && request.hasFlag(Event.GAP_FILLED | Event.POSS_DUP)
-                && response.getTimeNs() - request.getTimeNs() >= MIN_HOLD_DELAY_NS;
+        boolean isRecovered = request.hasFlag(Event.GAP_FILLED | Event.POSS_DUP);
+        boolean mayBeHeld = isAfterTakeover && isRecovered && !isExecution && type != EventType.STATUS;
         if (!mayBeHeld) {
             int previousIndex = isExecution ? lastAnsweredIndex : lastUnheldIndex;
+            if (isRecovered && outcome == Outcome.REJECTED && type != EventType.CANCEL) {
+                // It may replace a BusinessMessageReject that a crash lost, while a later cancel's copy survived.
+                previousIndex = lastUnrecoveredIndex;
+            }
             if (request.getIndex() < previousIndex) {
                 findings.addViolation(
                         ViolationKind.REQUEST_OUT_OF_ORDER, response, "follows the answer to #" + previousIndex);
             }
             lastUnheldIndex = Math.max(lastUnheldIndex, request.getIndex());
+        }
+        if (!isRecovered) {
+            lastUnrecoveredIndex = Math.max(lastUnrecoveredIndex, request.getIndex());
         }
         lastAnsweredIndex = Math.max(lastAnsweredIndex, request.getIndex());
     }
