@@ -279,7 +279,8 @@ final class Leader {
                 && checkedCommitIndex < log.getLastIndex()
                 && !replica.membership.isQuorum(currentSet & ~stalledSet);
         // Otherwise a bare majority would elect again and again while one of its members downloads a snapshot.
-        boolean hasAlternative = stalledSet != 0 || (runningSet & ~(followerSet | replica.selfSet)) != 0;
+        int otherSet = replica.membership.getComplement(followerSet | replica.selfSet | stalledSet);
+        boolean hasAlternative = (stalledSet == 0 ? otherSet & runningSet : otherSet) != 0;
         return replica.diskMonitor.isStalled() || (isBlocked && hasAlternative);
     }
 

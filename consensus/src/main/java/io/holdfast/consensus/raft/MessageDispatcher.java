@@ -96,9 +96,6 @@ final class MessageDispatcher {
                 peer.onStatus(status.wrapAndApplyHeader(message, 0, header), replica.config.selfIndex(), nowNs);
                 logClock.onStatus();
                 election.onStatus(peer, nowNs);
-                if (peer.isDiskStalled) {
-                    installer.onDiskStalled(member, nowNs);
-                }
             }
             case VoteRequestDecoder.TEMPLATE_ID ->
                 election.onVoteRequest(member, voteRequest.wrapAndApplyHeader(message, 0, header), nowNs);

@@ -281,6 +281,11 @@ public final class RaftLog implements ReplicatedLog {
         publishRole();
         broadcaster.doWork(clientCount, nowNs);
         snapshots.doWork(leader.getNeededIndex(nowNs), server.isServing(nowNs), snapshotTurns.checkTurn(nowNs));
+        for (Peer peer : replica.peers) {
+            if (!peer.isHeard(nowNs) || peer.isDiskStalled) {
+                installer.onMemberSuspected(peer.index, nowNs);
+            }
+        }
         installer.doWork(nowNs);
         repair.doWork(replica.getLeaderIndex(), nowNs);
         requestWakeUp(nowNs);

@@ -28,7 +28,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class SnapshotInstaller {
     private static final Logger LOG = LoggerFactory.getLogger(SnapshotInstaller.class);
-    private static final long STALLED_SOURCE_TIMEOUT_NS = 150_000_000;
+    private static final long SUSPECTED_SOURCE_TIMEOUT_NS = 150_000_000;
     private static final Pattern STATE_PATH =
             Pattern.compile(StateMachine.STATE_DIRECTORY + "(/(?!\\.\\.?(/|$))[^/\\x00]+)+");
     private static final long REPAIR_INTERVAL_NS = 20_000_000;
@@ -153,10 +153,10 @@ public final class SnapshotInstaller {
         }
     }
 
-    /** Tries another source without the full timeout. One that only cannot write may still serve. */
-    public void onDiskStalled(int member, long nowNs) {
-        if (member == source && phase != Phase.IDLE && nowNs - lastProgressNs > STALLED_SOURCE_TIMEOUT_NS) {
-            cancelTransfer("the source's disk has stalled");
+    /** Tries another source before the full timeout. One that only cannot write may still serve. */
+    public void onMemberSuspected(int member, long nowNs) {
+        if (member == source && phase != Phase.IDLE && nowNs - lastProgressNs > SUSPECTED_SOURCE_TIMEOUT_NS) {
+            cancelTransfer("the source is silent, or its disk has stalled");
         }
     }
 
