@@ -43,3 +43,13 @@ The back-off was 1.5 times the timeout in force at a false election. On separate
 cluster's first second, when start-up gaps had raised the timeout above 100 ms, made all 22 failovers of the next four
 minutes take 130 to 199 ms instead of about 40. The back-off now starts from the minimum, and the gaps keep their own
 half-life of 5 s.
+
+## Leaders that are not silent
+
+The cluster simulation, with a minority that stays faulty, found leaders that sent heartbeats and served nobody.
+
+| finding | rule |
+| --- | --- |
+| A disk that is slow by tens of milliseconds never lags by 200 ms, because the batches grow. The report store on it fell seconds behind. | The lags of consecutive writes are summed, if each is 10 ms or more. |
+| A partly cut-off leader needed a follower that could not catch up, and won each election again. | It steps down if a member that does not follow it is running, and ranks last in the next election. |
+| At a 50 ms timeout, 20 timeouts to a handover, or 16 to a step-down, outlasted the gateway's 1.1 s. | Those delays stop growing at 400 ms. |

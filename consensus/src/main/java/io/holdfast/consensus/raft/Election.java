@@ -112,12 +112,6 @@ final class Election {
         handoverIndex = lastIndex;
     }
 
-    /** Ends the candidacy and withdraws a vote that is not yet sent. */
-    void abandonCampaign() {
-        campaignTerm = 0;
-        pendingVoteTerm = 0;
-    }
-
     void doWork(long nowNs) {
         if (replica.getLeaderIndex() == ReplicatedLog.NO_NODE) {
             completeVotes(nowNs);

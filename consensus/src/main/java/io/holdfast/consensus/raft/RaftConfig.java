@@ -11,14 +11,14 @@ import java.util.List;
  * @param selfIndex this replica's index in {@code matcherAddresses}
  * @param matcherAddresses where each of the 1, 3, 5 or 7 members accepts links
  * @param gatewayCount how many gateways can report to {@link RaftLog#onClientWitness}
- * @param isNewCluster whether the data directory was formatted for a new cluster, and not for a replacement member;
- *     it has an effect only until the log has written its first file
+ * @param isFormatted whether the data directory was formatted for a new cluster, and not for a replacement member;
+ *     a missing log then means loss
  */
 public record RaftConfig(
         int selfIndex,
         List<InetSocketAddress> matcherAddresses,
         int gatewayCount,
-        boolean isNewCluster,
+        boolean isFormatted,
         Timing timing,
         Sizes sizes) {
     public RaftConfig {

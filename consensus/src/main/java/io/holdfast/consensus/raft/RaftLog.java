@@ -63,7 +63,8 @@ public final class RaftLog implements ReplicatedLog {
      * Recovers the log from disk, which blocks, and dials the members with a lower index. The state machine is first
      * called after the constructor has returned.
      *
-     * @throws IllegalStateException if the files have another format, or are corrupt and there is no other member
+     * @throws io.holdfast.platform.UnsupportedVersionException if a file has an unknown format version
+     * @throws io.holdfast.platform.DataDirectoryException if the log is damaged and there is no other member
      */
     public RaftLog(RaftConfig config, Environment environment, Transport transport, StateMachine stateMachine) {
         this.config = config;
@@ -73,7 +74,7 @@ public final class RaftLog implements ReplicatedLog {
         RaftConfig.Sizes sizes = config.sizes();
         StorageLimits limits = new StorageLimits(sizes.maxEntryLength(), sizes.cacheBytes(), sizes.segmentBytes());
         int memberCount = config.getMembership().memberCount();
-        log = new LogStore(environment, limits, config.isNewCluster(), memberCount > 1);
+        log = new LogStore(environment, limits, config.isFormatted(), memberCount > 1);
         log.setWriteListener(this::onWriteCompleted);
         outbox = new Outbox(memberCount);
         applier = new Applier(log, stateMachine, clock);
