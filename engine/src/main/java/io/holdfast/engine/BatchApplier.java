@@ -136,7 +136,7 @@ final class BatchApplier {
     private void applyOrder(int clientId, long timestampNs, OrderRequestDecoder request, int groupIndex) {
         orderSessionId = request.sessionId();
         if (state.numbering.admitRequest(clientId, orderSessionId, request.sessionEpoch(), request.inboundSeqNum())
-                && !state.heldRequests.isAppliedResend(request)) {
+                && state.heldRequests.admitOriginal(request)) {
             state.venue.recordOrderRequest();
             onOrderProgress(state.matching.applyRequest(groupIndex, timestampNs));
         }

@@ -165,6 +165,20 @@ class HeldRequestTest {
         assertThat(takeReports()).containsExactly("B:8");
     }
 
+    @Test
+    void asksForAFencedQueryAlthoughALaterOriginalWasApplied() {
+        forwardCopies(heldCancelOfA);
+        assertThat(fixture.restoreSnapshot(fixture.takeSnapshot())).isTrue();
+        byte[] query = encodeRequest(1, 5, "A", "", request -> request.requestType(RequestType.STATUS));
+        fixture.applyRequests(PRIMARY, query, encodeCancel(1, 7, "b", "B", false));
+
+        fixture.applyRequests(BACKUP, TestMessages.encodeLogon(session.sessionId, 99, 10, 99, false));
+
+        assertThat(session.getState(BACKUP).nextInboundSeqNum()).isEqualTo(5);
+        fixture.applyRequests(BACKUP, encodeCancel(2, 7, "b", "B", true));
+        assertThat(takeReports()).containsExactly("a:4", "b:4");
+    }
+
     private void closeDay() {
         fixture.applyOperatorCommand(TestMessages.encodeCloseDay(0));
         fixture.finishBackgroundWork();

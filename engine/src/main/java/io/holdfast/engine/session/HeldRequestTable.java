@@ -14,7 +14,9 @@ import io.holdfast.protocol.sbe.HeldRequestDecoder;
 import io.holdfast.protocol.sbe.MessageHeaderDecoder;
 import io.holdfast.protocol.sbe.OrderRequestDecoder;
 import io.holdfast.protocol.sbe.OrderRequestEncoder;
+import java.util.BitSet;
 import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -32,10 +34,10 @@ public final class HeldRequestTable {
     /** The last epoch whose remaining numbers have become a range. */
     private static final int ENDED_EPOCH = 0;
 
-    /** The value to which a held request last raised NEXT_INBOUND_SEQ_NUM in this epoch, or 0. */
+    /** The number after the last held request until the gateway's records reach it, else 0. */
     private static final int RAISED_SEQ_NUM = 1;
 
-    /** What NEXT_INBOUND_SEQ_NUM would be without the held requests, while it equals RAISED_SEQ_NUM. */
+    /** What NEXT_INBOUND_SEQ_NUM would be without the held requests, while RAISED_SEQ_NUM is not 0. */
     private static final int UNRAISED_SEQ_NUM = 2;
 
     /** The inbound numbers of the epochs up to this one were given out again by a reset. */
@@ -48,6 +50,10 @@ public final class HeldRequestTable {
     private final LongTable rows;
     private final UnsettledRanges ranges;
     private final AppliedSeqNums appliedSeqNums;
+
+    /** The sessions whose RAISED_SEQ_NUM is not 0, so that the order path need not read their rows. */
+    private final BitSet raisedSessions = new BitSet();
+
     private final MessageHeaderDecoder header = new MessageHeaderDecoder();
     private final HeldRequestDecoder held = new HeldRequestDecoder();
     private final OrderRequestDecoder request = new OrderRequestDecoder();
@@ -60,6 +66,9 @@ public final class HeldRequestTable {
         rows = new LongTable(memory, "held-requests.sessions", COLUMN_COUNT);
         ranges = new UnsettledRanges(memory);
         appliedSeqNums = new AppliedSeqNums(memory);
+        IntStream.range(0, sessions.getSessionCount())
+                .filter(sessionId -> rows.getFlag(sessionId, RAISED_SEQ_NUM))
+                .forEach(raisedSessions::set);
     }
 
     /** Tells whether the HeldRequest {@code message} can never be admitted, also by a replica that is further ahead. */
@@ -121,8 +130,23 @@ public final class HeldRequestTable {
         return maxOrderId;
     }
 
-    /** Tells whether {@code order} is the broker's resend of a held request that has been applied. */
-    public boolean isAppliedResend(OrderRequestDecoder order) {
+    /** Takes note of an original that has used up its inbound number, and tells whether to apply it. */
+    public boolean admitOriginal(OrderRequestDecoder order) {
+        int sessionId = order.sessionId();
+        boolean isRepeat = isAppliedResend(order);
+        if (raisedSessions.get(sessionId)) {
+            // A copy may have fenced an earlier query, so the broker may yet have to resend this request too.
+            appliedSeqNums.addSeqNum(sessionId, order.inboundSeqNum(), rows.getValue(sessionId, UNRAISED_SEQ_NUM));
+        }
+        return !isRepeat;
+    }
+
+    private void setRaisedSeqNum(int sessionId, long seqNum) {
+        rows.setValue(sessionId, RAISED_SEQ_NUM, seqNum);
+        raisedSessions.set(sessionId, seqNum != 0);
+    }
+
+    private boolean isAppliedResend(OrderRequestDecoder order) {
         return order.possDupRaw() == Flag.TRUE.value()
                 && appliedSeqNums.containsSeqNum(order.sessionId(), order.inboundSeqNum());
     }
@@ -131,6 +155,9 @@ public final class HeldRequestTable {
         appliedSeqNums.clearIfBelow(sessionId, nextInboundSeqNum);
         if (rows.getFlag(sessionId, RAISED_SEQ_NUM)) {
             rows.raiseValue(sessionId, UNRAISED_SEQ_NUM, nextInboundSeqNum);
+            if (nextInboundSeqNum >= rows.getValue(sessionId, RAISED_SEQ_NUM)) {
+                setRaisedSeqNum(sessionId, 0);
+            }
         }
     }
 
@@ -155,7 +182,7 @@ public final class HeldRequestTable {
             sessions.rows.setValue(sessionId, NEXT_INBOUND_SEQ_NUM, getUnraisedSeqNum(sessionId));
         }
         rows.setValue(sessionId, ENDED_EPOCH, epoch);
-        rows.setValue(sessionId, RAISED_SEQ_NUM, 0);
+        setRaisedSeqNum(sessionId, 0);
     }
 
     /** The higher number also fences the originals of earlier requests, which must not execute after this one. */
@@ -169,15 +196,14 @@ public final class HeldRequestTable {
                 held.firstSeqNum(),
                 lastOrderId.getAsLong());
         rows.setValue(sessionId, UNRAISED_SEQ_NUM, getUnraisedSeqNum(sessionId));
-        rows.setValue(sessionId, RAISED_SEQ_NUM, raisedSeqNum);
+        setRaisedSeqNum(sessionId, raisedSeqNum);
         sessions.rows.setValue(sessionId, NEXT_INBOUND_SEQ_NUM, raisedSeqNum);
     }
 
     private long getUnraisedSeqNum(int sessionId) {
-        long nextSeqNum = sessions.rows.getValue(sessionId, NEXT_INBOUND_SEQ_NUM);
-        return nextSeqNum == rows.getValue(sessionId, RAISED_SEQ_NUM)
-                ? Math.min(nextSeqNum, rows.getValue(sessionId, UNRAISED_SEQ_NUM))
-                : nextSeqNum;
+        return raisedSessions.get(sessionId)
+                ? rows.getValue(sessionId, UNRAISED_SEQ_NUM)
+                : sessions.rows.getValue(sessionId, NEXT_INBOUND_SEQ_NUM);
     }
 
     /** The logonId names the connection, because a forced recovery can give an epoch number out again. */

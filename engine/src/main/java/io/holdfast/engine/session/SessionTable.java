@@ -121,6 +121,10 @@ public final class SessionTable {
         return length;
     }
 
+    int getSessionCount() {
+        return directory.getSessionCount();
+    }
+
     int getOwnerClientId(int sessionId) {
         return (int) rows.getValue(sessionId, OWNER_CLIENT_ID);
     }
