@@ -5,6 +5,8 @@ import static io.holdfast.protocol.Messages.HEADER_LENGTH;
 import io.holdfast.fix.codec.FixMessage;
 import io.holdfast.fix.codec.FixWriter;
 import io.holdfast.fix.codec.MsgTypes;
+import io.holdfast.fix.codec.SessionRejectReason;
+import io.holdfast.fix.codec.Tags;
 import io.holdfast.fix.session.DisconnectReason;
 import io.holdfast.fix.session.FixSession;
 import io.holdfast.fix.session.LogonRequest;
@@ -286,7 +288,9 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
         delivery.onBrokerMessage();
         admission.onMessage();
         int msgType = message.getMsgType();
+        // A Logout for a resend would keep the broker from ever reaching the cancels behind it.
         if (!RequestTranslator.isRequest(msgType)
+                || message.getFlag(Tags.POSS_DUP_FLAG)
                 || admission.checkStorage(RequestTranslator.getRequestType(msgType), clock.getNowNs())) {
             protocol.onMessage(message, offset, length, clock.getNowNs(), clock.getEpochNs());
         }
@@ -351,6 +355,10 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
             return;
         }
         RequestType type = RequestTranslator.getRequestType(message.getMsgType());
+        if (!admission.hasStorageFor(type, clock.getNowNs())) {
+            protocol.rejectMessage(message, SessionRejectReason.STORAGE_EXHAUSTED, Tags.MSG_TYPE);
+            return;
+        }
         Reason refusal = flow.findRefusal(type, protocol.isStaleRequest(message), orders);
         if (refusal == Reason.THROTTLED && (type == RequestType.STATUS || type == RequestType.MASS_STATUS)) {
             // The cluster could refuse it only with 39=8, which is false for a live order.

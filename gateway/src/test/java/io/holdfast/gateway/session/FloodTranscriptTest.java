@@ -7,6 +7,8 @@ import io.holdfast.gateway.fixture.GatewayFixture;
 import io.holdfast.gateway.metrics.GatewayMetrics;
 import io.holdfast.protocol.sbe.BudgetStateEncoder;
 import io.holdfast.protocol.sbe.Flag;
+import io.holdfast.protocol.sbe.OrderRequestDecoder;
+import io.holdfast.protocol.sbe.RequestType;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -27,10 +29,48 @@ class FloodTranscriptTest {
         fixture.getLeader().sendMessage(new BudgetStateEncoder(), state -> state.exhausted(Flag.TRUE));
         fixture.runFor(5);
 
-        IntStream.range(0, 11_000).forEach(index -> broker.sendOrder("X" + index));
-        fixture.runFor(900);
+        for (int batch = 0; batch < 110; batch++) {
+            IntStream.range(0, 100).forEach(_ -> broker.sendOrder("X"));
+            fixture.runFor(2);
+        }
 
         assertThat(fixture.getGateway().getMetrics().requests.getValue()).isBetween(9_990L, 10_100L);
+    }
+
+    @Test
+    void storesNoRefusalOnceTheReserveIsUsedUpAndStillReachesACancelBehindTheGap() {
+        int sessionCount = 400;
+        GatewayFixture venue = new GatewayFixture(IntStream.range(0, sessionCount + 1)
+                .mapToObj(GatewayFixture::createSession)
+                .toList());
+        BrokerConnection broker = venue.logOn(0);
+        List<BrokerConnection> others =
+                IntStream.rangeClosed(1, sessionCount).mapToObj(venue::logOn).toList();
+        venue.getLeader().sendMessage(new BudgetStateEncoder(), state -> state.exhausted(Flag.TRUE));
+        venue.runFor(5);
+        IntStream.range(0, 250).forEach(index -> others.forEach(other -> other.sendOrder("X" + index)));
+        venue.waitUntil(() -> venue.getGateway().getMetrics().requests.getValue() == 100_000);
+
+        broker.sendOrder("X");
+        broker.expectMessage("35=5|34=2|58=Flooding: too many requests at the storage limit");
+        broker.closeConnection();
+        broker = venue.connectBroker(0).setNextSeqNum(3).sendLogon("108=30");
+        for (int count = 0; count < 2; count++) {
+            venue.getLeader().sendMessage(new BudgetStateEncoder(), state -> state.exhausted(Flag.TRUE));
+            venue.runFor(500);
+        }
+        venue.answerLogon(venue.takeLogon(), state -> state.replySeqNum(3).nextInboundSeqNum(2));
+        broker.expectMessage("35=A");
+        broker.expectMessage("35=2|7=2");
+        broker.sendCancel("C", "W");
+        broker.setNextSeqNum(2).sendMessage("D", "43=Y|122=20200101-00:00:00|11=X|55=SYM0|54=1|38=100|40=2|44=10");
+
+        broker.expectMessage("35=3|45=2|373=99");
+        venue.runFor(50);
+        assertThat(venue.log.listRequests(OrderRequestDecoder::new))
+                .filteredOn(request -> request.sessionId() == 0)
+                .extracting(OrderRequestDecoder::requestType)
+                .containsExactly(RequestType.CANCEL);
     }
 
     /** Without a gap the brokers' output piles up, and with one their input. */
