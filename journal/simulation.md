@@ -56,6 +56,7 @@ These bugs were in new code, and were found before a release.
 | 305, 371, 209 | One fault of the leader caused pending notices. | The handover and step-down delays grew with the failure timeout, to over 1 s at 50 ms. |
 | 2400 | Three healthy matchers of five committed nothing. | A follower with a hung disk counted towards the majority that keeps a leader in office. |
 | 5357, 7933 | A session got no reports. | A leader that could write but not read kept leading. |
+| 13500 | Three healthy matchers of five elected nobody. | Two partly cut-off matchers kept a restarted one from voting with the others. |
 | 10730 | An election took 2 s. | Two followers asked a matcher with a hung disk for its snapshot. |
 | 93 | A node advised removing an intact identity. | A transient read error counted as damage. |
 | 1680, 6838 | TransactTime was up to seconds before the order was sent. | A leader that resumed from a pause used the time from before it. |
@@ -78,6 +79,7 @@ The checks were wrong in these cases:
 | 202, 959 | A cancel finds an order only through answered requests. | The gateway knew a rejected replace whose reject the broker never read. |
 | 348, 1041515 | TransactTime is right with one slow clock. | With one matcher of three down as well, no majority of clocks had reached true time. |
 | 2923, 45 | A healthy majority causes no BusinessMessageReject. | A slow reader and a throttled session cause their own. |
+| 1130004 | The same. | One healthy matcher had been cut off from the faulty leader, and needed a snapshot at 1 MiB/s. |
 | 3717 | The scheduled close happens. | An operator's close had replaced it. |
 | 13977 | A damaged version digit never stops a node. | The other copy of the identity was unreadable too. |
 | 15146 | An image with an empty journal can be restored. | On a full disk the gateway had sent more without a journal, so it was the image that no mark detects. |

@@ -25,6 +25,7 @@ final class MinorityFaultSchedule {
     /** Exceeds the time after which a gateway gives a late response, so that each one has a single cause. */
     private static final long FAULT_INTERVAL_NS = 1500 * MILLISECOND_NS;
 
+    private static final int MAX_HEALTHY_LAG = 32;
     private static final long RESTART_TIMEOUT_NS = 10 * SECOND_NS;
 
     /** Those that leave the process running and reachable are listed more often, because they are harder to notice. */
@@ -86,12 +87,29 @@ final class MinorityFaultSchedule {
     private void failMinorityMember() {
         FaultType type = Draws.drawValue(random, FAULT_TYPES);
         MatcherMember matcher = Draws.drawValue(random, minority);
-        faultsByTime.put(simulation.getBrokerTimeNs(), type);
+        long timeNs = simulation.getBrokerTimeNs();
+        long downloadCount = countDownloads();
+        boolean hasCutOffMember = majority.stream().anyMatch(this::isBehindLeader);
         injector.injectFault(type, matcher, PERMANENT_NS);
         if (random.nextInt(4) > 0) {
             simulation.simulator.schedule(random.nextLong(SECOND_NS), matcher::startIfStopped);
         }
         simulation.simulator.runFor(FAULT_INTERVAL_NS);
+        // A member that a faulty leader has not reached for seconds counts as failed until it has a snapshot.
+        if (!hasCutOffMember || countDownloads() == downloadCount) {
+            faultsByTime.put(timeNs, type);
+        }
+    }
+
+    private long countDownloads() {
+        return simulation.report.sumCounts("log SnapshotInstaller: Downloading");
+    }
+
+    private boolean isBehindLeader(MatcherMember matcher) {
+        return cluster.findLeader()
+                .filter(leader ->
+                        leader.getLog().getCommitIndex() - matcher.getLog().getDurableIndex() > MAX_HEALTHY_LAG)
+                .isPresent();
     }
 
     private void restartMajorityMember() {

@@ -34,6 +34,12 @@ final class RunReport {
         return counts.getOrDefault(name, 0L);
     }
 
+    long sumCounts(String namePrefix) {
+        return counts.subMap(namePrefix, namePrefix + Character.MAX_VALUE).values().stream()
+                .mapToLong(Long::longValue)
+                .sum();
+    }
+
     void addFailure(String description) {
         printTrace(() -> "FAILURE " + description);
         if (failures.size() < MAX_FAILURE_COUNT) {

@@ -155,9 +155,7 @@ final class Simulation {
         long closeNs = plan.getScheduledCloseNs();
         if (declaredFaults.operatorCloseCount == 0 && closeNs > loadStartNs && closeNs < simulator.getNowNs()) {
             cluster.waitUntil(
-                    "the scheduled close of the day",
-                    () -> report.getCounts().keySet().stream()
-                            .anyMatch(name -> name.startsWith("log DayCloseScheduler: closing")));
+                    "the scheduled close of the day", () -> report.sumCounts("log DayCloseScheduler: closing") > 0);
         }
     }
 
