@@ -56,7 +56,7 @@ These bugs were in new code, and were found before a release.
 | 305, 371, 209 | One fault of the leader caused pending notices. | The handover and step-down delays grew with the failure timeout, to over 1 s at 50 ms. |
 | 2400 | Three healthy matchers of five committed nothing. | A follower with a hung disk counted towards the majority that keeps a leader in office. |
 | 5357, 7933 | A session got no reports. | A leader that could write but not read kept leading. |
-| 13500 | Three healthy matchers of five elected nobody. | Two partly cut-off matchers kept a restarted one from voting with the others. |
+| 13500 | Three healthy matchers of five elected nobody. | Two faulty matchers were each cut off from only some of the others, and the leader restarted. |
 | 10730 | An election took 2 s. | Two followers asked a matcher with a hung disk for its snapshot. |
 | 93 | A node advised removing an intact identity. | A transient read error counted as damage. |
 | 1680, 6838 | TransactTime was up to seconds before the order was sent. | A leader that resumed from a pause used the time from before it. |
@@ -65,6 +65,7 @@ These bugs were in new code, and were found before a release.
 | 108, 744 | A request had two outcomes. | A held copy and the broker's resend were matched by a ClOrdID that a close had freed. |
 | 1019701 | A resent order got no answer. | Its late held copy was dropped in silence for a reused ClOrdID, but still counted as the answer. |
 | 769, 16527 | A fill had the wrong pending OrdStatus. | In a deep backlog, an unacknowledged order got another order's quantities in the gateway's order table. |
+| 1024379 | A pending notice had 151=0 for an open order. | A Logon did not load the ClOrdIDs that were refused on earlier connections. |
 | 1533, 7213 | Cancels took effect out of order. | A node that had only the later held copies submitted them first. |
 | 111, 884 | A cancel of a rejected replace had a wrong OrigClOrdID, or found no order. | The gateway's alias ended at a refused replace, or did not cover that kind of reject. |
 | 629, 25 | A gateway refused to start. | A flipped bit in the journal's version counted as a later release, and an unreadable block was fatal. |
@@ -75,7 +76,6 @@ The checks were wrong in these cases:
 | --- | --- | --- |
 | 341, 7108 | Outcomes follow the order of the requests. | After a move, held copies and the broker's resend race. Refusals have no effect, so only executions and status answers keep their order against them. |
 | 29053, 1038640 | The same, without a move. | A crash lost an order's BusinessMessageReject, but not the copy of a later cancel. The refusal of the resent order stands for that reject, which may overtake too. |
-| 1024379 | A pending notice has its order's quantities. | Its cancel named a replace that was refused on an earlier connection. A gateway does not load such ClOrdIDs, which is a stated limit; the cancel itself works. |
 | 202, 959 | A cancel finds an order only through answered requests. | The gateway knew a rejected replace whose reject the broker never read. |
 | 348, 1041515 | TransactTime is right with one slow clock. | With one matcher of three down as well, no majority of clocks had reached true time. |
 | 2923, 45 | A healthy majority causes no BusinessMessageReject. | A slow reader and a throttled session cause their own. |

@@ -3,7 +3,6 @@ package io.holdfast.loadgen.check;
 import io.holdfast.loadgen.history.Codes;
 import io.holdfast.loadgen.history.Event;
 import io.holdfast.loadgen.history.EventType;
-import io.holdfast.loadgen.history.Outcome;
 import io.holdfast.loadgen.history.SessionHistory;
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
@@ -258,7 +257,7 @@ final class OrderChecker {
             findings.addViolation(ViolationKind.WRONG_PENDING_NOTICE, notice, "does not fit " + request);
         } else if (order != null
                 && order.isOpen()
-                && !(mayBeUnknownToGateway(request.getOrigClOrdId()) && notice.getLeavesQuantity() == 0)
+                && !(!mustLeadToOrder(request.getOrigClOrdId()) && notice.getLeavesQuantity() == 0)
                 && !hasQuantitiesOf(notice, order)) {
             findings.addViolation(ViolationKind.WRONG_PENDING_NOTICE, notice, order);
         }
@@ -281,16 +280,12 @@ final class OrderChecker {
     }
 
     /** Follows OrigClOrdID through the requests that no matcher has answered. */
-    private int findAnsweredClOrdId(int clOrdId) {
+    private @Nullable OrderState findOrder(int clOrdId) {
         int index = clOrdId;
         while (orders[index] == null && index > 0) {
             index = history.getEvent(index, target).getOrigClOrdId();
         }
-        return index;
-    }
-
-    private @Nullable OrderState findOrder(int clOrdId) {
-        return orders[findAnsweredClOrdId(clOrdId)];
+        return orders[index];
     }
 
     /** Only its connection knows a ClOrdID with a BusinessMessageReject, for the requests that are already on their way. */
@@ -305,16 +300,6 @@ final class OrderChecker {
             index = history.getEvent(index, target).getOrigClOrdId();
         }
         return orders[index] != null && pendingRequests.isOneConnection(firstRejectedIndex, request.getIndex());
-    }
-
-    /** A gateway loads the accepted ClOrdIDs at a Logon, but not those that were refused on an earlier connection. */
-    private boolean mayBeUnknownToGateway(int clOrdId) {
-        if (!mustLeadToOrder(clOrdId)) {
-            return true;
-        }
-        int index = findAnsweredClOrdId(clOrdId);
-        return history.getEvent(index, target).getOutcome() != Outcome.ACCEPTED
-                && !pendingRequests.isOneConnection(index, request.getIndex());
     }
 
     private @Nullable OrderState findOpenOrder(Event report, int clOrdId) {
