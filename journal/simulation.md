@@ -66,24 +66,46 @@ These bugs were in new code, and were found before a release.
 | 1019701 | A resent order got no answer. | Its late held copy was dropped in silence for a reused ClOrdID, but still counted as the answer. |
 | 769, 16527 | A fill had the wrong pending OrdStatus. | In a deep backlog, an unacknowledged order got another order's quantities in the gateway's order table. |
 | 1024379 | A pending notice had 151=0 for an open order. | A Logon did not load the ClOrdIDs that were refused on earlier connections. |
+| 68192 | A matcher logged an error about a correct gateway. | It was a deposed leader whose cursor was stale, and two closes with a retention of 0 had passed it. |
 | 1533, 7213 | Cancels took effect out of order. | A node that had only the later held copies submitted them first. |
 | 111, 884 | A cancel of a rejected replace had a wrong OrigClOrdID, or found no order. | The gateway's alias ended at a refused replace, or did not cover that kind of reject. |
 | 629, 25 | A gateway refused to start. | A flipped bit in the journal's version counted as a later release, and an unreadable block was fatal. |
 
-The checks were wrong in these cases:
+### What the checks excuse
 
-| seed | the check | why it was wrong |
-| --- | --- | --- |
-| 341, 7108 | Outcomes follow the order of the requests. | After a move, held copies and the broker's resend race. Refusals have no effect, so only executions and status answers keep their order against them. |
-| 29053, 1038640 | The same, without a move. | A crash lost an order's BusinessMessageReject, but not the copy of a later cancel. The refusal of the resent order stands for that reject, which may overtake too. |
-| 202, 959 | A cancel finds an order only through answered requests. | The gateway knew a rejected replace whose reject the broker never read. |
-| 348, 1041515 | TransactTime is right with one slow clock. | With one matcher of three down as well, no majority of clocks had reached true time. |
-| 2923, 45 | A healthy majority causes no BusinessMessageReject. | A slow reader and a throttled session cause their own. |
-| 1130004 | The same. | One healthy matcher had been cut off from the faulty leader, and needed a snapshot at 1 MiB/s. |
-| 3717 | The scheduled close happens. | An operator's close had replaced it. |
-| 13977 | A damaged version digit never stops a node. | The other copy of the identity was unreadable too. |
-| 15146 | An image with an empty journal can be restored. | On a full disk the gateway had sent more without a journal, so it was the image that no mark detects. |
-| 5496 | No session is lost without a gateway fault. | It had sent over 10,000 requests beyond its rate limit. |
+These are all the exceptions that were added after commit e4be452. A seed is given where a run showed the need. The first
+table loosens checks that existed then.
+
+| excused | only if | reason | seed |
+| --- | --- | --- | --- |
+| A replace to CumQty or less; 39=6 or E on a report | The order ends; a pending notice for that order is unanswered | The interface now requires both. | |
+| A cancel or replace finds its order through a ClOrdID that has no answer | The broker's own requests link it to that order | The gateway knew a rejected replace whose reject the broker never read. | 202, 959 |
+| A repeat with 97=Y has another OrdStatus | One of the two is a pending status | That status belongs to the connection with the notice. A resend must still be identical. | |
+| The outcome of a cancel, a duplicate or a refusal is out of order | The request was resent or gap-filled, and a move, reset or lost disk came before | Held copies race with the broker's resend. Executions of orders and replaces keep their order. | 341, 7108, 1038640 |
+| The refusal of an order or replace follows later outcomes | All of them were resent or gap-filled | It stands for a BusinessMessageReject that a crash lost, and has no effect. | 29053 |
+| A gateway's restart counts as a lost disk | Its disk was full, hung or failing, and it has not had a leader and a working disk for 2 s since | It used to stop on a full disk, and now goes on without its journal. | |
+| No old image is restored on a gateway | It is in that same state | It has sent more than any mark records, like the image that was always excluded. | 15146 |
+| A session is lost without a gateway fault | The run has 10,000 throttled requests | A flooding session is now logged out. | 5496 |
+| A seed reuses no ClOrdID | The day may close in it, as in about two seeds of five | A close frees ClOrdIDs. It was one seed in eight. | |
+
+The second table limits new checks, or checks under new faults.
+
+| excused | only if | reason | seed |
+| --- | --- | --- | --- |
+| A response takes over 2 s | The gateway's disk hangs, or all its writes fail while it has no majority | A restart would reuse the numbers of anything that it sent. | |
+| A gap-filled cancel with a pending notice has no outcome | A gateway lost its disk in the run | A gateway that reaches no node has the only copy. | |
+| A ClOrdID with a BusinessMessageReject leads to no order | It is named by a status request, in a resend or on a later connection | No matcher has seen it. | |
+| Reports are gap-filled, and the numbering is not checked | The retention is 0, and the operator closed the day twice | They were reclaimed. | 172 |
+| The scheduled close does not happen | The operator closed the day | That replaces an overdue close. | 3717 |
+| TransactTime is off by a clock's error | That clock is a gateway's, or is outside the minority | A majority of the clocks may be wrong, and a gateway stamps its own notices. | |
+| TransactTime is off by the load's duration too | A clock was set back, and any matcher may fail | Log time stands still until a majority of the clocks has passed it. | 348, 1041515 |
+| A node stops | Its device fails; both identity files are damaged; or it was rolled back after every node had the next release | It must stop then. | 13977 |
+| The operator forces a recovery | The logs of a majority were damaged, and `status` advises it | Nothing proves that the remaining log is complete. | |
+| A healthy majority gives late responses | The broker delays itself; one of that majority restarts; or one was cut off from the leader and needs a snapshot | The broker is the cause, or there is no current majority. | 2923, 1130004 |
+| The new rules are not checked | The record has format version 1 | It lacks the fields, and its venue had the old rules. | |
+
+Two exceptions were withdrawn, because the product was changed instead: gap fills of rejects that were not stored, and
+151=0 in a notice that names a ClOrdID from an earlier connection.
 
 ## What the planted bugs showed
 
