@@ -25,6 +25,9 @@ final class Journal {
     /** Without a majority, every response waits for the write that removes the mark. */
     private static final long MARK_REMOVAL_RETRY_DELAY_NS = 10_000_000L;
 
+    /** A longer interval is a pause of the process, which must not count against the disk. */
+    private static final long MAX_CHECK_INTERVAL_NS = 50_000_000L;
+
     private final Clock clock;
     private final Worker worker;
     private final JournalFile file;
@@ -36,6 +39,7 @@ final class Journal {
     private long endOffset;
     private boolean mayHaveMark = true;
     private int failureCount;
+    private long checkedNs;
 
     Journal(Environment environment) {
         worker = environment.createWorker("journal");
@@ -70,7 +74,9 @@ final class Journal {
 
     /** Tells whether the last write has failed, or hangs. */
     boolean isFailing(long nowNs) {
-        return failureCount > 0 || (write.running && nowNs - write.startNs >= WRITE_TIMEOUT_NS);
+        write.observedNs += Math.clamp(nowNs - checkedNs, 0, MAX_CHECK_INTERVAL_NS);
+        checkedNs = nowNs;
+        return failureCount > 0 || (write.running && write.observedNs >= WRITE_TIMEOUT_NS);
     }
 
     /** Tells whether a restart could find a mark. A failed write may have reached the disk. */
@@ -134,6 +140,7 @@ final class Journal {
         private long mark;
         private long appendOffset;
         private long startNs;
+        private long observedNs;
         private boolean isFileDamaged;
         private long endPosition;
 
@@ -145,6 +152,7 @@ final class Journal {
             this.entriesLength = entriesLength;
             running = true;
             startNs = clock.getNanoTime();
+            observedNs = 0;
             mayHaveMark |= mark != 0;
             worker.submit(task);
         }

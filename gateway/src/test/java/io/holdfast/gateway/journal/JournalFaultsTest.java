@@ -149,6 +149,23 @@ class JournalFaultsTest {
     }
 
     @Test
+    void doesNotTakeAPauseDuringAWriteForAHungDisk() {
+        disk.getFaults().hangOperations(JournalFile.PATH);
+        fixture.runFor(500);
+        fixture.loseMajority();
+        fixture.gatewayNode.pause();
+        fixture.runFor(10_000);
+        fixture.gatewayNode.resume();
+        fixture.runFor(20);
+        disk.getFaults().releaseOperations();
+        fixture.runFor(1000);
+
+        restartGateway(() -> {});
+
+        assertThat(fixture.log.getJournalMark()).isPositive();
+    }
+
+    @Test
     void takesAShortFileForDamage() {
         holdCancels(fixture.logOn(0));
 
