@@ -161,13 +161,13 @@ final class Subscriptions {
         return !subscription.isLive;
     }
 
-    /** Only delivered reports are reclaimed, so a correct gateway never asks for one. */
+    /** Only delivered reports are reclaimed, so such a cursor is stale: another leader has sent them since. */
     private boolean isCursorReclaimed(Subscription subscription) {
         long firstReportIndex = engine.getFirstReportIndex(subscription.sessionId);
         if (subscription.nextReportIndex >= firstReportIndex) {
             return false;
         }
-        LOG.error(
+        LOG.info(
                 "gateway-{} subscribed to session {} from report {}, but the oldest stored report is {}",
                 subscription.gateway.clientId,
                 subscription.sessionId,
