@@ -21,6 +21,7 @@ import io.holdfast.protocol.sbe.QuerySessionEncoder;
 import io.holdfast.protocol.sbe.RegisterClientEncoder;
 import io.holdfast.protocol.sbe.SequenceRecordDecoder;
 import java.util.Objects;
+import java.util.function.Predicate;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
@@ -157,8 +158,8 @@ public final class ClusterClient implements LinkHandler, RecordStream.EntryConsu
     }
 
     /** Returns a link to a replica for reads, a follower if possible, or null if none is reachable. */
-    public @Nullable Link selectReplica() {
-        return matchers.selectReplica(nowNs);
+    public @Nullable Link selectReplica(Predicate<Link> isAvoided) {
+        return matchers.selectReplica(isAvoided, nowNs);
     }
 
     /** Asks the leader, if there is one, for a SessionState. */

@@ -3,6 +3,7 @@ package io.holdfast.gateway.cluster;
 import io.holdfast.platform.link.Link;
 import java.util.ArrayDeque;
 import org.agrona.DirectBuffer;
+import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -12,7 +13,12 @@ public final class FetchScheduler {
     private static final int MAX_OVERTAKE_COUNT = 16;
 
     private static final long RETRY_DELAY_NS = 1_000_000L;
-    private static final long LINK_AVOIDANCE_NS = 2_000_000_000L;
+
+    /** A replica with a hung disk, or behind a one-way partition, looks alive and would cost a timeout per rotation. */
+    private static final long TIMEOUT_AVOIDANCE_NS = 10_000_000_000L;
+
+    /** Sends the retry elsewhere, even if a lagging replica is the only follower that has not timed out. */
+    private static final long REFUSAL_AVOIDANCE_NS = 2 * RETRY_DELAY_NS;
 
     private final ClusterClient client;
     private final Slot[] slots;
@@ -20,10 +26,11 @@ public final class FetchScheduler {
     private final ArrayDeque<Fetch> shortFetches = new ArrayDeque<>();
     private final ArrayDeque<Fetch> longFetches = new ArrayDeque<>();
     private final UnsafeBuffer request = new UnsafeBuffer(new byte[64]);
+    private final Int2ObjectHashMap<Avoidance> avoidancesByMatcher = new Int2ObjectHashMap<>();
     private int overtakeCount;
     private long lastFetchId;
-    private @Nullable Link timedOutLink;
-    private long timedOutNs;
+
+    private record Avoidance(Link link, long endNs) {}
 
     private static final class Slot {
         private @Nullable Fetch fetch;
@@ -66,6 +73,7 @@ public final class FetchScheduler {
                 slot.deadlineNs = nowNs;
                 if (fetch.isNeeded() && !fetch.onReply(buffer, offset)) {
                     slot.deadlineNs += RETRY_DELAY_NS;
+                    avoidLink(slot.link, nowNs + REFUSAL_AVOIDANCE_NS);
                     schedule(fetch);
                 }
             }
@@ -76,14 +84,24 @@ public final class FetchScheduler {
         for (Slot slot : slots) {
             if (nowNs - slot.deadlineNs >= 0 || slot.isLinkClosed()) {
                 if (slot.fetch != null) {
-                    timedOutLink = slot.link;
-                    timedOutNs = nowNs;
+                    avoidLink(slot.link, nowNs + TIMEOUT_AVOIDANCE_NS);
                     schedule(slot.fetch);
                     slot.fetch = null;
                 }
                 startNext(slot, nowNs);
             }
         }
+    }
+
+    private void avoidLink(@Nullable Link link, long endNs) {
+        if (link != null) {
+            avoidancesByMatcher.put(link.getPeer().index(), new Avoidance(link, endNs));
+        }
+    }
+
+    private boolean isAvoided(Link link, long nowNs) {
+        Avoidance avoidance = avoidancesByMatcher.get(link.getPeer().index());
+        return avoidance != null && avoidance.link().equals(link) && nowNs - avoidance.endNs() < 0;
     }
 
     private @Nullable Fetch pollFetch() {
@@ -102,10 +120,9 @@ public final class FetchScheduler {
         if (fetch == null) {
             return;
         }
-        Link link = client.selectReplica();
-        if (link != null && link.equals(timedOutLink) && nowNs - timedOutNs < LINK_AVOIDANCE_NS) {
-            // Behind a one-way partition a replica looks alive, and would cost a timeout in every rotation.
-            link = client.selectReplica();
+        Link link = client.selectReplica(candidate -> isAvoided(candidate, nowNs));
+        if (link == null) {
+            link = client.selectReplica(_ -> false);
         }
         if (link != null && link.offer(request, 0, fetch.encodeRequest(request, ++lastFetchId))) {
             slot.fetch = fetch;

@@ -7,6 +7,7 @@ import io.holdfast.protocol.sbe.GatewayStatusEncoder;
 import io.holdfast.protocol.sbe.MatcherStatusDecoder;
 import io.holdfast.protocol.sbe.MessageHeaderEncoder;
 import io.holdfast.protocol.sbe.NodeState;
+import java.util.function.Predicate;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -85,14 +86,14 @@ final class MatcherLinks {
         return leader;
     }
 
-    /** Returns the link of the next follower, or else the leader's. */
+    /** Returns the link of the next follower, or else the leader's, among those that are not avoided. */
     @Nullable
-    Link selectReplica(long nowNs) {
+    Link selectReplica(Predicate<Link> isAvoided, long nowNs) {
         Link leaderLink = null;
         for (int attempt = 0; attempt < matchers.length; attempt++) {
             readCursor = (readCursor + 1) % matchers.length;
             MatcherView matcher = matchers[readCursor];
-            if (matcher.canServeReads(nowNs)) {
+            if (matcher.link != null && matcher.canServeReads(nowNs) && !isAvoided.test(matcher.link)) {
                 if (!matcher.isLeader(nowNs)) {
                     return matcher.link;
                 }

@@ -89,6 +89,29 @@ class ResenderTest {
     }
 
     @Test
+    void avoidsEveryFollowerThatHasTimedOut() {
+        broker.sendMessage("2", "7=1|16=0");
+        expectFetch(1, 5);
+        expectFetch(1, 5);
+
+        answerFetch(expectFetch(1, 5), 4, encodeItem(2, 1));
+        expectFetch(4, 5);
+
+        assertThat(fixture.getLeader().listMessages(FetchResendDecoder::new)).hasSize(2);
+    }
+
+    @Test
+    void asksTheLeaderIfOneFollowerTimesOutAndTheOtherLags() {
+        broker.sendMessage("2", "7=1|16=0");
+        expectFetch(1, 5);
+
+        refuseFetch(expectFetch(1, 5), FetchStatus.NOT_YET);
+        expectFetch(1, 5);
+
+        assertThat(fixture.getLeader().listMessages(FetchResendDecoder::new)).hasSize(1);
+    }
+
+    @Test
     void neverFillsAGapForAReplicaThatLags() {
         broker.sendMessage("2", "7=5|16=0");
 
