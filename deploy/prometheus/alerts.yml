@@ -67,6 +67,14 @@ groups:
         for: 1m
         labels: {severity: warning}
         annotations: {summary: "The clock of {{ $labels.instance }} differs from the majority's by {{ $value }} ms."}
+      - alert: HoldfastGatewayMemoryLow
+        expr: holdfast_gateway_open_orders > 0.6 * holdfast_gateway_open_order_budget or holdfast_gateway_buffer_bytes > 0.8 * holdfast_gateway_buffer_budget_bytes
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} is near a budget of its heap."}
+      - alert: HoldfastSessionFlooding
+        expr: increase(holdfast_gateway_disconnects_total{reason="flooding"}[5m]) > 0
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} has logged a session out for flooding."}
       - alert: HoldfastGatewayDiskFailed
         expr: holdfast_gateway_journal_bypassed == 1
         labels: {severity: warning}
