@@ -55,7 +55,7 @@ final class HandoverPolicy {
 
     /** Returns why the leader should hand over now, or null. */
     @Nullable
-    String findReason(int clientCount, boolean isWritingSnapshot, long nowNs) {
+    String findReason(int clientCount, boolean isEstablished, boolean isWritingSnapshot, long nowNs) {
         long limitNs = replica.config.timing().getYieldTimeoutNs();
         // Half of the limit, so that a follower that has stalled together with the leader is known in time.
         stalledFollowerSet = findStalledFollowers(limitNs / 2, nowNs);
@@ -89,6 +89,9 @@ final class HandoverPolicy {
         }
         if (applyStallNs > limitNs) {
             return "its state machine has stalled while a follower's is ahead";
+        }
+        if (!isEstablished && applyLagNs > limitNs) {
+            return "it serves nobody until it has applied what a follower already has";
         }
         long timeoutNs = replica.config.timing().minTimeoutNs();
         if (isWritingSnapshot && applyLagNs > SNAPSHOT_LAG_TIMEOUTS * timeoutNs) {

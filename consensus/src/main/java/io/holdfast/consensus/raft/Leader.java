@@ -190,7 +190,7 @@ final class Leader {
         int workCount = replicateEntries(nowNs);
         // Also before the term's first entry is applied: after a restart, a follower may have less log to replay.
         if (successor == null) {
-            String reason = handoverPolicy.findReason(clientCount, isWritingSnapshot, nowNs);
+            String reason = handoverPolicy.findReason(clientCount, isEstablished(), isWritingSnapshot, nowNs);
             if (reason != null) {
                 startHandover(ReplicatedLog.NO_NODE, reason, nowNs);
             }

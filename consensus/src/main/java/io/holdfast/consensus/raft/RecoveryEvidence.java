@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class RecoveryEvidence {
     /** Exceeds the terms that absent members can have won, with forgotten votes, before any gateway saw a commit. */
-    private static final int FENCE_TERM_STEP = 1000;
+    static final int FENCE_TERM_STEP = 1000;
 
     private static final String FORCE_ADVICE =
             "run `holdfast force-recovery --accept-data-loss` to give up what only the other disks hold";

@@ -116,7 +116,11 @@ final class Replica {
 
     /** Adopts {@code term} if it is higher. Returns whether it is the current term afterwards. */
     boolean observeTerm(long term, long nowNs) {
-        if (term > getTerm()) {
+        if (term > getTerm() && term - getTerm() > RecoveryEvidence.FENCE_TERM_STEP / 2) {
+            // A fence has raised the term, so there is no election whose outcome is worth a timeout.
+            log.advanceTerm(term);
+            suspectLeader("its term is fenced");
+        } else if (term > getTerm()) {
             log.advanceTerm(term);
             detector.startElectionTimer(nowNs);
             changeState(State.WAITING, ReplicatedLog.NO_NODE, "a member has a higher term");
