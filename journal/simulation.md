@@ -82,7 +82,7 @@ table loosens checks that existed then.
 | A cancel or replace finds its order through a ClOrdID that has no answer | The broker's own requests link it to that order | The gateway knew a rejected replace whose reject the broker never read. | 202, 959 |
 | A repeat with 97=Y has another OrdStatus | One of the two is a pending status | That status belongs to the connection with the notice. A resend must still be identical. | |
 | The outcome of a cancel, a duplicate or a refusal is out of order | The request was resent or gap-filled, and a move, reset or lost disk came before | Held copies race with the broker's resend. Executions of orders and replaces keep their order. | 341, 7108, 1038640 |
-| The refusal of an order or replace follows later outcomes | All of them were resent or gap-filled | It stands for a BusinessMessageReject that a crash lost, and has no effect. | 29053 |
+| The refusal of an order or replace, or a status answer, follows later outcomes | All of them were resent or gap-filled | It stands for a BusinessMessageReject that a crash lost, and has no effect. | 29053, 72251 |
 | A gateway's restart counts as a lost disk | Its disk was full, hung or failing, and it has not had a leader and a working disk for 2 s since | It used to stop on a full disk, and now goes on without its journal. | |
 | No old image is restored on a gateway | It is in that same state | It has sent more than any mark records, like the image that was always excluded. | 15146 |
 | A session is lost without a gateway fault | The run has 10,000 throttled requests | A flooding session is now logged out. | 5496 |
@@ -94,6 +94,7 @@ The second table limits new checks, or checks under new faults.
 | --- | --- | --- | --- |
 | A response takes over 2 s | The gateway's disk hangs, or all its writes fail while it has no majority | A restart would reuse the numbers of anything that it sent. | |
 | A gap-filled cancel with a pending notice has no outcome | A gateway lost its disk in the run | A gateway that reaches no node has the only copy. | |
+| The same | The day may have closed, and the order is not open at the end | A copy that arrives after both a move and a close, and finds its order gone, gets no reject. This is a limit of the product. | 72849 |
 | A ClOrdID with a BusinessMessageReject leads to no order | It is named by a status request, in a resend or on a later connection | No matcher has seen it. | |
 | Reports are gap-filled, and the numbering is not checked | The retention is 0, and the operator closed the day twice | They were reclaimed. | 172 |
 | The scheduled close does not happen | The operator closed the day | That replaces an overdue close. | 3717 |

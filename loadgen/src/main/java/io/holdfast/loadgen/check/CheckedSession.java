@@ -79,7 +79,7 @@ final class CheckedSession {
                 checkTransactTime(report, options.maxClockError().toNanos());
             }
         }
-        requestChecker.checkCompleteness();
+        requestChecker.checkCompleteness(orderChecker::mayBeForgotten);
         orderChecker.checkOpenOrders();
     }
 

@@ -80,6 +80,12 @@ final class OrderChecker {
         }
     }
 
+    /** The close of the day forgets the finished orders. */
+    boolean mayBeForgotten(int clOrdId) {
+        OrderState order = findOrder(clOrdId);
+        return options.allowOperatorActions() && (order == null || !order.isOpen());
+    }
+
     private void checkExecutionReport(Event report) {
         if (report.isPendingNotice()) {
             checkPendingNotice(report);
@@ -205,10 +211,10 @@ final class OrderChecker {
         }
     }
 
-    /** Takes an answer that finds no order by {@code clOrdId}. The close of the day forgets the finished orders. */
+    /** Takes an answer that finds no order by {@code clOrdId}. */
     private void checkUnknownOrder(Event report, int clOrdId) {
         OrderState order = findOrder(clOrdId);
-        if (order != null && mustLeadToOrder(clOrdId) && (order.isOpen() || !options.allowOperatorActions())) {
+        if (order != null && mustLeadToOrder(clOrdId) && !mayBeForgotten(clOrdId)) {
             findings.addViolation(ViolationKind.ORDER_LOST, report, order);
         }
     }

@@ -8,6 +8,7 @@ import io.holdfast.loadgen.history.SessionHistory;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.IntPredicate;
 
 /** Checks that each request of one session has exactly one outcome, in order, and a first response in time. */
 final class RequestChecker {
@@ -58,8 +59,11 @@ final class RequestChecker {
         }
     }
 
-    /** Checks the requests that got no outcome or a late response, once all responses are in. */
-    void checkCompleteness() {
+    /** Checks the requests that got no outcome or a late response, once all responses are in.
+     *
+     * @param mayBeForgotten tests a ClOrdID; a held cancel that arrives after its order is forgotten gets no reject
+     */
+    void checkCompleteness(IntPredicate mayBeForgotten) {
         // Both describe the rest of the connection of the event at index.
         long lastReceivedNs = NO_MESSAGE;
         boolean hasResendRequest = false;
@@ -73,7 +77,7 @@ final class RequestChecker {
                 hasResendRequest |= type == EventType.RESEND_REQUEST;
             } else if (type.isRequest()) {
                 findings.incrementCounter(Counter.REQUESTS);
-                checkOutcomeExists();
+                checkOutcomeExists(mayBeForgotten);
                 checkResponseTime(lastReceivedNs, hasResendRequest);
             }
         }
@@ -111,7 +115,7 @@ final class RequestChecker {
         boolean mayBeHeld = isAfterTakeover && isRecovered && !isExecution && type != EventType.STATUS;
         if (!mayBeHeld) {
             int previousIndex = isExecution ? lastAnsweredIndex : lastUnheldIndex;
-            if (isRecovered && outcome == Outcome.REJECTED && type != EventType.CANCEL) {
+            if (isRecovered && !isExecution && type != EventType.CANCEL) {
                 // It may replace a BusinessMessageReject that a crash lost, while a later cancel's copy survived.
                 previousIndex = lastUnrecoveredIndex;
             }
@@ -148,7 +152,7 @@ final class RequestChecker {
         }
     }
 
-    private void checkOutcomeExists() {
+    private void checkOutcomeExists(IntPredicate mayBeForgotten) {
         if (outcomes[request.getIndex()] != Outcome.UNANSWERED) {
             return;
         }
@@ -156,7 +160,8 @@ final class RequestChecker {
             findings.addViolation(ViolationKind.REQUEST_LOST, request, "has no outcome");
         } else if (request.getType() == EventType.CANCEL
                 && hasPendingNotice.get(request.getIndex())
-                && !allowsDiskLoss) {
+                && !allowsDiskLoss
+                && !mayBeForgotten.test(request.getOrigClOrdId())) {
             // A gateway that reaches no other node has the only copy on its own disk.
             findings.addViolation(ViolationKind.HELD_CANCEL_LOST, request, "has a pending notice and no outcome");
         } else {

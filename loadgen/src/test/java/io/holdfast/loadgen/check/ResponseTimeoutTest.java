@@ -69,7 +69,7 @@ class ResponseTimeoutTest {
         appendEvent(EventType.LOGON, 9100);
         appendEvent(EventType.RESEND_REQUEST, 9100);
         Findings findings = new Findings("S");
-        new RequestChecker(history, faults, CheckOptions.DEFAULT, findings).checkCompleteness();
+        new RequestChecker(history, faults, CheckOptions.DEFAULT, findings).checkCompleteness(_ -> false);
         return findings.toResult(true).violationCounts().getOrDefault(ViolationKind.RESPONSE_TIMEOUT, 0L);
     }
 
