@@ -57,6 +57,7 @@ These bugs were in new code, and were found before a release.
 | 2400 | Three healthy matchers of five committed nothing. | A follower with a hung disk counted towards the majority that keeps a leader in office. |
 | 5357, 7933 | A session got no reports. | A leader that could write but not read kept leading. |
 | 13500 | Three healthy matchers of five elected nobody. | Two faulty matchers were each cut off from only some of the others, and the leader restarted. |
+| 1420746 | A new leader served nobody for seconds. | Its slow disk had left its state machine behind, and it handed over only at a lag of 100 timeouts. |
 | 10730 | An election took 2 s. | Two followers asked a matcher with a hung disk for its snapshot. |
 | 93 | A node advised removing an intact identity. | A transient read error counted as damage. |
 | 1680, 6838 | TransactTime was up to seconds before the order was sent. | A leader that resumed from a pause used the time from before it. |
@@ -95,6 +96,7 @@ The second table limits new checks, or checks under new faults.
 | A response takes over 2 s | The gateway's disk hangs, or all its writes fail while it has no majority | A restart would reuse the numbers of anything that it sent. | |
 | A gap-filled cancel with a pending notice has no outcome | A gateway lost its disk in the run | A gateway that reaches no node has the only copy. | |
 | The same | The day may have closed, and the order is not open at the end | A copy that arrives after both a move and a close, and finds its order gone, gets no reject. This is a limit of the product. | 72849 |
+| A fill after a pending notice has 39=1 | That request is later rejected for an unknown order | It named a replace that was lost with a gateway, so it never had this order. | 1426888 |
 | A ClOrdID with a BusinessMessageReject leads to no order | It is named by a status request, in a resend or on a later connection | No matcher has seen it. | |
 | Reports are gap-filled, and the numbering is not checked | The retention is 0, and the operator closed the day twice | They were reclaimed. | 172 |
 | The scheduled close does not happen | The operator closed the day | That replaces an overdue close. | 3717 |

@@ -1,5 +1,6 @@
 package io.holdfast.loadgen.check;
 
+import io.holdfast.loadgen.history.Codes;
 import io.holdfast.loadgen.history.Event;
 import io.holdfast.loadgen.history.EventType;
 import io.holdfast.loadgen.history.SessionHistory;
@@ -49,7 +50,8 @@ final class PendingRequests {
     boolean followsNotice(Event report, OrderState order) {
         return !report.hasFlag(Event.POSS_DUP | Event.POSS_RESEND)
                 && listNotices(order).stream()
-                        .anyMatch(notice -> isOriginalOnConnectionOf(notice.noticeIndex(), report));
+                        .anyMatch(notice ->
+                                isOriginalOnConnectionOf(notice.noticeIndex(), report) && !isRejectedAsUnknown(notice));
     }
 
     boolean isOneConnection(int firstIndex, int lastIndex) {
@@ -61,6 +63,14 @@ final class PendingRequests {
         return noticeIndex < report.getIndex()
                 && !history.getEvent(noticeIndex, event).hasFlag(Event.POSS_DUP)
                 && isOneConnection(noticeIndex, report.getIndex());
+    }
+
+    /** A request that names a replace which no matcher ever saw has no order. ORDER_LOST checks each such reject. */
+    private boolean isRejectedAsUnknown(Notice notice) {
+        return IntStream.range(notice.noticeIndex(), history.getEventCount())
+                .anyMatch(index -> history.getEvent(index, event).getType() == EventType.CANCEL_REJECT
+                        && event.getLink() == notice.requestIndex()
+                        && event.getOrdStatus() == Codes.REJECTED);
     }
 
     private List<Notice> listNotices(OrderState order) {
