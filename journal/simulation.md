@@ -104,7 +104,7 @@ The second table limits new checks, or checks under new faults.
 | TransactTime is off by the load's duration too | A clock was set back, and any matcher may fail | Log time stands still until a majority of the clocks has passed it. | 348, 1041515 |
 | A node stops | Its device fails; both identity files are damaged; or it was rolled back after every node had the next release | It must stop then. | 13977 |
 | The operator forces a recovery | The logs of a majority were damaged, and `status` advises it | Nothing proves that the remaining log is complete. | |
-| A healthy majority gives late responses | The broker delays itself; one of that majority restarts; or one was cut off from the leader and needs a snapshot | The broker is the cause, or there is no current majority. | 2923, 1130004 |
+| A healthy majority gives late responses | The broker delays itself; one of that majority restarts; or one was cut off from the leader and needs a snapshot | The broker is the cause, or there is no current majority. | 2923, 1130004, 1335400 |
 | The new rules are not checked | The record has format version 1 | It lacks the fields, and its venue had the old rules. | |
 
 Two exceptions were withdrawn, because the product was changed instead: gap fills of rejects that were not stored, and

@@ -98,6 +98,10 @@ final class MinorityFaultSchedule {
         // A member that a faulty leader has not reached for seconds counts as failed until it has a snapshot.
         if (!hasCutOffMember || countDownloads() == downloadCount) {
             faultsByTime.put(timeNs, type);
+        } else {
+            // A download can outlast the interval, and the next fault must not be blamed for it.
+            cluster.waitUntil("a majority serves", () -> cluster.isServedBy(List.of()), RESTART_TIMEOUT_NS);
+            simulation.simulator.runFor(FAULT_INTERVAL_NS);
         }
     }
 
