@@ -21,8 +21,9 @@ A range also has the last OrderID at its creation, which keeps a cancel or mass 
 Logon's ID, because a forced recovery can give an epoch number out again.
 
 The broker's resend has a new epoch. If it comes second, a bitmap of the applied inbound numbers identifies it. If the copy
-comes second, its ClOrdID is in use, or a close may have freed it; the copy then has its effect, and no reject. The cost is
-that a cancel which arrives after both a move and a close, and finds its order gone, gets no OrderCancelReject.
+comes second, its ClOrdID is in use, or a close may have freed it; the copy then has its effect, and no reject. A range notes the
+lowest number that the broker has resent, so a request below it is still answered after a close. A broker that resends some
+requests and gap-fills a later cancel may miss that cancel's OrderCancelReject.
 
 ## Wrong guesses
 

@@ -160,12 +160,14 @@ final class BatchApplier {
             return;
         }
         OrderRequestDecoder request = state.heldRequests.loadRequest(buffer, offset);
-        boolean mayBeAnswered = state.heldRequests.mayLoadedRequestBeAnswered();
+        boolean isOvertaken = state.heldRequests.isLoadedRequestOvertaken();
+        boolean mayBeAnswered = state.heldRequests.mayLoadedRequestBeResent();
         long maxOrderId = state.heldRequests.admitLoadedRequest();
         if (maxOrderId != HeldRequestTable.SETTLED) {
             orderSessionId = request.sessionId();
             state.venue.recordOrderRequest();
-            onOrderProgress(state.matching.applyHeldRequest(request, maxOrderId, mayBeAnswered, timestampNs));
+            onOrderProgress(
+                    state.matching.applyHeldRequest(request, maxOrderId, isOvertaken, mayBeAnswered, timestampNs));
         }
     }
 

@@ -179,6 +179,18 @@ class HeldRequestTest {
         assertThat(takeReports()).containsExactly("a:4", "b:4");
     }
 
+    @Test
+    void answersAGapFilledCancelAfterAMoveAndACloseButNotAResentOne() {
+        fixture.applyRequests(BACKUP, TestMessages.encodeLogon(session.sessionId, 99, 10, 99, false));
+        fixture.applyRequests(BACKUP, encodeCancel(2, 8, "b", "B", true));
+        closeDay();
+
+        forwardCopies(heldCancelOfA, heldCancelOfB);
+        fixture.applyRequests(BACKUP, encodeOrder(2, 11, "a"));
+
+        assertThat(takeReports()).containsExactly("a:8", "a:0");
+    }
+
     private void closeDay() {
         fixture.applyOperatorCommand(TestMessages.encodeCloseDay(0));
         fixture.finishBackgroundWork();

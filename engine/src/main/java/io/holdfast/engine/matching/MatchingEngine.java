@@ -134,13 +134,19 @@ public final class MatchingEngine {
      * Like {@link #applyRequest}, for a request that got a pending notice. It leaves the group as it is.
      *
      * @param maxOrderId the highest OrderID that the request may affect
+     * @param isOvertaken whether the session has gone on, and so may have used the request's ClOrdID again
      * @param mayBeAnswered whether the broker's own resend of the request may have been applied
      */
     public boolean applyHeldRequest(
-            OrderRequestDecoder decoder, long maxOrderId, boolean mayBeAnswered, long timestampNs) {
+            OrderRequestDecoder decoder,
+            long maxOrderId,
+            boolean isOvertaken,
+            boolean mayBeAnswered,
+            long timestampNs) {
         requireFinishedRequest();
         heldRequest.decodeRequest(decoder);
         heldRequest.maxOrderId = maxOrderId;
+        heldRequest.isOvertaken = isOvertaken;
         heldRequest.mayBeAnswered = mayBeAnswered;
         heldRequest.instrument = state.instruments.findInstrument(heldRequest.symbol);
         state.clOrdIds.hashRequest(heldRequest);

@@ -41,6 +41,9 @@ final class Request {
     /** A request that was held while its session went on knows only the orders up to this ID. */
     long maxOrderId = Long.MAX_VALUE;
 
+    /** It is a held request whose session has gone on. */
+    boolean isOvertaken;
+
     /** It is a held request whose resend by the broker may have been applied. */
     boolean mayBeAnswered;
 

@@ -50,8 +50,8 @@ final class RequestHandler {
         }
         int hash = request.clOrdIdHash;
         int firstUse = findClOrdId(request.sessionId, request.clOrdId, hash);
-        if (request.mayBeAnswered && (firstUse != 0 || state.counters.getEndOfDayBarrier() > request.maxOrderId)) {
-            applyPossiblyAnsweredRequest(request, firstUse == 0);
+        if (request.isOvertaken && (firstUse != 0 || state.counters.getEndOfDayBarrier() > request.maxOrderId)) {
+            applyOvertakenRequest(request, firstUse == 0);
         } else if (firstUse != 0) {
             handleDuplicate(request, clOrdIds.getOrder(firstUse));
         } else if (request.type == RequestType.NEW_ORDER) {
@@ -69,17 +69,27 @@ final class RequestHandler {
         refuseUpdate(request, order, Reason.CAPACITY_EXHAUSTED);
     }
 
-    /** The broker may have resent this late request and got its answer, so only a cancel's effect remains. */
-    private void applyPossiblyAnsweredRequest(Request request, boolean isClOrdIdFree) {
+    /** Stores no ClOrdID. If the ClOrdID is in use or a resend may have had the answer, only a cancel's effect remains. */
+    private void applyOvertakenRequest(Request request, boolean isClOrdIdFree) {
+        boolean needsAnswer = isClOrdIdFree && !request.mayBeAnswered;
         if (request.type == RequestType.MASS_CANCEL) {
-            if (validator.validateMassRequest(request, request.instrument) == Reason.NONE) {
-                addMassCancelBarrier(request);
+            Reason reason = validator.validateMassRequest(request, request.instrument);
+            long orderId = reason == Reason.NONE ? addMassCancelBarrier(request) : 0;
+            if (needsAnswer) {
+                reports.reportMassCancel(request, orderId, reason);
+            }
+            if (reason == Reason.NONE) {
                 sweeps.startSweep(request.sessionId);
             }
             return;
         }
-        int order = request.type == RequestType.CANCEL ? findAmendedOrder(request) : 0;
-        if (order == 0 || validator.validateAmendment(request, order) != Reason.NONE) {
+        int order = request.isAmendment() ? findAmendedOrder(request) : 0;
+        Reason reason =
+                request.type == RequestType.CANCEL ? validator.validateAmendment(request, order) : Reason.EXPIRED;
+        if (reason != Reason.NONE) {
+            if (needsAnswer) {
+                refuseUpdate(request, order, reason);
+            }
             return;
         }
         if (isClOrdIdFree) {

@@ -94,13 +94,19 @@ public final class HeldRequestTable {
         return request.wrapAndApplyHeader(requestBuffer, 0, header);
     }
 
-    /** Tells whether the session has passed the request's number, and so perhaps the broker's resend of it. */
-    public boolean mayLoadedRequestBeAnswered() {
+    /** Tells whether the session has passed the request's number. */
+    public boolean isLoadedRequestOvertaken() {
         int sessionId = request.sessionId();
         return isKnownSession()
                 && request.sessionEpoch() != sessions.getEpoch(sessionId)
                 && (request.sessionEpoch() <= rows.getValue(sessionId, RESET_EPOCH)
                         || request.inboundSeqNum() < getUnraisedSeqNum(sessionId));
+    }
+
+    /** Returns false if the broker has only gap-filled or reset the request's number. */
+    public boolean mayLoadedRequestBeResent() {
+        long range = findRange();
+        return range != UnsettledRanges.NONE && request.inboundSeqNum() >= ranges.getFirstResentSeqNum(range);
     }
 
     /** Returns the highest OrderID that the request may affect, or {@link #SETTLED}. */
@@ -121,6 +127,7 @@ public final class HeldRequestTable {
             if (isAppliedResend(request)) {
                 return SETTLED;
             }
+            markIfResent(request);
             appliedSeqNums.addSeqNum(sessionId, seqNum, getUnraisedSeqNum(sessionId));
         }
         if (request.sessionEpoch() != sessions.getEpoch(sessionId)) {
@@ -134,11 +141,18 @@ public final class HeldRequestTable {
     public boolean admitOriginal(OrderRequestDecoder order) {
         int sessionId = order.sessionId();
         boolean isRepeat = isAppliedResend(order);
+        markIfResent(order);
         if (raisedSessions.get(sessionId)) {
             // A copy may have fenced an earlier query, so the broker may yet have to resend this request too.
             appliedSeqNums.addSeqNum(sessionId, order.inboundSeqNum(), rows.getValue(sessionId, UNRAISED_SEQ_NUM));
         }
         return !isRepeat;
+    }
+
+    private void markIfResent(OrderRequestDecoder order) {
+        if (order.possDupRaw() == Flag.TRUE.value()) {
+            ranges.markResent(order.sessionId(), rows.getValue(order.sessionId(), RESET_EPOCH), order.inboundSeqNum());
+        }
     }
 
     private void setRaisedSeqNum(int sessionId, long seqNum) {

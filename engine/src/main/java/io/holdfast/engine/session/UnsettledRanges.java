@@ -19,7 +19,11 @@ final class UnsettledRanges {
     private static final int FIRST_SEQ_NUM = 3;
     private static final int END_SEQ_NUM = 4;
     private static final int MAX_ORDER_ID = 5;
-    private static final int COLUMN_COUNT = 6;
+
+    /** The lowest number in the range that the broker has resent since. */
+    private static final int FIRST_RESENT_SEQ_NUM = 6;
+
+    private static final int COLUMN_COUNT = 7;
 
     // Row 0 is no range. Its NEXT starts the free list.
     private static final int ROW_COUNT = 1;
@@ -50,6 +54,7 @@ final class UnsettledRanges {
         ranges.setValue(range, FIRST_SEQ_NUM, firstSeqNum);
         ranges.setValue(range, END_SEQ_NUM, endSeqNum);
         ranges.setValue(range, MAX_ORDER_ID, maxOrderId);
+        ranges.setValue(range, FIRST_RESENT_SEQ_NUM, Long.MAX_VALUE);
         firstRanges.setValue(sessionId, 0, range);
     }
 
@@ -68,6 +73,7 @@ final class UnsettledRanges {
     long settleNumbers(int sessionId, long range, long firstSeqNum, long lastSeqNum) {
         long lowerSeqNum = ranges.getValue(range, FIRST_SEQ_NUM);
         long maxOrderId = ranges.getValue(range, MAX_ORDER_ID);
+        long firstResentSeqNum = getFirstResentSeqNum(range);
         ranges.setValue(range, FIRST_SEQ_NUM, lastSeqNum + 1);
         addRange(
                 sessionId,
@@ -76,7 +82,25 @@ final class UnsettledRanges {
                 lowerSeqNum,
                 firstSeqNum,
                 maxOrderId);
+        if (lowerSeqNum < firstSeqNum) {
+            ranges.setValue(firstRanges.getValue(sessionId, 0), FIRST_RESENT_SEQ_NUM, firstResentSeqNum);
+        }
         return maxOrderId;
+    }
+
+    long getFirstResentSeqNum(long range) {
+        return ranges.getValue(range, FIRST_RESENT_SEQ_NUM);
+    }
+
+    /** Notes a resent request in the ranges of the epochs after {@code resetEpoch}, which share its numbering. */
+    void markResent(int sessionId, long resetEpoch, long seqNum) {
+        for (long range = firstRanges.getValue(sessionId, 0); range != NONE; range = ranges.getValue(range, NEXT)) {
+            if (ranges.getValue(range, EPOCH) > resetEpoch
+                    && seqNum >= ranges.getValue(range, FIRST_SEQ_NUM)
+                    && seqNum < getFirstResentSeqNum(range)) {
+                ranges.setValue(range, FIRST_RESENT_SEQ_NUM, seqNum);
+            }
+        }
     }
 
     void removeEpoch(int sessionId, int epoch) {
