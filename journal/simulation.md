@@ -121,3 +121,8 @@ Two exceptions were withdrawn, because the product was changed instead: gap fill
 
 The old gateway disk that no mark detects (sequence-numbers.md) has no sound fix inside the venue: during an outage
 nothing but that disk knows what was sent. The schedule reads the mark from the journal and skips exactly those images.
+
+Seed 1631120 fails, the only one of its kind in several hundred thousand. Of five matchers, the leader's state files hang,
+and it hands over to a follower whose reads hang too. That shows only once the follower leads, so two leaders fail in a
+row and brokers get pending notices. Counting a hung read of the scrub as a stalled disk did not help. The likely reason,
+not proven, is that the read-back of a new image hangs first, on the same worker.
