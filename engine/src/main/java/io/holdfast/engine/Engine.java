@@ -121,6 +121,11 @@ public final class Engine implements Agent {
         return reader.measureStallNs(nowNs);
     }
 
+    /** Returns for how long the delivery of reports has waited for the repair of one record. */
+    public long measureDamageStallNs(long nowNs) {
+        return reader.measureDamageStallNs(nowNs);
+    }
+
     public StorageCounters getStorageCounters() {
         return lifecycle.getCounters();
     }

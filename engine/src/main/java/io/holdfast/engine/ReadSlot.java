@@ -13,6 +13,7 @@ import io.holdfast.protocol.sbe.ResendBatchEncoder;
 import io.holdfast.protocol.sbe.ResendItemEncoder;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.agrona.ExpandableArrayBuffer;
 import org.agrona.MutableDirectBuffer;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +26,7 @@ final class ReadSlot implements Worker.Task {
     private final MessageBatch messages;
     private final Worker worker;
     private final Consumer<Runnable> delayResponse;
+    private final LongConsumer onDeliveryBlocked;
     private final long[] seqNums;
     private final long[] reportIndexes;
     private final boolean[] possResendFlags;
@@ -38,7 +40,13 @@ final class ReadSlot implements Worker.Task {
     private long observedLoadedCount = -1;
     private long lastProgressNs;
 
-    ReadSlot(MessageBatch messages, int maxMessageCount, Worker worker, Consumer<Runnable> delayResponse) {
+    ReadSlot(
+            MessageBatch messages,
+            int maxMessageCount,
+            Worker worker,
+            Consumer<Runnable> delayResponse,
+            LongConsumer onDeliveryBlocked) {
+        this.onDeliveryBlocked = onDeliveryBlocked;
         this.messages = messages;
         this.worker = worker;
         this.delayResponse = delayResponse;
@@ -74,7 +82,9 @@ final class ReadSlot implements Worker.Task {
             }
         }
         onLoaded = () -> {
-            if (!deferIfDamaged(state, onDone)) {
+            if (deferIfDamaged(state, onDone)) {
+                onDeliveryBlocked.accept(messages.getDamagedLocator());
+            } else {
                 deliverReports(sessionId, fromIndex, consumer);
                 onLoaded = null;
                 onDone.run();

@@ -34,6 +34,7 @@ final class ReportReader {
     private record DelayedResponse(long dueNs, Runnable respond) {}
 
     private final Queue<DelayedResponse> delayedResponses = new ArrayDeque<>();
+    private final DamagedReadTimer damagedReadTimer = new DamagedReadTimer();
     private final Clock clock;
     private final int maxMessagesPerRead;
     private final List<ReadSlot> slots;
@@ -50,7 +51,8 @@ final class ReportReader {
                         new MessageBatch(environment.getDisk(), config.store().segmentSize(), messageCount),
                         messageCount,
                         worker,
-                        this::delayResponse))
+                        this::delayResponse,
+                        locator -> damagedReadTimer.onReadFailed(locator, clock.getNanoTime())))
                 .toList();
     }
 
@@ -60,6 +62,10 @@ final class ReportReader {
             stallNs = Math.max(stallNs, slots.get(i).measureStallNs(nowNs));
         }
         return stallNs;
+    }
+
+    long measureDamageStallNs(long nowNs) {
+        return damagedReadTimer.measureStallNs(nowNs);
     }
 
     void sendDelayedResponses(long nowNs) {

@@ -191,7 +191,9 @@ public final class MatcherNode implements Agent {
         workCount += gatewayOutput.doWork(nowNs);
         workCount += engine.doWork(nowNs);
         log.setReachableClientCount(liveness.countReachableGateways());
-        log.setReadStallNs(engine.measureReadStallNs(nowNs));
+        // Only a leader's damage blocks a session, and a follower must keep its part in elections meanwhile.
+        long damageStallNs = replica.isLeader() ? engine.measureDamageStallNs(nowNs) : 0;
+        log.setReadStallNs(Math.max(engine.measureReadStallNs(nowNs), damageStallNs));
         recordExchange.doWork(nowNs);
         operators.sendResults();
         heldCopies.doWork(nowNs);
