@@ -126,3 +126,17 @@ Seed 1631120 fails, the only one of its kind in several hundred thousand. Of fiv
 and it hands over to a follower whose reads hang too. That shows only once the follower leads, so two leaders fail in a
 row and brokers get pending notices. Counting a hung read of the scrub as a stalled disk did not help. The likely reason,
 not proven, is that the read-back of a new image hangs first, on the same worker.
+
+Seed 2076722 is the one failure of the seeds 2,000,000 to 2,099,999 at 9565490. The leader is cut off from two of its four
+followers, which fall 4 MB behind. Then its remaining links corrupt frames. The third healthy matcher keeps following it, so
+the healthy majority never elects, and 6,621 requests are refused. The seeds excused for a snapshot download (1130004,
+1147856, 1335400, 1531177, 1592840) begin the same way. Two cures, neither built: hand over to a follower that reaches more
+members, or let a follower that is cut off from the leader catch up from another. The first contradicts
+`ElectionTest.keepsLeaderWhenPartitionedFollowersReturn`.
+
+| commit | new seeds | failed |
+| --- | --- | --- |
+| e9b621d | 50,000 | 94 |
+| 3997c60 | 60,000 | 53 |
+| bc19708 | 160,000 | 7 |
+| 9565490 | 100,000 | 1 |
