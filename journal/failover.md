@@ -75,3 +75,13 @@ this machine it often reports an unrelated stall of the disk or a core instead.
 
 A new leader could accept requests before its first entry commits, since request numbers make that safe. It would save
 1 to 2 ms, and was not built.
+
+## What storage repair, checksums and admission cost
+
+Against e4be452, the median of 24 faults rose from 23.7 to 27.2 ms, and the later code lost all six alternating pairs. An
+earlier comparison of nine faults a side had shown no difference, which was too few. By the medians of the runs, the
+gateways re-point about 0.5 ms later, and the in-doubt orders settle about 3.5 ms later. So the backlog drains more slowly.
+
+Nothing has been profiled or tried yet. The engine alone is 4 to 6% slower, 2% of it in `MessageLayout`. Other candidates
+are the leader's validation of each request before it proposes, a CRC per report frame, the gateways' admission
+accounting, the refill of reused log segments, and new code that the leader's warm-up does not reach.
