@@ -9,6 +9,8 @@ public final class ClusterVersion {
 
     public static final int V2 = 2;
 
+    public static final int V3 = 3;
+
     /** The lowest version under which this build links to a peer and serves clients. */
     public static final int MIN_SERVED = V2;
 
