@@ -4,6 +4,8 @@ import static io.holdfast.engine.TestMessages.encodeBatch;
 import static io.holdfast.engine.TestMessages.encodeItems;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.holdfast.platform.FileExtent;
+import io.holdfast.platform.SnapshotCheck;
 import io.holdfast.platform.simulation.DiskFaults;
 import io.holdfast.platform.simulation.DiskOperation;
 import io.holdfast.protocol.Messages;
@@ -136,6 +138,19 @@ class ReportStoreTest {
         fixture.scrubFiles();
 
         assertThat(fixture.node.getStopReason()).get().asString().contains("state/reports-", "Input/output error");
+    }
+
+    @Test
+    void keepsTheLastBlockThatWasUnreadableDuringALoad() {
+        session.sendOrders(5);
+        List<FileExtent> snapshot = fixture.takeSnapshot();
+        DiskFaults faults = fixture.node.getDisk().getFaults();
+        faults.failOperations(DiskFaults.PERSISTENT, "state/reports-", DiskOperation.READ);
+
+        assertThat(fixture.loadSnapshot(snapshot)).isInstanceOf(SnapshotCheck.Damaged.class);
+
+        faults.clearFailures();
+        assertThat(fixture.restoreAndScrub(snapshot)).isTrue();
     }
 
     @Test

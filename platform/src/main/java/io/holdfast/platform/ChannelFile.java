@@ -1,6 +1,7 @@
 package io.holdfast.platform;
 
 import java.io.IOException;
+import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
@@ -22,6 +23,14 @@ final class ChannelFile implements DiskFile {
 
     @Override
     public int read(ByteBuffer target, long position) {
+        if (isDirect && !target.isDirect()) {
+            try (Arena arena = Arena.ofConfined()) {
+                ByteBuffer aligned = allocateAligned(arena, target.remaining());
+                int byteCount = read(aligned, position);
+                target.put(aligned.flip());
+                return byteCount;
+            }
+        }
         try {
             int totalBytes = 0;
             while (target.hasRemaining()) {
@@ -40,6 +49,12 @@ final class ChannelFile implements DiskFile {
 
     @Override
     public void write(ByteBuffer source, long position) {
+        if (isDirect && !source.isDirect()) {
+            try (Arena arena = Arena.ofConfined()) {
+                write(allocateAligned(arena, source.remaining()).put(source).flip(), position);
+                return;
+            }
+        }
         try {
             long nextPosition = position;
             while (source.hasRemaining()) {
@@ -85,5 +100,10 @@ final class ChannelFile implements DiskFile {
         } catch (IOException e) {
             throw FileDisk.describeFailure("close", path, e);
         }
+    }
+
+    /** Stands in for a heap buffer, for which a direct channel of JDK 25 allocates native memory and never frees it. */
+    private static ByteBuffer allocateAligned(Arena arena, int capacity) {
+        return arena.allocate(capacity, BLOCK_SIZE).asByteBuffer();
     }
 }

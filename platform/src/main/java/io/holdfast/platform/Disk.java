@@ -1,5 +1,7 @@
 package io.holdfast.platform;
 
+import java.io.UncheckedIOException;
+import java.nio.file.NoSuchFileException;
 import java.util.List;
 
 /**
@@ -16,6 +18,7 @@ public interface Disk {
      */
     DiskFile openDirectFile(String path);
 
+    /** Returns false only if the file system says that there is no such file. A failed stat throws. */
     boolean hasFile(String path);
 
     /** Returns the sorted file names in {@code directory}, or none if it is missing. */
@@ -38,4 +41,17 @@ public interface Disk {
 
     /** Makes later reads come from the device. After a failed fsync, the page cache holds data that the device lacks. */
     void dropPageCache();
+
+    /** Throws if {@code path} is missing. */
+    default void requireFile(String path) {
+        if (!hasFile(path)) {
+            throw new UncheckedIOException(path + " is missing", new NoSuchFileException(path));
+        }
+    }
+
+    /** Like {@link #openDirectFile}, but a missing file is a failure and is not created. */
+    default DiskFile openExistingDirectFile(String path) {
+        requireFile(path);
+        return openDirectFile(path);
+    }
 }

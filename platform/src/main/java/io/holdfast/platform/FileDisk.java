@@ -4,11 +4,11 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
@@ -38,6 +38,9 @@ public final class FileDisk implements Disk, AutoCloseable {
             PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------"));
 
     private static final Set<OpenOption> BUFFERED_OPTIONS = Set.of(CREATE, READ, WRITE);
+
+    /** EINVAL and EOPNOTSUPP. Any other failure of the probe is an I/O error, and says nothing about direct I/O. */
+    private static final Set<String> UNSUPPORTED_REASONS = Set.of("Invalid argument", "Operation not supported");
 
     private final Path root;
     private final FileChannel lockChannel;
@@ -82,17 +85,17 @@ public final class FileDisk implements Disk, AutoCloseable {
 
     @Override
     public boolean hasFile(String path) {
-        return Files.isRegularFile(resolvePath(path));
+        return FileStatus.isRegularFile(resolvePath(path));
     }
 
     @Override
     public List<String> listFiles(String directory) {
         Path path = resolvePath(directory);
-        if (Files.notExists(path)) {
+        if (!FileStatus.isPresent(path)) {
             return List.of();
         }
         try (Stream<Path> entries = Files.list(path)) {
-            return entries.filter(Files::isRegularFile)
+            return entries.filter(FileStatus::isRegularFile)
                     .map(entry -> entry.getFileName().toString())
                     .filter(name -> !name.equals(LOCK_FILE))
                     .sorted()
@@ -127,7 +130,7 @@ public final class FileDisk implements Disk, AutoCloseable {
     public void syncDirectory(String directory) {
         Path path = resolvePath(directory);
         try {
-            if (!Files.notExists(path)) {
+            if (FileStatus.isPresent(path)) {
                 forceDirectory(path);
             }
         } catch (IOException e) {
@@ -146,15 +149,13 @@ public final class FileDisk implements Disk, AutoCloseable {
 
     @Override
     public long getUsedBytes() {
-        return sumFileSizes(root.toFile()) + reclaimer.getUnfreedBytes();
-    }
-
-    /** Unlike {@link Files#walk}, it takes a file that is deleted meanwhile for an empty one. */
-    private static long sumFileSizes(File file) {
-        File[] children = file.listFiles();
-        return children == null
-                ? file.length()
-                : Stream.of(children).mapToLong(FileDisk::sumFileSizes).sum();
+        long[] usedBytes = {reclaimer.getUnfreedBytes()};
+        try {
+            FileStatus.visitFiles(root, (_, size) -> usedBytes[0] += size);
+        } catch (IOException e) {
+            throw describeFailure("sum the file sizes of", root, e);
+        }
+        return usedBytes[0];
     }
 
     @Override
@@ -204,7 +205,7 @@ public final class FileDisk implements Disk, AutoCloseable {
         return directOptions;
     }
 
-    private Set<OpenOption> probeDirectOptions(Path probe, long blockSize) {
+    private Set<OpenOption> probeDirectOptions(Path probe, long blockSize) throws IOException {
         String obstacle = "its block size is " + blockSize;
         // The JDK demands alignment to the file system's block size, which can exceed BLOCK_SIZE.
         if (DiskFile.BLOCK_SIZE % blockSize == 0) {
@@ -212,7 +213,15 @@ public final class FileDisk implements Disk, AutoCloseable {
                 Set<OpenOption> options = Set.of(CREATE, READ, WRITE, findDirectOption());
                 FileChannel.open(probe, options).close();
                 return options;
-            } catch (IOException | UnsupportedOperationException | ReflectiveOperationException e) {
+            } catch (FileSystemException e) {
+                if (!UNSUPPORTED_REASONS.contains(String.valueOf(e.getReason()))) {
+                    throw e;
+                }
+                obstacle = e.toString();
+            } catch (UnsupportedOperationException e) {
+                // The JDK reports a failed fstatvfs this way.
+                throw new IOException(e.getMessage(), e);
+            } catch (ReflectiveOperationException e) {
                 obstacle = e.toString();
             }
         }
@@ -233,7 +242,7 @@ public final class FileDisk implements Disk, AutoCloseable {
     /** Syncs each new directory's parent, so that a file synced in it cannot vanish together with the directory. */
     private static void createDirectory(Path directory) throws IOException {
         Path parent = directory.getParent();
-        if (parent != null && !Files.isDirectory(directory)) {
+        if (parent != null && !FileStatus.isDirectory(directory)) {
             createDirectory(parent);
             Files.createDirectories(directory, DIRECTORY_MODE);
             forceDirectory(parent);

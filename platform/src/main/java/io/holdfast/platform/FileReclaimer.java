@@ -65,7 +65,7 @@ final class FileReclaimer implements AutoCloseable {
 
     /** Another hard link, such as a backup's, and the target of a symbolic link must keep their content. */
     private static boolean isLargeAndUnshared(Path file) throws IOException {
-        return Files.isRegularFile(file, NOFOLLOW_LINKS)
+        return FileStatus.isRegularFile(file, NOFOLLOW_LINKS)
                 && Files.size(file) > STEP_BYTES
                 && Files.getAttribute(file, "unix:nlink").equals(1);
     }

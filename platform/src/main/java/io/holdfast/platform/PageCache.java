@@ -9,8 +9,8 @@ import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.invoke.MethodHandle;
-import java.nio.file.DirectoryStream;
-import java.nio.file.Files;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.AccessMode;
 import java.nio.file.Path;
 
 /** Evicts files from the Linux page cache, for which the JDK has no call. Unwritten pages stay. */
@@ -25,16 +25,21 @@ final class PageCache {
 
     private PageCache() {}
 
-    /** Skips what this process cannot read, such as lost+found, and empty files: closing the lock file would unlock it. */
+    /** Skips empty files, because closing the lock file would unlock it. */
     static void dropDirectory(Path directory) throws IOException {
-        try (DirectoryStream<Path> entries = Files.newDirectoryStream(directory, Files::isReadable)) {
-            for (Path entry : entries) {
-                if (Files.isDirectory(entry)) {
-                    dropDirectory(entry);
-                } else if (Files.size(entry) > 0) {
-                    dropFile(entry);
-                }
+        FileStatus.visitFiles(directory, (file, size) -> {
+            if (size > 0 && hasReadPermission(file)) {
+                dropFile(file);
             }
+        });
+    }
+
+    private static boolean hasReadPermission(Path file) throws IOException {
+        try {
+            file.getFileSystem().provider().checkAccess(file, AccessMode.READ);
+            return true;
+        } catch (AccessDeniedException e) {
+            return false;
         }
     }
 

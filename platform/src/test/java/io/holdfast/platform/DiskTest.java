@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.holdfast.platform.simulation.SimulatedDisk;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -75,6 +76,38 @@ final class DiskTest {
         assertThat(target).hasSize(size);
     }
 
+    /** A symbolic link to itself makes stat fail with ELOOP, which takes the same path through the JDK as EIO. */
+    @Test
+    void neverReportsAFailedStatAsAnAbsentFile() throws IOException {
+        disk.openFile("raft/0.log").close();
+        Files.createSymbolicLink(directory.resolve("raft/checkpoint"), Path.of("checkpoint"));
+
+        assertThatThrownBy(() -> disk.hasFile("raft/checkpoint")).isInstanceOf(UncheckedIOException.class);
+        assertThatThrownBy(() -> disk.listFiles("raft")).hasMessageContaining("raft/checkpoint");
+        assertThatThrownBy(disk::dropPageCache).hasMessageContaining("raft/checkpoint");
+        assertThatThrownBy(disk::getUsedBytes).hasMessageContaining("raft/checkpoint");
+        assertThat(disk.hasFile("raft/absent")).isFalse();
+        assertThat(disk.hasFile("raft/0.log/absent")).isFalse();
+        assertThat(disk.listFiles("absent")).isEmpty();
+    }
+
+    @Test
+    void leaksNoNativeMemoryForDirectIoWithAHeapBuffer() throws IOException {
+        int transferCount = 512;
+        ByteBuffer source = ByteBuffer.allocate(1 << 20).put(BLOCK_SIZE, (byte) 7);
+        ByteBuffer target = ByteBuffer.allocate(source.capacity());
+        long initialBytes = readResidentBytes();
+        try (DiskFile file = disk.openDirectFile("checkpoint")) {
+            file.write(source, 0);
+            for (int i = 0; i < transferCount; i++) {
+                assertThat(file.read(target.clear(), 0)).isEqualTo(source.capacity());
+            }
+        }
+
+        assertThat(target.flip()).isEqualTo(source.flip());
+        assertThat(readResidentBytes() - initialBytes).isLessThan((long) transferCount * source.capacity() / 2);
+    }
+
     @Test
     void createsOwnerOnlyFiles() throws IOException {
         disk.openFile("log/0").close();
@@ -93,6 +126,12 @@ final class DiskTest {
     @Test
     void refusesAPathOutsideTheDirectory() {
         assertThatThrownBy(() -> disk.openFile("../other")).hasMessageContaining("outside the data directory");
+    }
+
+    private static long readResidentBytes() throws IOException {
+        return 1024
+                * Long.parseLong(
+                        Files.readString(Path.of("/proc/self/status")).replaceAll("(?s).*VmRSS:\\s*(\\d+).*", "$1"));
     }
 
     private static String getMode(Path path) throws IOException {

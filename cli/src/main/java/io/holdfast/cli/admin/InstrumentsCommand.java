@@ -7,7 +7,7 @@ import io.holdfast.cli.operator.Requests;
 import io.holdfast.config.InstrumentDefinition;
 import io.holdfast.config.file.ClusterFile;
 import io.holdfast.config.file.InstrumentsFile;
-import java.nio.file.Files;
+import io.holdfast.platform.FileStatus;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -70,7 +70,7 @@ public final class InstrumentsCommand {
         void defineInstrument(ClusterFile file, OperatorClient client, InstrumentDefinition instrument, String verb) {
             client.commitCommand(Requests.encodeDefinition(instrument::encodeCommand), "the change of " + symbol);
             output.printResult(verb + " " + symbol + ".", createRow(instrument));
-            if (Files.exists(file.instrumentsPath())) {
+            if (FileStatus.isPresent(file.instrumentsPath())) {
                 InstrumentsFile.putInstrument(file.instrumentsPath(), instrument);
             }
         }

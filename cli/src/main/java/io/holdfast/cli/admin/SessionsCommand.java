@@ -15,8 +15,8 @@ import io.holdfast.config.file.BrokersFile;
 import io.holdfast.config.file.ClusterFile;
 import io.holdfast.config.file.ClusterGenerator;
 import io.holdfast.config.file.SessionsFile;
+import io.holdfast.platform.FileStatus;
 import io.holdfast.platform.NodeId;
-import java.nio.file.Files;
 import java.security.SecureRandom;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -86,7 +86,7 @@ public final class SessionsCommand {
                 ClusterFile file, OperatorClient client, SessionDefinition session, String text, Row result) {
             client.commitCommand(Requests.encodeDefinition(session::encodeCommand), "the change of " + senderCompId);
             output.printResult(text, result.addValue("sender_comp_id", senderCompId));
-            if (Files.exists(file.sessionsPath())) {
+            if (FileStatus.isPresent(file.sessionsPath())) {
                 SessionsFile.putSession(file.sessionsPath(), session);
             }
         }
@@ -136,7 +136,7 @@ public final class SessionsCommand {
             String text = "Added " + senderCompId + " at " + broker.host() + ":" + broker.port() + ", with username "
                     + broker.username() + " and password " + password.text();
             defineSession(file, client, session, text, result);
-            if (Files.exists(file.getBrokersPath())) {
+            if (FileStatus.isPresent(file.getBrokersPath())) {
                 BrokersFile.putBroker(file.getBrokersPath(), broker);
             }
         }
@@ -184,7 +184,7 @@ public final class SessionsCommand {
                             session.enabled(), PasswordHash.hashPassword(password.text(), new SecureRandom())),
                     "The new password of " + senderCompId + " is " + password.text(),
                     new Row().addValue("password", password.text()));
-            if (Files.exists(file.getBrokersPath())) {
+            if (FileStatus.isPresent(file.getBrokersPath())) {
                 BrokersFile.readBrokers(file.getBrokersPath()).stream()
                         .filter(broker -> broker.senderCompId().equals(senderCompId))
                         .forEach(broker -> BrokersFile.putBroker(file.getBrokersPath(), broker.withPassword(password)));

@@ -4,7 +4,7 @@ import io.holdfast.config.file.BrokersFile;
 import io.holdfast.config.file.InstrumentsFile;
 import io.holdfast.config.file.SessionsFile;
 import io.holdfast.loadgen.options.VenueDescription;
-import java.nio.file.Files;
+import io.holdfast.platform.FileStatus;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -43,7 +43,7 @@ final class VenueOptions {
 
     VenueDescription readVenue() {
         Path policiesFile = sessionsFile;
-        if (policiesFile == null && directory != null && Files.exists(directory.resolve("sessions.csv"))) {
+        if (policiesFile == null && directory != null && FileStatus.isPresent(directory.resolve("sessions.csv"))) {
             policiesFile = directory.resolve("sessions.csv");
         }
         VenueDescription venue = VenueDescription.of(

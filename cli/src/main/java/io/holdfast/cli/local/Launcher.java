@@ -2,6 +2,7 @@ package io.holdfast.cli.local;
 
 import io.holdfast.cli.ClassLocator;
 import io.holdfast.cli.CommandException;
+import io.holdfast.platform.FileStatus;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -39,7 +40,7 @@ public final class Launcher {
     private static Path findScript() {
         Path classesPath = ClassLocator.findFile(Launcher.class);
         for (Path directory = classesPath; directory != null; directory = directory.getParent()) {
-            if (Files.isRegularFile(directory.resolve(SCRIPT_PATH))) {
+            if (FileStatus.isRegularFile(directory.resolve(SCRIPT_PATH))) {
                 return directory.resolve(SCRIPT_PATH);
             }
         }

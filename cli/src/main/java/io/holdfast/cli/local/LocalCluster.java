@@ -13,6 +13,7 @@ import io.holdfast.config.file.ClusterGenerator;
 import io.holdfast.config.file.ClusterPlan;
 import io.holdfast.config.file.TextFiles;
 import io.holdfast.platform.DataDirectory;
+import io.holdfast.platform.FileStatus;
 import io.holdfast.platform.NodeId;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -197,12 +198,12 @@ public final class LocalCluster implements AutoCloseable {
     /** Formatting a directory that once held data would let its node vote without that data, so any doubt skips it. */
     private void formatOnce() {
         Path marker = directory.resolve(FORMAT_MARKER_FILE);
-        if (Files.exists(marker)) {
+        if (FileStatus.isPresent(marker)) {
             return;
         }
         List<NodeId> nodes = getConfig().listNodes();
         if (nodes.stream()
-                .noneMatch(node -> Files.exists(getDataDirectory(node).resolve(DataDirectory.IDENTITY_FILE)))) {
+                .noneMatch(node -> FileStatus.isPresent(getDataDirectory(node).resolve(DataDirectory.IDENTITY_FILE)))) {
             nodes.forEach(node -> NodeCommands.formatDirectory(getConfig(), node, getDataDirectory(node)));
         }
         TextFiles.writeText(

@@ -8,8 +8,10 @@ import io.holdfast.platform.NodeId;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -120,8 +122,10 @@ record NodeProcess(Path directory, String name) {
         try {
             return Optional.of(Long.parseLong(Files.readString(getPidFile()).strip()))
                     .filter(pid -> pid > 0);
-        } catch (IOException | NumberFormatException e) {
+        } catch (NoSuchFileException | CharacterCodingException | NumberFormatException e) {
             return Optional.empty();
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot read " + getPidFile() + ": " + e, e);
         }
     }
 

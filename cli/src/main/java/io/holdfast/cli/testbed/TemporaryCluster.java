@@ -8,6 +8,7 @@ import io.holdfast.cli.operator.NodeStatus;
 import io.holdfast.config.file.ClusterGenerator;
 import io.holdfast.config.file.ClusterPlan;
 import io.holdfast.loadgen.options.VenueDescription;
+import io.holdfast.platform.FileStatus;
 import io.holdfast.platform.NodeId;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -124,7 +125,7 @@ public final class TemporaryCluster implements AutoCloseable {
     public String readLog(NodeId node) {
         Path log = nodes.getLogFile(node);
         try {
-            return Files.exists(log) ? Files.readString(log, StandardCharsets.ISO_8859_1) : "";
+            return FileStatus.isPresent(log) ? Files.readString(log, StandardCharsets.ISO_8859_1) : "";
         } catch (IOException e) {
             throw new UncheckedIOException("cannot read " + log + ": " + e, e);
         }
@@ -133,7 +134,7 @@ public final class TemporaryCluster implements AutoCloseable {
     /** Returns the regular files below the data directory of {@code node}, sorted. */
     public List<Path> listDataFiles(NodeId node) {
         try (Stream<Path> paths = Files.walk(nodes.getDataDirectory(node))) {
-            return paths.filter(Files::isRegularFile).sorted().toList();
+            return paths.filter(FileStatus::isRegularFile).sorted().toList();
         } catch (IOException e) {
             throw new UncheckedIOException("cannot list the files of " + node + ": " + e, e);
         }

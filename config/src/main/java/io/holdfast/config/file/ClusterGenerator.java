@@ -8,6 +8,7 @@ import io.holdfast.config.MatcherConfig;
 import io.holdfast.config.PasswordHash;
 import io.holdfast.config.Secret;
 import io.holdfast.config.SessionDefinition;
+import io.holdfast.platform.FileStatus;
 import io.holdfast.protocol.Messages;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -57,7 +58,7 @@ public final class ClusterGenerator {
     public static Path generateCluster(Path directory, ClusterPlan plan) {
         List<GatewayConfig> gateways = plan.listGateways();
         Path configPath = directory.resolve(ClusterFile.FILE_NAME);
-        if (Files.exists(configPath)) {
+        if (FileStatus.isPresent(configPath)) {
             throw new ConfigException(configPath, "already exists; init never replaces a cluster's secrets");
         }
         try {

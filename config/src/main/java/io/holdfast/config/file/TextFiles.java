@@ -2,6 +2,7 @@ package io.holdfast.config.file;
 
 import io.holdfast.config.ConfigException;
 import io.holdfast.config.Secret;
+import io.holdfast.platform.FileStatus;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
@@ -60,7 +61,7 @@ public final class TextFiles {
             Files.writeString(temporaryFile, text, StandardOpenOption.WRITE, StandardOpenOption.DSYNC);
             Files.setPosixFilePermissions(
                     temporaryFile,
-                    Files.exists(file)
+                    FileStatus.isPresent(file)
                             ? Files.getPosixFilePermissions(file)
                             : PosixFilePermissions.fromString(access.permissions));
             Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);

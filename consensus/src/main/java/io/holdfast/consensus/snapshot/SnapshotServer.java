@@ -138,16 +138,14 @@ public final class SnapshotServer {
         @Override
         public void run() {
             isComplete = false;
-            if (disk.hasFile(path)) {
-                // The read-ahead of a buffered read would delay the log's fsync by milliseconds.
-                try (DiskFile file = disk.openDirectFile(path)) {
-                    isComplete = length == 0
-                            || file.read(bytes.clear().limit(StorageLimits.alignToBlock(length)), position) >= length;
-                } catch (UncheckedIOException e) {
-                    LOG.warn("A read of the snapshot failed: {}", e.getMessage());
-                }
-                chunkChecksum = checksum.computeChecksum(bytes, 0, length);
+            // The read-ahead of a buffered read would delay the log's fsync by milliseconds.
+            try (DiskFile file = disk.openExistingDirectFile(path)) {
+                isComplete = length == 0
+                        || file.read(bytes.clear().limit(StorageLimits.alignToBlock(length)), position) >= length;
+            } catch (UncheckedIOException e) {
+                LOG.warn("A read of the snapshot failed: {}", e.getMessage());
             }
+            chunkChecksum = checksum.computeChecksum(bytes, 0, length);
         }
 
         @Override

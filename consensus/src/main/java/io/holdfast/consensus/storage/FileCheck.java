@@ -4,6 +4,7 @@ import io.holdfast.platform.CallbackTask;
 import io.holdfast.platform.Disk;
 import io.holdfast.platform.ScrubCounters;
 import io.holdfast.platform.Worker;
+import java.io.UncheckedIOException;
 import java.util.function.LongConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -58,6 +59,8 @@ final class FileCheck {
                     damagedCount++;
                 }
             }
+        } catch (UncheckedIOException e) {
+            LOG.warn("The size of a log segment is unknown until the next pass of the scrub: {}", e.getMessage());
         }
     }
 

@@ -192,6 +192,31 @@ class LogDamageTest extends LogStoreFixture {
     }
 
     @Test
+    void keepsBothCheckpointsAfterFailedStats() {
+        disk.getFaults().failStats(2, CheckpointFile.PATH);
+        assertRefusal(UncheckedIOException.class, CheckpointFile.PATH);
+
+        disk.getFaults().failStats(1, CheckpointFile.PATH);
+        node.start();
+
+        assertLogIsWhole();
+    }
+
+    @Test
+    void keepsRunningWhenTheScrubCannotStatASegment() {
+        node.start();
+        disk.getFaults()
+                .failStats(
+                        DiskFaults.PERSISTENT,
+                        SegmentFiles.getPath(SegmentFiles.listNumbers(disk).getLast()));
+
+        simulator.runFor(3 * TIMEOUT_NS);
+
+        assertThat(node.isRunning()).isTrue();
+        assertThat(store.getCounters().getRepairedCount()).isZero();
+    }
+
+    @Test
     void changesNothingWhileTheWholeDiskIsUnreadable() {
         disk.getFaults().failOperations(DiskFaults.PERSISTENT, "", DiskOperation.READ);
         assertThatThrownBy(node::start).isInstanceOf(UncheckedIOException.class);

@@ -125,10 +125,11 @@ public final class ImageFile {
     }
 
     private DiskFile openFile() throws IOException {
-        if (!disk.hasFile(path)) {
-            throw new IOException(name + " is missing");
+        try {
+            return disk.openExistingDirectFile(path);
+        } catch (UncheckedIOException e) {
+            throw new IOException(e.getMessage(), e);
         }
-        return disk.openDirectFile(path);
     }
 
     /** The last data block has the flag, and so has its parity block. */

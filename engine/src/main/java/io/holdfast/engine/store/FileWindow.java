@@ -21,6 +21,7 @@ final class FileWindow {
     private long startOffset;
     private long endOffset;
     private long fileSize;
+    private long unreadableBlockCount;
 
     /** One read holds {@code size} bytes and the records that cross their ends. */
     FileWindow(Disk disk, int size) {
@@ -44,15 +45,20 @@ final class FileWindow {
         return fileSize;
     }
 
+    /** Returns how many blocks have ever appeared as zeros because of an I/O error, which may be transient. */
+    long getUnreadableBlockCount() {
+        return unreadableBlockCount;
+    }
+
     /** Makes the buffer hold the size of a largest record from {@code offset} on, and returns its index there. */
     int loadBytes(long offset) {
         if (offset < startOffset || offset + RecordFormat.MAX_SIZE > endOffset) {
             startOffset = offset - offset % BLOCK_SIZE;
             endOffset = startOffset + buffer.capacity();
             buffer.setMemory(0, buffer.capacity(), (byte) 0);
-            if (disk.hasFile(path) && !tryRead(0, buffer.capacity())) {
+            if (!tryRead(0, buffer.capacity())) {
                 for (int index = 0; index < buffer.capacity(); index += BLOCK_SIZE) {
-                    tryRead(index, BLOCK_SIZE);
+                    unreadableBlockCount += tryRead(index, BLOCK_SIZE) ? 0 : 1;
                 }
             }
         }
@@ -60,13 +66,21 @@ final class FileWindow {
     }
 
     private boolean tryRead(int index, int length) {
+        try {
+            if (disk.hasFile(path)) {
+                readBytes(index, length);
+            }
+            return true;
+        } catch (UncheckedIOException e) {
+            return false;
+        }
+    }
+
+    private void readBytes(int index, int length) {
         try (DiskFile file = disk.openDirectFile(path)) {
             fileSize = file.getSize();
             int readLength = file.read(alignedBytes.clear().limit(length), startOffset + index);
             buffer.putBytes(index, alignedBytes, 0, readLength);
-            return true;
-        } catch (UncheckedIOException e) {
-            return false;
         }
     }
 }

@@ -108,13 +108,8 @@ public final class MessageBatch {
 
     /** Reads the record at {@code first} and its successors in the same segment, and returns the index after them. */
     private int readSegment(int first) {
-        // Opening a missing file would create it.
-        if (!disk.hasFile(getPath(first))) {
-            damagedLocator = locators[first];
-            return first;
-        }
         int index = first;
-        try (DiskFile file = disk.openFile(getPath(first))) {
+        try (DiskFile file = openExistingFile(getPath(first))) {
             CompactedSegment compacted = compactedFiles[first] == null ? null : new CompactedSegment(file);
             while (isOnDiskIn(index, getSegmentIndex(first)) && !isDamaged()) {
                 index = compacted == null ? readNeighbours(file, index) : readCompactedRecord(file, compacted, index);
@@ -123,6 +118,12 @@ public final class MessageBatch {
             damagedLocator = locators[index];
         }
         return index;
+    }
+
+    /** Opening a missing file would create it. */
+    private DiskFile openExistingFile(String path) {
+        disk.requireFile(path);
+        return disk.openFile(path);
     }
 
     private int readCompactedRecord(DiskFile file, CompactedSegment segment, int index) {

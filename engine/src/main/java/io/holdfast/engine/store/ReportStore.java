@@ -165,7 +165,7 @@ public final class ReportStore {
 
     /**
      * Loads the last block, and queues the repair of what the live segments' files lack. It changes no file, and throws for
-     * a segment of an unknown version.
+     * a segment of an unknown version and for an unreadable last block.
      */
     public void recoverFiles(List<FileExtent> extents) throws IOException {
         for (FileExtent extent : extents) {
@@ -177,10 +177,13 @@ public final class ReportStore {
         if (!extents.equals(applyCompaction(getExtents()))) {
             throw new IOException("the snapshot's segments are not those that its image names: " + extents);
         }
+        FileWindow window = new FileWindow(disk, 0);
         for (FileExtent extent : extents) {
-            SegmentFormat.checkVersion(readBytes(extent.path(), 0, SegmentFormat.HEADER_SIZE), extent.path());
+            SegmentFormat.checkVersion(readBytes(window, extent.path(), 0, SegmentFormat.HEADER_SIZE), extent.path());
         }
-        extents.forEach(this::recoverSegment);
+        for (FileExtent extent : extents) {
+            recoverSegment(window, extent);
+        }
     }
 
     /** Starts no more writes. */
@@ -281,7 +284,7 @@ public final class ReportStore {
         }
     }
 
-    private void recoverSegment(FileExtent extent) {
+    private void recoverSegment(FileWindow window, FileExtent extent) throws IOException {
         long length = extent.length();
         long fileSize = 0;
         if (disk.hasFile(extent.path())) {
@@ -294,16 +297,18 @@ public final class ReportStore {
         }
         int lastBlockLength = SegmentFormat.isCompacted(extent.path()) ? 0 : (int) (length % DiskFile.BLOCK_SIZE);
         if (lastBlockLength > 0) {
-            tail.appendBytes(
-                    new UnsafeBuffer(readBytes(extent.path(), length - lastBlockLength, lastBlockLength)),
-                    0,
-                    lastBlockLength);
+            long unreadableBlockCount = window.getUnreadableBlockCount();
+            ByteBuffer lastBlock = readBytes(window, extent.path(), length - lastBlockLength, lastBlockLength);
+            // The next append writes this block again, so zeros would replace records that may be intact.
+            if (window.getUnreadableBlockCount() > unreadableBlockCount) {
+                throw new IOException(extent.path() + " is unreadable at offset " + (length - lastBlockLength));
+            }
+            tail.appendBytes(new UnsafeBuffer(lastBlock), 0, lastBlockLength);
         }
     }
 
     /** Returns zeros for the bytes that are absent or unreadable, which a repair replaces. */
-    private ByteBuffer readBytes(String path, long offset, int length) {
-        FileWindow window = new FileWindow(disk, 0);
+    private static ByteBuffer readBytes(FileWindow window, String path, long offset, int length) {
         window.selectFile(path);
         return ByteBuffer.wrap(window.getBuffer().byteArray(), window.loadBytes(offset), length)
                 .slice();

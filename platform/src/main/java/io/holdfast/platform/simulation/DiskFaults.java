@@ -32,6 +32,7 @@ public final class DiskFaults {
 
     private final List<Selector> hangs = new ArrayList<>();
     private final List<Failure> failures = new ArrayList<>();
+    private final List<Failure> statFailures = new ArrayList<>();
     private final List<Runnable> releaseListeners = new ArrayList<>();
     private @Nullable SuspendableTask runningTask;
 
@@ -56,12 +57,18 @@ public final class DiskFaults {
         failures.add(new Failure(new Selector(pathPrefix, operations), failureCount));
     }
 
+    /** Fails the next {@code failureCount} checks of whether a selected file exists with EIO. */
+    public void failStats(long failureCount, String pathPrefix) {
+        statFailures.add(new Failure(new Selector(pathPrefix), failureCount));
+    }
+
     public void clearFailures() {
+        statFailures.clear();
         failures.clear();
     }
 
     public boolean isAnyActive() {
-        return hasHangs() || !failures.isEmpty();
+        return hasHangs() || !failures.isEmpty() || !statFailures.isEmpty();
     }
 
     boolean hasHangs() {
@@ -87,7 +94,16 @@ public final class DiskFaults {
         while (runningTask != null && hangs.stream().anyMatch(hang -> hang.matches(operation, path))) {
             runningTask.suspend();
         }
-        for (Failure failure : failures) {
+        return consumeFailure(failures, operation, path);
+    }
+
+    /** Returns whether a stat of {@code path} fails. */
+    boolean interceptStat(String path) {
+        return consumeFailure(statFailures, DiskOperation.READ, path);
+    }
+
+    private static boolean consumeFailure(List<Failure> candidates, DiskOperation operation, String path) {
+        for (Failure failure : candidates) {
             if (failure.remainingCount > 0 && failure.selector.matches(operation, path)) {
                 failure.remainingCount--;
                 return true;

@@ -86,6 +86,9 @@ public final class SimulatedDisk implements Disk {
 
     @Override
     public boolean hasFile(String path) {
+        if (faults.interceptStat(path)) {
+            throw createFailure(path, IO_ERROR);
+        }
         return files.containsKey(path);
     }
 
@@ -104,7 +107,7 @@ public final class SimulatedDisk implements Disk {
 
     @Override
     public void deleteFile(String path) {
-        if (hasFile(path)) {
+        if (files.containsKey(path)) {
             applyOperation(path, new DirectoryOperation(path, null, null));
         }
     }
@@ -308,7 +311,7 @@ public final class SimulatedDisk implements Disk {
     }
 
     private FileContent getContent(String path) {
-        if (!hasFile(path)) {
+        if (!files.containsKey(path)) {
             throw createFailure(path, "No such file");
         }
         return Objects.requireNonNull(files.get(path));
@@ -328,7 +331,7 @@ public final class SimulatedDisk implements Disk {
         private boolean isClosed;
 
         OpenFile(String path, boolean isDirect) {
-            if (!hasFile(path)) {
+            if (!files.containsKey(path)) {
                 requireFreeSpace(path, 1);
                 applyOperation(path, new DirectoryOperation(null, path, new FileContent()));
             }

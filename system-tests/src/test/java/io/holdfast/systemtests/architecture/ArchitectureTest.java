@@ -118,6 +118,22 @@ class ArchitectureTest {
                 .check(PRODUCT_CLASSES);
     }
 
+    /** These methods return false or null after an I/O error. {@code FileStatus} throws instead. */
+    @Test
+    void noCodeTakesAnIoErrorForAnAbsentFile() {
+        String pattern = "java\\.(nio\\.file\\.Files|io\\.File)\\."
+                + "(exists|notExists|isFile|isRegularFile|isDirectory|isSymbolicLink|isReadable|listFiles)";
+        noClasses()
+                .that()
+                .resideOutsideOfPackages("..cli.bench..", "..cli.chaos..", "..cli.testbed..")
+                .should()
+                .accessTargetWhere(describe(
+                        "it hides I/O errors",
+                        (JavaAccess<?> access) ->
+                                (access.getTargetOwner().getName() + "." + access.getName()).matches(pattern)))
+                .check(PRODUCT_CLASSES);
+    }
+
     /** Reads the source tree, because a package-info.java without annotations compiles to no class. */
     @Test
     void everyPackageHasPackageInfo() throws IOException {
