@@ -24,6 +24,7 @@
       <type name="length" primitiveType="uint32" maxValue="1048576"/>
       <type name="varData" primitiveType="uint8" length="0"/>
     </composite>
+    <type name="CloseAnchors" primitiveType="int64" length="16"/>
     <!-- A boolean. -->
     <enum name="Flag" encodingType="uint8">
       <validValue name="FALSE">0</validValue>
@@ -321,6 +322,8 @@
            description="Identifies the daily close, 0 for none. A change voids the scheduled closes before it"/>
     <field name="reportRetentionNs" id="3" type="int64" sinceVersion="2"
            description="How long after its close a trading day can be resent at least"/>
+    <field name="closeAnchorsNs" id="4" type="CloseAnchors" sinceVersion="3"
+           description="Rising times of closes, then zeros. Each repeats every 24 hours until the next"/>
   </sbe:message>
 
   <!-- Ends the trading day. A scheduled close at or before the last one changes nothing. -->

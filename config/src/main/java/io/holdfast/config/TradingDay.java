@@ -5,14 +5,41 @@ import java.time.LocalDate;
 import java.time.LocalTime;
 import java.time.ZoneId;
 import java.time.temporal.ChronoUnit;
+import java.time.zone.ZoneOffsetTransition;
+import java.time.zone.ZoneRules;
+import java.util.concurrent.TimeUnit;
 
 /** The trading day ends at {@code closeTime} in {@code timeZone}, on every calendar day. */
 public record TradingDay(LocalTime closeTime, ZoneId timeZone) {
+    private static final long DAY_NS = TimeUnit.DAYS.toNanos(1);
+
     /** Returns the first close after {@code epochNs}, in nanoseconds since the epoch. */
     public long getNextCloseNs(long epochNs) {
         LocalDate date = LocalDate.ofInstant(Instant.EPOCH.plusNanos(epochNs), timeZone);
         long closeNs = getCloseNs(date);
         return closeNs > epochNs ? closeNs : getCloseNs(date.plusDays(1));
+    }
+
+    /** Returns the first close after {@code epochNs}, then those that are not 24 hours after the one before, then zeros. */
+    public long[] listCloseAnchorsNs(long epochNs, int length) {
+        long[] anchorsNs = new long[length];
+        long closeNs = getNextCloseNs(epochNs);
+        anchorsNs[0] = closeNs;
+        int count = 1;
+        ZoneRules rules = timeZone.getRules();
+        ZoneOffsetTransition transition = rules.nextTransition(Instant.EPOCH.plusNanos(closeNs - DAY_NS));
+        for (; transition != null && count < length; transition = rules.nextTransition(transition.getInstant())) {
+            long transitionNs = ChronoUnit.NANOS.between(Instant.EPOCH, transition.getInstant());
+            closeNs = Math.max(closeNs, getNextCloseNs(transitionNs - 2 * DAY_NS));
+            while (closeNs < transitionNs + DAY_NS && count < length) {
+                long previousNs = closeNs;
+                closeNs = getNextCloseNs(previousNs);
+                if (closeNs - previousNs != DAY_NS) {
+                    anchorsNs[count++] = closeNs;
+                }
+            }
+        }
+        return anchorsNs;
     }
 
     /** Identifies this schedule in the log. It is never 0, which stands for no schedule. */

@@ -77,6 +77,19 @@ class DefinitionsTest {
     }
 
     @Test
+    void anchorsAreTheClosesThatDoNotRepeatTheDayBefore() {
+        // 01:30 is skipped on 28 March, and occurs twice on 31 October.
+        TradingDay day = new TradingDay(LocalTime.of(1, 30), ZoneId.of("Europe/London"));
+        assertThat(day.listCloseAnchorsNs(parseTimeNs("2027-01-04T12:00:00Z"), 3))
+                .containsExactly(
+                        parseTimeNs("2027-01-05T01:30:00Z"),
+                        parseTimeNs("2027-03-29T00:30:00Z"),
+                        parseTimeNs("2027-11-01T01:30:00Z"));
+        assertThat(new TradingDay(LocalTime.NOON, ZoneId.of("UTC")).listCloseAnchorsNs(0, 2))
+                .containsExactly(parseTimeNs("1970-01-01T12:00:00Z"), 0);
+    }
+
+    @Test
     void spinsAndUsesShortestTimeoutOnlyWithCoresToSpare() {
         assertThat(new MachineProfile(32, 17).getMinFailureTimeout()).hasMillis(10);
         assertThat(new MachineProfile(4, 1).getSpinTime(NodeId.Kind.GATEWAY)).isPositive();

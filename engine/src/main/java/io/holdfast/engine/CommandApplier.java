@@ -44,6 +44,13 @@ final class CommandApplier {
         this.changeSets = new ChangeSetApplier(state, budget, definitions);
     }
 
+    /** Applies what the time of an entry causes, before its commands. */
+    void startEntry(long timestampNs, boolean hasCommands) {
+        if (state.dayCloser.startEntry(timestampNs, hasCommands)) {
+            budget.chargeOperations(OPERATIONS_PER_SCAN);
+        }
+    }
+
     /**
      * Returns false if the command is unfinished and must be passed again. {@code templateId} is the result of {@link
      * MessageValidator#getValidTemplateId}.
@@ -160,25 +167,15 @@ final class CommandApplier {
         if (command.sequenceLease() < 1 || command.sequenceLease() > MAX_SEQUENCE_LEASE) {
             return CommandOutcome.INVALID;
         }
-        if (state.venue.getSequenceLease() == 0
-                || state.venue.getScheduleFingerprint() != command.scheduleFingerprint()) {
-            // The first trading day or a new schedule starts now, so no earlier scheduled close is due.
-            state.venue.setScheduleFingerprint(command.scheduleFingerprint());
-            state.venue.recordDayClose(timestampNs);
-        }
+        state.dayCloser.defineSchedule(command, timestampNs);
         state.venue.raiseSequenceLease(command.sequenceLease());
         state.reclaimer.getRetention().setRetentionNs(command.reportRetentionNs());
         return CommandOutcome.OK;
     }
 
     private CommandOutcome closeDay(CloseDayDecoder command, long timestampNs) {
-        long scheduledTimeNs = command.scheduledTimeNs();
-        if (scheduledTimeNs == 0 || scheduledTimeNs > state.venue.getLastDayCloseTimeNs()) {
+        if (state.dayCloser.closeDay(command.scheduledTimeNs(), timestampNs)) {
             budget.chargeOperations(OPERATIONS_PER_SCAN);
-            state.venue.recordDayClose(scheduledTimeNs == 0 ? timestampNs : scheduledTimeNs);
-            state.reclaimer.startPass(timestampNs);
-            state.matching.closeDay();
-            state.numbering.scheduleResets();
         }
         return CommandOutcome.OK;
     }

@@ -29,9 +29,6 @@ import org.agrona.MutableDirectBuffer;
  * state during a restore. Each {@code encode} method writes a whole message, header included, and returns its length.
  */
 public final class Engine implements Agent {
-    /** An entry whose time is further before the last close than this moves that close back to its own time. */
-    public static final long MAX_DAY_CLOSE_LEAD_NS = 60_000_000_000L;
-
     private final Environment environment;
     private final Clock clock;
     private final StateLifecycle lifecycle;
@@ -295,13 +292,9 @@ public final class Engine implements Agent {
         return getState().reclaimer.getRetention().getRetentionNs();
     }
 
-    public long getScheduleFingerprint() {
-        return getState().venue.getScheduleFingerprint();
-    }
-
-    /** Returns the time of the last close, or of the first DefineVenue or a change of schedule if that is later. */
-    public long getLastDayCloseTimeNs() {
-        return getState().venue.getLastDayCloseTimeNs();
+    /** The result is valid until the next restore. */
+    public DayCloser getDayCloser() {
+        return getState().dayCloser;
     }
 
     /** While this holds, the leader proposes Ticks, each of which does one bounded step. */

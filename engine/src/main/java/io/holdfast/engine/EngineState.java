@@ -28,6 +28,7 @@ final class EngineState {
     final HeldRequestTable heldRequests;
     final SessionNumbering numbering;
     final DayReclaimer reclaimer;
+    final DayCloser dayCloser;
 
     EngineState(StateMemory memory, ReportStore store, EngineListener listener) {
         this.memory = memory;
@@ -46,9 +47,16 @@ final class EngineState {
         this.numbering = new SessionNumbering(
                 directory, sessions, streams, runs, store, heldRequests, matching::cancelOnDisconnect, listener);
         this.reclaimer = new DayReclaimer(memory, directory, sessions, streams, runs, store.getSegments());
+        this.dayCloser = new DayCloser(venue, version, this::closeDay);
     }
 
     boolean hasBackgroundWork() {
         return matching.hasBackgroundWork() || reclaimer.isRunning();
+    }
+
+    private void closeDay(long timestampNs) {
+        reclaimer.startPass(timestampNs);
+        matching.closeDay();
+        numbering.scheduleResets();
     }
 }

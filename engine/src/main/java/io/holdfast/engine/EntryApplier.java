@@ -32,7 +32,7 @@ final class EntryApplier {
     boolean applyEntry(long index, long timestampNs, DirectBuffer buffer, int offset, int length) {
         budget.startStep();
         if (!isEntryStarted) {
-            venue.limitDayCloseTime(timestampNs);
+            commands.startEntry(timestampNs, length > 0);
             isEntryStarted = true;
         }
         while (appliedLength < length) {

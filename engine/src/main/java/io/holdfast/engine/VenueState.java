@@ -20,6 +20,7 @@ final class VenueState {
     private static final int LAST_DAY_CLOSE_TIME_NS = 6;
     private static final int SCHEDULE_FINGERPRINT = 7;
     private static final int COLUMN_COUNT = 8;
+    private static final long FIRST_ANCHOR_ROW = 1;
 
     private static final int HISTORY_LOG_INDEX = 0;
     private static final int HISTORY_CHECKSUM = 1;
@@ -106,15 +107,16 @@ final class VenueState {
         return values.getValue(0, LAST_DAY_CLOSE_TIME_NS);
     }
 
-    /** After the log time has stepped back, a close in its future would void every scheduled close until then. */
-    void limitDayCloseTime(long timestampNs) {
-        if (getLastDayCloseTimeNs() - timestampNs > Engine.MAX_DAY_CLOSE_LEAD_NS
-                && version.isAtLeast(ClusterVersion.V2)) {
-            values.setValue(0, LAST_DAY_CLOSE_TIME_NS, timestampNs);
-        }
+    void setLastDayCloseTimeNs(long timeNs) {
+        values.setValue(0, LAST_DAY_CLOSE_TIME_NS, timeNs);
     }
 
-    void recordDayClose(long timeNs) {
-        values.raiseValue(0, LAST_DAY_CLOSE_TIME_NS, timeNs);
+    /** Returns 0 beyond the last anchor. */
+    long getCloseAnchorNs(int index) {
+        return values.getValue(FIRST_ANCHOR_ROW + index, 0);
+    }
+
+    void setCloseAnchorNs(int index, long timeNs) {
+        values.setValue(FIRST_ANCHOR_ROW + index, 0, timeNs);
     }
 }

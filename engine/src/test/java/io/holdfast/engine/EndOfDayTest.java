@@ -26,7 +26,7 @@ class EndOfDayTest {
         fixture.applyCommands(encodeCloseDay(EngineFixture.getTimestampNs(0)), encodeVenue(5));
 
         assertThat(fixture.engine.hasBackgroundWork()).isFalse();
-        assertThat(fixture.engine.getLastDayCloseTimeNs()).isEqualTo(EngineFixture.getTimestampNs(1));
+        assertThat(fixture.engine.getDayCloser().getLastCloseTimeNs()).isEqualTo(EngineFixture.getTimestampNs(1));
         assertThat(fixture.engine.getSequenceLease()).isEqualTo(EngineFixture.LEASE);
     }
 

@@ -244,7 +244,7 @@ final class TestMessages {
 
     /** {@code writer} returns the message's length. */
     private static byte[] encodeMessage(ToIntFunction<MutableDirectBuffer> writer) {
-        MutableDirectBuffer buffer = new ExpandableArrayBuffer();
+        MutableDirectBuffer buffer = new ExpandableArrayBuffer(Messages.MAX_REQUEST_LENGTH);
         return copyBytes(buffer, 0, writer.applyAsInt(buffer)).array();
     }
 }

@@ -14,6 +14,8 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class LeaderTasksTest {
     private static final long HOUR_NS = TimeUnit.HOURS.toNanos(1);
@@ -65,6 +67,33 @@ class LeaderTasksTest {
         assertThat(expiry.reason()).isEqualTo(Reason.END_OF_DAY);
         assertThat(Instant.EPOCH.plusNanos(expiry.transactTimeNs()))
                 .isBetween("2027-01-04T22:00:00Z", "2027-01-04T22:00:01Z");
+    }
+
+    /** 100 days include a change of the UTC offset, after which the close is an hour earlier. */
+    @ParameterizedTest
+    @ValueSource(ints = {13, 24 + 13, 100 * 24 + 12})
+    void anOrderThatFollowsAnOutageAcrossTheCloseBelongsToTheNextDay(int outageHours) {
+        activateLatestVersion();
+        gateway.submitOrders(0, epoch, 2, 1);
+        cluster.getNode(leader).kill();
+        cluster.getNode(follower).pause();
+        shiftWallClocks(outageHours * HOUR_NS);
+        cluster.simulator.runFor(5 * SECOND_NS);
+        cluster.getNode(follower).resume();
+        gateway.submitRequests(List.of(TestMessages.encodeOrder(0, epoch, 3, '2')));
+
+        assertThat(listOutcomesAfterOneSecond()).containsExactlyInAnyOrder("order-2 0", "order-2 C", "order-3 0");
+    }
+
+    @Test
+    void noOrderTradesWithTheClosedDayUnderAHealthyLeader() {
+        activateLatestVersion();
+        gateway.submitOrders(0, epoch, 2, 1);
+        shiftWallClocks(13 * HOUR_NS - 5 * SECOND_NS);
+        cluster.simulator.runFor(5 * SECOND_NS - cluster.simulator.getNowNs());
+        gateway.submitRequests(List.of(TestMessages.encodeOrder(0, epoch, 3, '2')));
+
+        assertThat(listOutcomesAfterOneSecond()).containsExactlyInAnyOrder("order-2 0", "order-2 C", "order-3 0");
     }
 
     @Test
@@ -127,6 +156,21 @@ class LeaderTasksTest {
 
         assertThat(cluster.getNode(matcherIndex).getStopReason().orElseThrow()).contains("differs from the majority");
         assertThat(cluster.getNodes()).filteredOn(SimulatedNode::isRunning).hasSize(2);
+    }
+
+    /** The cluster activates a version once every gateway has announced it. */
+    private void activateLatestVersion() {
+        cluster.addRegisteredGateway(1);
+        cluster.simulator.runFor(SECOND_NS / 10);
+    }
+
+    /** Returns the ClOrdID and the ExecType of each report. */
+    private List<String> listOutcomesAfterOneSecond() {
+        return listReportsAfterOneSecond().stream()
+                .distinct()
+                .map(reportIndex -> gateway.waitForReport(cluster.waitForLeader(), 0, reportIndex))
+                .map(report -> report.clOrdId() + " " + (char) report.execType())
+                .toList();
     }
 
     private List<Long> listReportsAfterOneSecond() {

@@ -48,13 +48,17 @@ final class TestMessages {
 
     /** A day order to buy, which rests and has the ClOrdID "order-" and its {@code inboundSeqNum}. */
     static UnsafeBuffer encodeOrder(int sessionId, int sessionEpoch, long inboundSeqNum) {
+        return encodeOrder(sessionId, sessionEpoch, inboundSeqNum, '1');
+    }
+
+    static UnsafeBuffer encodeOrder(int sessionId, int sessionEpoch, long inboundSeqNum, char side) {
         return encodeMessage(
                 new OrderRequestEncoder(),
                 order -> order.sessionId(sessionId)
                         .sessionEpoch(sessionEpoch)
                         .inboundSeqNum(inboundSeqNum)
                         .requestType(RequestType.NEW_ORDER)
-                        .side((byte) '1')
+                        .side((byte) side)
                         .orderType(OrderType.LIMIT)
                         .timeInForce(TimeInForce.DAY)
                         .price(Messages.PRICE_SCALE)

@@ -154,8 +154,7 @@ final class Simulation {
     private void waitForScheduledClose(long loadStartNs) {
         long closeNs = plan.getScheduledCloseNs();
         if (declaredFaults.operatorCloseCount == 0 && closeNs > loadStartNs && closeNs < simulator.getNowNs()) {
-            cluster.waitUntil(
-                    "the scheduled close of the day", () -> report.sumCounts("log DayCloseScheduler: closing") > 0);
+            cluster.waitUntil("the scheduled close of the day", () -> report.sumCounts("log DayCloser: closing") > 0);
         }
     }
 

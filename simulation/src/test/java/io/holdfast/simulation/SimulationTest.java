@@ -43,7 +43,7 @@ class SimulationTest {
                         StopCause.IO_ERROR.countName,
                         StopCause.OLD_RELEASE.countName)
                 .anyMatch(path -> path.startsWith("log SnapshotInstaller"))
-                .anyMatch(path -> path.startsWith("log DayCloseScheduler"));
+                .anyMatch(path -> path.startsWith("log DayCloser"));
     }
 
     @Test

@@ -2,29 +2,23 @@ package io.holdfast.matcher.leader;
 
 import io.holdfast.config.TradingDay;
 import io.holdfast.consensus.ReplicatedLog;
+import io.holdfast.engine.DayCloser;
 import io.holdfast.engine.Engine;
 import io.holdfast.matcher.replica.Proposer;
 import io.holdfast.protocol.sbe.CloseDayEncoder;
 import io.holdfast.protocol.sbe.TickEncoder;
-import java.time.Instant;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
- * Closes the trading day on schedule. Any number of closes that were missed during downtime become one. It waits until
- * the log holds its schedule, so that a new schedule applies only to later closes.
+ * Proposes a close that is due, which an idle log and cluster version 2 need; {@link DayCloser} decides. It waits until the
+ * log holds its schedule, so that a new schedule applies only to later closes.
  */
 final class DayCloseScheduler implements LeaderTask {
-    private static final Logger LOG = LoggerFactory.getLogger(DayCloseScheduler.class);
     private static final long CHECK_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(100);
 
     /** Holds at least one close, even across a change of the UTC offset. */
     private static final long LOOKBACK_NS = TimeUnit.DAYS.toNanos(3);
-
-    /** Has a margin, because the log time may be seconds ahead of the agreed time. */
-    private static final long MAX_CLOSE_LEAD_NS = 2 * Engine.MAX_DAY_CLOSE_LEAD_NS;
 
     private final CloseDayEncoder closeDay = new CloseDayEncoder();
     private final TradingDay tradingDay;
@@ -51,30 +45,27 @@ final class DayCloseScheduler implements LeaderTask {
 
     @Override
     public void pollTask(long nowNs) {
+        DayCloser closer = engine.getDayCloser();
         if (nowNs < nextCheckNs
-                || engine.getScheduleFingerprint() != tradingDay.getFingerprint()
+                || closer.getScheduleFingerprint() != tradingDay.getFingerprint()
                 || writer.isCommandInFlight()) {
             return;
         }
         nextCheckNs = nowNs + CHECK_INTERVAL_NS;
-        if (dayStartNs != engine.getLastDayCloseTimeNs()) {
-            dayStartNs = engine.getLastDayCloseTimeNs();
+        if (dayStartNs != closer.getLastCloseTimeNs()) {
+            dayStartNs = closer.getLastCloseTimeNs();
             dayEndNs = tradingDay.getNextCloseNs(dayStartNs);
         }
         long epochNs = agreedTimeNs.getAsLong();
-        if (epochNs != ReplicatedLog.NO_TIME && dayStartNs - epochNs > MAX_CLOSE_LEAD_NS) {
-            // A wrong clock dated the last close. Any entry moves it back to the present.
+        if (epochNs != ReplicatedLog.NO_TIME && closer.isLastCloseInFuture(epochNs)) {
             new TickEncoder().wrapAndApplyHeader(writer.buffer, 0, writer.header);
             writer.submitFixedCommand(TickEncoder.BLOCK_LENGTH);
         }
         if (epochNs < dayEndNs) {
             return;
         }
-        long closeNs = findLatestCloseNs(epochNs);
-        closeDay.wrapAndApplyHeader(writer.buffer, 0, writer.header).scheduledTimeNs(closeNs);
-        if (writer.submitFixedCommand(CloseDayEncoder.BLOCK_LENGTH)) {
-            LOG.info("closing the trading day that ended at {}", Instant.EPOCH.plusNanos(closeNs));
-        }
+        closeDay.wrapAndApplyHeader(writer.buffer, 0, writer.header).scheduledTimeNs(findLatestCloseNs(epochNs));
+        writer.submitFixedCommand(CloseDayEncoder.BLOCK_LENGTH);
     }
 
     private long findLatestCloseNs(long epochNs) {

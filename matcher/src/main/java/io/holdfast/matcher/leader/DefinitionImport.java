@@ -1,7 +1,6 @@
 package io.holdfast.matcher.leader;
 
 import io.holdfast.config.ClusterConfig;
-import io.holdfast.config.TradingDay;
 import io.holdfast.engine.Engine;
 import io.holdfast.matcher.replica.Proposer;
 import io.holdfast.protocol.sbe.DefineVenueEncoder;
@@ -19,16 +18,15 @@ final class DefinitionImport implements LeaderTask {
     private final ClusterConfig config;
     private final Engine engine;
     private final CommandWriter writer;
-    private final long scheduleFingerprint;
+    private final CloseSchedule schedule;
     private final long reportRetentionNs;
     private int nextRowIndex;
 
-    DefinitionImport(ClusterConfig config, Engine engine, Proposer proposer) {
+    DefinitionImport(ClusterConfig config, Engine engine, Proposer proposer, CloseSchedule schedule) {
+        this.schedule = schedule;
         this.config = config;
         this.engine = engine;
         writer = new CommandWriter(proposer);
-        TradingDay tradingDay = config.matcherSettings().tradingDay();
-        scheduleFingerprint = tradingDay == null ? 0 : tradingDay.getFingerprint();
         reportRetentionNs = config.matcherSettings().storage().reportRetention().toNanos();
     }
 
@@ -49,15 +47,16 @@ final class DefinitionImport implements LeaderTask {
             defineVenue
                     .wrapAndApplyHeader(writer.buffer, 0, writer.header)
                     .sequenceLease(config.matcherSettings().sequenceLease())
-                    .scheduleFingerprint(scheduleFingerprint)
                     .reportRetentionNs(reportRetentionNs);
-            writer.submitFixedCommand(DefineVenueEncoder.BLOCK_LENGTH);
+            if (schedule.tryEncodeSchedule(defineVenue)) {
+                writer.submitFixedCommand(DefineVenueEncoder.BLOCK_LENGTH);
+            }
         }
     }
 
     private boolean isVenueCurrent() {
         return engine.getSequenceLease() >= config.matcherSettings().sequenceLease()
-                && engine.getScheduleFingerprint() == scheduleFingerprint
+                && schedule.isInLog()
                 && engine.getReportRetentionNs() == reportRetentionNs;
     }
 

@@ -32,10 +32,11 @@ public final class LeaderTasks {
         // The publisher needs an empty entry, so it goes first.
         tasks.add(new ChecksumPublisher(engine, proposer));
         tasks.add(activator);
-        tasks.add(new DefinitionImport(config, engine, proposer));
+        TradingDay tradingDay = settings.tradingDay();
+        tasks.add(new DefinitionImport(
+                config, engine, proposer, new CloseSchedule(tradingDay, engine, commonVersion, agreedTimeNs)));
         tasks.add(new BackgroundTicker(environment, engine, proposer));
         tasks.add(new GatewayLossDetector(settings.gatewayLostTimeout(), engine, proposer, liveness));
-        TradingDay tradingDay = settings.tradingDay();
         if (tradingDay != null) {
             tasks.add(new DayCloseScheduler(tradingDay, agreedTimeNs, engine, proposer));
         }

@@ -1,0 +1,67 @@
+package io.holdfast.matcher.leader;
+
+import io.holdfast.config.TradingDay;
+import io.holdfast.consensus.ReplicatedLog;
+import io.holdfast.engine.DayCloser;
+import io.holdfast.engine.Engine;
+import io.holdfast.protocol.ClusterVersion;
+import io.holdfast.protocol.sbe.DefineVenueEncoder;
+import java.util.concurrent.TimeUnit;
+import java.util.function.IntSupplier;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** This matcher's configured schedule of closes, in the form that the log holds. */
+final class CloseSchedule {
+    /** Puts the first anchor before the start of the current day. */
+    private static final long ANCHOR_LOOKBACK_NS = TimeUnit.DAYS.toNanos(2);
+
+    private final @Nullable TradingDay tradingDay;
+    private final long fingerprint;
+    private final Engine engine;
+    private final IntSupplier commonVersion;
+    private final LongSupplier agreedTimeNs;
+    private long dayStartNs = Long.MIN_VALUE;
+    private long dayEndNs = DayCloser.NEVER;
+
+    CloseSchedule(
+            @Nullable TradingDay tradingDay, Engine engine, IntSupplier commonVersion, LongSupplier agreedTimeNs) {
+        this.tradingDay = tradingDay;
+        this.fingerprint = tradingDay == null ? 0 : tradingDay.getFingerprint();
+        this.engine = engine;
+        this.commonVersion = commonVersion;
+        this.agreedTimeNs = agreedTimeNs;
+    }
+
+    /** Also false once the log's anchors give another next close, as after a change of the time zone's rules. */
+    boolean isInLog() {
+        DayCloser closer = engine.getDayCloser();
+        if (tradingDay != null && dayStartNs != closer.getLastCloseTimeNs()) {
+            dayStartNs = closer.getLastCloseTimeNs();
+            dayEndNs = tradingDay.getNextCloseNs(dayStartNs);
+        }
+        // The common version counts, so that the anchors share an entry with its activation.
+        boolean needsAnchors = Math.max(engine.getActiveVersion(), commonVersion.getAsInt()) >= ClusterVersion.V3;
+        return closer.getScheduleFingerprint() == fingerprint
+                && (!needsAnchors || closer.getNextCloseTimeNs() == dayEndNs);
+    }
+
+    /** Returns false while there is no agreed time. */
+    boolean tryEncodeSchedule(DefineVenueEncoder command) {
+        long epochNs = agreedTimeNs.getAsLong();
+        if (epochNs == ReplicatedLog.NO_TIME) {
+            return false;
+        }
+        DayCloser closer = engine.getDayCloser();
+        long startNs = closer.getScheduleFingerprint() == fingerprint ? closer.getLastCloseTimeNs() : epochNs;
+        int length = DefineVenueEncoder.closeAnchorsNsLength();
+        long[] anchorsNs = tradingDay == null
+                ? new long[length]
+                : tradingDay.listCloseAnchorsNs(startNs - ANCHOR_LOOKBACK_NS, length);
+        command.scheduleFingerprint(fingerprint);
+        for (int index = 0; index < length; index++) {
+            command.closeAnchorsNs(index, anchorsNs[index]);
+        }
+        return true;
+    }
+}
