@@ -22,6 +22,7 @@ final class SimulatedConnection implements Connection {
     private final String remoteHost;
     private final Runnable dispatcher = this::dispatchEvents;
     private @Nullable SimulatedConnection peer;
+    private @Nullable TcpSender sender;
     private @Nullable ConnectionHandler handler;
     private int sendBufferBytes;
 
@@ -65,6 +66,7 @@ final class SimulatedConnection implements Connection {
         int byteCount = shortenTransfer((int) Math.min(length, arrivedPosition - readPosition));
         buffer.putBytes(offset, inbound, (int) (readPosition - bufferStartPosition), byteCount);
         readPosition += byteCount;
+        getNode().getCpu().chargeRead(byteCount);
         getPeer().queueDispatch();
         return byteCount;
     }
@@ -80,8 +82,8 @@ final class SimulatedConnection implements Connection {
                 isNextWriteCorrupt = false;
                 flipBit(simulator.getRandom().nextLong((long) byteCount * Byte.SIZE));
             }
-            long endPosition = getPeer().storeBytes(buffer, offset, byteCount);
-            sendPacket(() -> getPeer().receiveData(endPosition, false));
+            getNode().getCpu().chargeWrite();
+            getSender().sendData(getPeer().storeBytes(buffer, offset, byteCount), false);
         }
         if (byteCount < length) {
             isWriteBlocked = true;
@@ -110,14 +112,20 @@ final class SimulatedConnection implements Connection {
     @Override
     public void close() {
         if (!isClosed && peer != null) {
-            long endPosition = getPeer().writePosition;
-            sendPacket(() -> getPeer().receiveData(endPosition, true));
+            getSender().sendData(getPeer().writePosition, true);
         }
-        closeSilently();
+        markClosed();
     }
 
     /** Closes this end without telling the peer. */
     void closeSilently() {
+        if (sender != null) {
+            sender.discardUnsentData();
+        }
+        markClosed();
+    }
+
+    private void markClosed() {
         isClosed = true;
         process.removeConnection(this);
         simulator.getNetwork().removeConnection(this);
@@ -141,8 +149,8 @@ final class SimulatedConnection implements Connection {
     }
 
     void acceptClient(SimulatedConnection client) {
-        peer = client;
-        client.peer = this;
+        attachPeer(client);
+        client.attachPeer(this);
         isConnected = true;
         sendPacket(() -> client.receiveData(0, false));
     }
@@ -155,6 +163,7 @@ final class SimulatedConnection implements Connection {
 
     void dropPackets() {
         isSilenced = true;
+        getSender().discardUnsentData();
     }
 
     void corruptNextWrite() {
@@ -167,6 +176,15 @@ final class SimulatedConnection implements Connection {
 
     private SimulatedConnection getPeer() {
         return requireNonNull(peer);
+    }
+
+    private TcpSender getSender() {
+        return requireNonNull(sender);
+    }
+
+    private void attachPeer(SimulatedConnection newPeer) {
+        peer = newPeer;
+        sender = new TcpSender(simulator, getNode(), newPeer.getNode(), newPeer::receiveData);
     }
 
     private int shortenTransfer(int byteCount) {
@@ -220,6 +238,7 @@ final class SimulatedConnection implements Connection {
         }
     }
 
+    /** Sends a packet without data, which is never lost and may overtake data. */
     private void sendPacket(Runnable delivery) {
         if (!isSilenced) {
             simulator.getNetwork().sendPacket(getNode(), getPeer().getNode(), delivery);

@@ -14,11 +14,14 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.agrona.collections.Long2ObjectHashMap;
 import org.agrona.collections.LongHashSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * TCP between the nodes. An address belongs to the node that last listened on it; a wildcard address matches the
- * node's name, or else any host. A partition delays packets until it heals, as retransmission does.
+ * node's name, or else any host. A partition delays packets until it heals, as retransmission does. The
+ * {@link LinkConditions} of a packet's source, link and target add up.
  */
 public final class SimulatedNetwork {
     private static final Delay RETRANSMISSION_DELAY = new Delay(0, 200_000_000);
@@ -33,9 +36,32 @@ public final class SimulatedNetwork {
     private final LongHashSet blockedDirections = new LongHashSet();
     private final List<Runnable> heldPackets = new ArrayList<>();
     private final Set<SimulatedConnection> connections = new LinkedHashSet<>();
+    private final Long2ObjectHashMap<NetworkPath> paths = new Long2ObjectHashMap<>();
+    private LinkConditions defaultLinkConditions = LinkConditions.IDEAL;
 
     SimulatedNetwork(Simulator simulator) {
         this.simulator = simulator;
+    }
+
+    /** Replaces the conditions of each direction of every link, including those of nodes that are added later. */
+    public void setAllLinkConditions(LinkConditions conditions) {
+        defaultLinkConditions = conditions;
+        paths.values().forEach(path -> path.setLinkConditions(conditions));
+    }
+
+    /** Replaces the conditions of what {@code source} sends to {@code target}. */
+    public void setLinkConditions(SimulatedNode source, SimulatedNode target, LinkConditions conditions) {
+        getPath(source, target).setLinkConditions(conditions);
+    }
+
+    /** Replaces the conditions of all that {@code node} sends. Its links share the bandwidth. */
+    public void setEgressConditions(SimulatedNode node, LinkConditions conditions) {
+        node.getEgress().setConditions(conditions);
+    }
+
+    /** Replaces the conditions of all that {@code node} receives. Its links share the bandwidth. */
+    public void setIngressConditions(SimulatedNode node, LinkConditions conditions) {
+        node.getIngress().setConditions(conditions);
     }
 
     /** Holds what {@code source} sends to {@code target}. New connections need both directions. */
@@ -60,6 +86,7 @@ public final class SimulatedNetwork {
         retransmitPackets();
     }
 
+    /** Ends every partition. Link conditions stay. */
     public void healAll() {
         blockedDirections.clear();
         retransmitPackets();
@@ -106,13 +133,22 @@ public final class SimulatedNetwork {
         SimulatedConnection client = createConnection(process, address.getHostString());
         client.setHandler(handler);
         Endpoint endpoint = new Endpoint(address.getHostString(), address.getPort());
-        simulator.schedule(sampleLatencyNs(), () -> deliverConnectRequest(client, endpoint));
+        Listener listener = findListener(endpoint);
+        NetworkPath path = listener == null
+                ? null
+                : getPath(process.getNode(), listener.process().getNode());
+        long delayNs = path == null || path.isIdeal() ? sampleLatencyNs() : path.getDelayNs();
+        simulator.schedule(delayNs, () -> deliverConnectRequest(client, endpoint));
         return client;
     }
 
     /** Runs {@code delivery} after the latency, or after the partition between the two nodes has healed. */
     void sendPacket(SimulatedNode source, SimulatedNode target, Runnable delivery) {
-        simulator.schedule(sampleLatencyNs(), () -> deliverPacket(source, target, delivery));
+        getPath(source, target).sendPacket(0, 0, delivery);
+    }
+
+    NetworkPath getPath(SimulatedNode source, SimulatedNode target) {
+        return paths.computeIfAbsent(encodeDirection(source, target), (long _) -> createPath(source, target));
     }
 
     void removeConnection(SimulatedConnection connection) {
@@ -121,6 +157,20 @@ public final class SimulatedNetwork {
 
     private static long encodeDirection(SimulatedNode source, SimulatedNode target) {
         return (long) source.getIndex() << Integer.SIZE | target.getIndex();
+    }
+
+    private NetworkPath createPath(SimulatedNode source, SimulatedNode target) {
+        NetworkPath path = new NetworkPath(
+                simulator,
+                source.getEgress(),
+                target.getIngress(),
+                delivery -> simulator.schedule(sampleLatencyNs(), () -> deliverPacket(source, target, delivery)));
+        path.setLinkConditions(defaultLinkConditions);
+        return path;
+    }
+
+    private @Nullable Listener findListener(Endpoint endpoint) {
+        return listeners.getOrDefault(endpoint, listeners.get(new Endpoint(ANY_HOST, endpoint.port())));
     }
 
     private boolean isBlocked(SimulatedNode source, SimulatedNode target) {
@@ -165,7 +215,7 @@ public final class SimulatedNetwork {
         if (client.isClosed()) {
             return;
         }
-        Listener listener = listeners.getOrDefault(endpoint, listeners.get(new Endpoint(ANY_HOST, endpoint.port())));
+        Listener listener = findListener(endpoint);
         if (listener == null) {
             client.reset();
             return;

@@ -12,7 +12,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** One machine: a disk, a wall clock and at most one process. A fault on a node without a process does no harm. */
+/** One machine: a CPU, a disk, a wall clock and at most one process. A fault on a node without a process does no harm. */
 public final class SimulatedNode {
     /** Wall-clock time at the start of every run, a Monday morning. */
     public static final long START_EPOCH_NS =
@@ -26,6 +26,9 @@ public final class SimulatedNode {
     private final int index;
     private final Function<Environment, ? extends Agent> agentFactory;
     private final SimulatedDisk disk;
+    private final SimulatedCpu cpu;
+    private final NetworkHop egress = new NetworkHop();
+    private final NetworkHop ingress = new NetworkHop();
     private @Nullable SimulatedProcess process;
     private @Nullable String stopReason;
     private OptionalLong maxHeapBytes = OptionalLong.empty();
@@ -38,6 +41,7 @@ public final class SimulatedNode {
         this.index = index;
         this.agentFactory = agentFactory;
         this.disk = new SimulatedDisk(simulator.splitRandom());
+        this.cpu = new SimulatedCpu(simulator);
     }
 
     public String getName() {
@@ -46,6 +50,10 @@ public final class SimulatedNode {
 
     public SimulatedDisk getDisk() {
         return disk;
+    }
+
+    public SimulatedCpu getCpu() {
+        return cpu;
     }
 
     /** Returns true from {@link #start} until the process ends, also while it is paused. */
@@ -132,6 +140,14 @@ public final class SimulatedNode {
         return maxHeapBytes;
     }
 
+    NetworkHop getEgress() {
+        return egress;
+    }
+
+    NetworkHop getIngress() {
+        return ingress;
+    }
+
     int getIndex() {
         return index;
     }
@@ -170,6 +186,7 @@ public final class SimulatedNode {
         SimulatedProcess endedProcess = process;
         process = null;
         endedProcess.markEnded();
+        cpu.clearBacklog();
         if (shouldCloseSockets) {
             simulator.schedule(simulator.sampleNs(SOCKET_CLOSE_DELAY), endedProcess::closeConnections);
         } else {

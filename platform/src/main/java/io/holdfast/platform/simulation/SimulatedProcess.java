@@ -120,7 +120,7 @@ final class SimulatedProcess implements Environment, Clock, Network {
     }
 
     long getNextIterationNs() {
-        return isPaused ? Long.MAX_VALUE : nextIterationNs;
+        return isPaused ? Long.MAX_VALUE : node.getCpu().findIterationTimeNs(nextIterationNs);
     }
 
     /** Queues {@code callback} for the next iteration. */
@@ -133,6 +133,7 @@ final class SimulatedProcess implements Environment, Clock, Network {
 
     void runIteration() {
         nextIterationNs = simulator.getNowNs() + MAX_IDLE_NS;
+        node.getCpu().chargeIteration();
         for (int remaining = callbacks.size(); remaining > 0 && !hasEnded; remaining--) {
             callbacks.remove().run();
         }

@@ -38,7 +38,8 @@ final class SimulatedWorker implements Worker {
         if (!isScheduled && !tasks.isEmpty()) {
             isScheduled = true;
             long durationNs = simulator.sampleNs(simulator.getOptions().taskDelay()) + disk.getExtraLatencyNs();
-            simulator.schedule(durationNs, this::runNextTask);
+            long endNs = process.getNode().getCpu().findRunnableTimeNs(simulator.getNowNs() + durationNs);
+            simulator.schedule(endNs - simulator.getNowNs(), this::runNextTask);
         }
     }
 
