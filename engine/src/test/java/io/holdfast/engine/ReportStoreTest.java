@@ -5,7 +5,6 @@ import static io.holdfast.engine.TestMessages.encodeItems;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.holdfast.platform.FileExtent;
-import io.holdfast.platform.SnapshotCheck;
 import io.holdfast.platform.simulation.DiskFaults;
 import io.holdfast.platform.simulation.DiskOperation;
 import io.holdfast.protocol.Messages;
@@ -147,10 +146,16 @@ class ReportStoreTest {
         DiskFaults faults = fixture.node.getDisk().getFaults();
         faults.failOperations(DiskFaults.PERSISTENT, "state/reports-", DiskOperation.READ);
 
-        assertThat(fixture.loadSnapshot(snapshot)).isInstanceOf(SnapshotCheck.Damaged.class);
+        assertThat(fixture.restoreSnapshot(snapshot)).isTrue();
+        session.sendOrders(100);
+        fixture.runFor(100_000_000);
 
         faults.clearFailures();
-        assertThat(fixture.restoreAndScrub(snapshot)).isTrue();
+        fixture.engine.getStoreRepairer().postponeRepair(0);
+        fixture.scrubFiles();
+
+        assertThat(fixture.engine.getStorageCounters().reports().getUnrepairedCount())
+                .isZero();
     }
 
     @Test

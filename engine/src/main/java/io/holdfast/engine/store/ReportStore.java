@@ -165,7 +165,7 @@ public final class ReportStore {
 
     /**
      * Loads the last block, and queues the repair of what the live segments' files lack. It changes no file, and throws for
-     * a segment of an unknown version and for an unreadable last block.
+     * a segment of an unknown version.
      */
     public void recoverFiles(List<FileExtent> extents) throws IOException {
         for (FileExtent extent : extents) {
@@ -181,9 +181,7 @@ public final class ReportStore {
         for (FileExtent extent : extents) {
             SegmentFormat.checkVersion(readBytes(window, extent.path(), 0, SegmentFormat.HEADER_SIZE), extent.path());
         }
-        for (FileExtent extent : extents) {
-            recoverSegment(window, extent);
-        }
+        extents.forEach(extent -> recoverSegment(window, extent));
     }
 
     /** Starts no more writes. */
@@ -255,6 +253,7 @@ public final class ReportStore {
             // If the open segment was deleted, later appends must go to the file that replaces it.
             writer.closeFile();
             patcher.writeBlocks(path, range.start() % config.segmentSize(), blocks);
+            writer.onRangeRewritten(range);
         };
         writeWorker.submit(new CallbackTask(writeSlice, onWritten));
         return true;
@@ -284,7 +283,7 @@ public final class ReportStore {
         }
     }
 
-    private void recoverSegment(FileWindow window, FileExtent extent) throws IOException {
+    private void recoverSegment(FileWindow window, FileExtent extent) {
         long length = extent.length();
         long fileSize = 0;
         if (disk.hasFile(extent.path())) {
@@ -299,9 +298,9 @@ public final class ReportStore {
         if (lastBlockLength > 0) {
             long unreadableBlockCount = window.getUnreadableBlockCount();
             ByteBuffer lastBlock = readBytes(window, extent.path(), length - lastBlockLength, lastBlockLength);
-            // The next append writes this block again, so zeros would replace records that may be intact.
             if (window.getUnreadableBlockCount() > unreadableBlockCount) {
-                throw new IOException(extent.path() + " is unreadable at offset " + (length - lastBlockLength));
+                writer.deferFirstBlock();
+                markDamaged(tail.getStartPosition(), true);
             }
             tail.appendBytes(new UnsafeBuffer(lastBlock), 0, lastBlockLength);
         }

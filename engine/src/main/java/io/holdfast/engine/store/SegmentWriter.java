@@ -10,6 +10,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Writes the memory tail to the segment files, one small write after another, and syncs only on request. */
 final class SegmentWriter implements Worker.Task {
+    private static final long NO_POSITION = -1;
+
     private final Disk disk;
     private final Worker worker;
     private final ChunkAllocator allocator;
@@ -31,6 +33,9 @@ final class SegmentWriter implements Worker.Task {
     private @Nullable DiskFile file;
     private long fileSegmentIndex;
     private long firstUnsyncedSegmentIndex;
+    private long deferredPosition = NO_POSITION;
+    private final ByteBuffer deferredBlock =
+            ByteBuffer.allocate(DiskFile.BLOCK_SIZE).limit(0);
 
     SegmentWriter(Disk disk, Worker worker, ChunkAllocator allocator, StoreConfig config, MemoryTail tail) {
         this.disk = disk;
@@ -45,6 +50,21 @@ final class SegmentWriter implements Worker.Task {
     void requestSync(Runnable onSynced) {
         this.syncPosition = tail.getEndPosition();
         this.onSynced = onSynced;
+    }
+
+    /**
+     * Leaves the tail's first block unwritten until its repair or the next sync. Its stored records were unreadable, which
+     * may be transient, and the tail holds zeros for them. It must precede the first task.
+     */
+    void deferFirstBlock() {
+        deferredPosition = tail.getStartPosition();
+    }
+
+    /** Runs on the worker thread. */
+    void onRangeRewritten(PositionRange range) {
+        if (deferredPosition >= range.start() && deferredPosition < range.end()) {
+            deferredPosition = NO_POSITION;
+        }
     }
 
     long getSyncedPosition() {
@@ -78,7 +98,12 @@ final class SegmentWriter implements Worker.Task {
 
     @Override
     public void run() {
-        for (int offset = 0; offset < taskBytes.capacity(); offset += config.writeSize()) {
+        int firstOffset = 0;
+        if (taskPosition == deferredPosition && taskBytes.capacity() > 0) {
+            firstOffset = DiskFile.BLOCK_SIZE;
+            deferredBlock.clear().put(taskBytes.slice(0, firstOffset)).flip();
+        }
+        for (int offset = firstOffset; offset < taskBytes.capacity(); offset += config.writeSize()) {
             int length = Math.min(config.writeSize(), taskBytes.capacity() - offset);
             openSegment(taskPosition / config.segmentSize())
                     .write(taskBytes.slice(offset, length), taskPosition % config.segmentSize() + offset);
@@ -115,6 +140,11 @@ final class SegmentWriter implements Worker.Task {
     }
 
     private void syncSegments() {
+        if (deferredPosition != NO_POSITION) {
+            openSegment(deferredPosition / config.segmentSize())
+                    .write(deferredBlock, deferredPosition % config.segmentSize());
+            deferredPosition = NO_POSITION;
+        }
         for (long index = firstUnsyncedSegmentIndex; index * config.segmentSize() < taskEndPosition; index++) {
             openSegment(index).sync();
         }
