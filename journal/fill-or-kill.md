@@ -34,8 +34,23 @@ Building only on demand was a wrong guess: one stall of 250 ms at peak load, wit
 side that grows past 100,000 orders is indexed four orders for each new one. The load generator's busiest side has about
 65,000. The size is estimated from one order in 64; counting all took 0.8% of `applyEntry`.
 
-The index costs bulk removals their speed (cancelled-makers.md). It is dropped when half of its orders go at once. Dropping
+The index costs bulk removals their speed (cancelled-makers.md). It is dropped when self-trade prevention removes half of its orders at once. Dropping
 it at an eighth was tried, and would let 62,000 orders buy a rebuild of 500,000.
+
+## Cancelled levels
+
+Dropping the index compared a removal with the live orders alone, but a rebuild also visits the cancelled ones. With a
+million cancelled levels and 33 live orders, each mass cancel dropped it, and each FOK order then took 110 ms.
+
+| option | verdict |
+| --- | --- |
+| The rebuild unlinks the cancelled levels | The book would depend on the cache, and a change of the tick size depends on the book. |
+| Cancelled orders count in the cost of a rebuild (built) | Ends the loop, and the same loop with 1,300 ordinary updates in place of the mass cancel. Alone, it leaves one walk after the first mass cancel. |
+| After a large barrier, count the survivors from the sessions' lists (built) | Nothing walks the book. A list ends at the first order behind which all are cancelled, for 4 more bytes an order. |
+| A level that was costly to split by position stays split (built) | An own order among a level's cancelled ones forced that split again for each FOK order. |
+
+`RequestCostTest` counts the visits. One cost remains: a barrier over k of n indexed orders visits the smaller of k and
+n - k, once.
 
 ## Version 1
 

@@ -3,14 +3,15 @@ package io.holdfast.engine.matching;
 import org.agrona.collections.Int2IntCounterMap;
 import org.agrona.collections.Int2IntHashMap;
 import org.agrona.collections.Long2LongHashMap;
+import org.agrona.collections.LongHashSet;
 
 /**
  * What {@link DepthIndex} knows about one side of one instrument: the live orders at the keys up to {@link
  * #coveredKey}.
  */
 final class BookDepth {
-    /** Differs from that of every earlier instance, so that no order has to be visited when one is dropped. */
-    final int generation;
+    /** Differs from every earlier one, so that no order has to be visited when the quantities are discarded. */
+    int generation;
 
     /** The definition whose tick size the keys have. */
     final Instrument instrument;
@@ -18,7 +19,7 @@ final class BookDepth {
     final boolean isBuy;
 
     /** The quantity by level key, in {@link QuantityTries}. */
-    final int totalTrie;
+    int totalTrie;
 
     /** The same for each firm that has sent a FOK order with self-trade prevention. The missing value is 0. */
     final Int2IntHashMap triesByFirm = new Int2IntHashMap(0);
@@ -28,6 +29,9 @@ final class BookDepth {
     final Int2IntHashMap listHeads = new Int2IntHashMap(0);
     final Int2IntCounterMap listLengths = new Int2IntCounterMap(0);
     final Long2LongHashMap listBarriers = new Long2LongHashMap(-1);
+
+    /** The levels that were costly to split by position. They stay split, also after their live orders have left. */
+    final LongHashSet splitKeys = new LongHashSet();
 
     long coveredKey = -1;
 
@@ -41,6 +45,10 @@ final class BookDepth {
     long extensionCredit;
 
     int orderCount;
+
+    /** At most this many logically cancelled orders lie at the covered keys. */
+    long cancelledOrderCount;
+
     long updatesSinceQuery;
     long bulkRemovalsSinceQuery;
 
@@ -58,5 +66,10 @@ final class BookDepth {
 
     int getBook() {
         return instrument.getBook(isBuy);
+    }
+
+    /** Returns how many orders a new depth would have to visit to cover the same keys. */
+    long getRebuildCost() {
+        return orderCount + cancelledOrderCount;
     }
 }

@@ -59,6 +59,7 @@ final class DepthExtender {
             extended.extensionCredit--;
         }
         if (state.barriers.isCancelled(sessionId, order)) {
+            extended.cancelledOrderCount++;
             extended.cleanKey = Math.min(extended.cleanKey, key - 1);
         } else {
             state.depthIndex.countOrder(extended, sessionId, order, key);

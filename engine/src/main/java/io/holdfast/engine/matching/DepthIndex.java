@@ -3,6 +3,7 @@ package io.holdfast.engine.matching;
 import io.holdfast.engine.matching.table.RecordTable;
 import io.holdfast.engine.memory.StateMemory;
 import java.util.Arrays;
+import org.agrona.collections.IntArrayList;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +32,10 @@ final class DepthIndex {
     final QuantityTries tries;
 
     private final RecordTable records;
+
+    /** For each record, the order with the highest OrderID from there to the end of its list. */
+    private final RecordTable newestOrders;
+
     private final RecordTable blocks;
     private final Orders orders;
     private final Instruments instruments;
@@ -49,6 +54,7 @@ final class DepthIndex {
             CancelBarriers barriers) {
         this.tries = new QuantityTries(cacheMemory);
         this.records = new RecordTable(cacheMemory, "matching.depth.orders", RECORD_SIZE);
+        this.newestOrders = new RecordTable(cacheMemory, "matching.depth.newestOrders", Integer.BYTES);
         this.blocks = new RecordTable(cacheMemory, "matching.depth.blocks", Integer.BYTES);
         this.orders = orders;
         this.instruments = instruments;
@@ -123,7 +129,7 @@ final class DepthIndex {
 
     /** Stops counting an order of a long series. It drops {@code depth} once building it again is cheaper. */
     void removeCancelledOrder(BookDepth depth, int order) {
-        if (lowerQuantity(depth, order, 0) && ++depth.bulkRemovalsSinceQuery > depth.orderCount) {
+        if (lowerQuantity(depth, order, 0) && ++depth.bulkRemovalsSinceQuery > depth.getRebuildCost()) {
             dropDepth(depth);
         }
     }
@@ -159,24 +165,52 @@ final class DepthIndex {
         copyByKey(depth, order, records.getInt(findOrCreateRecord(order), POSITION), nestedTrie);
     }
 
-    /**
-     * Empties a session's list if a barrier has been added for it, and returns its first order or 0. The caller must
-     * pass each of its orders to {@link #purgeOrder}. If the list holds most of the orders, it drops {@code depth}
-     * instead.
-     */
-    int takeListToPurge(BookDepth depth, int sessionId, boolean isGoodTillCancel) {
+    /** Tells whether a barrier has been added for a session's list since its first order joined it. */
+    boolean hasNewBarrier(BookDepth depth, int sessionId, boolean isGoodTillCancel) {
         int listKey = toPairKey(sessionId, isGoodTillCancel);
         int firstOrder = depth.listHeads.get(listKey);
-        if (firstOrder == 0
-                || barriers.findRunBarrier(sessionId, firstOrder, isGoodTillCancel)
-                        == depth.listBarriers.get(listKey)) {
-            return 0;
-        }
-        if (depth.listLengths.remove(listKey) > depth.orderCount / 2) {
-            dropDepth(depth);
-            return 0;
-        }
+        return firstOrder != 0
+                && barriers.findRunBarrier(sessionId, firstOrder, isGoodTillCancel) != depth.listBarriers.get(listKey);
+    }
+
+    /** Empties a list and returns its first order. The caller must pass each of its orders to {@link #purgeOrder}. */
+    int takeList(BookDepth depth, int listKey) {
+        depth.listLengths.remove(listKey);
         return depth.listHeads.remove(listKey);
+    }
+
+    /**
+     * Stops counting every order, and adds the first of each list to {@code firstOrders}. The caller must pass them to
+     * {@link #recountOrder}. The covered keys stay, so nothing has to walk the book and its cancelled orders.
+     */
+    void takeAllLists(BookDepth depth, IntArrayList firstOrders) {
+        depth.listHeads.forEachInt((_, firstOrder) -> firstOrders.addInt(firstOrder));
+        discardQuantities(depth);
+        depth.generation = ++lastGeneration;
+        depth.totalTrie = tries.createTrie();
+        depth.triesByFirm.replaceAllInt((_, _) -> tries.createTrie());
+        depth.cancelledOrderCount += depth.orderCount;
+        depth.orderCount = 0;
+        depth.cleanKey = -1;
+    }
+
+    /** Counts a live order again, at its former position. Returns the next order, or 0 if all further ones are cancelled. */
+    int recountOrder(BookDepth depth, int order) {
+        int record = findOrCreateRecord(order);
+        int nextOrder = records.getInt(record, NEXT_IN_LIST);
+        int quantity = records.getInt(record, COUNTED_QUANTITY);
+        if (quantity == 0) {
+            return nextOrder;
+        }
+        int sessionId = orders.getSessionId(order);
+        if (barriers.isCancelled(sessionId, order)) {
+            return barriers.isCancelled(sessionId, newestOrders.getInt(record, 0)) ? 0 : nextOrder;
+        }
+        addToList(depth, sessionId, order);
+        depth.orderCount++;
+        depth.cancelledOrderCount--;
+        addToTries(depth, order, getLevelKey(depth, order), records.getInt(record, POSITION), quantity);
+        return nextOrder;
     }
 
     /** Lists a live order again, and stops counting any other. Returns the next order. */
@@ -189,6 +223,7 @@ final class DepthIndex {
                 return nextOrder;
             }
             depth.cleanKey = Math.min(depth.cleanKey, getLevelKey(depth, order) - 1);
+            depth.cancelledOrderCount++;
             lowerQuantity(depth, order, 0);
         }
         records.putInt(record, GENERATION, 0);
@@ -210,6 +245,8 @@ final class DepthIndex {
         int record = findOrCreateRecord(order);
         records.putInt(record, GENERATION, depth.generation);
         records.putInt(record, NEXT_IN_LIST, nextOrder);
+        int newestOrder = nextOrder == 0 ? order : newestOrders.getInt(findOrCreateRecord(nextOrder), 0);
+        newestOrders.putInt(record, 0, orders.getOrderId(newestOrder) > orders.getOrderId(order) ? newestOrder : order);
     }
 
     private boolean lowerQuantity(BookDepth depth, int order, int quantity) {
@@ -226,7 +263,7 @@ final class DepthIndex {
     }
 
     private void addToTries(BookDepth depth, int order, long key, int position, int delta) {
-        boolean hasPositions = tries.addQuantity(depth.totalTrie, key, position, delta, false);
+        boolean hasPositions = tries.addQuantity(depth.totalTrie, key, position, delta, depth.splitKeys.contains(key));
         if (!depth.triesByFirm.isEmpty()) {
             int firmTrie = depth.triesByFirm.get(policies.getFirmId(orders.getSessionId(order)));
             if (firmTrie != 0) {
@@ -237,14 +274,19 @@ final class DepthIndex {
 
     private void chargeUpdate(BookDepth depth) {
         if (++depth.updatesSinceQuery
-                > MIN_UPDATES_BEFORE_DROP + (long) UPDATES_PER_ORDER_BEFORE_DROP * depth.orderCount) {
+                > MIN_UPDATES_BEFORE_DROP + UPDATES_PER_ORDER_BEFORE_DROP * depth.getRebuildCost()) {
             dropDepth(depth);
         }
     }
 
     private void dropDepth(BookDepth depth) {
         depths[toPairKey(depth.instrument.index(), depth.isBuy)] = null;
+        discardQuantities(depth);
+    }
+
+    private void discardQuantities(BookDepth depth) {
         depth.listHeads.clear();
+        depth.listLengths.clear();
         tries.discardTrie(depth.totalTrie);
         depth.triesByFirm.forEachInt((_, trie) -> tries.discardTrie(trie));
     }

@@ -2,6 +2,7 @@ package io.holdfast.engine.matching;
 
 import io.holdfast.protocol.sbe.Reason;
 import io.holdfast.protocol.sbe.SelfTradePolicy;
+import org.agrona.collections.IntArrayList;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,10 +10,15 @@ import org.jspecify.annotations.Nullable;
  * state, and relies on none changing between its steps.
  */
 final class FillOrKillCheck {
+    /** A level whose split by position visits more orders than this stays split. */
+    private static final int MAX_REPEATED_SPLIT_COST = 256;
+
     /** What a pass over orders adds to the index. */
     private enum Scan {
         /** The barriers of one session. */
         PURGE,
+        /** The barriers of all sessions, by counting what they have left. */
+        RECOUNT,
         /** The taker's firm, at the covered keys. */
         FIRM,
         /** The positions within the level of the firm's first order. */
@@ -26,12 +32,14 @@ final class FillOrKillCheck {
     private final QuantityTries tries;
     private final Taker taker;
     private final DepthExtender extender;
+    private final IntArrayList listsToRecount = new IntArrayList();
 
     private Scan scan = Scan.PURGE;
     /** The next order of the scan, or 0 between scans. */
     private int scanOrder;
 
     private long scanMaxKey;
+    private int scanVisitCount;
     private int purgeSessionId = SweepQueue.NO_SESSION;
     // The nested tries that POSITIONS fills. The first is 0 if it exists already.
     private int totalPositions;
@@ -59,6 +67,10 @@ final class FillOrKillCheck {
             scanOrder = visitOrder(depth, scanOrder);
             return null;
         }
+        if (!listsToRecount.isEmpty()) {
+            scanOrder = listsToRecount.popInt();
+            return null;
+        }
         if (depth.barrierCount != state.barriers.getAddedCount()) {
             depth.barrierCount = state.barriers.getAddedCount();
             purgeSessionId = state.sweepQueue.getFirstSession();
@@ -66,6 +78,9 @@ final class FillOrKillCheck {
         if (purgeSessionId != SweepQueue.NO_SESSION) {
             startPurge(depth);
             return null;
+        }
+        if (state.sweepQueue.isEmpty()) {
+            depth.cancelledOrderCount = 0;
         }
         depth.updatesSinceQuery = 0;
         depth.bulkRemovalsSinceQuery = 0;
@@ -95,13 +110,17 @@ final class FillOrKillCheck {
 
     /** Only a session with a pending sweep has logically cancelled orders. */
     private void startPurge(BookDepth depth) {
-        scan = Scan.PURGE;
-        scanOrder = index.takeListToPurge(depth, purgeSessionId, false);
-        if (scanOrder == 0) {
-            scanOrder = index.takeListToPurge(depth, purgeSessionId, true);
-        }
-        if (scanOrder == 0) {
+        boolean isGoodTillCancel = !index.hasNewBarrier(depth, purgeSessionId, false);
+        int listKey = DepthIndex.toPairKey(purgeSessionId, isGoodTillCancel);
+        if (!index.hasNewBarrier(depth, purgeSessionId, isGoodTillCancel)) {
             purgeSessionId = state.sweepQueue.getNextSession(purgeSessionId);
+        } else if (depth.listLengths.get(listKey) > depth.orderCount / 2) {
+            scan = Scan.RECOUNT;
+            index.takeAllLists(depth, listsToRecount);
+            purgeSessionId = SweepQueue.NO_SESSION;
+        } else {
+            scan = Scan.PURGE;
+            scanOrder = index.takeList(depth, listKey);
         }
     }
 
@@ -168,6 +187,7 @@ final class FillOrKillCheck {
     private void startScan(Scan kind, long precedingKey, long maxKey) {
         scan = kind;
         scanMaxKey = maxKey;
+        scanVisitCount = 0;
         scanOrder = books.getFirstOrderAbove(taker.makerBook, precedingKey, maxKey);
     }
 
@@ -175,6 +195,12 @@ final class FillOrKillCheck {
     private int visitOrder(BookDepth depth, int order) {
         if (scan == Scan.PURGE) {
             return index.purgeOrder(depth, purgeSessionId, order);
+        }
+        if (scan == Scan.RECOUNT) {
+            return index.recountOrder(depth, order);
+        }
+        if (scan == Scan.POSITIONS && ++scanVisitCount == MAX_REPEATED_SPLIT_COST) {
+            depth.splitKeys.add(scanMaxKey);
         }
         int nextOrder = books.getNextOrder(taker.makerBook, scanMaxKey, books.skipCancelledRun(order));
         boolean isOwnOrder = taker.isSelfTrade(orders.getSessionId(order));

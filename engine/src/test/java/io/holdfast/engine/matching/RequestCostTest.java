@@ -91,6 +91,47 @@ class RequestCostTest {
         assertFilled(ORDER_COUNT);
     }
 
+    /** 2,000 orders between two FOK orders exceed the updates after which a small index is dropped. */
+    @ParameterizedTest
+    @ValueSource(ints = {33, 2000})
+    void killedOrdersVisitNoCancelledLevelOfAnIndexedBook(int ordersPerRound) {
+        enterSellOrders(MAKER, ORDER_COUNT, ORDER_COUNT);
+        assertKilled(ORDER_COUNT + 1, HIGHEST_PRICE, Reason.UNFILLED_REMAINDER);
+        fixture.resumeCount = 0;
+        for (int round = 0; round < 10; round++) {
+            fixture.submitRequests(createMassCancel(MAKER, "m" + round));
+            for (int index = 0; index < ordersPerRound; index++) {
+                String clOrdId = "r" + round + "-" + index;
+                fixture.submitRequests(createSell(MAKER, clOrdId, 1, 1));
+                if (index > 32) {
+                    fixture.submitRequests(
+                            createCancel(MAKER, "c" + clOrdId, clOrdId).withSide('2'));
+                }
+            }
+            assertKilled(34, HIGHEST_PRICE, Reason.UNFILLED_REMAINDER);
+        }
+        assertThat(fixture.resumeCount).isLessThan(RESUMES_PER_PASS / 2);
+        assertFilled(33);
+    }
+
+    @Test
+    void ownOrderAmongCancelledOrdersIsFoundWithoutVisitingThemAgain() {
+        fixture.defineSession(TAKER, TestPolicy.createUnlimited(TAKER, SelfTradePolicy.CANCEL_INCOMING));
+        for (int index = 0; index < ORDER_COUNT; index++) {
+            fixture.submitRequests(createSell(2 + index % 2, "o" + index, 1, 2));
+        }
+        fixture.engine.cancelFirmOrders(2);
+        fixture.engine.cancelFirmOrders(3);
+        enterSellOrders(MAKER, 33, 1);
+        for (int index = 0; index < FLOOD_SIZE; index++) {
+            fixture.submitRequests(createSell(TAKER, "own" + index, 1, 2));
+            assertKilled(34, HIGHEST_PRICE, Reason.SELF_TRADE);
+            fixture.submitRequests(
+                    createCancel(TAKER, "c" + index, "own" + index).withSide('2'));
+        }
+        assertThat(fixture.resumeCount).isLessThanOrEqualTo(3 * RESUMES_PER_PASS);
+    }
+
     @Test
     void replayOfVersion1KillsOrdersAsCheaply() {
         MatchingFixture replay = new MatchingFixture(WorkLimits.PRODUCTION, ClusterVersion.V1);
