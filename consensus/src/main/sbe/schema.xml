@@ -1,5 +1,5 @@
 <?xml version="1.0" encoding="UTF-8"?>
-<sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" package="io.holdfast.consensus.sbe" id="2" version="2"
+<sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" package="io.holdfast.consensus.sbe" id="2" version="3"
                    byteOrder="littleEndian">
   <!-- A later version may append fields to a message's block, and add messages. A receiver skips what it does not know. -->
   <types>
@@ -95,6 +95,8 @@
     <field name="baseIndex" id="5" type="int64" description="The leader holds only the entries after this one"/>
     <field name="lastIndex" id="6" type="int64"/>
     <field name="streamId" id="7" type="int32" description="Changes whenever the leader repositions this follower"/>
+    <field name="isBusy" id="8" type="uint8" sinceVersion="3"
+           description="1 if the next Append follows within the shorter heartbeat interval"/>
   </sbe:message>
 
   <sbe:message name="AppendAccepted" id="3">
@@ -172,6 +174,20 @@
     <field name="requestId" id="1" type="int64"/>
     <field name="previousTerm" id="2" type="int64"/>
     <field name="result" id="3" type="uint8"/>
+  </sbe:message>
+
+  <!-- Times the round trip between two members, and tells what the sender's leadership would cost an order. -->
+  <sbe:message name="Probe" id="17" sinceVersion="3">
+    <field name="requestTimeNs" id="1" type="int64" description="The requester's monotonic clock, which a reply echoes"/>
+    <field name="gatewayDelayNs" id="2" type="int64"/>
+    <field name="majorityDelayNs" id="3" type="int64"/>
+    <field name="diskDelayNs" id="4" type="int64"/>
+    <field name="applyDelayNs" id="5" type="int64"/>
+    <field name="jitterNs" id="6" type="int64" description="The sender's quantile of the gaps between a leader's messages"/>
+    <field name="backoffNs" id="7" type="int64" description="The time until the handover margin has decayed"/>
+    <field name="successorIndex" id="8" type="int8" description="From a leader, the member that wins a tie in an election"/>
+    <field name="reachedMemberCount" id="9" type="uint8" description="Members that the sender hears and that hear it"/>
+    <field name="isReply" id="10" type="uint8"/>
   </sbe:message>
 
   <!-- One write of the log, without a message header. Further entries follow the first one's payload. -->

@@ -466,6 +466,11 @@
            description="The gateway accepts no further commit of a lower term"/>
     <field name="isRegistered" id="6" type="Flag" sinceVersion="2"
            description="This process has seen its own registration committed, so its position covers all that its predecessors saw"/>
+    <field name="sentTimeNs" id="20" type="int64" sinceVersion="3"
+           description="The monotonic clock of the gateway. The matcher echoes it at once in a MatcherStatus"/>
+    <field name="roundTripNs" id="21" type="int64" sinceVersion="3"
+           description="The recent time until that echo, or the age of an unanswered status if that is more"/>
+    <field name="intervalNs" id="22" type="int64" sinceVersion="3" description="The time until the next GatewayStatus"/>
   </sbe:message>
 
   <!-- Streams the reports of a session from nextReportIndex on this link, from any replica. 0 ends the stream. -->
@@ -519,6 +524,8 @@
            description="The cluster version in force"/>
     <field name="sessionWorkRate" id="12" type="int32" sinceVersion="2"
            description="Reports per second that one session may cause before its gateway stops reading it. 0 means no limit"/>
+    <field name="echoedTimeNs" id="20" type="int64" sinceVersion="3"
+           description="The sentTimeNs of the latest GatewayStatus, or the null value"/>
   </sbe:message>
 
   <!-- Sent by the leader, in version order, for each session changed after the directoryVersion of the gateway. -->

@@ -54,11 +54,29 @@ public interface ReplicatedLog extends Agent, LinkHandler {
     @Nullable
     String findWaitReason();
 
-    /** Hands leadership to {@code targetIndex}, or for {@link #NO_NODE} to the most current follower. */
+    /** Hands leadership to {@code targetIndex}, or for {@link #NO_NODE} to the best follower. */
     boolean transferLeadership(int targetIndex);
 
     /** Reports how many gateways this replica reaches both ways. A leader yields to a follower that reaches more. */
     void setReachableClientCount(int clientCount);
+
+    /** Reports the longest round trip to a reachable gateway, which is part of this replica's cost as a leader. */
+    default void setClientDelayNs(long delayNs) {}
+
+    /** Returns the silence after which this replica now suspects a leader, or 0 if the implementation does not tell. */
+    default long getFailureTimeoutNs() {
+        return 0;
+    }
+
+    /** Returns the recent round trip to {@code member}, or the age of an unanswered message if that is more. */
+    default long getRoundTripNs(int member) {
+        return 0;
+    }
+
+    /** Returns how often this replica has handed over, or voted to replace a running leader, for {@code reason}. */
+    default long getHandoverCount(HandoverReason reason) {
+        return 0;
+    }
 
     /** Reports for how long the state machine has waited for one read. A replica whose disk is stalled does not lead. */
     default void setReadStallNs(long stallNs) {}

@@ -1,6 +1,7 @@
 package io.holdfast.matcher;
 
 import io.holdfast.config.Metrics;
+import io.holdfast.consensus.HandoverReason;
 import io.holdfast.consensus.LogTimers;
 import io.holdfast.consensus.ReplicatedLog;
 import io.holdfast.engine.Engine;
@@ -9,9 +10,11 @@ import io.holdfast.matcher.repair.ScrubMetrics;
 import io.holdfast.matcher.replica.GatewayLiveness;
 import io.holdfast.matcher.replica.Replica;
 import io.holdfast.matcher.replica.StallDetector;
+import io.holdfast.platform.NodeId;
 import io.holdfast.protocol.sbe.NodeState;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
@@ -31,6 +34,7 @@ final class MatcherMetrics {
 
     MatcherMetrics(
             Metrics metrics,
+            int matcherCount,
             Engine engine,
             Replica replica,
             ReplicatedLog log,
@@ -71,6 +75,7 @@ final class MatcherMetrics {
                 () -> TimeUnit.NANOSECONDS.toMillis(log.getClockSkewNs()));
         addGauge("cluster_version", "The cluster version in force.", engine::getActiveVersion);
         addGauge("reachable_gateways", "Gateways reached both ways.", liveness::countReachableGateways);
+        addFailoverMetrics(log, matcherCount, liveness);
         addGauge("resting_orders", "Orders in the books.", () -> counters.restingOrderCount());
         addGauge("cl_ord_ids", "ClOrdIDs in use.", () -> counters.clOrdIdCount());
         addGauge("state_bytes", "Memory of the replicated state.", () -> counters.stateBytes());
@@ -94,6 +99,31 @@ final class MatcherMetrics {
             nextSampleNs = nowNs + SAMPLE_INTERVAL_NS;
             counters = engine.getCounters();
             samplers.forEach(Runnable::run);
+        }
+    }
+
+    private void addFailoverMetrics(ReplicatedLog log, int matcherCount, GatewayLiveness liveness) {
+        addGauge(
+                "failure_timeout_microseconds",
+                "The silence after which this matcher now suspects the leader.",
+                () -> TimeUnit.NANOSECONDS.toMicros(log.getFailureTimeoutNs()));
+        addGauge(
+                "gateway_round_trip_microseconds",
+                "The longest round trip to a reachable gateway.",
+                () -> TimeUnit.NANOSECONDS.toMicros(liveness.findLongestRoundTripNs()));
+        for (int index = 0; index < matcherCount; index++) {
+            NodeId member = NodeId.ofMatcher(index);
+            Metrics.Gauge gauge = metrics.addGauge(
+                    "member_round_trip_microseconds", "The round trip to a matcher.", "member", member.toString());
+            samplers.add(() -> gauge.setValue(TimeUnit.NANOSECONDS.toMicros(log.getRoundTripNs(member.index()))));
+        }
+        for (HandoverReason reason : HandoverReason.values()) {
+            Metrics.Counter counter = metrics.addCounter(
+                    "handovers",
+                    "How often this matcher has handed over, or voted to replace a running leader.",
+                    "reason",
+                    reason.name().toLowerCase(Locale.ROOT));
+            samplers.add(() -> counter.add(log.getHandoverCount(reason) - counter.getValue()));
         }
     }
 

@@ -139,7 +139,7 @@ public final class MatcherNode implements Agent {
                 metrics);
         status.addNoteSource(budgetMonitor::findNote);
         operators = new OperatorService(engine, replica, status, log, proposer, control, environment.getRandom());
-        matcherMetrics = new MatcherMetrics(metrics, engine, replica, log, liveness, stallDetector);
+        matcherMetrics = new MatcherMetrics(metrics, matcherCount, engine, replica, log, liveness, stallDetector);
         shutdown = new Shutdown(log, index, matcherCount);
 
         MatcherLinks matcherLinks = new MatcherLinks(log);
@@ -191,6 +191,7 @@ public final class MatcherNode implements Agent {
         workCount += gatewayOutput.doWork(nowNs);
         workCount += engine.doWork(nowNs);
         log.setReachableClientCount(liveness.countReachableGateways());
+        log.setClientDelayNs(liveness.findLongestRoundTripNs());
         // Only a leader's damage blocks a session, and a follower must keep its part in elections meanwhile.
         long damageStallNs = replica.isLeader() ? engine.measureDamageStallNs(nowNs) : 0;
         log.setReadStallNs(Math.max(engine.measureReadStallNs(nowNs), damageStallNs));

@@ -25,7 +25,6 @@ final class MinorityFaultSchedule {
     /** Exceeds the time after which a gateway gives a late response, so that each one has a single cause. */
     private static final long FAULT_INTERVAL_NS = 1500 * MILLISECOND_NS;
 
-    private static final int MAX_HEALTHY_LAG = 32;
     private static final long RESTART_TIMEOUT_NS = 10 * SECOND_NS;
 
     /** Those that leave the process running and reachable are listed more often, because they are harder to notice. */
@@ -87,33 +86,12 @@ final class MinorityFaultSchedule {
     private void failMinorityMember() {
         FaultType type = Draws.drawValue(random, FAULT_TYPES);
         MatcherMember matcher = Draws.drawValue(random, minority);
-        long timeNs = simulation.getBrokerTimeNs();
-        long downloadCount = countDownloads();
-        boolean hasCutOffMember = majority.stream().anyMatch(this::isBehindLeader);
+        faultsByTime.put(simulation.getBrokerTimeNs(), type);
         injector.injectFault(type, matcher, PERMANENT_NS);
         if (random.nextInt(4) > 0) {
             simulation.simulator.schedule(random.nextLong(SECOND_NS), matcher::startIfStopped);
         }
         simulation.simulator.runFor(FAULT_INTERVAL_NS);
-        // A member that a faulty leader has not reached for seconds counts as failed until it has a snapshot.
-        if (!hasCutOffMember || countDownloads() == downloadCount) {
-            faultsByTime.put(timeNs, type);
-        } else {
-            // A download can outlast the interval, and the next fault must not be blamed for it.
-            cluster.waitUntil("a majority serves", () -> cluster.isServedBy(List.of()), RESTART_TIMEOUT_NS);
-            simulation.simulator.runFor(FAULT_INTERVAL_NS);
-        }
-    }
-
-    private long countDownloads() {
-        return simulation.report.sumCounts("log SnapshotInstaller: Downloading");
-    }
-
-    private boolean isBehindLeader(MatcherMember matcher) {
-        return cluster.findLeader()
-                .filter(leader ->
-                        leader.getLog().getCommitIndex() - matcher.getLog().getDurableIndex() > MAX_HEALTHY_LAG)
-                .isPresent();
     }
 
     private void restartMajorityMember() {
@@ -123,15 +101,10 @@ final class MinorityFaultSchedule {
         simulation.markGatewayLoss("restart");
         matcher.node.kill();
         matcher.startIfStopped();
-        if (!simulation.simulator.runUntil(matcher::isServing, RESTART_TIMEOUT_NS) && !isLedByMinority()) {
+        if (!simulation.simulator.runUntil(matcher::isServing, RESTART_TIMEOUT_NS)) {
             throw new AssertionError("the healthy majority does not serve: " + cluster.members);
         }
         simulation.simulator.runFor(FAULT_INTERVAL_NS);
-    }
-
-    /** Such a leader may serve although it is cut off from the restarted matcher. */
-    private boolean isLedByMinority() {
-        return cluster.findLeader().filter(minority::contains).isPresent();
     }
 
     /** A broker that delays itself gets late responses from a healthy cluster too. */

@@ -2,21 +2,23 @@ package io.holdfast.consensus.raft;
 
 import io.holdfast.consensus.storage.LogReader;
 import io.holdfast.consensus.storage.LogStore;
+import io.holdfast.platform.DelayEstimator;
 import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Measures for how long replication has waited for this replica's disk. For writes it watches the result and not one
+ * Measures for how long replication waits for this replica's disk. For writes it watches the result and not one
  * operation, so a blocked segment allocation, checkpoint or repair counts like a blocked fsync.
  */
 final class DiskMonitor {
-    private record WatchedReader(LogReader reader, WaitTimer timer) {}
+    private record WatchedReader(LogReader reader, DelayEstimator delay) {}
 
     private final LogStore log;
     private final long stallTimeoutNs;
-    private final WaitTimer writeTimer = new WaitTimer();
+    private final DelayEstimator writeDelay = new DelayEstimator();
     private final List<WatchedReader> readers = new ArrayList<>();
     private long stateReadStallNs;
+    private long delayNs;
     private boolean isStalled;
 
     DiskMonitor(LogStore log, long stallTimeoutNs) {
@@ -25,47 +27,48 @@ final class DiskMonitor {
     }
 
     void watchReader(LogReader reader) {
-        readers.add(new WatchedReader(reader, new WaitTimer()));
+        readers.add(new WatchedReader(reader, new DelayEstimator()));
     }
 
     void setStateReadStallNs(long stallNs) {
         stateReadStallNs = stallNs;
     }
 
-    void onWriteCompleted() {
-        writeTimer.isWaiting = false;
+    void onWriteCompleted(long nowNs) {
+        writeDelay.onCompleted(nowNs);
     }
 
     void doWork(long nowNs) {
-        writeTimer.setWaiting(
-                log.getDurableIndex() < log.getLastIndex() || !log.isVoteDurable() || log.isSuspended(), nowNs);
-        isStalled = Math.max(writeTimer.getAgeNs(nowNs), stateReadStallNs) > stallTimeoutNs;
+        boolean isWriting = log.getDurableIndex() < log.getLastIndex() || !log.isVoteDurable() || log.isSuspended();
+        long ageNs = Math.max(stateReadStallNs, measureAgeNs(writeDelay, isWriting, nowNs));
         for (int readerIndex = 0; readerIndex < readers.size(); readerIndex++) {
             WatchedReader watched = readers.get(readerIndex);
-            watched.timer().setWaiting(watched.reader().isLoading(), nowNs);
-            isStalled |= watched.timer().getAgeNs(nowNs) > stallTimeoutNs;
+            ageNs = Math.max(
+                    ageNs, measureAgeNs(watched.delay(), watched.reader().isLoading(), nowNs));
         }
+        isStalled = ageNs > stallTimeoutNs;
+        // Only a leader reads, and no order waits for that, so a read counts only once it has stalled.
+        delayNs = Math.max(writeDelay.getDelayNs(nowNs), isStalled ? ageNs : 0);
     }
 
     long getWriteAgeNs(long nowNs) {
-        return writeTimer.getAgeNs(nowNs);
+        return writeDelay.getAgeNs(nowNs);
+    }
+
+    long getDelayNs() {
+        return delayNs;
     }
 
     boolean isStalled() {
         return isStalled;
     }
 
-    private static final class WaitTimer {
-        private boolean isWaiting;
-        private long startNs;
-
-        void setWaiting(boolean isWaitingNow, long nowNs) {
-            startNs = isWaiting ? startNs : nowNs;
-            isWaiting = isWaitingNow;
+    private static long measureAgeNs(DelayEstimator delay, boolean isWaiting, long nowNs) {
+        if (isWaiting) {
+            delay.onStarted(nowNs);
+        } else {
+            delay.onCompleted(nowNs);
         }
-
-        long getAgeNs(long nowNs) {
-            return isWaiting ? nowNs - startNs : 0;
-        }
+        return delay.getAgeNs(nowNs);
     }
 }

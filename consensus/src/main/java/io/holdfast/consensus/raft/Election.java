@@ -1,9 +1,9 @@
 package io.holdfast.consensus.raft;
 
+import io.holdfast.consensus.HandoverReason;
 import io.holdfast.consensus.Membership;
 import io.holdfast.consensus.ReplicatedLog;
 import io.holdfast.consensus.sbe.VoteRequestDecoder;
-import io.holdfast.consensus.snapshot.Applier;
 import io.holdfast.consensus.storage.HardState;
 import io.holdfast.consensus.storage.LogStore;
 import java.util.random.RandomGenerator;
@@ -17,7 +17,6 @@ import org.slf4j.LoggerFactory;
 final class Election {
     private static final Logger LOG = LoggerFactory.getLogger(Election.class);
     private static final long NEVER = Long.MIN_VALUE;
-    private static final int MAX_FIT_APPLY_LAG = 1000;
 
     private final Replica replica;
     private final RaftConfig config;
@@ -25,10 +24,13 @@ final class Election {
     private final FailureDetector detector;
     private final RecoveryGate gate;
     private final Leader leader;
-    private final Applier applier;
+    private final HandoverPolicy policy;
     private final RandomGenerator random;
     private final LogPosition candidatePosition = new LogPosition();
 
+    private boolean isLeaderTooCostly;
+    private boolean isFitToLead;
+    private long suspectedTerm;
     private long campaignTerm;
     private int grantedMembers;
     private long pendingVoteTerm;
@@ -43,11 +45,17 @@ final class Election {
     private long campaignStartNs;
     private long electedNs;
 
-    Election(Replica replica, RecoveryGate gate, Leader leader, Applier applier, RandomGenerator random, long nowNs) {
+    Election(
+            Replica replica,
+            RecoveryGate gate,
+            Leader leader,
+            HandoverPolicy policy,
+            RandomGenerator random,
+            long nowNs) {
         this.replica = replica;
         this.gate = gate;
         this.leader = leader;
-        this.applier = applier;
+        this.policy = policy;
         this.random = random;
         config = replica.config;
         log = replica.log;
@@ -55,15 +63,31 @@ final class Election {
         suspicionStartNs = nowNs;
     }
 
+    /** A follower of a leader that is too costly offers its vote, but follows until a majority does. */
     boolean offersVote() {
-        return replica.getState() == Replica.State.SUSPECTING && log.isVoteDurable() && canVote(replica.getTerm() + 1);
+        Replica.State state = replica.getState();
+        return (state == Replica.State.SUSPECTING || (state == Replica.State.FOLLOWING && isLeaderTooCostly))
+                && log.isVoteDurable()
+                && canVote(replica.getTerm() + 1);
     }
 
-    boolean isFitToLead(long nowNs) {
-        return log.getCommitIndex() - applier.getAppliedIndex() <= MAX_FIT_APPLY_LAG
-                && !leader.hasStalledInTerm()
-                && !replica.diskMonitor.isStalled()
-                && replica.diskMonitor.getWriteAgeNs(nowNs) < detector.getTimeoutNs();
+    /** Returns the value for the next Status. This replica ranks itself by the same one as the others do. */
+    boolean publishFitness(long nowNs) {
+        isFitToLead = policy.isCompetitive(nowNs);
+        return isFitToLead;
+    }
+
+    /**
+     * Tells whether a majority has just offered votes against the leader of {@code term}. Its entries then wait, because
+     * a log that grows now would make this replica refuse the candidate.
+     */
+    boolean isElectionImminent(long term, long nowNs) {
+        return replica.getState() == Replica.State.SUSPECTING
+                && term == replica.getTerm()
+                && term == suspectedTerm
+                && nowNs - suspicionStartNs < 2 * config.timing().getBaseTimeoutNs()
+                && offersVote()
+                && replica.membership.isQuorum(getOfferingSet(nowNs) | replica.selfSet);
     }
 
     void onStatus(Peer peer, long nowNs) {
@@ -102,9 +126,12 @@ final class Election {
         }
     }
 
-    /** The member may come back without its disk, and so without its vote. */
-    void onLinkReset(int member) {
+    /** The member may come back without its disk, and so without its vote. A closed link needs no timeout. */
+    void onLinkReset(int member, long nowNs) {
         grantedMembers &= ~Membership.toSet(member);
+        if (member == replica.getLeaderIndex()) {
+            startSuspicion("the link to the leader closed", nowNs);
+        }
     }
 
     void onHandover(long term, long lastIndex) {
@@ -126,7 +153,10 @@ final class Election {
                 startSuspicion("the election timed out", nowNs);
             }
         }
-        if (offersVote() && !replica.diskMonitor.isStalled() && hasMajorityOffer(nowNs)) {
+        if (replica.getState() == Replica.State.SUSPECTING
+                && offersVote()
+                && !replica.diskMonitor.isStalled()
+                && hasMajorityOffer(nowNs)) {
             considerCampaign(nowNs);
         } else {
             majoritySinceNs = NEVER;
@@ -180,13 +210,28 @@ final class Election {
         // Joining another member's suspicion a little early makes all reports arrive together.
         long silenceNs = detector.getSilenceNs(nowNs);
         long timeoutNs = detector.getTimeoutNs();
-        if (silenceNs >= timeoutNs || (silenceNs >= timeoutNs * 3 / 4 && hasSuspectingPeer(nowNs))) {
-            detector.suspectLeader(replica.getLeaderIndex(), replica.getTerm());
+        if (silenceNs >= timeoutNs || (silenceNs >= timeoutNs * 3 / 4 && getOfferingSet(nowNs) != 0)) {
+            detector.suspectLeader(replica.getLeaderIndex());
             startSuspicion("the leader is silent", nowNs);
+        } else {
+            watchLeaderCost(replica.getPeer(replica.getLeaderIndex()), nowNs);
+        }
+    }
+
+    /** Covers a leader that cannot hand over, because it receives nothing or its messages are late. */
+    private void watchLeaderCost(Peer leaderPeer, long nowNs) {
+        isLeaderTooCostly = policy.isLeaderTooCostly(leaderPeer, nowNs);
+        if (offersVote() && replica.membership.isQuorum(getOfferingSet(nowNs) | replica.selfSet)) {
+            HandoverReason reason = policy.recordReplacement(leaderPeer, nowNs);
+            policy.countHandover(reason);
+            LOG.info("A majority replaces matcher-{}: {}", leaderPeer.index, reason.getDescription());
+            startSuspicion("the leader is too costly", nowNs);
         }
     }
 
     private void startSuspicion(String reason, long nowNs) {
+        suspectedTerm = replica.getState() == Replica.State.FOLLOWING ? replica.getTerm() : 0;
+        isLeaderTooCostly = false;
         detectionNs = detector.getSilenceNs(nowNs);
         suspicionStartNs = nowNs;
         replica.suspectLeader(reason);
@@ -196,20 +241,23 @@ final class Election {
         return peer.isHeard(nowNs) && peer.offersVote && peer.term == replica.getTerm();
     }
 
-    private boolean hasSuspectingPeer(long nowNs) {
+    private int getOfferingSet(long nowNs) {
+        int offeringSet = 0;
         for (Peer peer : replica.peers) {
-            if (isOffering(peer, nowNs)) {
-                return true;
-            }
+            offeringSet |= isOffering(peer, nowNs) ? Membership.toSet(peer.index) : 0;
         }
-        return false;
+        return offeringSet;
     }
 
     private boolean hasMajorityOffer(long nowNs) {
         LogPosition last = replica.getLastPosition();
         int offeringSet = replica.selfSet;
         for (Peer peer : replica.peers) {
-            if (isOffering(peer, nowNs) && peer.hearsThisReplica && last.covers(peer.required)) {
+            // The log of a member that still follows is longer than its Status says.
+            if (isOffering(peer, nowNs)
+                    && peer.leaderIndex == ReplicatedLog.NO_NODE
+                    && peer.hearsThisReplica
+                    && last.covers(peer.required)) {
                 offeringSet |= Membership.toSet(peer.index);
             }
         }
@@ -218,11 +266,14 @@ final class Election {
 
     /** The best-ranked member campaigns at once. Any other that can win does so after a random delay. */
     private void considerCampaign(long nowNs) {
+        long voteDelayNs =
+                Math.min(replica.cost.majorityDelayNs, config.timing().getBaseTimeoutNs());
         if (majoritySinceNs == NEVER) {
             majoritySinceNs = nowNs;
-            fallbackDelayNs = detector.getTimeoutNs() + random.nextLong(2 * detector.getTimeoutNs());
+            long delayNs = detector.getTimeoutNs() + voteDelayNs;
+            fallbackDelayNs = delayNs + random.nextLong(2 * delayNs);
         }
-        boolean isBest = isFitToLead(nowNs);
+        boolean isBest = isFitToLead;
         boolean isReportMissing = false;
         for (Peer peer : replica.peers) {
             if (peer.isHeard(nowNs)) {
@@ -231,20 +282,28 @@ final class Election {
                         !peer.offersVote && !peer.isGated && !peer.isDiskStalled && peer.leaderIndex != peer.index;
             }
         }
-        long rankDelayNs = isReportMissing ? config.timing().heartbeatIntervalNs() : 0;
+        long rankDelayNs = isReportMissing && replica.successorIndex != config.selfIndex()
+                ? detector.getTimeoutNs() / 4 + voteDelayNs
+                : 0;
         if (nowNs - majoritySinceNs >= (isBest ? rankDelayNs : fallbackDelayNs)) {
             startCampaign(replica.getTerm() + 1, nowNs);
         }
     }
 
-    /** The rank is by log, then by having recovered, then by index. */
+    /** The rank is by log, then by having recovered, then by being the designated successor, then by index. */
     private boolean outranksThisReplica(Peer peer) {
         LogPosition last = replica.getLastPosition();
-        boolean winsTie = peer.isGated == gate.isClosed() ? peer.index < config.selfIndex() : gate.isClosed();
+        boolean winsTie = peer.isGated == gate.isClosed()
+                ? getTieRank(peer.index) < getTieRank(config.selfIndex())
+                : gate.isClosed();
         return peer.isFitToLead
                 && peer.last.covers(peer.required)
                 && peer.last.covers(last)
                 && (!last.covers(peer.last) || winsTie);
+    }
+
+    private int getTieRank(int member) {
+        return member == replica.successorIndex ? -1 : member;
     }
 
     private void startCampaign(long term, long nowNs) {
@@ -259,7 +318,7 @@ final class Election {
         campaignStartNs = nowNs;
         agreementNs = nowNs - suspicionStartNs;
         majoritySinceNs = NEVER;
-        detector.startElectionTimer(nowNs);
+        detector.startElectionTimer(replica.cost.majorityDelayNs, nowNs);
         replica.changeState(Replica.State.CAMPAIGNING, ReplicatedLog.NO_NODE, "it can win an election");
     }
 }

@@ -4,45 +4,46 @@ import io.holdfast.consensus.ReplicatedLog;
 import java.util.function.LongConsumer;
 
 /**
- * Measures the leader's silence against a timeout that follows the observed jitter. Time during which this replica's
- * own event loop was late does not count as silence. See journal/failure-detector.md.
+ * Measures the leader's silence against a timeout that lies just above the usual jitter. Time during which this
+ * replica's own event loop was late does not count as silence. See journal/failure-detector.md.
  */
 final class FailureDetector {
-    private static final double JITTER_MARGIN = 2;
-    private static final double JITTER_HALF_LIFE_NS = 5e9;
-    private static final double BACKOFF_FACTOR = 1.5;
-    private static final double BACKOFF_HALF_LIFE_NS = 300e9;
-    private static final long DECAY_INTERVAL_NS = 100_000_000;
-
-    /** A silence of more timeouts than this is a fault and says nothing about jitter. */
-    private static final int MAX_JITTER_TIMEOUTS = 4;
-
+    private static final double JITTER_MARGIN = 1.5;
     private static final int MAX_ELECTION_DOUBLINGS = 7;
 
     private final RaftConfig.Timing timing;
     private final LongConsumer gapListener;
-    private double jitterTimeoutNs;
-    private double backoffTimeoutNs;
-    private long lastDecayNs;
+    private final GapQuantile gaps;
+    private long heartbeatIntervalNs;
+    private long sharedJitterNs;
     private long expectedTickNs;
     private long silenceStartNs;
     private int electionCount;
+    private long voteDelayNs;
     private int suspectedIndex = ReplicatedLog.NO_NODE;
-    private long suspectedTerm;
     private long suspectedSilenceStartNs;
     private long stalledNs;
 
     FailureDetector(RaftConfig.Timing timing, long nowNs, LongConsumer gapListener) {
         this.timing = timing;
         this.gapListener = gapListener;
-        lastDecayNs = nowNs;
+        gaps = new GapQuantile(nowNs);
+        heartbeatIntervalNs = timing.getHeartbeatIntervalNs(false);
         expectedTickNs = nowNs;
         silenceStartNs = nowNs;
     }
 
     long getTimeoutNs() {
-        return Math.clamp(
-                (long) Math.max(jitterTimeoutNs, backoffTimeoutNs), timing.minTimeoutNs(), timing.maxTimeoutNs());
+        long minTimeoutNs = RaftConfig.Timing.HEARTBEATS_PER_TIMEOUT * heartbeatIntervalNs;
+        return Math.clamp((long) (JITTER_MARGIN * (double) sharedJitterNs), minTimeoutNs, timing.maxTimeoutNs());
+    }
+
+    long getOwnJitterNs() {
+        return gaps.getQuantileNs();
+    }
+
+    void setSharedJitterNs(long jitterNs) {
+        sharedJitterNs = jitterNs;
     }
 
     /** Returns the total time that this replica's event loop was late. */
@@ -55,7 +56,7 @@ final class FailureDetector {
     }
 
     long getDeadlineNs() {
-        return silenceStartNs + (getTimeoutNs() << electionCount);
+        return silenceStartNs + ((getTimeoutNs() + voteDelayNs) << electionCount);
     }
 
     /** Returns the time by which {@link #advanceTime} must run again, for a stall to be told from sleep. */
@@ -66,23 +67,19 @@ final class FailureDetector {
     /** Accounts for the time since the last call. It precedes every other call that takes {@code nowNs}. */
     void advanceTime(long nowNs) {
         long latenessNs = nowNs - expectedTickNs;
-        if (latenessNs > timing.heartbeatIntervalNs()) {
+        if (latenessNs > heartbeatIntervalNs) {
             silenceStartNs += latenessNs;
             suspectedSilenceStartNs += latenessNs;
             stalledNs += latenessNs;
         }
-        expectedTickNs = nowNs + timing.heartbeatIntervalNs() * 3 / 2;
-        if (nowNs - lastDecayNs >= DECAY_INTERVAL_NS) {
-            double elapsedNs = (double) (nowNs - lastDecayNs);
-            jitterTimeoutNs *= StrictMath.pow(0.5, elapsedNs / JITTER_HALF_LIFE_NS);
-            backoffTimeoutNs *= StrictMath.pow(0.5, elapsedNs / BACKOFF_HALF_LIFE_NS);
-            lastDecayNs = nowNs;
-        }
+        expectedTickNs = nowNs + heartbeatIntervalNs * 3 / 2;
+        gaps.advanceTime(nowNs);
     }
 
     /** Restarts the timer for a leader that this replica did not follow until now. */
     void onLeaderFound(long nowNs) {
         electionCount = 0;
+        voteDelayNs = 0;
         silenceStartNs = nowNs;
     }
 
@@ -91,9 +88,19 @@ final class FailureDetector {
         silenceStartNs = nowNs;
     }
 
-    /** Allows an election twice the time of the one before, so that slow disks cannot prevent every one. */
-    void startElectionTimer(long nowNs) {
+    /** A busy leader promises its next message sooner. */
+    void setLeaderBusy(boolean isBusy) {
+        heartbeatIntervalNs = timing.getHeartbeatIntervalNs(isBusy);
+    }
+
+    /**
+     * Allows an election twice the time of the one before, so that slow disks cannot prevent every one.
+     *
+     * @param majorityDelayNs how long a round of votes is expected to take
+     */
+    void startElectionTimer(long majorityDelayNs, long nowNs) {
         electionCount = Math.min(electionCount + 1, MAX_ELECTION_DOUBLINGS);
+        voteDelayNs = Math.min(majorityDelayNs, timing.getBaseTimeoutNs());
         silenceStartNs = nowNs;
     }
 
@@ -101,32 +108,24 @@ final class FailureDetector {
         silenceStartNs = nowNs;
     }
 
-    void suspectLeader(int leaderIndex, long term) {
+    void suspectLeader(int leaderIndex) {
         suspectedIndex = leaderIndex;
-        suspectedTerm = term;
         suspectedSilenceStartNs = silenceStartNs;
     }
 
-    /** A prompt message from the suspected leader shows a false alarm, which cost an election if the term has moved. */
-    void onMessage(int member, long currentTerm, long nowNs) {
-        if (member != suspectedIndex) {
-            return;
-        }
-        suspectedIndex = ReplicatedLog.NO_NODE;
-        if (recordGap(nowNs - suspectedSilenceStartNs) && currentTerm > suspectedTerm) {
-            // Not from the jitter's timeout: one slow start-up would then lengthen every failover for twenty minutes.
-            backoffTimeoutNs =
-                    Math.min(BACKOFF_FACTOR * Math.max(backoffTimeoutNs, (double) timing.minTimeoutNs()), (double)
-                            timing.maxTimeoutNs());
+    /** A message from the suspected leader ends the gap that caused the suspicion. */
+    void onMessage(int member, long nowNs) {
+        if (member == suspectedIndex) {
+            suspectedIndex = ReplicatedLog.NO_NODE;
+            recordGap(nowNs - suspectedSilenceStartNs);
         }
     }
 
-    private boolean recordGap(long gapNs) {
+    private void recordGap(long gapNs) {
         gapListener.accept(gapNs);
-        if (gapNs > MAX_JITTER_TIMEOUTS * getTimeoutNs()) {
-            return false;
+        // A longer gap is a fault. An idle leader's is reduced to what a busy one's would have been.
+        if (gapNs < timing.getContactTimeoutNs()) {
+            gaps.recordGap(gapNs - (heartbeatIntervalNs - timing.getHeartbeatIntervalNs(true)));
         }
-        jitterTimeoutNs = Math.max(jitterTimeoutNs, JITTER_MARGIN * (double) gapNs);
-        return true;
     }
 }

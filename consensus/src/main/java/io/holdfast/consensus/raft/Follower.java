@@ -53,6 +53,8 @@ final class Follower {
             return true;
         }
         followLeader(member, nowNs);
+        replica.isBusy = append.isBusy() == 1;
+        replica.detector.setLeaderBusy(replica.isBusy);
         if (!gate.canAcknowledge() || log.isSuspended()) {
             resetMatch();
             return true;

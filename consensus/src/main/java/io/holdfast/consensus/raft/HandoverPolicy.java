@@ -1,169 +1,172 @@
 package io.holdfast.consensus.raft;
 
-import io.holdfast.consensus.Membership;
-import io.holdfast.consensus.ReplicatedLog;
-import io.holdfast.consensus.snapshot.Applier;
+import io.holdfast.consensus.HandoverReason;
 import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
+import java.util.EnumMap;
+import java.util.Map;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * Decides when a leader should yield, and to whom. It compares the leader with its followers and not with a fixed
- * limit, because a new leader is no cure for a stall that all members share.
+ * The one rule for replacing a leader that still runs: its {@link Cost} exceeds another member's by the margin. The
+ * leader compares itself with each follower, and each follower compares the leader with itself. It uses no fixed limit,
+ * because a new leader is no cure for a delay that all members share. See journal/handover-rule.md.
  */
 final class HandoverPolicy {
-    /** A saturated leader always lags its followers, which deliver no reports, and so would any successor. */
-    private static final int APPLY_LAG_TIMEOUTS = 100;
-
-    /** A snapshot costs a third of the throughput for seconds, and no follower writes one meanwhile. */
-    private static final int SNAPSHOT_LAG_TIMEOUTS = 6;
-
-    /** A handover to a follower that has just become unreachable stops all entries until it times out. */
-    private static final int MAX_SILENT_STATUS_INTERVALS = 3;
+    private static final Logger LOG = LoggerFactory.getLogger(HandoverPolicy.class);
 
     private final Replica replica;
-    private final Applier applier;
-    private final ReplicationStream[] streams;
-    private final LagTimer diskLag = new LagTimer();
-    private final SlowDiskDetector slowDisk = new SlowDiskDetector();
-    private final LagTimer applyLag = new LagTimer();
-    private final LagTimer applyStall = new LagTimer();
-    private final LagTimer[] followerStalls;
-    private long followerAppliedIndex;
-    private int stalledFollowerSet;
-    private long reachedMostClientsNs;
+    private final RaftConfig.Timing timing;
+    private final HandoverMargin margin;
+    private final Map<HandoverReason, Long> handoverCounts = new EnumMap<>(HandoverReason.class);
+    private final Comparison[] comparisons;
+    private boolean isComparisonPending;
 
-    HandoverPolicy(Replica replica, Applier applier, ReplicationStream[] streams) {
+    HandoverPolicy(Replica replica, HandoverMargin margin) {
         this.replica = replica;
-        this.applier = applier;
-        this.streams = streams;
-        followerStalls = new LagTimer[streams.length];
-        Arrays.setAll(followerStalls, _ -> new LagTimer());
+        this.margin = margin;
+
+        timing = replica.config.timing();
+        comparisons = Arrays.stream(replica.peers).map(Comparison::new).toArray(Comparison[]::new);
     }
 
-    void reset(long nowNs) {
-        diskLag.restart(0, nowNs);
-        slowDisk.reset();
-        applyLag.restart(0, nowNs);
-        applyStall.restart(0, nowNs);
-        for (LagTimer stall : followerStalls) {
-            stall.restart(0, nowNs);
-        }
-        followerAppliedIndex = 0;
-        stalledFollowerSet = 0;
-        reachedMostClientsNs = nowNs;
-    }
-
-    /** Returns why the leader should hand over now, or null. */
-    @Nullable
-    String findReason(int clientCount, boolean isEstablished, boolean isWritingSnapshot, long nowNs) {
-        long limitNs = replica.config.timing().getYieldTimeoutNs();
-        // Half of the limit, so that a follower that has stalled together with the leader is known in time.
-        stalledFollowerSet = findStalledFollowers(limitNs / 2, nowNs);
-        followerAppliedIndex = 0;
-        long followerDurableIndex = 0;
-        int followerClientCount = -1;
-        for (ReplicationStream stream : streams) {
-            if (isEligible(stream, nowNs)) {
-                followerAppliedIndex = Math.max(followerAppliedIndex, stream.peer.appliedIndex);
-                followerDurableIndex = Math.max(followerDurableIndex, stream.getMatchIndex());
-                followerClientCount = Math.max(followerClientCount, stream.peer.clientCount);
+    void compareCosts(long nowNs) {
+        isComparisonPending = false;
+        for (Comparison comparison : comparisons) {
+            Peer peer = comparison.peer;
+            if ((replica.isLeading() || replica.getLeaderIndex() == peer.index) && peer.isHeard(nowNs)) {
+                margin.onLeaderPresent(replica.getTerm(), nowNs);
+                comparison.update(nowNs);
+                isComparisonPending |=
+                        comparison.excess.isRunning && !comparison.excess.hasLasted(timing.getStallTimeoutNs(), nowNs);
+            } else {
+                comparison.reset();
             }
         }
-        if (followerClientCount <= clientCount) {
-            reachedMostClientsNs = nowNs;
-        }
-        long diskLagNs = diskLag.measureLagNs(replica.log.getDurableIndex(), replica.log.getCommitIndex(), nowNs);
-        long totalDiskLagNs = slowDisk.measureTotalLagNs(replica.log.getDurableIndex(), followerDurableIndex, nowNs);
-        long appliedIndex = applier.getAppliedIndex();
-        long applyLagNs = applyLag.measureLagNs(appliedIndex, followerAppliedIndex, nowNs);
-        long applyStallNs = applyStall.measureStallNs(appliedIndex, followerAppliedIndex, nowNs);
-        if (nowNs - reachedMostClientsNs > limitNs) {
-            return "a follower reaches more gateways";
-        }
-        // Otherwise the successor would hand leadership straight back.
-        if (followerClientCount < clientCount) {
-            return null;
-        }
-        if (Math.max(diskLagNs, totalDiskLagNs) > limitNs) {
-            return "its disk lags behind the followers'";
-        }
-        if (applyStallNs > limitNs) {
-            return "its state machine has stalled while a follower's is ahead";
-        }
-        if (!isEstablished && applyLagNs > limitNs) {
-            return "it serves nobody until it has applied what a follower already has";
-        }
-        long timeoutNs = replica.config.timing().minTimeoutNs();
-        if (isWritingSnapshot && applyLagNs > SNAPSHOT_LAG_TIMEOUTS * timeoutNs) {
-            return "its snapshot slows its state machine";
-        }
-        return applyLagNs > APPLY_LAG_TIMEOUTS * timeoutNs ? "its state machine lags behind a follower's" : null;
     }
 
-    /** Returns {@code targetIndex} if it can lead, or for NO_NODE the follower with the most gateways and entries. */
-    @Nullable
-    ReplicationStream findSuccessor(int targetIndex, long nowNs) {
-        ReplicationStream best = null;
-        for (ReplicationStream stream : streams) {
-            if ((targetIndex == ReplicatedLog.NO_NODE || targetIndex == stream.peer.index)
-                    && isEligible(stream, nowNs)
-                    && (best == null || isBetter(stream, best))) {
-                best = stream;
+    /** Tells whether a leader has just begun to look too costly, which may be the effect of an outdated Probe. */
+    boolean isComparisonPending() {
+        return isComparisonPending;
+    }
+
+    /** Of this replica and {@code peer}, one leads. Tells whether the other one should. */
+    boolean isLeaderTooCostly(Peer peer, long nowNs) {
+        // Current costs arrive within the round trip. Followers wait longer, because a handover is the cheaper change.
+        long baseNs = timing.getBaseTimeoutNs();
+        long roundTripNs = Math.min(peer.roundTrip.getDelayNs(nowNs), baseNs);
+        return getComparison(peer).excess.hasLasted(roundTripNs + (replica.isLeading() ? baseNs / 2 : baseNs), nowNs);
+    }
+
+    /** Notes that this replica acts on {@link #isLeaderTooCostly}, and returns the reason. */
+    HandoverReason recordReplacement(Peer peer, long nowNs) {
+        HandoverReason reason = getComparison(peer).findReason(nowNs);
+        LOG.info(
+                "matcher-{} costs: {}; matcher-{}: {}; round trip {} us; margin {} us",
+                replica.config.selfIndex(),
+                replica.cost.toString(),
+                peer.index,
+                peer.cost.toString(),
+                peer.roundTrip.getDelayNs(nowNs) / 1000,
+                margin.getMarginNs(nowNs) / 1000);
+        margin.onLeaderReplaced(nowNs);
+        getComparison(peer).reset();
+        return reason;
+    }
+
+    void countHandover(HandoverReason reason) {
+        handoverCounts.put(reason, getHandoverCount(reason) + 1);
+    }
+
+    long getHandoverCount(HandoverReason reason) {
+        return handoverCounts.getOrDefault(reason, 0L);
+    }
+
+    /** Tells whether no member is so much cheaper that this replica would at once hand over to it. */
+    boolean isCompetitive(long nowNs) {
+        boolean isCompetitive = !replica.diskMonitor.isStalled();
+        for (Peer peer : replica.peers) {
+            isCompetitive &= !peer.isHeard(nowNs)
+                    || !peer.answersProbes
+                    || peer.isGated
+                    || Cost.computeExcessNs(replica.cost.getTotalNs(), peer.getCostNs(nowNs))
+                            <= timing.getBaseTimeoutNs();
+        }
+        return isCompetitive;
+    }
+
+    private Comparison getComparison(Peer peer) {
+        return comparisons[replica.toPeerSlot(peer.index)];
+    }
+
+    /** Compares this replica with one peer, while one of the two leads. */
+    private final class Comparison {
+        private final Peer peer;
+        private final ConditionTimer excess = new ConditionTimer();
+        private final ConditionTimer smallerReach = new ConditionTimer();
+
+        Comparison(Peer peer) {
+            this.peer = peer;
+        }
+
+        void reset() {
+            excess.isRunning = false;
+            smallerReach.isRunning = false;
+        }
+
+        void update(long nowNs) {
+            int sign = replica.isLeading() ? 1 : -1;
+            long marginNs = margin.getMarginNs(nowNs);
+            long reachNs = sign * computeReachCostNs(marginNs, nowNs);
+            smallerReach.update(reachNs > 0, nowNs);
+            // The links of a starting node open one by one, and a faulty member may lose that of every leader.
+            long reachDelayNs = timing.getStallTimeoutNs()
+                    * (peer.clientCount == replica.clientCount ? marginNs / timing.getBaseTimeoutNs() : 1);
+            if (reachNs > 0 && !smallerReach.hasLasted(reachDelayNs, nowNs)) {
+                reachNs = 0;
             }
+            long excessNs = sign * Cost.computeExcessNs(replica.cost.getTotalNs(), peer.getCostNs(nowNs));
+            excess.update(excessNs + reachNs > marginNs, nowNs);
         }
-        return best;
-    }
 
-    /** Returns the set of followers that have applied nothing for {@code timeoutNs} while another one was ahead. */
-    private int findStalledFollowers(long timeoutNs, long nowNs) {
-        int followerSet = 0;
-        for (int streamIndex = 0; streamIndex < streams.length; streamIndex++) {
-            Peer peer = streams[streamIndex].peer;
-            if (followerStalls[streamIndex].measureStallNs(peer.appliedIndex, followerAppliedIndex, nowNs)
-                    > timeoutNs) {
-                followerSet |= Membership.toSet(peer.index);
+        HandoverReason findReason(long nowNs) {
+            if (smallerReach.hasLasted(timing.getStallTimeoutNs(), nowNs)) {
+                return peer.clientCount == replica.clientCount
+                        ? HandoverReason.MEMBER_REACH
+                        : HandoverReason.GATEWAY_REACH;
             }
+            if (replica.isLeading()) {
+                return replica.cost.findLargestExcess(peer.cost);
+            }
+            return peer.getCostNs(nowNs) > peer.cost.getTotalNs()
+                    ? HandoverReason.MAJORITY_DELAY
+                    : peer.cost.findLargestExcess(replica.cost);
         }
-        return followerSet;
+
+        /** Returns what this replica's missing links cost beyond the peer's. A gateway outweighs every margin. */
+        private long computeReachCostNs(long marginNs, long nowNs) {
+            int gatewaySign = Integer.compare(peer.clientCount, replica.clientCount);
+            int memberSign = peer.answersProbes
+                    ? Integer.compare(peer.reachedMemberCount, replica.countReachedMembers(nowNs))
+                    : 0;
+            return gatewaySign == 0
+                    ? memberSign * (marginNs + timing.getBaseTimeoutNs())
+                    : gatewaySign * (margin.getMaxMarginNs() + timing.getBaseTimeoutNs());
+        }
     }
 
-    private boolean isEligible(ReplicationStream stream, long nowNs) {
-        Peer peer = stream.peer;
-        return peer.isHeardWithin(
-                        MAX_SILENT_STATUS_INTERVALS * replica.config.timing().getStatusIntervalNs(), nowNs)
-                && peer.leaderIndex == replica.config.selfIndex()
-                && !peer.isGated
-                && peer.isFitToLead
-                && (stalledFollowerSet & Membership.toSet(peer.index)) == 0
-                && replica.log.isNearEnd(stream.getMatchIndex());
-    }
-
-    private static boolean isBetter(ReplicationStream stream, ReplicationStream other) {
-        return stream.peer.clientCount == other.peer.clientCount
-                ? stream.getMatchIndex() > other.getMatchIndex()
-                : stream.peer.clientCount > other.peer.clientCount;
-    }
-
-    /** Measures how long a replica takes to reach an index that others had reached. */
-    private static final class LagTimer {
-        private long targetIndex;
+    /** Measures for how long a condition has held without a break. */
+    private static final class ConditionTimer {
+        private boolean isRunning;
         private long startNs;
 
-        void restart(long othersIndex, long nowNs) {
-            targetIndex = othersIndex;
-            startNs = nowNs;
+        void update(boolean holds, long nowNs) {
+            startNs = isRunning ? startNs : nowNs;
+            isRunning = holds;
         }
 
-        long measureLagNs(long ownIndex, long othersIndex, long nowNs) {
-            if (ownIndex >= targetIndex) {
-                restart(othersIndex, nowNs);
-            }
-            return nowNs - startNs;
-        }
-
-        /** Like {@link #measureLagNs}, but any progress restarts the timer. */
-        long measureStallNs(long ownIndex, long othersIndex, long nowNs) {
-            return measureLagNs(ownIndex, Math.min(ownIndex + 1, othersIndex), nowNs);
+        boolean hasLasted(long durationNs, long nowNs) {
+            return isRunning && nowNs - startNs >= durationNs;
         }
     }
 }

@@ -1,5 +1,6 @@
 package io.holdfast.consensus.raft;
 
+import io.holdfast.consensus.HandoverReason;
 import io.holdfast.consensus.Membership;
 import io.holdfast.consensus.ReplicatedLog;
 import io.holdfast.consensus.sbe.AppendAcceptedDecoder;
@@ -20,6 +21,7 @@ final class Leader {
     private static final Logger LOG = LoggerFactory.getLogger(Leader.class);
     private static final DirectBuffer EMPTY_PAYLOAD = new UnsafeBuffer(new byte[0]);
     private static final long STEP_DOWN_DELAY_NS = 200_000_000;
+    private static final long REVIEW_INTERVAL_NS = 50_000_000;
 
     private final Replica replica;
     private final RaftConfig config;
@@ -31,12 +33,12 @@ final class Leader {
     private final long[] durableIndexes;
 
     private final HandoverPolicy handoverPolicy;
+    private final SuccessorSelector selector;
     private final DurationSampler replicationSampler;
     private long termStartIndex;
     private long majorityContactNs;
-    private long unblockedNs;
-    private long checkedCommitIndex;
-    private long stalledTerm = -1;
+    private long reviewedNs;
+    private long reviewedIndex;
     private @Nullable ReplicationStream successor;
     private long handoverDeadlineNs;
     private boolean isHandoverSent;
@@ -44,6 +46,7 @@ final class Leader {
     Leader(
             Replica replica,
             Applier applier,
+            HandoverPolicy handoverPolicy,
             Clock clock,
             LogClock logClock,
             int maxMessageBytes,
@@ -59,17 +62,13 @@ final class Leader {
                 .map(peer -> new ReplicationStream(replica, peer, maxMessageBytes))
                 .toArray(ReplicationStream[]::new);
         durableIndexes = new long[replica.membership.memberCount()];
-        handoverPolicy = new HandoverPolicy(replica, applier, streams);
+        this.handoverPolicy = handoverPolicy;
+        selector = new SuccessorSelector(replica, handoverPolicy, streams);
     }
 
     /** Tells whether this replica leads and has applied an entry of its own term. */
     boolean isEstablished() {
         return replica.isLeading() && applier.getAppliedIndex() >= termStartIndex;
-    }
-
-    /** Tells whether this replica has stepped down in the current term so that another may do better. */
-    boolean hasStalledInTerm() {
-        return stalledTerm == replica.getTerm();
     }
 
     /** Appends the term's first entry and starts to lead, unless the log has no room yet. */
@@ -79,11 +78,14 @@ final class Leader {
         }
         termStartIndex = log.getLastIndex();
         majorityContactNs = getRunningTimeNs(nowNs);
-        unblockedNs = majorityContactNs;
+        reviewedNs = nowNs;
+        reviewedIndex = termStartIndex;
+        replica.successorIndex = ReplicatedLog.NO_NODE;
         successor = null;
         replicationSampler.discardSample();
-        handoverPolicy.reset(nowNs);
+
         replica.detector.onLeaderFound(nowNs);
+        replica.detector.setLeaderBusy(false);
         replica.changeState(Replica.State.LEADING, config.selfIndex(), "a majority voted for it");
         for (ReplicationStream stream : streams) {
             LogPosition last = stream.peer.last;
@@ -129,20 +131,15 @@ final class Leader {
     }
 
     /** Stops accepting entries and hands over to {@code targetIndex}, or to the best follower for NO_NODE. */
-    boolean startHandover(int targetIndex, String reason, long nowNs) {
+    boolean requestHandover(int targetIndex, HandoverReason reason, long nowNs) {
         if (successor != null) {
             return targetIndex == ReplicatedLog.NO_NODE || targetIndex == successor.peer.index;
         }
-        successor = handoverPolicy.findSuccessor(targetIndex, nowNs);
-        if (successor == null) {
-            return false;
+        ReplicationStream target = selector.findSuccessor(targetIndex, nowNs);
+        if (target != null) {
+            startHandover(target, reason, nowNs);
         }
-        isHandoverSent = false;
-        handoverDeadlineNs = nowNs
-                + Math.min(
-                        config.timing().getContactTimeoutNs(), config.timing().getYieldTimeoutNs());
-        LOG.info("matcher-{} hands over to matcher-{}: {}", config.selfIndex(), successor.peer.index, reason);
-        return true;
+        return target != null;
     }
 
     /** Returns the first entry that a reachable follower still needs. */
@@ -157,7 +154,7 @@ final class Leader {
     }
 
     long getNextHeartbeatNs(long nowNs) {
-        long dueNs = nowNs + config.timing().heartbeatIntervalNs();
+        long dueNs = nowNs + config.timing().getHeartbeatIntervalNs(false);
         for (ReplicationStream stream : streams) {
             dueNs = Math.min(dueNs, stream.getHeartbeatDueNs());
         }
@@ -186,20 +183,45 @@ final class Leader {
                         || replica.membership.getComplement(holderSet) == 0);
     }
 
-    int doWork(int clientCount, boolean isWritingSnapshot, long nowNs) {
+    int doWork(long nowNs) {
         int workCount = replicateEntries(nowNs);
+        if (nowNs - reviewedNs >= REVIEW_INTERVAL_NS) {
+            reviewLoadAndSuccessor(nowNs);
+        }
         // Also before the term's first entry is applied: after a restart, a follower may have less log to replay.
-        if (successor == null) {
-            String reason = handoverPolicy.findReason(clientCount, isEstablished(), isWritingSnapshot, nowNs);
-            if (reason != null) {
-                startHandover(ReplicatedLog.NO_NODE, reason, nowNs);
-            }
+        ReplicationStream cheaper = successor == null ? selector.findCheaperFollower(nowNs) : null;
+        if (cheaper != null) {
+            startHandover(cheaper, handoverPolicy.recordReplacement(cheaper.peer, nowNs), nowNs);
         }
         if (successor != null) {
             continueHandover(successor, nowNs);
         }
         checkStepDown(nowNs);
         return workCount;
+    }
+
+    /** A leader is busy while it has more entries than an idle one has heartbeats. */
+    private void reviewLoadAndSuccessor(long nowNs) {
+        replica.isBusy = (log.getLastIndex() - reviewedIndex) * config.timing().getHeartbeatIntervalNs(false)
+                > nowNs - reviewedNs;
+        reviewedNs = nowNs;
+        reviewedIndex = log.getLastIndex();
+        ReplicationStream best = selector.findSuccessor(ReplicatedLog.NO_NODE, nowNs);
+        replica.successorIndex = best == null ? ReplicatedLog.NO_NODE : best.peer.index;
+    }
+
+    private void startHandover(ReplicationStream target, HandoverReason reason, long nowNs) {
+        successor = target;
+        isHandoverSent = false;
+        long timeoutNs = 4 * config.timing().getBaseTimeoutNs() + 2 * target.peer.roundTrip.getDelayNs(nowNs);
+        handoverDeadlineNs = nowNs + Math.min(timeoutNs, config.timing().getStallTimeoutNs());
+        continueHandover(target, nowNs);
+        handoverPolicy.countHandover(reason);
+        LOG.info(
+                "matcher-{} hands over to matcher-{}: {}",
+                config.selfIndex(),
+                target.peer.index,
+                reason.getDescription());
     }
 
     /** {@code source} may have met a restarted member whose old link is still open here. */
@@ -215,11 +237,16 @@ final class Leader {
         return log.append(replica.getTerm(), logClock.getNextTimestampNs(nowNs), buffer, offset, length);
     }
 
-    /** Sends before it writes, because a follower's copy has the longer way. */
+    /**
+     * Sends before it writes, because a follower's copy has the longer way. The designated successor is first, so that
+     * no log is longer than its own when this replica stops.
+     */
     private int replicateEntries(long nowNs) {
+        int firstSlot =
+                replica.successorIndex == ReplicatedLog.NO_NODE ? 0 : replica.toPeerSlot(replica.successorIndex);
         int workCount = 0;
-        for (ReplicationStream stream : streams) {
-            workCount += stream.sendNext(nowNs);
+        for (int count = 0; count < streams.length; count++) {
+            workCount += streams[(firstSlot + count) % streams.length].sendNext(nowNs);
         }
         log.flush();
         return workCount;
@@ -230,7 +257,7 @@ final class Leader {
         if (nowNs - handoverDeadlineNs >= 0) {
             LOG.warn("matcher-{} did not take over", target.peer.index);
             successor = null;
-            handoverPolicy.reset(nowNs);
+
         } else if (!isHandoverSent && target.hasSentAll()) {
             isHandoverSent = replica.outbox.sendHandover(target.peer.index, replica.getTerm(), log.getLastIndex());
         }
@@ -247,41 +274,12 @@ final class Leader {
         if (replica.membership.isQuorum(followerSet | replica.selfSet)) {
             majorityContactNs = runningTimeNs;
         }
-        if (!mayElectionEndStall(followerSet, nowNs)) {
-            unblockedNs = runningTimeNs;
-        }
-        checkedCommitIndex = log.getCommitIndex();
-        long timeoutNs = replica.detector.getTimeoutNs();
-        long delayNs = Math.max(timeoutNs, STEP_DOWN_DELAY_NS);
+        long timeoutNs =
+                Math.max(replica.detector.getTimeoutNs(), config.timing().getBaseTimeoutNs());
         // A status stays valid for the contact timeout. The extra wait lets a new or a stalled leader hear again.
-        if (runningTimeNs - majorityContactNs > Math.min(4 * timeoutNs, delayNs)) {
+        if (runningTimeNs - majorityContactNs > Math.clamp(STEP_DOWN_DELAY_NS, timeoutNs, 4 * timeoutNs)) {
             replica.suspectLeader("no majority follows it");
-        } else if (runningTimeNs - unblockedNs > delayNs) {
-            // A handover comes earlier, unless no follower qualifies or nothing commits.
-            stalledTerm = replica.getTerm();
-            replica.suspectLeader("its disk, or a follower that it needs, has stalled");
         }
-    }
-
-    /** The members that do not follow this replica may complete a working majority for another leader. */
-    private boolean mayElectionEndStall(int followerSet, long nowNs) {
-        int stalledSet = replica.getStalledSet(nowNs);
-        if (replica.membership.isQuorum(stalledSet)) {
-            return false;
-        }
-        int currentSet = replica.selfSet;
-        int runningSet = 0;
-        for (ReplicationStream stream : streams) {
-            currentSet |= stream.hasSentAll() ? Membership.toSet(stream.peer.index) & followerSet : 0;
-            runningSet |= stream.peer.isHeard(nowNs) ? stream.peer.heardSet : 0;
-        }
-        boolean isBlocked = log.getCommitIndex() == checkedCommitIndex
-                && checkedCommitIndex < log.getLastIndex()
-                && !replica.membership.isQuorum(currentSet & ~stalledSet);
-        // Otherwise a bare majority would elect again and again while one of its members downloads a snapshot.
-        int otherSet = replica.membership.getComplement(followerSet | replica.selfSet | stalledSet);
-        boolean hasAlternative = (stalledSet == 0 ? otherSet & runningSet : otherSet) != 0;
-        return replica.diskMonitor.isStalled() || (isBlocked && hasAlternative);
     }
 
     private long getRunningTimeNs(long nowNs) {

@@ -8,6 +8,7 @@ import io.holdfast.consensus.sbe.ChunkDecoder;
 import io.holdfast.consensus.sbe.ChunkRequestDecoder;
 import io.holdfast.consensus.sbe.HandoverDecoder;
 import io.holdfast.consensus.sbe.MessageHeaderDecoder;
+import io.holdfast.consensus.sbe.ProbeDecoder;
 import io.holdfast.consensus.sbe.RepairRequestDecoder;
 import io.holdfast.consensus.sbe.RepairResponseDecoder;
 import io.holdfast.consensus.sbe.SnapshotOfferDecoder;
@@ -30,6 +31,7 @@ final class MessageDispatcher {
 
     private final Replica replica;
     private final LogClock logClock;
+    private final CostMonitor costMonitor;
     private final Election election;
     private final Leader leader;
     private final Follower follower;
@@ -39,6 +41,7 @@ final class MessageDispatcher {
     private final UnsafeBuffer message = new UnsafeBuffer();
     private final MessageHeaderDecoder header = new MessageHeaderDecoder();
     private final StatusDecoder status = new StatusDecoder();
+    private final ProbeDecoder probe = new ProbeDecoder();
     private final AppendDecoder append = new AppendDecoder();
     private final AppendAcceptedDecoder accepted = new AppendAcceptedDecoder();
     private final AppendRejectedDecoder rejected = new AppendRejectedDecoder();
@@ -56,6 +59,7 @@ final class MessageDispatcher {
     MessageDispatcher(
             Replica replica,
             LogClock logClock,
+            CostMonitor costMonitor,
             Election election,
             Leader leader,
             Follower follower,
@@ -64,6 +68,7 @@ final class MessageDispatcher {
             StorageRepair repair) {
         this.replica = replica;
         this.logClock = logClock;
+        this.costMonitor = costMonitor;
         this.election = election;
         this.leader = leader;
         this.follower = follower;
@@ -84,9 +89,12 @@ final class MessageDispatcher {
         }
         switch (header.templateId()) {
             case AppendDecoder.TEMPLATE_ID -> {
-                return follower.onAppend(
-                        member, append.wrapAndApplyHeader(message, 0, header), message, append.limit(), length, nowNs);
+                append.wrapAndApplyHeader(message, 0, header);
+                return !election.isElectionImminent(append.term(), nowNs)
+                        && follower.onAppend(member, append, message, append.limit(), length, nowNs);
             }
+            case ProbeDecoder.TEMPLATE_ID ->
+                costMonitor.onProbe(replica.getPeer(member), probe.wrapAndApplyHeader(message, 0, header), nowNs);
             case AppendAcceptedDecoder.TEMPLATE_ID ->
                 leader.onAccepted(member, accepted.wrapAndApplyHeader(message, 0, header));
             case AppendRejectedDecoder.TEMPLATE_ID ->
@@ -168,7 +176,8 @@ final class MessageDispatcher {
     private static int getBlockLength(int templateId) {
         return switch (templateId) {
             case StatusDecoder.TEMPLATE_ID -> StatusDecoder.BLOCK_LENGTH;
-            case AppendDecoder.TEMPLATE_ID -> AppendDecoder.BLOCK_LENGTH;
+            case ProbeDecoder.TEMPLATE_ID -> ProbeDecoder.BLOCK_LENGTH;
+            case AppendDecoder.TEMPLATE_ID -> AppendDecoder.isBusyEncodingOffset();
             case AppendAcceptedDecoder.TEMPLATE_ID -> AppendAcceptedDecoder.BLOCK_LENGTH;
             case AppendRejectedDecoder.TEMPLATE_ID -> AppendRejectedDecoder.BLOCK_LENGTH;
             case VoteRequestDecoder.TEMPLATE_ID -> VoteRequestDecoder.BLOCK_LENGTH;

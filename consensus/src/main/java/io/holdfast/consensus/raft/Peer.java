@@ -2,10 +2,18 @@ package io.holdfast.consensus.raft;
 
 import io.holdfast.consensus.Membership;
 import io.holdfast.consensus.ReplicatedLog;
+import io.holdfast.consensus.sbe.ProbeDecoder;
 import io.holdfast.consensus.sbe.StatusDecoder;
+import io.holdfast.platform.DelayEstimator;
 
-/** The latest Status that another member has sent on its current link. */
+/** The latest Status and Probe that another member has sent on its current link. */
 final class Peer {
+    /** Long enough for a member that stalls now and then, as on a lossy link, to rank behind the others. */
+    private static final double MEAN_COST_PERIOD_NS = 3e9;
+
+    /** Keeps the sums of a faulty member's delays from overflowing. */
+    private static final long MAX_DELAY_NS = Long.MAX_VALUE / 16;
+
     final int index;
     final LogPosition last = new LogPosition();
     final LogPosition durable = new LogPosition();
@@ -31,13 +39,26 @@ final class Peer {
     /** The same for the member's agreed time, or the minimum if it has none. */
     long agreedOffsetNs;
 
+    final DelayEstimator roundTrip = new DelayEstimator();
+    final Cost cost = new Cost();
+
+    /** False until its first Probe, and for a release that has none. */
+    boolean answersProbes;
+
+    int reachedMemberCount;
+    long jitterNs;
+    double meanCostNs;
+
     private final long contactTimeoutNs;
+    private long meanUpdatedNs;
     private boolean hasStatus;
     private long receivedNs;
 
-    Peer(int index, long contactTimeoutNs) {
+    Peer(int index, long contactTimeoutNs, long nowNs) {
         this.index = index;
         this.contactTimeoutNs = contactTimeoutNs;
+        receivedNs = nowNs;
+        meanUpdatedNs = nowNs;
     }
 
     void onStatus(StatusDecoder status, int selfIndex, long nowNs) {
@@ -65,7 +86,35 @@ final class Peer {
         receivedNs = nowNs;
     }
 
+    void onProbe(ProbeDecoder probe) {
+        answersProbes = true;
+        cost.gatewayDelayNs = Math.clamp(probe.gatewayDelayNs(), 0, MAX_DELAY_NS);
+        cost.majorityDelayNs = Math.clamp(probe.majorityDelayNs(), 0, MAX_DELAY_NS);
+        cost.diskDelayNs = Math.clamp(probe.diskDelayNs(), 0, MAX_DELAY_NS);
+        cost.applyDelayNs = Math.clamp(probe.applyDelayNs(), 0, MAX_DELAY_NS);
+        reachedMemberCount = probe.reachedMemberCount();
+        jitterNs = probe.jitterNs();
+    }
+
+    /** Returns the member's cost. Its Probes may be late, so the round trip that is measured here is a lower bound. */
+    long getCostNs(long nowNs) {
+        return Math.max(cost.getTotalNs(), roundTrip.getDelayNs(nowNs));
+    }
+
+    void updateMeanCost(long nowNs) {
+        double weight = Math.min(1, (double) (nowNs - meanUpdatedNs) / MEAN_COST_PERIOD_NS);
+        meanCostNs += weight * ((double) Math.min(getCostNs(nowNs), contactTimeoutNs) - meanCostNs);
+        meanUpdatedNs = nowNs;
+    }
+
+    long getSilenceNs(long nowNs) {
+        return nowNs - receivedNs;
+    }
+
     void clearStatus() {
+        answersProbes = false;
+        roundTrip.reset();
+        cost.clear();
         hasStatus = false;
         linkEpoch = 0;
     }

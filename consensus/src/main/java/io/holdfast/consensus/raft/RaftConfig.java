@@ -37,42 +37,64 @@ public record RaftConfig(
      * Failure detection. The derived times stop growing with {@code minTimeoutNs} where they can, because a gateway
      * answers in place of a leader after a fixed time.
      *
-     * @param heartbeatIntervalNs the longest time that a leader sends nothing to a follower
-     * @param minTimeoutNs the silence after which a follower suspects the leader on a cluster without jitter
+     * @param minTimeoutNs the silence after which a follower suspects a busy leader on a cluster without jitter
      * @param maxTimeoutNs the limit of the adaptive timeout
      */
-    public record Timing(long heartbeatIntervalNs, long minTimeoutNs, long maxTimeoutNs) {
-        public static final Timing DEFAULT = ofMinTimeout(10_000_000);
+    public record Timing(long minTimeoutNs, long maxTimeoutNs) {
+        static final int HEARTBEATS_PER_TIMEOUT = 4;
+
+        /** The heartbeats for a shorter one would take more than a tenth of an idle leader's core. */
+        private static final long MIN_BASE_TIMEOUT_NS = 10_000_000;
+
+        public static final Timing DEFAULT = ofMinTimeout(MIN_BASE_TIMEOUT_NS);
 
         public Timing {
-            if (heartbeatIntervalNs <= 0 || minTimeoutNs < 2 * heartbeatIntervalNs || maxTimeoutNs < minTimeoutNs) {
-                throw new IllegalArgumentException("expected 0 < 2 * heartbeatIntervalNs (" + heartbeatIntervalNs
-                        + ") <= minTimeoutNs (" + minTimeoutNs + ") <= maxTimeoutNs (" + maxTimeoutNs + ")");
+            if (minTimeoutNs < HEARTBEATS_PER_TIMEOUT || maxTimeoutNs < Math.max(minTimeoutNs, MIN_BASE_TIMEOUT_NS)) {
+                throw new IllegalArgumentException("expected 0 < minTimeoutNs (" + minTimeoutNs + ") <= maxTimeoutNs ("
+                        + maxTimeoutNs + "), and maxTimeoutNs >= " + MIN_BASE_TIMEOUT_NS);
             }
         }
 
         /** Derives the other values from {@code minTimeoutNs}, which the caller scales by the size of the machine. */
         public static Timing ofMinTimeout(long minTimeoutNs) {
-            return new Timing(minTimeoutNs / 4, minTimeoutNs, Math.max(400_000_000, 4 * minTimeoutNs));
+            return new Timing(minTimeoutNs, Math.max(400_000_000, 4 * minTimeoutNs));
+        }
+
+        /** Returns the lowest timeout for an idle leader, which is also the lowest handover margin. */
+        long getBaseTimeoutNs() {
+            return Math.max(minTimeoutNs, MIN_BASE_TIMEOUT_NS);
+        }
+
+        /** Returns the longest time that a leader sends nothing to a follower. */
+        long getHeartbeatIntervalNs(boolean isBusy) {
+            return (isBusy ? minTimeoutNs : getBaseTimeoutNs()) / HEARTBEATS_PER_TIMEOUT;
+        }
+
+        long getProbeIntervalNs(boolean isBusy) {
+            return isBusy ? getBaseTimeoutNs() : Math.max(100_000_000, getBaseTimeoutNs());
         }
 
         long getStatusIntervalNs() {
-            return Math.clamp(50_000_000, minTimeoutNs, 3 * minTimeoutNs);
+            return scaleTime(50_000_000, 1, 3);
         }
 
         /** Returns the silence after which a member counts as unreachable. */
         long getContactTimeoutNs() {
-            return Math.clamp(400_000_000, 4 * minTimeoutNs, 12 * minTimeoutNs);
+            return scaleTime(400_000_000, 4, 12);
         }
 
-        /** Returns how long a follower must do better than the leader before it yields, and when a write has stalled. */
-        long getYieldTimeoutNs() {
-            return Math.clamp(400_000_000, 2 * minTimeoutNs, 20 * minTimeoutNs);
+        /** Returns after how long a disk operation has stalled, and a missing link counts against a leader. */
+        long getStallTimeoutNs() {
+            return scaleTime(400_000_000, 2, 20);
         }
 
         /** Returns how long restarted members wait for the absent ones before they proceed without them. */
         long getAbsenceTimeoutNs() {
-            return Math.clamp(1_000_000_000, 4 * minTimeoutNs, 50 * minTimeoutNs);
+            return scaleTime(1_000_000_000, 4, 50);
+        }
+
+        private long scaleTime(long preferredNs, int minTimeoutCount, int maxTimeoutCount) {
+            return Math.clamp(preferredNs, minTimeoutCount * getBaseTimeoutNs(), maxTimeoutCount * getBaseTimeoutNs());
         }
     }
 

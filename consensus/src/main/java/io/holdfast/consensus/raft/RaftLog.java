@@ -1,5 +1,6 @@
 package io.holdfast.consensus.raft;
 
+import io.holdfast.consensus.HandoverReason;
 import io.holdfast.consensus.LogTimers;
 import io.holdfast.consensus.Membership;
 import io.holdfast.consensus.ReplicatedLog;
@@ -49,6 +50,8 @@ public final class RaftLog implements ReplicatedLog {
     private final RecoveryGate gate;
     private final LogClock logClock;
     private final ConsensusInvariants invariants;
+    private final CostMonitor costMonitor;
+    private final HandoverPolicy handoverPolicy;
     private final Leader leader;
     private final Follower follower;
     private final Election election;
@@ -57,7 +60,6 @@ public final class RaftLog implements ReplicatedLog {
     private LogTimers timers = LogTimers.NONE;
     private Role role = Role.RECOVERING;
     private long publishedTerm = -1;
-    private int clientCount;
 
     /**
      * Recovers the log from disk, which blocks, and dials the members with a lower index. The state machine is first
@@ -91,31 +93,48 @@ public final class RaftLog implements ReplicatedLog {
         long nowNs = clock.getNanoTime();
         detector = new FailureDetector(
                 config.timing(), nowNs, gapNs -> timers.leaderSilence().accept(gapNs));
-        replica = new Replica(config, log, outbox, detector);
+        replica = new Replica(config, log, outbox, detector, nowNs);
         witnesses = new ClientWitnesses(config.gatewayCount());
         gate = new RecoveryGate(replica, witnesses, nowNs);
         logClock = new LogClock(replica, clock);
         invariants = new ConsensusInvariants(log, config.selfIndex());
+        HandoverMargin margin = new HandoverMargin(config.timing(), nowNs);
+        costMonitor = new CostMonitor(replica, applier, margin, nowNs);
+        handoverPolicy = new HandoverPolicy(replica, margin);
         leader = new Leader(
                 replica,
                 applier,
+                handoverPolicy,
                 clock,
                 logClock,
                 limits.getChunkBytes(),
                 new DurationSampler(durationNs -> timers.replication().accept(durationNs)));
         follower = new Follower(replica, gate, installer, environment::stopNode);
-        election = new Election(replica, gate, leader, applier, environment.getRandom(), nowNs);
+        election = new Election(replica, gate, leader, handoverPolicy, environment.getRandom(), nowNs);
         broadcaster = new StatusBroadcaster(replica, gate, election, applier, snapshots, logClock);
         snapshotTurns = new SnapshotTurns(replica, snapshots);
-        dispatcher = new MessageDispatcher(replica, logClock, election, leader, follower, server, installer, repair);
+        dispatcher = new MessageDispatcher(
+                replica, logClock, costMonitor, election, leader, follower, server, installer, repair);
         for (int member = 0; member < config.selfIndex(); member++) {
             transport.dial(NodeId.ofMatcher(member), config.matcherAddresses().get(member), this);
         }
     }
 
-    /** Returns the silence after which this replica now suspects a leader. */
+    @Override
     public long getFailureTimeoutNs() {
         return detector.getTimeoutNs();
+    }
+
+    @Override
+    public long getRoundTripNs(int member) {
+        return member == config.selfIndex()
+                ? 0
+                : replica.getPeer(member).roundTrip.getDelayNs(clock.getNanoTime());
+    }
+
+    @Override
+    public long getHandoverCount(HandoverReason reason) {
+        return handoverPolicy.getHandoverCount(reason);
     }
 
     public long getLastIndex() {
@@ -213,12 +232,18 @@ public final class RaftLog implements ReplicatedLog {
         long nowNs = clock.getNanoTime();
         environment.requestWakeUp(nowNs);
         return leader.isEstablished()
-                && (targetIndex == config.selfIndex() || leader.startHandover(targetIndex, "it was asked to", nowNs));
+                && (targetIndex == config.selfIndex()
+                        || leader.requestHandover(targetIndex, HandoverReason.REQUEST, nowNs));
     }
 
     @Override
     public void setReachableClientCount(int clientCount) {
-        this.clientCount = clientCount;
+        replica.clientCount = clientCount;
+    }
+
+    @Override
+    public void setClientDelayNs(long delayNs) {
+        replica.cost.gatewayDelayNs = delayNs;
     }
 
     @Override
@@ -238,7 +263,7 @@ public final class RaftLog implements ReplicatedLog {
     public boolean isConfirmable(long index) {
         LogPosition witnessed = witnesses.getPosition();
         // Without running gateways, no bare majority passes the gate.
-        return clientCount == 0
+        return replica.clientCount == 0
                 || (witnessed.getIndex() >= index && witnessed.getTerm() <= getCommitTerm())
                 || leader.hasSpareCopy(index);
     }
@@ -268,19 +293,23 @@ public final class RaftLog implements ReplicatedLog {
         replica.diskMonitor.doWork(nowNs);
         follower.acknowledgeEntries();
         gate.doWork(nowNs);
+        costMonitor.updateCost(nowNs);
+        handoverPolicy.compareCosts(nowNs);
         election.doWork(nowNs);
         int workCount = 0;
         if (replica.isLeading()) {
             leader.advanceCommitIndex();
-            workCount += leader.doWork(clientCount, snapshots.isWritingSnapshot(), nowNs);
+            workCount += leader.doWork(nowNs);
         }
         invariants.checkState(replica.isLeading(), applier.getAppliedIndex());
         publishRole();
         workCount += applier.doWork();
+        costMonitor.updateApplyDelay(nowNs);
         long matchIndex = replica.isLeading() ? log.getDurableIndex() : follower.getDurableMatchIndex();
         gate.onProgress(Math.min(matchIndex, applier.getAppliedIndex()));
         publishRole();
-        broadcaster.doWork(clientCount, nowNs);
+        broadcaster.doWork(nowNs);
+        costMonitor.sendProbesIfDue(handoverPolicy.isComparisonPending(), nowNs);
         snapshots.doWork(leader.getNeededIndex(nowNs), server.isServing(nowNs), snapshotTurns.checkTurn(nowNs));
         for (Peer peer : replica.peers) {
             if (!peer.isHeard(nowNs) || peer.isDiskStalled) {
@@ -316,7 +345,7 @@ public final class RaftLog implements ReplicatedLog {
         int member = link.getPeer().index();
         long nowNs = clock.getNanoTime();
         detector.advanceTime(nowNs);
-        detector.onMessage(member, replica.getTerm(), nowNs);
+        detector.onMessage(member, nowNs);
         boolean isConsumed = true;
         try {
             isConsumed = dispatcher.dispatchMessage(member, buffer, offset, length, nowNs);
@@ -340,7 +369,7 @@ public final class RaftLog implements ReplicatedLog {
     /** Forgets all that {@code member} has said, since its next link may come from a process with another disk. */
     private void resetMember(int member) {
         replica.getPeer(member).clearStatus();
-        election.onLinkReset(member);
+        election.onLinkReset(member, clock.getNanoTime());
         leader.onLinkReset(member, clock.getNanoTime());
         follower.onLinkReset(member);
         installer.onLinkClosed(member);
@@ -348,7 +377,7 @@ public final class RaftLog implements ReplicatedLog {
     }
 
     private void onWriteCompleted(long durationNs) {
-        replica.diskMonitor.onWriteCompleted();
+        replica.diskMonitor.onWriteCompleted(clock.getNanoTime());
         timers.write().accept(durationNs);
     }
 

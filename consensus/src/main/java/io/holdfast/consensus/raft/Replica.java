@@ -36,22 +36,33 @@ final class Replica {
     /** The other members, in index order. */
     final Peer[] peers;
 
+    final Cost cost = new Cost();
+
+    /** How many gateways this replica reaches both ways. */
+    int clientCount;
+
+    /** Whether the leader has so many entries to send that frequent heartbeats and Probes add little. */
+    boolean isBusy;
+
+    /** The member that the latest leader has designated to follow it. */
+    int successorIndex = ReplicatedLog.NO_NODE;
+
     private final LogPosition lastPosition = new LogPosition();
     private State state = State.SUSPECTING;
     private int leaderIndex = ReplicatedLog.NO_NODE;
     private int linkEpoch;
 
-    Replica(RaftConfig config, LogStore log, Outbox outbox, FailureDetector detector) {
+    Replica(RaftConfig config, LogStore log, Outbox outbox, FailureDetector detector, long nowNs) {
         this.config = config;
         this.log = log;
         this.outbox = outbox;
         this.detector = detector;
         membership = config.getMembership();
         selfSet = Membership.toSet(config.selfIndex());
-        diskMonitor = new DiskMonitor(log, config.timing().getYieldTimeoutNs());
+        diskMonitor = new DiskMonitor(log, config.timing().getStallTimeoutNs());
         peers = IntStream.range(0, membership.memberCount())
                 .filter(member -> member != config.selfIndex())
-                .mapToObj(member -> new Peer(member, config.timing().getContactTimeoutNs()))
+                .mapToObj(member -> new Peer(member, config.timing().getContactTimeoutNs(), nowNs))
                 .toArray(Peer[]::new);
     }
 
@@ -71,6 +82,15 @@ final class Replica {
             heardSet |= peer.isHeard(nowNs) ? Membership.toSet(peer.index) : 0;
         }
         return heardSet;
+    }
+
+    /** Counts the members that this replica reaches both ways. One with a stalled disk stops reading any leader. */
+    int countReachedMembers(long nowNs) {
+        int memberCount = 0;
+        for (Peer peer : peers) {
+            memberCount += peer.isHeard(nowNs) && peer.hearsThisReplica && !peer.isDiskStalled ? 1 : 0;
+        }
+        return memberCount;
     }
 
     /** Returns the members of {@link #getHeardSet} whose disks have stalled. */
@@ -122,7 +142,7 @@ final class Replica {
             suspectLeader("its term is fenced");
         } else if (term > getTerm()) {
             log.advanceTerm(term);
-            detector.startElectionTimer(nowNs);
+            detector.startElectionTimer(cost.majorityDelayNs, nowNs);
             changeState(State.WAITING, ReplicatedLog.NO_NODE, "a member has a higher term");
         }
         return term == getTerm();

@@ -108,7 +108,7 @@ final class ReplicationStream {
                 && nextIndex <= log.getLastIndex()
                 && reader.read(nextIndex, maxMessageBytes, range);
         if (hasEntries || isHeartbeatDue) {
-            heartbeatDueNs = nowNs + replica.config.timing().heartbeatIntervalNs();
+            heartbeatDueNs = nowNs + replica.config.timing().getHeartbeatIntervalNs(replica.isBusy);
             if (hasCapacity && sendAppend(hasEntries ? range.getLength() : 0) && hasEntries) {
                 nextIndex = range.getLastIndex() + 1;
                 return 1;
@@ -126,7 +126,8 @@ final class ReplicationStream {
                 .commitIndex(log.getCommitIndex())
                 .baseIndex(log.getBaseIndex())
                 .lastIndex(log.getLastIndex())
-                .streamId(streamId);
+                .streamId(streamId)
+                .isBusy((short) (replica.isBusy ? 1 : 0));
         return replica.outbox.sendAppend(peer.index, range.getBuffer(), range.getOffset(), entriesLength);
     }
 

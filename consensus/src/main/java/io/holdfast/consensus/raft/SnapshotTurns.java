@@ -31,7 +31,8 @@ final class SnapshotTurns {
             dueSinceNs = nowNs;
         }
         long waitNs = nowNs - dueSinceNs;
-        return waitNs >= MAX_WAIT_NS || (waitNs >= replica.config.timing().minTimeoutNs() && !hasPrecedingPeer(nowNs));
+        return waitNs >= MAX_WAIT_NS
+                || (waitNs >= replica.config.timing().getBaseTimeoutNs() && !hasPrecedingPeer(nowNs));
     }
 
     private boolean hasPrecedingPeer(long nowNs) {

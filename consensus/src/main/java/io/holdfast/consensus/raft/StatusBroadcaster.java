@@ -36,7 +36,7 @@ final class StatusBroadcaster {
         isDue = true;
     }
 
-    void doWork(int clientCount, long nowNs) {
+    void doWork(long nowNs) {
         int heardMembers = replica.getHeardSet(nowNs);
         int summary = (heardMembers << 16)
                 | ((getSupportedLeader() + 1) << 8)
@@ -49,7 +49,7 @@ final class StatusBroadcaster {
                 || summary != sentSummary
                 || replica.getTerm() != sentTerm
                 || nowNs - sentNs >= replica.config.timing().getStatusIntervalNs()) {
-            broadcastStatus(heardMembers, clientCount, nowNs);
+            broadcastStatus(heardMembers, nowNs);
             isDue = false;
             sentNs = nowNs;
             sentTerm = replica.getTerm();
@@ -62,7 +62,7 @@ final class StatusBroadcaster {
         return gate.canAcknowledge() ? replica.getLeaderIndex() : ReplicatedLog.NO_NODE;
     }
 
-    private void broadcastStatus(int heardMembers, int clientCount, long nowNs) {
+    private void broadcastStatus(int heardMembers, long nowNs) {
         LogPosition required = gate.getRequiredPosition();
         long durableIndex = replica.log.getDurableIndex();
         replica.outbox
@@ -73,7 +73,7 @@ final class StatusBroadcaster {
                 .requiredTerm(required.getTerm())
                 .requiredIndex(required.getIndex())
                 .appliedIndex(applier.getAppliedIndex())
-                .clientCount(clientCount)
+                .clientCount(replica.clientCount)
                 .linkEpoch(replica.getLinkEpoch())
                 .leaderIndex((byte) getSupportedLeader())
                 .heardMembers((short) heardMembers)
@@ -89,7 +89,7 @@ final class StatusBroadcaster {
                 .isWritingSnapshot(snapshots.isWritingSnapshot())
                 .isDiskStalled(replica.diskMonitor.isStalled())
                 .offersVote(election.offersVote())
-                .isFitToLead(election.isFitToLead(nowNs));
+                .isFitToLead(election.publishFitness(nowNs));
         replica.outbox.broadcastStatus();
     }
 }

@@ -7,6 +7,7 @@ import io.holdfast.consensus.sbe.ChunkEncoder;
 import io.holdfast.consensus.sbe.ChunkRequestEncoder;
 import io.holdfast.consensus.sbe.HandoverEncoder;
 import io.holdfast.consensus.sbe.MessageHeaderEncoder;
+import io.holdfast.consensus.sbe.ProbeEncoder;
 import io.holdfast.consensus.sbe.RepairRequestEncoder;
 import io.holdfast.consensus.sbe.RepairResponseEncoder;
 import io.holdfast.consensus.sbe.SnapshotOfferEncoder;
@@ -33,6 +34,7 @@ public final class Outbox {
     private final UnsafeBuffer buffer = new UnsafeBuffer(new byte[128]);
     private final MessageHeaderEncoder header = new MessageHeaderEncoder();
     private final StatusEncoder status = new StatusEncoder();
+    private final ProbeEncoder probe = new ProbeEncoder();
     private final AppendEncoder append = new AppendEncoder();
     private final AppendAcceptedEncoder accepted = new AppendAcceptedEncoder();
     private final AppendRejectedEncoder rejected = new AppendRejectedEncoder();
@@ -78,6 +80,15 @@ public final class Outbox {
 
     public void broadcastStatus() {
         broadcastMessage(StatusEncoder.BLOCK_LENGTH);
+    }
+
+    /** Returns the encoder to fill before {@link #sendProbe}. */
+    public ProbeEncoder startProbe() {
+        return probe.wrapAndApplyHeader(buffer, 0, header);
+    }
+
+    public void sendProbe(int member) {
+        send(member, ProbeEncoder.BLOCK_LENGTH);
     }
 
     /** Returns the encoder to fill before {@link #sendAppend}. */

@@ -49,15 +49,31 @@ class ElectionTest {
     }
 
     @Test
-    void keepsLeaderWhenPartitionedFollowersReturn() {
+    void keepsLeaderWhenIsolatedFollowersReturn() {
         network.isolate(cluster.getNode(follower));
-        network.partition(cluster.getNode(leader), cluster.getNode(cluster.findFollower(2)));
+        network.isolate(cluster.getNode(cluster.findFollower(2)));
         cluster.runFor(3000 * MS);
 
         network.healAll();
         cluster.waitForConvergence();
 
         assertLeader(leader, term);
+    }
+
+    @Test
+    void yieldsOnceToFollowerThatReachesMoreMembers() {
+        int cutOffFollower = cluster.findFollower(2);
+        network.isolate(cluster.getNode(follower));
+        network.partition(cluster.getNode(leader), cluster.getNode(cutOffFollower));
+
+        assertThat(cluster.waitForLeaderOtherThan(leader)).isLessThan(500 * MS);
+        int newLeader = cluster.findLeader();
+        cluster.runFor(3000 * MS);
+        network.healAll();
+        cluster.waitForConvergence();
+
+        assertThat(newLeader).isNotIn(follower, cutOffFollower);
+        assertLeader(newLeader, term + 1);
     }
 
     @Test
@@ -76,18 +92,18 @@ class ElectionTest {
     }
 
     @Test
-    void backsOffAfterFalseAlarmAndDecays() {
-        stallLeader(20 * MS);
-        assertThat(cluster.getLog(follower).getTerm()).isEqualTo(term + 1);
+    void raisesTimeoutAboveFrequentStallsAndLowersItAgain() {
+        IntStream.range(0, 5).forEach(_ -> stallLeader(20 * MS));
+        long adaptedTerm = cluster.getLog(follower).getTerm();
+        assertThat(adaptedTerm).isBetween(term + 1, term + 5);
 
-        stallLeader(20 * MS);
-        stallLeader(20 * MS);
-        assertThat(cluster.getLog(follower).getTerm()).isEqualTo(term + 1);
+        IntStream.range(0, 10).forEach(_ -> stallLeader(20 * MS));
+        assertThat(cluster.getLog(follower).getTerm()).isEqualTo(adaptedTerm);
 
         cluster.setLoadIntervalNs(0);
-        cluster.runFor(15_000 * MS);
+        cluster.runFor(7000 * MS);
         assertThat(cluster.getLog(cluster.findFollower(1)).getFailureTimeoutNs())
-                .isLessThan(15 * MS);
+                .isEqualTo(10 * MS);
     }
 
     @Test
@@ -151,7 +167,7 @@ class ElectionTest {
     void yieldsOnceWhenEveryWriteIsSlow() {
         cluster.getNode(leader).getDisk().setExtraLatencyNs(15 * MS);
 
-        assertThat(cluster.waitForLeaderOtherThan(leader)).isBetween(200 * MS, 300 * MS);
+        assertThat(cluster.waitForLeaderOtherThan(leader)).isLessThan(100 * MS);
         cluster.runFor(1000 * MS);
         assertLeader(cluster.findLeader(), term + 1);
     }
@@ -179,15 +195,12 @@ class ElectionTest {
     }
 
     @Test
-    void keepsLaggingLeaderLongerWhileItAdvances() {
+    void replacesLaggingLeaderAlthoughItAdvances() {
         HashStateMachine stateMachine = cluster.getStateMachine(leader);
         stateMachine.maxAppliedIndex = cluster.getLog(leader).getAppliedIndex();
-        cluster.runFor(100 * MS);
 
-        applySlowly(stateMachine, 8);
-        assertLeader(leader, term);
+        applySlowly(stateMachine, 2);
 
-        applySlowly(stateMachine, 4);
         assertThat(cluster.findLeader()).isNotIn(leader, ReplicatedLog.NO_NODE);
     }
 

@@ -7,23 +7,60 @@ import org.junit.jupiter.api.Test;
 class FailureDetectorTest {
     private static final long MS = SimulatedCluster.MS;
 
-    private final FailureDetector detector = new FailureDetector(RaftConfig.Timing.DEFAULT, 0, _ -> {});
+    private final FailureDetector detector = new FailureDetector(RaftConfig.Timing.ofMinTimeout(4 * MS), 0, _ -> {});
     private long nowNs;
 
     @Test
-    void forgetsLongGapsSoonAlthoughTheyEndedInAFalseElection() {
-        for (long gapMs : new long[] {30, 100}) {
-            advanceTime(gapMs);
+    void usesMinTimeoutOnlyForBusyLeader() {
+        assertThat(detector.getTimeoutNs()).isEqualTo(10 * MS);
+
+        detector.setLeaderBusy(true);
+
+        assertThat(detector.getTimeoutNs()).isEqualTo(4 * MS);
+    }
+
+    @Test
+    void ignoresRareGaps() {
+        detector.setLeaderBusy(true);
+
+        receiveGaps(2, 30);
+
+        assertThat(detector.getTimeoutNs()).isEqualTo(4 * MS);
+    }
+
+    @Test
+    void exceedsFrequentGapsAndThenForgetsThem() {
+        detector.setLeaderBusy(true);
+
+        receiveGaps(3, 30);
+        assertThat(detector.getTimeoutNs()).isEqualTo(45 * MS);
+
+        receiveGaps(40, 1);
+        assertThat(detector.getTimeoutNs()).isEqualTo(4 * MS);
+    }
+
+    @Test
+    void countsGapThatEndedInSuspicion() {
+        detector.setLeaderBusy(true);
+
+        for (int count = 0; count < 3; count++) {
+            detector.suspectLeader(0);
+            advanceTime(20);
+            detector.onMessage(0, nowNs);
+            detector.onLeaderFound(nowNs);
+            receiveGaps(1, 1);
+        }
+
+        assertThat(detector.getTimeoutNs()).isEqualTo(30 * MS);
+    }
+
+    /** Follows each gap with 200 ms of prompt heartbeats. */
+    private void receiveGaps(int gapCount, long gapMs) {
+        for (int count = 0; count < gapCount * 200; count++) {
+            advanceTime(count % 200 == 0 ? gapMs : 1);
             detector.onHeartbeat(nowNs);
         }
-        advanceTime(250);
-        detector.suspectLeader(0, 1);
-        detector.onMessage(0, 2, nowNs);
-        assertThat(detector.getTimeoutNs()).isGreaterThan(200 * MS);
-
-        advanceTime(30_000);
-
-        assertThat(detector.getTimeoutNs()).isBetween(13 * MS, 15 * MS);
+        detector.setSharedJitterNs(detector.getOwnJitterNs());
     }
 
     private void advanceTime(long durationMs) {

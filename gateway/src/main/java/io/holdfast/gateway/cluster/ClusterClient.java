@@ -217,7 +217,7 @@ public final class ClusterClient implements LinkHandler, RecordStream.EntryConsu
         failoverLog.logIfSettled(inFlight.getCommittedNumber(), repointNs, nowNs);
         witnessFile.createIfDue(
                 inFlight.isEmpty() ? getLeaderlessNs() : Math.max(getLeaderlessNs(), nowNs - lastProgressNs), nowNs);
-        matchers.sendStatusIfDue(listener.getDirectoryVersion(), nowNs);
+        matchers.sendStatusIfDue(listener.getDirectoryVersion(), !inFlight.isEmpty(), nowNs);
         return transmitRequests();
     }
 

@@ -13,7 +13,10 @@ import org.jspecify.annotations.Nullable;
 
 /** The gateway's view of all matchers: which one leads, which can serve reads, and what each must hear from it. */
 final class MatcherLinks {
-    private static final long STATUS_INTERVAL_NS = 50_000_000L;
+    private static final long IDLE_STATUS_INTERVAL_NS = 50_000_000L;
+
+    /** While requests flow, the matchers must notice a slow or broken link before the brokers do. */
+    private static final long BUSY_STATUS_INTERVAL_NS = 10_000_000L;
 
     private final MatcherView[] matchers;
     private final UnsafeBuffer statusBuffer =
@@ -23,6 +26,7 @@ final class MatcherLinks {
     private long highestLeaderTerm;
     private boolean isStatusDue;
     private long statusSentNs;
+    private long statusIntervalNs = IDLE_STATUS_INTERVAL_NS;
     private int readCursor;
 
     MatcherLinks(int matcherCount) {
@@ -103,8 +107,9 @@ final class MatcherLinks {
         return leaderLink;
     }
 
-    void sendStatusIfDue(long directoryVersion, long nowNs) {
-        if (isStatusDue || nowNs - statusSentNs >= STATUS_INTERVAL_NS) {
+    void sendStatusIfDue(long directoryVersion, boolean isBusy, long nowNs) {
+        if (isStatusDue || nowNs - statusSentNs >= statusIntervalNs) {
+            statusIntervalNs = isBusy ? BUSY_STATUS_INTERVAL_NS : IDLE_STATUS_INTERVAL_NS;
             isStatusDue = false;
             statusSentNs = nowNs;
             for (MatcherView matcher : matchers) {
@@ -122,8 +127,12 @@ final class MatcherLinks {
                     .fenceTerm(witness.getFenceTerm())
                     .isRegistered(Messages.toFlag(witness.isComplete()))
                     .hearsMatcher(Messages.toFlag(matcher.isHeard(nowNs)))
+                    .sentTimeNs(nowNs)
+                    .roundTripNs(matcher.roundTrip.getDelayNs(nowNs))
+                    .intervalNs(statusIntervalNs)
                     .directoryVersion(directoryVersion);
             link.offer(statusBuffer, 0, statusBuffer.capacity());
+            matcher.roundTrip.onStarted(nowNs);
         }
     }
 }

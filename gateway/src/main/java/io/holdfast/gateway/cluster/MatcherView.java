@@ -1,5 +1,6 @@
 package io.holdfast.gateway.cluster;
 
+import io.holdfast.platform.DelayEstimator;
 import io.holdfast.platform.link.Link;
 import io.holdfast.protocol.sbe.MatcherStatusDecoder;
 import io.holdfast.protocol.sbe.NodeState;
@@ -7,10 +8,11 @@ import org.jspecify.annotations.Nullable;
 
 /** One matcher's link and its latest MatcherStatus. */
 final class MatcherView {
-    /** Five missed status intervals. Failover does not depend on it: a new leader announces itself. */
+    /** Three missed status intervals. Failover does not depend on it: a new leader announces itself. */
     private static final long SILENCE_TIMEOUT_NS = 250_000_000L;
 
     final int index;
+    final DelayEstimator roundTrip = new DelayEstimator();
 
     @Nullable
     Link link;
@@ -34,6 +36,7 @@ final class MatcherView {
         this.link = link;
         state = NodeState.RECOVERING;
         heardNs = nowNs;
+        roundTrip.reset();
     }
 
     void applyStatus(MatcherStatusDecoder status) {
@@ -46,6 +49,11 @@ final class MatcherView {
         sessionWorkRate = status.sessionWorkRate();
         directoryVersion = status.directoryVersion();
         sequenceLease = status.sequenceLease();
+        if (status.echoedTimeNs() == MatcherStatusDecoder.echoedTimeNsNullValue()) {
+            roundTrip.reset();
+        } else {
+            roundTrip.onCompletedThrough(status.echoedTimeNs(), heardNs);
+        }
     }
 
     boolean isHeard(long nowNs) {

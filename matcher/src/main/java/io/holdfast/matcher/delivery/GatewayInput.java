@@ -125,6 +125,8 @@ public final class GatewayInput implements LinkHandler {
         MessageChecker.requireInRange("fenceTerm", gatewayStatus.fenceTerm(), 0, ReplicatedLog.MAX_TERM);
         gateway.raiseDirectoryVersion(gatewayStatus.directoryVersion());
         liveness.setReachable(gateway.clientId, gatewayStatus.hearsMatcher() == Flag.TRUE);
+        liveness.recordRoundTrip(gateway.clientId, gatewayStatus.roundTripNs(), gatewayStatus.intervalNs());
+        gateway.requestEcho(gatewayStatus.sentTimeNs());
         log.onClientWitness(
                 gateway.clientId,
                 gatewayStatus.witnessedTerm(),

@@ -1,6 +1,7 @@
 package io.holdfast.matcher.delivery;
 
 import io.holdfast.platform.link.Link;
+import io.holdfast.protocol.sbe.MatcherStatusEncoder;
 import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.Queue;
@@ -35,6 +36,7 @@ final class GatewayLink {
 
     boolean isStatusDue = true;
     long nextStatusNs;
+    long echoedTimeNs = MatcherStatusEncoder.echoedTimeNsNullValue();
 
     private final DeliveryLimits limits;
     private final IntArrayQueue pendingStateQueue = new IntArrayQueue();
@@ -70,6 +72,11 @@ final class GatewayLink {
     void flushLink() {
         link.flush();
         wasSocketFull = link.getQueuedBytes() > 0;
+    }
+
+    void requestEcho(long sentTimeNs) {
+        isStatusDue |= sentTimeNs != echoedTimeNs;
+        echoedTimeNs = sentTimeNs;
     }
 
     /** Sends a message that cannot be repeated later. If it does not fit, the closed link tells the gateway. */

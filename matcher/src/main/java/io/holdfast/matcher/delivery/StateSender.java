@@ -11,7 +11,9 @@ import org.agrona.concurrent.UnsafeBuffer;
 
 /** Tells a gateway the replica's current state: MatcherStatus, SessionState and SessionDefinition. */
 final class StateSender {
-    private static final long STATUS_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(50);
+    /** Longer than a gateway's, whose status is answered anyway. */
+    private static final long STATUS_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(70);
+
     private static final int MAX_SESSION_STATES_PER_STEP = 64;
     private static final int MAX_DEFINITIONS_PER_STEP = 32;
     private static final int MAX_MESSAGE_LENGTH = 2048;
@@ -49,6 +51,7 @@ final class StateSender {
                 .sessionWorkRate(fairRate.getSessionWorkRate())
                 .directoryVersion(engine.getDirectoryVersion())
                 .sequenceLease(engine.getSequenceLease())
+                .echoedTimeNs(gateway.echoedTimeNs)
                 .activeVersion(engine.getActiveVersion());
         gateway.isStatusDue = !gateway.link.offer(message, 0, Messages.HEADER_LENGTH + status.encodedLength());
         gateway.nextStatusNs = nowNs + STATUS_INTERVAL_NS;

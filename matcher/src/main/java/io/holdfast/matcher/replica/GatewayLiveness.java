@@ -11,14 +11,20 @@ public final class GatewayLiveness {
     /** An idle loop iterates every 10 ms, so a much longer gap is a pause of this node. */
     private static final long MAX_ITERATION_GAP_NS = TimeUnit.MILLISECONDS.toNanos(50);
 
+    private static final long MAX_ROUND_TRIP_NS = TimeUnit.MINUTES.toNanos(1);
+
     private final long[] lastHeardNs;
     private final long[] reachableUntilNs;
+    private final long[] roundTripsNs;
+    private final long[] statusIntervalsNs;
     private long runningTimeNs;
     private long lastIterationNs;
 
     public GatewayLiveness(int gatewayCount, long nowNs) {
         lastHeardNs = new long[gatewayCount];
         reachableUntilNs = new long[gatewayCount];
+        roundTripsNs = new long[gatewayCount];
+        statusIntervalsNs = new long[gatewayCount];
         lastIterationNs = nowNs;
     }
 
@@ -49,6 +55,24 @@ public final class GatewayLiveness {
             gatewayCount += isReachable(clientId) ? 1 : 0;
         }
         return gatewayCount;
+    }
+
+    /** A release whose GatewayStatus lacks these fields passes negative values, and then adds no delay. */
+    public void recordRoundTrip(int clientId, long roundTripNs, long statusIntervalNs) {
+        roundTripsNs[clientId] = Math.clamp(roundTripNs, 0, MAX_ROUND_TRIP_NS);
+        statusIntervalsNs[clientId] = statusIntervalNs > 0 ? statusIntervalNs : REACHABLE_TIMEOUT_NS;
+    }
+
+    /** Returns the longest round trip to a reachable gateway. An overdue status counts like an unfinished one. */
+    public long findLongestRoundTripNs() {
+        long longestNs = 0;
+        for (int clientId = 0; clientId < roundTripsNs.length; clientId++) {
+            if (isReachable(clientId)) {
+                long overdueNs = getSilenceNs(clientId) - statusIntervalsNs[clientId];
+                longestNs = Math.max(longestNs, Math.max(roundTripsNs[clientId], overdueNs));
+            }
+        }
+        return longestNs;
     }
 
     public long getSilenceNs(int clientId) {

@@ -1,0 +1,67 @@
+package io.holdfast.consensus.raft;
+
+/**
+ * By how much a leader's cost must exceed another member's. It doubles when a leader is replaced soon after its
+ * election, which shows that the previous change gained nothing, and then decays. All members share it.
+ */
+final class HandoverMargin {
+    private static final long HALF_LIFE_NS = 10_000_000_000L;
+    private static final long MIN_USEFUL_TERM_NS = 2_000_000_000L;
+
+    /** A Probe's delay lengthens the back-off that it carries, so a small difference is not adopted. */
+    private static final long MIN_ADOPTED_DIFFERENCE_NS = HALF_LIFE_NS / 4;
+
+    private static final int MAX_DOUBLING_COUNT = 6;
+
+    private final RaftConfig.Timing timing;
+    private long backoffEndNs;
+    private long term;
+    private long termStartNs;
+
+    HandoverMargin(RaftConfig.Timing timing, long nowNs) {
+        this.timing = timing;
+        backoffEndNs = nowNs;
+        termStartNs = nowNs;
+    }
+
+    void onLeaderPresent(long currentTerm, long nowNs) {
+        if (currentTerm != term) {
+            term = currentTerm;
+            termStartNs = nowNs;
+        }
+    }
+
+    /** A new leader gets more at first, because it inherits a backlog. */
+    long getMarginNs(long nowNs) {
+        long backoffNs = getBackoffNs(nowNs);
+        long marginNs = timing.getBaseTimeoutNs() << (backoffNs / HALF_LIFE_NS);
+        marginNs += (long) ((double) marginNs * (double) (backoffNs % HALF_LIFE_NS) / HALF_LIFE_NS);
+        long initialNs = timing.getStallTimeoutNs() / 2 - (nowNs - termStartNs);
+        return Math.min(Math.max(marginNs, initialNs), getMaxMarginNs());
+    }
+
+    long getMaxMarginNs() {
+        return 2 * timing.getStallTimeoutNs();
+    }
+
+    /** Returns the time until the margin has decayed to its minimum. */
+    long getBackoffNs(long nowNs) {
+        return Math.max(0, backoffEndNs - nowNs);
+    }
+
+    void adoptBackoff(long backoffNs, long nowNs) {
+        if (backoffNs > getBackoffNs(nowNs) + MIN_ADOPTED_DIFFERENCE_NS) {
+            setBackoff(backoffNs, nowNs);
+        }
+    }
+
+    void onLeaderReplaced(long nowNs) {
+        if (nowNs - termStartNs < MIN_USEFUL_TERM_NS) {
+            setBackoff(getBackoffNs(nowNs) + HALF_LIFE_NS, nowNs);
+        }
+    }
+
+    private void setBackoff(long backoffNs, long nowNs) {
+        backoffEndNs = nowNs + Math.min(backoffNs, MAX_DOUBLING_COUNT * HALF_LIFE_NS);
+    }
+}
