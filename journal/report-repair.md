@@ -73,3 +73,19 @@ not worth that: a version one bit away is damage, and any other stops the node, 
 
 Layout versions are in one table, not at each region's constructor, so that the table is also the record of which regions each
 cluster version has. A renamed region then fails a test instead of reading as zeros.
+
+## An I/O error proves nothing
+
+| fault at fbf729a | cause | change |
+| --- | --- | --- |
+| One failed `stat` overwrote both checkpoints | `Files.isRegularFile` returns false after any error. | `FileStatus` throws, and `ArchitectureTest` forbids the JDK's methods. The direct I/O probe accepts only EINVAL and EOPNOTSUPP as "unsupported". |
+| EIO on all matchers for 3 s stopped them all | Unreadable bytes appeared as zeros, so each answered "I have no copy". A matcher that did get a copy stopped on its read-back. | An answer after a read error is not final, and a failed read-back repeats the repair. |
+| A failed read during a load erased up to 4 KiB of reports | The next append rewrites the last block from memory. | That block stays unwritten until its repair, or the next snapshot. |
+| 44 elections in 20 s for a report that no running matcher had | Any blocked delivery counted as a stalled disk. | It counts only while the repair waits for the local disk. |
+| 700 MB a day leaked | JDK 25 never frees the aligned buffer that it makes for a heap buffer on an O_DIRECT channel. | `ChannelFile` copies through its own. |
+
+Two attempts failed. Refusing the load for an unreadable last block turned a bad block into a snapshot download, and failed 9 of
+`ReportRepairTest`'s seeds. Dropping the stall altogether would keep a leader whose reads fail and whose repair hangs.
+
+`stopsWhenRepairedBlocksCannotBeReadBack` demanded the stop within 3 s, which is the second fault. Its replacement demands
+that the slice stays counted as damaged while reads fail, and is repaired afterwards.

@@ -21,8 +21,12 @@ The options were compared on paper, unless a row says otherwise.
 At first the smallest running member always decided. The simulation's full-disk fault showed what that means: one disk
 that something else fills would make the venue refuse every order, although a minority failure must not. A member that
 is over its budget or down then counted as 80% used while a majority was healthy. That still refused every order of a
-session with half of the reports, however few there were, and logged it out as a flood. Such a member now counts with the
-largest budget that it had before, up to 80%.
+session with half of the reports, however few there were, and logged it out as a flood. Such a member then counted with the
+largest budget that it had before, up to 80%. That left a gap: a follower at 96% was not yet "failed", and refused every order.
+
+All of these special cases are gone. The leader sorts the running members by used fraction, and takes that of the last one
+that a majority needs. The price is that a small minority now fills its disk and stops. The tests that gave one follower a
+small disk now give it to two.
 
 Three real matchers with a disk budget of 400 MiB peaked at 419 MiB while the estimate said 349. It had left out the log's
 spare and partly used segments, and now counts five.
@@ -31,5 +35,4 @@ spare and partly used segments, and now counts five.
 
 - Freed records serve only their own table, and pages are never returned. Allocated memory above the host's share counts
   four times, which keeps it below 125% of that share.
-- A member that has been down or full since the leader started is unknown, and does not count.
 - Drop copies count their copies, so a firm with a drop copy is restricted at 80% instead of 72%.

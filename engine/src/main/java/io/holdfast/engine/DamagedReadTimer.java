@@ -1,6 +1,6 @@
 package io.holdfast.engine;
 
-/** Measures for how long the delivery of a session's reports has retried one damaged record. */
+/** Measures for how long a read has retried one damaged record whose repair waits for the local disk. */
 final class DamagedReadTimer {
     /** Retries are 10 ms apart, so a record that has not failed for this long is repaired or no longer needed. */
     private static final long EXPIRY_NS = 100_000_000;

@@ -118,7 +118,7 @@ public final class Engine implements Agent {
         return reader.measureStallNs(nowNs);
     }
 
-    /** Returns for how long the delivery of reports has waited for the repair of one record. */
+    /** Returns for how long a read has waited for the local disk to repair one record. */
     public long measureDamageStallNs(long nowNs) {
         return reader.measureDamageStallNs(nowNs);
     }

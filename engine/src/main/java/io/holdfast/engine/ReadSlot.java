@@ -26,7 +26,7 @@ final class ReadSlot implements Worker.Task {
     private final MessageBatch messages;
     private final Worker worker;
     private final Consumer<Runnable> delayResponse;
-    private final LongConsumer onDeliveryBlocked;
+    private final LongConsumer onBlockedByLocalDisk;
     private final long[] seqNums;
     private final long[] reportIndexes;
     private final boolean[] possResendFlags;
@@ -45,8 +45,8 @@ final class ReadSlot implements Worker.Task {
             int maxMessageCount,
             Worker worker,
             Consumer<Runnable> delayResponse,
-            LongConsumer onDeliveryBlocked) {
-        this.onDeliveryBlocked = onDeliveryBlocked;
+            LongConsumer onBlockedByLocalDisk) {
+        this.onBlockedByLocalDisk = onBlockedByLocalDisk;
         this.messages = messages;
         this.worker = worker;
         this.delayResponse = delayResponse;
@@ -82,9 +82,7 @@ final class ReadSlot implements Worker.Task {
             }
         }
         onLoaded = () -> {
-            if (deferIfDamaged(state, onDone)) {
-                onDeliveryBlocked.accept(messages.getDamagedLocator());
-            } else {
+            if (!deferIfDamaged(state, onDone)) {
                 deliverReports(sessionId, fromIndex, consumer);
                 onLoaded = null;
                 onDone.run();
@@ -133,6 +131,10 @@ final class ReadSlot implements Worker.Task {
     private boolean deferIfDamaged(EngineState state, Runnable respond) {
         if (messages.isDamaged()) {
             state.store.markDamagedRecord(messages.getDamagedLocator());
+            // A record that no peer supplies would block any other leader too.
+            if (!state.store.isWaitingForPeers(messages.getDamagedLocator())) {
+                onBlockedByLocalDisk.accept(messages.getDamagedLocator());
+            }
             delayResponse.accept(respond);
             onLoaded = null;
         }

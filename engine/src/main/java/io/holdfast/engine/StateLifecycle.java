@@ -15,6 +15,7 @@ import io.holdfast.platform.CallbackTask;
 import io.holdfast.platform.Disk;
 import io.holdfast.platform.Environment;
 import io.holdfast.platform.FileExtent;
+import io.holdfast.platform.ResultTask;
 import io.holdfast.platform.ScrubCounters;
 import io.holdfast.platform.SnapshotCheck;
 import io.holdfast.platform.Worker;
@@ -230,8 +231,7 @@ final class StateLifecycle implements Agent {
     }
 
     private <T> void computeInBackground(Supplier<T> work, Consumer<T> onComplete) {
-        List<T> result = new ArrayList<>();
-        submitTask(snapshotWorker, () -> result.add(work.get()), () -> onComplete.accept(result.getFirst()));
+        snapshotWorker.submit(new ResultTask<>(work, onComplete));
     }
 
     private static RetainedRecords.Factory createScanFactory(EngineState state) {

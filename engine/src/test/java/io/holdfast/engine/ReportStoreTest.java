@@ -5,6 +5,7 @@ import static io.holdfast.engine.TestMessages.encodeItems;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.holdfast.platform.FileExtent;
+import io.holdfast.platform.ScrubCounters;
 import io.holdfast.platform.simulation.DiskFaults;
 import io.holdfast.platform.simulation.DiskOperation;
 import io.holdfast.protocol.Messages;
@@ -129,14 +130,19 @@ class ReportStoreTest {
     }
 
     @Test
-    void stopsWhenRepairedBlocksCannotBeReadBack() {
+    void repeatsTheRepairOfBlocksThatCannotBeReadBack() {
         session.sendOrders(5);
         fixture.takeSnapshot();
         fixture.node.getDisk().getFaults().failOperations(DiskFaults.PERSISTENT, "state/reports-", DiskOperation.READ);
 
         fixture.scrubFiles();
 
-        assertThat(fixture.node.getStopReason()).get().asString().contains("state/reports-", "Input/output error");
+        ScrubCounters counters = fixture.engine.getStorageCounters().reports();
+        assertThat(fixture.node.getStopReason()).isEmpty();
+        assertThat(counters.getUnrepairedCount()).isOne();
+        fixture.node.getDisk().getFaults().clearFailures();
+        fixture.scrubFiles();
+        assertThat(counters.getUnrepairedCount()).isZero();
     }
 
     @Test

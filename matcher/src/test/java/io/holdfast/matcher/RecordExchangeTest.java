@@ -6,6 +6,8 @@ import static io.holdfast.matcher.TestCluster.listRange;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.holdfast.platform.DiskFile;
+import io.holdfast.platform.simulation.DiskFaults;
+import io.holdfast.platform.simulation.DiskOperation;
 import io.holdfast.platform.simulation.SimulatedNode;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -84,6 +86,23 @@ class RecordExchangeTest {
             assertThat(readSegment(node)).isEqualTo(damagedSegment);
         }
         assertThat(listFiles()).isEqualTo(expectedFiles);
+    }
+
+    @Test
+    void retriesReadsThatFailOnEveryMatcher() {
+        for (int index = 0; index < MATCHER_COUNT; index++) {
+            DiskFaults faults = cluster.getNode(index).getDisk().getFaults();
+            faults.failOperations(DiskFaults.PERSISTENT, "state/reports-", DiskOperation.READ);
+            gateway.subscribe(index, 0, epoch, 1);
+        }
+        cluster.simulator.runFor(3 * SECOND_NS);
+        cluster.getNodes().forEach(node -> node.getDisk().getFaults().clearFailures());
+
+        assertThat(cluster.getNodes()).allMatch(SimulatedNode::isRunning);
+        for (int index = 0; index < MATCHER_COUNT; index++) {
+            gateway.waitForReport(index, 0, ORDER_COUNT);
+        }
+        assertRepairedDurably();
     }
 
     private void assertRepairedDurably() {

@@ -11,9 +11,10 @@ import io.holdfast.protocol.sbe.Reason;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** One follower has a small disk. */
+/** Both followers have a small disk, unless a test enlarges one. */
 class StorageBudgetTest {
     private static final long SMALL_DISK_BYTES = 12 << 20;
+    private static final long LARGE_DISK_BYTES = 1L << 40;
     private static final long LAST_FREE_BYTES = 900_000;
     private static final long MEASUREMENT_DELAY_NS = SECOND_NS * 5 / 4;
     private static final int HEAVY_SESSION = 0;
@@ -24,6 +25,7 @@ class StorageBudgetTest {
     private final int leader = cluster.waitForLeader();
     private final SimulatedNode smallNode = cluster.getNode((leader + 1) % TestCluster.MATCHER_COUNT);
     private final int reportSource = (leader + 2) % TestCluster.MATCHER_COUNT;
+    private final SimulatedDisk secondDisk = cluster.getNode(reportSource).getDisk();
     private final long[] orderCounts = new long[2];
 
     @BeforeEach
@@ -31,11 +33,12 @@ class StorageBudgetTest {
         for (int sessionId = 0; sessionId < orderCounts.length; sessionId++) {
             gateway.subscribe(reportSource, sessionId, gateway.logOn(sessionId, 1), 1);
         }
+        secondDisk.setCapacityBytes(SMALL_DISK_BYTES);
         resizeSmallDisk(SMALL_DISK_BYTES);
     }
 
     @Test
-    void heaviestSessionIsRefusedBeforeSmallestDiskFills() {
+    void heaviestSessionIsRefusedBeforeAMajorityOfDisksFills() {
         floodUntilRefused();
 
         assertThat(submitOrders(LIGHT_SESSION, 50)).isEqualTo(Reason.NONE);
@@ -61,27 +64,28 @@ class StorageBudgetTest {
     }
 
     @Test
-    void nearlyFullMatcherRestrictsEverySessionOnlyWhileItRuns() {
+    void nearlyFullMatcherRestrictsOnlyWhileTheMajorityNeedsIt() {
         floodUntilRefused();
-        for (int percent = 96; submitOrders(LIGHT_SESSION, 1) != Reason.STORAGE_BUDGET; percent -= 4) {
-            assertThat(percent).isGreaterThan(50);
+        secondDisk.setCapacityBytes(LARGE_DISK_BYTES);
+
+        for (int percent = 100; percent >= 64; percent -= 4) {
             resizeSmallDisk(SMALL_DISK_BYTES * percent / 100);
+            assertThat(submitOrders(HEAVY_SESSION, 1)).isEqualTo(Reason.NONE);
+            assertThat(submitOrders(LIGHT_SESSION, 1)).isEqualTo(Reason.NONE);
         }
 
-        smallNode.kill();
+        cluster.getNode(leader).kill();
         cluster.simulator.runFor(SECOND_NS);
-
-        assertThat(submitOrders(LIGHT_SESSION, 1)).isEqualTo(Reason.NONE);
-        assertThat(submitOrders(HEAVY_SESSION, 1)).isEqualTo(Reason.STORAGE_BUDGET);
+        assertThat(submitOrders(LIGHT_SESSION, 1)).isEqualTo(Reason.STORAGE_BUDGET);
     }
 
     @Test
     void suddenlyFullDisksRestrictEverySessionOnlyOnMajority() {
+        secondDisk.setCapacityBytes(LARGE_DISK_BYTES);
         submitOrders(HEAVY_SESSION, 2000);
         resizeSmallDisk(smallNode.getDisk().getUsedBytes() + LAST_FREE_BYTES);
         assertThat(submitOrders(LIGHT_SESSION, 1)).isEqualTo(Reason.NONE);
 
-        SimulatedDisk secondDisk = cluster.getNode(reportSource).getDisk();
         secondDisk.setCapacityBytes(secondDisk.getUsedBytes() + LAST_FREE_BYTES);
         cluster.simulator.runFor(MEASUREMENT_DELAY_NS);
 
@@ -91,6 +95,7 @@ class StorageBudgetTest {
 
     @Test
     void oneSuddenlyFullDiskRestrictsNoSessionOfNearlyEmptyVenue() {
+        secondDisk.setCapacityBytes(LARGE_DISK_BYTES);
         submitOrders(HEAVY_SESSION, 100);
 
         resizeSmallDisk(smallNode.getDisk().getUsedBytes() + LAST_FREE_BYTES);

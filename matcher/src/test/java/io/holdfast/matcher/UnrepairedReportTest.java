@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.holdfast.platform.simulation.DiskFaults;
 import io.holdfast.platform.simulation.DiskOperation;
+import io.holdfast.platform.simulation.SimulatedNode;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
@@ -16,11 +17,7 @@ class UnrepairedReportTest {
 
     @Test
     void replacesLeaderThatCannotRepairAnUndeliveredReport() {
-        int sessionEpoch = gateway.logOn(0, 1);
-        gateway.subscribe(leader, 0, sessionEpoch, 1);
-        gateway.submitOrders(0, sessionEpoch, 2, ORDER_COUNT);
-        gateway.waitForReport(leader, 0, ORDER_COUNT);
-        cluster.simulator.runFor(TimeUnit.SECONDS.toNanos(1));
+        int sessionEpoch = storeReports();
         DiskFaults faults = cluster.getNode(leader).getDisk().getFaults();
         faults.hangOperations("state/", DiskOperation.SYNC);
         faults.failOperations(DiskFaults.PERSISTENT, "state/", DiskOperation.READ);
@@ -29,5 +26,46 @@ class UnrepairedReportTest {
         cluster.simulator.runFor(TimeUnit.SECONDS.toNanos(1));
 
         assertThat(cluster.waitForLeader()).isNotEqualTo(leader);
+    }
+
+    @Test
+    void keepsItsLeaderWhileNoRunningMatcherHasAnUndeliveredReport() {
+        int sessionEpoch = storeReports();
+        SimulatedNode absentNode = cluster.getNode((leader + 1) % TestCluster.MATCHER_COUNT);
+        absentNode.kill();
+        cluster.getNodes().stream()
+                .filter(SimulatedNode::isRunning)
+                .forEach(node -> node.getDisk().flipBit("state/reports-000000000000.dat", 100, 0));
+
+        gateway.subscribe(leader, 0, sessionEpoch, 1);
+
+        for (int step = 0; step < 500; step++) {
+            cluster.simulator.runFor(TimeUnit.MILLISECONDS.toNanos(10));
+            assertThat(cluster.waitForLeader()).isEqualTo(leader);
+        }
+    }
+
+    @Test
+    void replacesLeaderWhoseRepairedReportStaysUnreadable() {
+        int sessionEpoch = storeReports();
+        cluster.getNode(leader)
+                .getDisk()
+                .getFaults()
+                .failOperations(DiskFaults.PERSISTENT, "state/", DiskOperation.READ);
+
+        gateway.subscribe(leader, 0, sessionEpoch, 1);
+        cluster.simulator.runFor(TimeUnit.SECONDS.toNanos(1));
+
+        assertThat(cluster.waitForLeader()).isNotEqualTo(leader);
+        assertThat(cluster.getNodes()).allMatch(SimulatedNode::isRunning);
+    }
+
+    private int storeReports() {
+        int sessionEpoch = gateway.logOn(0, 1);
+        gateway.subscribe(leader, 0, sessionEpoch, 1);
+        gateway.submitOrders(0, sessionEpoch, 2, ORDER_COUNT);
+        gateway.waitForReport(leader, 0, ORDER_COUNT);
+        cluster.simulator.runFor(TimeUnit.SECONDS.toNanos(1));
+        return sessionEpoch;
     }
 }

@@ -63,7 +63,12 @@ public final class StateMemory {
 
     /** Starts a capture without copying a page. The previous one must be complete or aborted. */
     public MemoryCapture startCapture(PageSink sink) {
-        return new MemoryCapture(regionsByName.values(), sink);
+        return startCapture(getRegionNames(), sink);
+    }
+
+    /** Captures only {@code regionNames}, whose indexes in that list the sink receives. */
+    public MemoryCapture startCapture(List<String> regionNames, PageSink sink) {
+        return new MemoryCapture(regionNames.stream().map(this::getRegion).toList(), sink);
     }
 
     /** Frees every region. The regions must not be used afterwards. */

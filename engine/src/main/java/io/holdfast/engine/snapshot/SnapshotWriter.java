@@ -6,6 +6,7 @@ import io.holdfast.engine.memory.MemoryCapture;
 import io.holdfast.engine.memory.PagedRegion;
 import io.holdfast.engine.memory.StateMemory;
 import io.holdfast.engine.store.SegmentFormat;
+import io.holdfast.engine.version.ActiveVersion;
 import io.holdfast.platform.Agent;
 import io.holdfast.platform.DiskFile;
 import io.holdfast.platform.Environment;
@@ -76,7 +77,10 @@ public final class SnapshotWriter implements Agent, Worker.Task {
         this.nextWriteNs = environment.getClock().getNanoTime();
         this.parityBlock = takeFreeBlock();
         this.currentBlock = takeFreeBlock();
-        List<String> names = memory.getRegionNames();
+        int clusterVersion = new ActiveVersion(memory).getVersion();
+        List<String> names = memory.getRegionNames().stream()
+                .filter(name -> StateLayout.isInImage(name, clusterVersion))
+                .toList();
         for (int regionIndex = 0; regionIndex < names.size(); regionIndex++) {
             byte[] name = names.get(regionIndex).getBytes(StandardCharsets.UTF_8);
             addEntry(
@@ -86,8 +90,10 @@ public final class SnapshotWriter implements Agent, Worker.Task {
                     0,
                     name.length);
         }
-        this.capture = memory.startCapture((regionIndex, address, buffer, offset) ->
-                addEntry(regionIndex, address, buffer, offset, PagedRegion.PAGE_SIZE));
+        this.capture = memory.startCapture(
+                names,
+                (regionIndex, address, buffer, offset) ->
+                        addEntry(regionIndex, address, buffer, offset, PagedRegion.PAGE_SIZE));
     }
 
     public boolean isBackPressured() {

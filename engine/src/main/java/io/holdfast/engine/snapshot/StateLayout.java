@@ -45,6 +45,12 @@ public final class StateLayout {
         return REGIONS.containsKey(regionName);
     }
 
+    /** Tells whether an image of {@code clusterVersion} lists the region. An earlier release refuses any other. */
+    static boolean isInImage(String regionName, int clusterVersion) {
+        return REGIONS.getOrDefault(regionName, UNRELEASED_REGION).sinceClusterVersion
+                <= Math.max(clusterVersion, ClusterVersion.V2);
+    }
+
     public static int getLayoutVersion(String regionName) {
         return REGIONS.getOrDefault(regionName, UNRELEASED_REGION).layoutVersion;
     }

@@ -12,6 +12,9 @@ final class DamagedSlices {
     /** Repaired slices that lack only records that nothing refers to. A scrub would report them in every pass. */
     private final Set<Long> sparseSlices = new HashSet<>();
 
+    /** The slices whose last repair lacked a record that no peer has supplied. */
+    private final Set<Long> slicesWaitingForPeers = new HashSet<>();
+
     private ScrubCounters counters = new ScrubCounters();
 
     /** A store is restored on a worker, so it reports to the event loop's counters only from this call on. */
@@ -43,7 +46,20 @@ final class DamagedSlices {
         return isNew;
     }
 
+    boolean isWaitingForPeers(long slice) {
+        return slicesWaitingForPeers.contains(slice);
+    }
+
+    void setWaitingForPeers(long slice, boolean isWaiting) {
+        if (isWaiting) {
+            slicesWaitingForPeers.add(slice);
+        } else {
+            slicesWaitingForPeers.remove(slice);
+        }
+    }
+
     void removeSlice(long slice, boolean isSparse) {
+        slicesWaitingForPeers.remove(slice);
         queue.remove(slice);
         counters.onRepaired();
         if (isSparse) {

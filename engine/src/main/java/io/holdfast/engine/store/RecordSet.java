@@ -12,6 +12,7 @@ import org.agrona.concurrent.UnsafeBuffer;
 /** Verified records of one segment, collected from any number of damaged copies. */
 final class RecordSet implements RecordHandler {
     private final NavigableMap<Long, byte[]> recordsByLocator = new TreeMap<>();
+    private boolean hasReadFailure;
 
     /** Passes on the records of {@link #encodeRecords}, up to the first one that is not intact. */
     static void decodeRecords(byte[] encodedRecords, RecordHandler handler) {
@@ -32,6 +33,15 @@ final class RecordSet implements RecordHandler {
         byte[] record = new byte[RecordFormat.getSize(locator)];
         buffer.getBytes(offset, record);
         recordsByLocator.putIfAbsent(locator, record);
+    }
+
+    /** Tells whether an I/O error may have hidden local records. */
+    boolean hasReadFailure() {
+        return hasReadFailure;
+    }
+
+    void markReadFailure() {
+        hasReadFailure = true;
     }
 
     boolean hasRecord(long locator) {

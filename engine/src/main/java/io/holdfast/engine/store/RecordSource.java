@@ -12,7 +12,7 @@ public final class RecordSource {
     /**
      * The answer to a peer.
      *
-     * @param loss names the file, if this replica must have the first record of the range and has no intact copy
+     * @param loss names the file, if this replica must have the first record of the range and has read only damaged copies
      */
     @SuppressWarnings("ArrayRecordComponent")
     public record Response(byte[] encodedRecords, @Nullable String loss) {}
@@ -34,7 +34,8 @@ public final class RecordSource {
                 && store.getSegments().getFinishedPass() <= reclaimPass;
         RecordSet records = new RecordSet();
         startRead(store, range, records, _ -> scanner.readLocalRecords(range, records), () -> {
-            boolean isLost = mustHaveRecord && records.findGap(range.start()) == range.start();
+            boolean isLost =
+                    mustHaveRecord && !records.hasReadFailure() && records.findGap(range.start()) == range.start();
             onRead.accept(new Response(records.encodeRecords(), isLost ? store.describePosition(range.start()) : null));
         });
     }
@@ -52,7 +53,11 @@ public final class RecordSource {
                 isCompacted ? new byte[0] : store.copyTail(tailPosition, range.end() + RecordFormat.MAX_SIZE);
         Runnable readRecords = () -> {
             scanBytes(new UnsafeBuffer(tailBytes), tailPosition, records);
+            long failureCount = scanner.getReadFailureCount();
             readFiles.accept(scanner);
+            if (scanner.getReadFailureCount() > failureCount) {
+                records.markReadFailure();
+            }
         };
         worker.submit(new CallbackTask(readRecords, onRead));
     }

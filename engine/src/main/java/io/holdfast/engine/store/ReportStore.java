@@ -3,10 +3,10 @@ package io.holdfast.engine.store;
 import io.holdfast.engine.memory.ChunkAllocator;
 import io.holdfast.engine.memory.PrefetchQueue;
 import io.holdfast.engine.memory.StateMemory;
-import io.holdfast.platform.CallbackTask;
 import io.holdfast.platform.Disk;
 import io.holdfast.platform.DiskFile;
 import io.holdfast.platform.FileExtent;
+import io.holdfast.platform.ResultTask;
 import io.holdfast.platform.Worker;
 import io.holdfast.protocol.Messages;
 import java.io.IOException;
@@ -14,6 +14,8 @@ import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -136,6 +138,12 @@ public final class ReportStore {
         markDamaged(Locator.getPosition(locator), true);
     }
 
+    /** Tells whether the repair of a damaged record waits for a copy from a peer, as opposed to the local disk. */
+    public boolean isWaitingForPeers(long locator) {
+        return damagedSlices.isWaitingForPeers(getSlice(Locator.getPosition(locator)))
+                || damagedSlices.isWaitingForPeers(getSlice(RecordFormat.getEndPosition(locator) - 1));
+    }
+
     /** Queues the repair of the slice of {@code file} at {@code offset}. */
     public void markDamagedSlice(FileExtent file, long offset) {
         long segmentStart = SegmentFormat.parseSegmentIndex(file.path()) * config.segmentSize();
@@ -234,9 +242,10 @@ public final class ReportStore {
 
     /**
      * Writes a repaired slice in turn with the appends, which may share its last block. Returns false if their bytes in that
-     * block have left the memory.
+     * block have left the memory. {@code onWritten} learns whether the slice was readable afterwards.
      */
-    boolean tryRewriteSlice(PositionRange range, RecordSet records, SegmentPatcher patcher, Runnable onWritten) {
+    boolean tryRewriteSlice(
+            PositionRange range, RecordSet records, SegmentPatcher patcher, Consumer<Boolean> onWritten) {
         byte[] blocks = records.encodeBlocks(range, config.segmentSize());
         byte[] laterBytes = copyTail(range.end(), range.start() + blocks.length);
         if (laterBytes.length > 0 && range.end() < tail.getStartPosition()) {
@@ -249,13 +258,13 @@ public final class ReportStore {
             tail.putBytes(tailStart, blocks, (int) (tailStart - range.start()), (int) (restoredPosition - tailStart));
         }
         String path = SegmentFormat.getPath(range.start() / config.segmentSize());
-        Runnable writeSlice = () -> {
+        Supplier<Boolean> writeSlice = () -> {
             // If the open segment was deleted, later appends must go to the file that replaces it.
             writer.closeFile();
-            patcher.writeBlocks(path, range.start() % config.segmentSize(), blocks);
             writer.onRangeRewritten(range);
+            return patcher.writeBlocks(path, range.start() % config.segmentSize(), blocks);
         };
-        writeWorker.submit(new CallbackTask(writeSlice, onWritten));
+        writeWorker.submit(new ResultTask<>(writeSlice, onWritten));
         return true;
     }
 
@@ -274,11 +283,15 @@ public final class ReportStore {
     }
 
     /** A compacted file is repaired as one slice. */
-    private void markDamaged(long position, boolean isReadWaiting) {
+    private long getSlice(long position) {
         int sliceSize =
                 findCompactedFile(position / config.segmentSize()) == null ? config.writeSize() : config.segmentSize();
+        return position - position % sliceSize;
+    }
+
+    private void markDamaged(long position, boolean isReadWaiting) {
         boolean isFirst = damagedSlices.isEmpty();
-        if (damagedSlices.addSlice(position - position % sliceSize, isReadWaiting) && isFirst) {
+        if (damagedSlices.addSlice(getSlice(position), isReadWaiting) && isFirst) {
             LOG.warn("Repairing {}, which is corrupt, absent or unreadable", describePosition(position));
         }
     }

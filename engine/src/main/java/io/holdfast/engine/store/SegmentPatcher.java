@@ -20,17 +20,22 @@ final class SegmentPatcher {
         this.alignedBytes = BufferUtil.allocateDirectAligned(config.writeSize(), DiskFile.BLOCK_SIZE);
     }
 
-    /** Throws if the blocks cannot be read back, since such a device would be repaired for ever and never serve. */
-    void writeBlocks(String path, long offset, byte[] blocks) {
+    /** Returns false if the durable blocks are unreadable. Throws if the device returns other bytes. */
+    boolean writeBlocks(String path, long offset, byte[] blocks) {
         try (DiskFile file = disk.openDirectFile(path)) {
             file.write(alignedBytes.clear().put(blocks).flip(), offset);
             file.sync();
-            file.read(alignedBytes.clear().limit(blocks.length), offset);
+            disk.syncDirectory(SegmentFormat.DIRECTORY);
+            try {
+                file.read(alignedBytes.clear().limit(blocks.length), offset);
+            } catch (UncheckedIOException e) {
+                return false;
+            }
             if (!alignedBytes.flip().equals(ByteBuffer.wrap(blocks))) {
                 throw new UncheckedIOException(
                         new IOException(path + " does not hold what was written at offset " + offset));
             }
+            return true;
         }
-        disk.syncDirectory(SegmentFormat.DIRECTORY);
     }
 }

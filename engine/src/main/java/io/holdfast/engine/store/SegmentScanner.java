@@ -2,7 +2,9 @@ package io.holdfast.engine.store;
 
 import io.holdfast.platform.Disk;
 import io.holdfast.platform.FileExtent;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.util.List;
 
 /** Finds the damage and the intact records in segment files. It blocks, and an instance belongs to one worker. */
 public final class SegmentScanner {
@@ -12,6 +14,7 @@ public final class SegmentScanner {
     private final RecordFormat format = new RecordFormat();
     private final FileWindow records;
     private final FileWindow index;
+    private long listFailureCount;
 
     public SegmentScanner(Disk disk, StoreConfig config) {
         this.disk = disk;
@@ -42,9 +45,14 @@ public final class SegmentScanner {
         return (gapOffset >= endOffset || isPadding(gapOffset)) && records.getFileSize() >= endOffset;
     }
 
+    /** Returns a count that rises with each I/O error. What such an error hides is not known to be damaged. */
+    long getReadFailureCount() {
+        return listFailureCount + records.getUnreadableBlockCount() + index.getUnreadableBlockCount();
+    }
+
     /** Passes on the intact records that overlap {@code range}, from every local file of its segment. */
     void readLocalRecords(PositionRange range, RecordHandler handler) {
-        for (String name : disk.listFiles(SegmentFormat.DIRECTORY)) {
+        for (String name : listFileNames()) {
             String path = SegmentFormat.DIRECTORY + "/" + name;
             if (SegmentFormat.parseSegmentIndex(path) == range.start() / segmentSize) {
                 readRecords(path, range, handler);
@@ -59,6 +67,15 @@ public final class SegmentScanner {
             scanEntries(range, handler);
         } else {
             scanRecords(range, handler);
+        }
+    }
+
+    private List<String> listFileNames() {
+        try {
+            return disk.listFiles(SegmentFormat.DIRECTORY);
+        } catch (UncheckedIOException e) {
+            listFailureCount++;
+            return List.of();
         }
     }
 

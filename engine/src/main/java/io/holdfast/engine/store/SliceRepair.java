@@ -96,6 +96,9 @@ final class SliceRepair {
     private MissingRecord describeRecord(long position) {
         long endPosition = Math.min(range.end(), position + MissingRecord.MAX_RANGE_LENGTH);
         return new MissingRecord(
-                new PositionRange(position, endPosition), reclaimPass, store.describePosition(position));
+                new PositionRange(position, endPosition),
+                reclaimPass,
+                store.describePosition(position),
+                records.hasReadFailure());
     }
 }

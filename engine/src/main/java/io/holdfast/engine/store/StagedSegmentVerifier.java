@@ -35,9 +35,14 @@ public final class StagedSegmentVerifier {
             long endOffset = Math.min(offset + config.writeSize(), extent.length());
             PositionRange range = new PositionRange(segmentStart + offset, segmentStart + endOffset);
             RecordSet records = new RecordSet();
+            long failureCount = scanner.getReadFailureCount();
             scanner.readRecords(stagedPath, range, records);
+            boolean isReadable = scanner.getReadFailureCount() == failureCount;
             scanner.readLocalRecords(range, records);
-            patcher.writeBlocks(stagedPath, offset, records.encodeBlocks(range, config.segmentSize()));
+            if (!isReadable
+                    || !patcher.writeBlocks(stagedPath, offset, records.encodeBlocks(range, config.segmentSize()))) {
+                throw new IOException(stagedPath + " is unreadable at offset " + offset);
+            }
         }
     }
 }

@@ -1,15 +1,17 @@
 package io.holdfast.engine.store;
 
-import io.holdfast.platform.CallbackTask;
 import io.holdfast.platform.Disk;
 import io.holdfast.platform.DiskFile;
 import io.holdfast.platform.Environment;
 import io.holdfast.platform.FileExtent;
 import io.holdfast.platform.IoPacer;
+import io.holdfast.platform.ResultTask;
 import io.holdfast.platform.ScrubCounters;
 import io.holdfast.platform.Worker;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.util.concurrent.TimeUnit;
-import org.agrona.BufferUtil;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -42,6 +44,7 @@ public final class StoreRepairer {
     private @Nullable SliceRepair repair;
     private @Nullable MissingRecord missingRecord;
     private Phase phase = Phase.SCANNING;
+    private boolean hasReadBackFailed;
 
     private record Target(ReportStore store, RetainedRecords.Factory scanFactory) {}
 
@@ -122,21 +125,33 @@ public final class StoreRepairer {
 
     private void fetchOrWrite(ReportStore store, SliceRepair current) {
         missingRecord = current.findMissingRecord();
+        store.damagedSlices.setWaitingForPeers(current.slice, missingRecord != null);
         phase = missingRecord == null ? Phase.WRITING : Phase.FETCHING;
         if (missingRecord != null) {
             return;
         }
-        Runnable onWritten = () -> finishRepair(store, current);
+        Consumer<Boolean> onWritten = isReadable -> finishRepair(store, current, isReadable);
         FileExtent compactedFile = current.compactedFile;
         if (compactedFile != null) {
-            compactionWorker.submit(new CallbackTask(() -> replaceFile(compactedFile, current.records), onWritten));
+            compactionWorker.submit(new ResultTask<>(() -> replaceFile(compactedFile, current.records), onWritten));
         } else if (!store.tryRewriteSlice(current.range, current.records, patcher, onWritten)) {
             endRepair();
         }
     }
 
-    private void finishRepair(ReportStore store, SliceRepair finished) {
-        if (finished.equals(repair)) {
+    private void finishRepair(ReportStore store, SliceRepair finished, boolean isReadable) {
+        if (!finished.equals(repair)) {
+            return;
+        }
+        if (!isReadable && !hasReadBackFailed) {
+            LOG.warn(
+                    "{} is still unreadable after its repair, which will be repeated",
+                    store.describePosition(finished.slice));
+        }
+        hasReadBackFailed = !isReadable;
+        if (hasReadBackFailed) {
+            postponeRepair(environment.getClock().getNanoTime());
+        } else {
             store.damagedSlices.removeSlice(finished.slice, finished.isSparse());
             endRepair();
             if (store.damagedSlices.isEmpty()) {
@@ -150,19 +165,21 @@ public final class StoreRepairer {
         missingRecord = null;
     }
 
-    /** Runs on the worker. The file keeps the path and the length under which the snapshot lists it. */
-    private void replaceFile(FileExtent file, RecordSet records) {
+    /** Runs on the worker, and returns false if the new file is unreadable. It keeps the path and the length under which the snapshot lists it. */
+    private boolean replaceFile(FileExtent file, RecordSet records) {
         Disk disk = environment.getDisk();
         try (CompactedSegmentWriter writer = new CompactedSegmentWriter(disk, config, TEMPORARY_PATH)) {
             writer.writeIndex(SegmentFormat.parseSegmentIndex(file.path()), records.getLocators());
             records.forEachRecord(writer);
             writer.finishFile(file.length());
         }
-        // A device that fails every read must stop the node here, as it does in SegmentPatcher.
         try (DiskFile written = disk.openDirectFile(TEMPORARY_PATH)) {
-            written.read(BufferUtil.allocateDirectAligned(DiskFile.BLOCK_SIZE, DiskFile.BLOCK_SIZE), 0);
+            written.read(ByteBuffer.allocate(DiskFile.BLOCK_SIZE), 0);
+        } catch (UncheckedIOException e) {
+            return false;
         }
         disk.renameFile(TEMPORARY_PATH, file.path());
         disk.syncDirectory(SegmentFormat.DIRECTORY);
+        return true;
     }
 }

@@ -125,7 +125,7 @@ public final class BudgetMonitor {
         isQuotaSet = quota.getMaxReportCount() != StorageQuota.UNLIMITED;
         if (isQuotaSet && !wasQuotaSet) {
             LOG.warn(
-                    "{}% of the smallest storage budget is used: new orders of the heaviest sessions will be refused",
+                    "{}% of the majority's storage budget is used: new orders of the heaviest sessions will be refused",
                     Math.round(100 * Math.min(1, usedFraction)));
         } else if (wasQuotaSet && !isQuotaSet) {
             LOG.info("the storage budget restricts no session any more");

@@ -9,14 +9,15 @@ import io.holdfast.protocol.sbe.MatcherBudgetEncoder;
 import io.holdfast.protocol.sbe.MessageHeaderDecoder;
 import io.holdfast.protocol.sbe.MessageHeaderEncoder;
 import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
 /** The latest budget of each matcher. All matchers exchange them, so that a new leader knows them already. */
 final class MemberBudgets implements LinkHandler {
-    /** At this fraction only a session that holds half of all reports is restricted. */
-    private static final double MAX_FRACTION_OF_FAILED_MEMBER = 0.8;
 
     private final UnsafeBuffer message =
             new UnsafeBuffer(new byte[Messages.HEADER_LENGTH + MatcherBudgetEncoder.BLOCK_LENGTH]);
@@ -29,15 +30,12 @@ final class MemberBudgets implements LinkHandler {
     private final @Nullable Link[] links;
     private final StorageSize[] budgets;
 
-    /** The budget with the most disk space among those that sufficed. A repair gives it back to a failed matcher. */
-    private final @Nullable StorageSize[] peakBudgets;
-
     MemberBudgets(int selfIndex, int memberCount) {
         this.selfIndex = selfIndex;
         membership = new Membership(memberCount);
         links = new Link[memberCount];
         budgets = new StorageSize[memberCount];
-        peakBudgets = new StorageSize[memberCount];
+
         Arrays.fill(budgets, StorageSize.UNLIMITED);
     }
 
@@ -57,37 +55,22 @@ final class MemberBudgets implements LinkHandler {
     }
 
     /**
-     * Returns the fraction that {@code usage} takes of the smallest budget. A matcher has failed if it is down, or over
-     * its budget, which takes an outside cause. A failed minority must not stop the venue, so it counts with its peak
-     * budget, and only up to a limit.
+     * Returns the fraction that {@code usage} takes of the smallest budget in the majority with the largest ones, so a
+     * minority restricts nobody. A matcher that is down belongs to no majority.
      */
     double computeUsedFraction(StorageSize usage) {
-        double maxFraction = 0;
-        double maxCountedFraction = 0;
-        int healthyMembers = 0;
-        for (int index = 0; index < budgets.length; index++) {
-            double fraction = usage.computeFractionOf(budgets[index]);
-            maxFraction = Math.max(maxFraction, fraction);
-            if (fraction <= 1 && (index == selfIndex || links[index] != null)) {
-                updatePeakBudget(index);
-                healthyMembers |= Membership.toSet(index);
-            } else {
-                StorageSize peakBudget = peakBudgets[index];
-                fraction = peakBudget == null
-                        ? 0
-                        : Math.min(usage.computeFractionOf(peakBudget), MAX_FRACTION_OF_FAILED_MEMBER);
-            }
-            maxCountedFraction = Math.max(maxCountedFraction, fraction);
+        List<Integer> linkedMembers = IntStream.range(0, budgets.length)
+                .filter(index -> index == selfIndex || links[index] != null)
+                .boxed()
+                .sorted(Comparator.comparingDouble(index -> usage.computeFractionOf(budgets[index])))
+                .toList();
+        double fraction = 0;
+        int memberSet = 0;
+        for (int rank = 0; rank < linkedMembers.size() && !membership.isQuorum(memberSet); rank++) {
+            memberSet |= Membership.toSet(linkedMembers.get(rank));
+            fraction = usage.computeFractionOf(budgets[linkedMembers.get(rank)]);
         }
-        return membership.isQuorum(healthyMembers) ? maxCountedFraction : maxFraction;
-    }
-
-    private void updatePeakBudget(int index) {
-        StorageSize peakBudget = peakBudgets[index];
-        boolean isMeasured = budgets[index].diskBytes() != StorageSize.UNLIMITED.diskBytes();
-        if (isMeasured && (peakBudget == null || budgets[index].diskBytes() >= peakBudget.diskBytes())) {
-            peakBudgets[index] = budgets[index];
-        }
+        return fraction;
     }
 
     @Override

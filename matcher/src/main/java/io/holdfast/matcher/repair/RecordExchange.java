@@ -36,6 +36,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Asks every peer for the record that the engine's repair is missing, and answers the peers' requests. It needs neither a
  * leader nor a majority. A record is lost only if every other member says, in one round, that it has lost it too.
+ * A copy behind an I/O error is never lost, because the error may end.
  */
 public final class RecordExchange implements LinkHandler {
     private static final Logger LOG = LoggerFactory.getLogger(RecordExchange.class);
@@ -49,7 +50,8 @@ public final class RecordExchange implements LinkHandler {
     private final Environment environment;
     private final Engine engine;
     private final StoreRepairer repairer;
-    private final List<NodeId> otherMembers;
+    private final int selfIndex;
+    private final List<NodeId> members;
     private final boolean stopsOnLoss;
     private @Nullable Round round;
     private @Nullable String waitReason;
@@ -59,10 +61,9 @@ public final class RecordExchange implements LinkHandler {
         this.environment = environment;
         this.engine = engine;
         this.repairer = engine.getStoreRepairer();
-        this.otherMembers = IntStream.range(0, memberCount)
-                .filter(index -> index != selfIndex)
-                .mapToObj(NodeId::ofMatcher)
-                .toList();
+        this.selfIndex = selfIndex;
+        this.members =
+                IntStream.range(0, memberCount).mapToObj(NodeId::ofMatcher).toList();
         this.stopsOnLoss = stopsOnLoss;
     }
 
@@ -150,7 +151,8 @@ public final class RecordExchange implements LinkHandler {
     private void endRound(Round ended, long nowNs) {
         round = null;
         repairer.postponeRepair(nowNs);
-        List<NodeId> awaitedMembers = otherMembers.stream()
+        ended.membersWithoutCopy.set(selfIndex, !ended.missing.isUnreadable());
+        List<NodeId> awaitedMembers = members.stream()
                 .filter(member -> !ended.membersWithoutCopy.get(member.index()))
                 .toList();
         String reason = awaitedMembers.isEmpty()
