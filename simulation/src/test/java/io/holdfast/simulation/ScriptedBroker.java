@@ -27,13 +27,14 @@ final class ScriptedBroker implements ConnectionHandler {
     private final UnsafeBuffer chunk = new UnsafeBuffer(new byte[64 * 1024]);
     private final StringBuilder input = new StringBuilder();
     private final StringBuilder output = new StringBuilder();
+    private InetSocketAddress address;
     private Connection connection;
     private int lastSeqNum;
 
     ScriptedBroker(Simulator simulator, BrokerEntry entry) {
         this.simulator = simulator;
         this.entry = entry;
-        InetSocketAddress address = InetSocketAddress.createUnresolved(entry.host(), entry.port());
+        address = InetSocketAddress.createUnresolved(entry.host(), entry.port());
         node = simulator.addNode("broker", environment -> {
             connection = environment.getNetwork().connect(address, this);
             return _ -> 0;
@@ -52,6 +53,21 @@ final class ScriptedBroker implements ConnectionHandler {
                 "A",
                 "98=0|108=30|141=" + (isReset ? "Y" : "N") + "|553=" + entry.username() + "|554="
                         + entry.password().text());
+    }
+
+    /** Like {@link #logOn}, at the backup address, which later Logons use too. */
+    void logOnAtBackup(boolean isReset) {
+        address = InetSocketAddress.createUnresolved(entry.backupHost(), entry.backupPort());
+        logOn(isReset);
+    }
+
+    /** Sends a message with PossDupFlag(43)=Y under the earlier MsgSeqNum {@code seqNum}. */
+    void resendMessage(int seqNum, String msgType, String fields) {
+        int highestSeqNum = lastSeqNum;
+        lastSeqNum = seqNum - 1;
+        String origSendingTime = TIMESTAMP_FORMAT.format(Instant.EPOCH.plusNanos(SimulatedNode.START_EPOCH_NS));
+        sendMessage(msgType, "43=Y|122=" + origSendingTime + "|" + fields);
+        lastSeqNum = highestSeqNum;
     }
 
     /** Adds the header, the trailer and, to an order request, TransactTime. */
