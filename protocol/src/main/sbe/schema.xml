@@ -103,6 +103,7 @@
       <validValue name="ORDER_ID_MISMATCH" sinceVersion="2">32</validValue>
       <validValue name="TIME_IN_FORCE_MISMATCH" sinceVersion="2">33</validValue>
       <validValue name="MASS_STATUS_ABORTED" sinceVersion="2">34</validValue>
+      <validValue name="ORDER_REPLACED_LATER" sinceVersion="3">35</validValue>
     </enum>
     <!-- Why a gateway refused a message by itself. -->
     <enum name="BusinessRejectReason" encodingType="uint8">
@@ -210,6 +211,8 @@
            description="The gateway found a problem, and needs only the number of its Logout"/>
     <field name="awaitsHandover" id="8" type="Flag" sinceVersion="2"
            description="Ask the owner to close the session instead of skipping its lease"/>
+    <field name="awaitsHeldRequests" id="9" type="Flag" sinceVersion="3"
+           description="HANDOVER_PENDING is the outcome if the last connection may have uncommitted held requests"/>
   </sbe:message>
 
   <!-- Numbers the reports through reportIndex, then one local message if seqNum is not 0. With seqNum 0 it is a watermark. A repeat changes nothing. -->
@@ -245,6 +248,8 @@
            description="Of the connection that received the request"/>
     <field name="firstSeqNum" id="2" type="int64"
            description="No inbound number from this one up to the request's own was held"/>
+    <field name="orderId" id="4" type="int64" sinceVersion="3"
+           description="OrderID(37) of the notice, or 0. The request reaches no other order"/>
     <data name="request" id="3" type="Payload"/>
   </sbe:message>
 
@@ -563,6 +568,8 @@
            description="The sender exchanges messages with the owner"/>
     <field name="expiriesPending" id="17" type="Flag" sinceVersion="2"
            description="Reports of the day's close are still to come, so a required Logout must wait"/>
+    <field name="mayHaveHeldRequests" id="18" type="Flag" sinceVersion="3"
+           description="The last connection may have held requests that are not committed"/>
   </sbe:message>
 
   <!-- One report of a subscription. -->
@@ -819,7 +826,8 @@
 
   <!-- Asks the leader to commit copies whose gateway does not. -->
   <sbe:message name="CommitHeldCopies" id="152" sinceVersion="2">
-    <field name="forwardId" id="1" type="int64"/>
+    <field name="forwardId" id="1" type="int64"
+           description="Its upper half is the index of that gateway"/>
     <data name="requests" id="2" type="Payload"/>
   </sbe:message>
 
@@ -828,5 +836,19 @@
     <field name="forwardId" id="1" type="int64"/>
     <field name="byteCount" id="2" type="int32"
            description="The committed prefix of requests"/>
+  </sbe:message>
+
+  <!-- From a gateway at which a Logon waits for the held requests of gatewayIndex. -->
+  <sbe:message name="QueryHeldProgress" id="154" sinceVersion="3">
+    <field name="queryId" id="1" type="int64"/>
+    <field name="gatewayIndex" id="2" type="int32"/>
+  </sbe:message>
+
+  <!-- Answers QueryHeldProgress. -->
+  <sbe:message name="HeldProgress" id="155" sinceVersion="3">
+    <field name="queryId" id="1" type="int64"/>
+    <field name="gatewayIndex" id="2" type="int32"/>
+    <field name="progress" id="3" type="int64"
+           description="-1 if the sender has no uncommitted request of that gateway, else a number that each commit raises"/>
   </sbe:message>
 </sbe:messageSchema>

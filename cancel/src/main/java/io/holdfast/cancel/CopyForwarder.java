@@ -24,6 +24,8 @@ final class CopyForwarder {
     private long forwardId;
     private long nextForwardNs;
     private long deferredUntilNs;
+    private long expeditedUntilNs;
+    private long committedByteCount;
     private long incarnation;
 
     /** The spool has copies from an earlier process, of which the current one's progress says nothing. */
@@ -36,6 +38,13 @@ final class CopyForwarder {
         forwardId = (long) gatewayIndex << Integer.SIZE;
         nextForwardNs = nowNs;
         deferredUntilNs = nowNs;
+        expeditedUntilNs = nowNs;
+    }
+
+    /** Stops leaving the copies to their gateway for a while, and returns a number that each commit raises. */
+    long expediteCopies(long nowNs) {
+        expeditedUntilNs = nowNs + PROGRESS_TIMEOUT_NS;
+        return committedByteCount;
     }
 
     /** Must be called before the requests of {@code copies} are added to the spool. */
@@ -51,7 +60,9 @@ final class CopyForwarder {
     void onCommitted(HeldCopiesCommittedDecoder reply, long nowNs) {
         ByteBuffer head = spool.findHead();
         if (head != null && reply.forwardId() == forwardId) {
-            head.position(head.position() + Math.clamp(reply.byteCount(), 0, head.remaining()));
+            int byteCount = Math.clamp(reply.byteCount(), 0, head.remaining());
+            head.position(head.position() + byteCount);
+            committedByteCount += byteCount;
             forwardId++;
             nextForwardNs = nowNs + FORWARD_INTERVAL_NS;
         }
@@ -65,7 +76,8 @@ final class CopyForwarder {
         }
         spool.doWork(nowNs);
         ByteBuffer head = spool.findHead();
-        if (head != null && nowNs - nextForwardNs >= 0 && nowNs - deferredUntilNs >= 0 && leader.hasLeader()) {
+        boolean isDeferred = nowNs - deferredUntilNs < 0 && nowNs - expeditedUntilNs >= 0;
+        if (head != null && nowNs - nextForwardNs >= 0 && !isDeferred && leader.hasLeader()) {
             nextForwardNs = nowNs + REPLY_TIMEOUT_NS;
             encoder.wrapAndApplyHeader(buffer, 0, headerEncoder)
                     .forwardId(forwardId)

@@ -9,10 +9,14 @@ import io.holdfast.protocol.sbe.HeldCopiesCommittedDecoder;
 import io.holdfast.protocol.sbe.HeldCopiesDecoder;
 import io.holdfast.protocol.sbe.HeldCopiesStoredDecoder;
 import io.holdfast.protocol.sbe.HeldCopiesStoredEncoder;
+import io.holdfast.protocol.sbe.HeldProgressDecoder;
+import io.holdfast.protocol.sbe.HeldProgressEncoder;
 import io.holdfast.protocol.sbe.MessageHeaderDecoder;
 import io.holdfast.protocol.sbe.MessageHeaderEncoder;
+import io.holdfast.protocol.sbe.QueryHeldProgressDecoder;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntToLongFunction;
 import java.util.function.ToLongFunction;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
@@ -23,6 +27,11 @@ public final class CopyStore {
     /** Upper bound on the requests of one HeldCopies, in bytes. */
     public static final int MAX_BATCH_LENGTH = 16 * 1024;
 
+    /** The progress of a node that has no uncommitted request of a gateway. */
+    public static final long ALL_COMMITTED = -1;
+
+    private static final MessageLayout QUERY_LAYOUT = new MessageLayout(QueryHeldProgressDecoder.class);
+    private static final MessageLayout PROGRESS_LAYOUT = new MessageLayout(HeldProgressDecoder.class);
     private static final MessageLayout COPIES_LAYOUT = new MessageLayout(HeldCopiesDecoder.class);
     private static final MessageLayout COMMITTED_LAYOUT = new MessageLayout(HeldCopiesCommittedDecoder.class);
     private static final MessageLayout STORED_LAYOUT = new MessageLayout(HeldCopiesStoredDecoder.class);
@@ -81,6 +90,36 @@ public final class CopyStore {
         return new HeldCopiesStoredDecoder()
                 .wrapAndApplyHeader(buffer, offset, new MessageHeaderDecoder())
                 .endPosition();
+    }
+
+    /** Forwards the copies of a gateway without delay, and returns the progress of a HeldProgress. */
+    public long expediteCopies(int gatewayIndex) {
+        CopyForwarder forwarder = forwardersByGateway.get(gatewayIndex);
+        return forwarder == null || forwarder.spool.isEmpty()
+                ? ALL_COMMITTED
+                : forwarder.expediteCopies(environment.getClock().getNanoTime());
+    }
+
+    /** Answers a QueryHeldProgress with what {@code getProgress} returns for its gatewayIndex. */
+    public void answerQuery(Link link, DirectBuffer buffer, int offset, int length, IntToLongFunction getProgress) {
+        requireLayout(QUERY_LAYOUT, buffer, offset, length);
+        QueryHeldProgressDecoder query = new QueryHeldProgressDecoder().wrapAndApplyHeader(buffer, offset, header);
+        long progress = getProgress.applyAsLong(query.gatewayIndex());
+        if (progress != ALL_COMMITTED && !leader.hasLeader()) {
+            // Silence makes these requests count as unreachable.
+            return;
+        }
+        HeldProgressEncoder reply = new HeldProgressEncoder()
+                .wrapAndApplyHeader(message, 0, new MessageHeaderEncoder())
+                .queryId(query.queryId())
+                .gatewayIndex(query.gatewayIndex())
+                .progress(progress);
+        link.offer(message, 0, reply.limit());
+    }
+
+    public static HeldProgressDecoder decodeProgress(DirectBuffer buffer, int offset, int length) {
+        requireLayout(PROGRESS_LAYOUT, buffer, offset, length);
+        return new HeldProgressDecoder().wrapAndApplyHeader(buffer, offset, new MessageHeaderDecoder());
     }
 
     public void doWork(long nowNs) {

@@ -162,12 +162,19 @@ final class BatchApplier {
         OrderRequestDecoder request = state.heldRequests.loadRequest(buffer, offset);
         boolean isOvertaken = state.heldRequests.isLoadedRequestOvertaken();
         boolean mayBeAnswered = state.heldRequests.mayLoadedRequestBeResent();
+        boolean precedesClose = state.heldRequests.doesLoadedRequestPrecedeClose();
         long maxOrderId = state.heldRequests.admitLoadedRequest();
         if (maxOrderId != HeldRequestTable.SETTLED) {
+            // The field is negative in a copy of schema version 2.
+            long noticeOrderId = Math.max(0, held.orderId());
             orderSessionId = request.sessionId();
             state.venue.recordOrderRequest();
             onOrderProgress(
-                    state.matching.applyHeldRequest(request, maxOrderId, isOvertaken, mayBeAnswered, timestampNs));
+                    (state.version.isAtLeast(ClusterVersion.V3) && !mayBeAnswered)
+                            ? state.matching.applyHeldRequest(
+                                    request, maxOrderId, noticeOrderId, precedesClose, timestampNs)
+                            : state.matching.applyVersion2HeldRequest(
+                                    request, maxOrderId, isOvertaken, mayBeAnswered, timestampNs));
         }
     }
 

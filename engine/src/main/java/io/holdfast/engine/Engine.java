@@ -178,6 +178,11 @@ public final class Engine implements Agent {
         return getSessionEpoch(sessionId) > 0 && getState().sessions.isLogoutRequired(sessionId);
     }
 
+    /** Tells whether a Logon waits for the end of the session's last connection. */
+    public boolean isHandoverRequired(int sessionId) {
+        return getSessionEpoch(sessionId) > 0 && getState().sessions.isHandoverRequired(sessionId);
+    }
+
     /** Tells whether the well-formed HeldRequest {@code message} would change nothing. */
     public boolean isHeldRequestSettled(DirectBuffer message) {
         return getState().heldRequests.isSettled(message);

@@ -11,6 +11,7 @@ import io.holdfast.engine.session.SessionNumbering;
 import io.holdfast.engine.session.SessionTable;
 import io.holdfast.engine.store.ReportStore;
 import io.holdfast.engine.version.ActiveVersion;
+import io.holdfast.protocol.ClusterVersion;
 
 /** The components that own one {@link StateMemory}. A restore replaces all of them together. */
 final class EngineState {
@@ -43,7 +44,12 @@ final class EngineState {
 
         this.matching = new MatchingEngine(memory, new ReportRouter(store, streams, directory, venue, listener));
         this.sessions = new SessionTable(memory, directory, streams, matching::hasUnreportedExpiries);
-        this.heldRequests = new HeldRequestTable(memory, sessions, matching::getLastOrderId);
+        this.heldRequests = new HeldRequestTable(
+                memory,
+                sessions,
+                sessionId -> version.isAtLeast(ClusterVersion.V3)
+                        ? matching.addHeldRequestBarrier(sessionId)
+                        : matching.getLastOrderId());
         this.numbering = new SessionNumbering(
                 directory, sessions, streams, runs, store, heldRequests, matching::cancelOnDisconnect, listener);
         this.reclaimer = new DayReclaimer(memory, directory, sessions, streams, runs, store.getSegments());
@@ -57,6 +63,7 @@ final class EngineState {
     private void closeDay(long timestampNs) {
         reclaimer.startPass(timestampNs);
         matching.closeDay();
+        heldRequests.onDayClosed();
         numbering.scheduleResets();
     }
 }

@@ -96,12 +96,13 @@ public final class GatewayNode implements Agent {
                 records,
                 environment.getRandom().nextLong(),
                 environment.getClock().getNanoTime());
-        copyLinks = new CopyLinks(environment, config.gateways().size(), client, copySender);
+        copyLinks = new CopyLinks(environment, matcherCount, config.gateways().size(), client, copySender);
         sessions = new SessionFactory(
                 settings, clock, client, records, copySender, fetches, directory, orderTable, metrics);
         logons = new LogonService(
                 clock,
                 client,
+                copyLinks.getPoller(),
                 new RecordWriter(records),
                 directory,
                 inputScheduler,

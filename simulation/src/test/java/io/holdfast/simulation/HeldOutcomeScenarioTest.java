@@ -178,6 +178,7 @@ class HeldOutcomeScenarioTest {
 
     private void failOver() {
         origin.kill();
+        broker.disconnect();
         listOtherNodes().stream().filter(node -> !node.isRunning()).forEach(SimulatedNode::start);
         cluster.waitUntil("a leader exists", () -> cluster.findLeader().isPresent());
     }

@@ -55,6 +55,10 @@ final class ScriptedBroker implements ConnectionHandler {
                         + entry.password().text());
     }
 
+    void disconnect() {
+        node.kill();
+    }
+
     /** Like {@link #logOn}, at the backup address, which later Logons use too. */
     void logOnAtBackup(boolean isReset) {
         address = InetSocketAddress.createUnresolved(entry.backupHost(), entry.backupPort());

@@ -38,6 +38,7 @@ public final class MatchingEngine {
     private final RequestPrefetcher prefetcher;
     private final Request[] group = new Request[MAX_GROUP_SIZE];
     private final Request heldRequest = new Request();
+    private final Request version2HeldRequest = new Request();
     private final int quantum;
 
     private int groupSize;
@@ -133,24 +134,46 @@ public final class MatchingEngine {
     /**
      * Like {@link #applyRequest}, for a request that got a pending notice. It leaves the group as it is.
      *
-     * @param maxOrderId the highest OrderID that the request may affect
+     * @param maxOrderId from {@link #addHeldRequestBarrier}, or Long.MAX_VALUE if no later request has been applied
+     * @param noticeOrderId the OrderID of the notice, or 0
+     * @param precedesClose whether the day closed between the request and that barrier
+     */
+    public boolean applyHeldRequest(
+            OrderRequestDecoder decoder, long maxOrderId, long noticeOrderId, boolean precedesClose, long timestampNs) {
+        heldRequest.noticeOrderId = noticeOrderId;
+        heldRequest.isFromEarlierDay = precedesClose || state.counters.getEndOfDayBarrier() > maxOrderId;
+        return startHeldRequest(heldRequest, decoder, maxOrderId, timestampNs);
+    }
+
+    /**
+     * Like {@link #applyHeldRequest}, under the rules of cluster version 2.
+     *
      * @param isOvertaken whether the session has gone on, and so may have used the request's ClOrdID again
      * @param mayBeAnswered whether the broker's own resend of the request may have been applied
      */
-    public boolean applyHeldRequest(
+    public boolean applyVersion2HeldRequest(
             OrderRequestDecoder decoder,
             long maxOrderId,
             boolean isOvertaken,
             boolean mayBeAnswered,
             long timestampNs) {
+        version2HeldRequest.isOvertaken = isOvertaken;
+        version2HeldRequest.mayBeAnswered = mayBeAnswered;
+        return startHeldRequest(version2HeldRequest, decoder, maxOrderId, timestampNs);
+    }
+
+    /** Lets a session go on without its missing held requests, and returns the highest OrderID that they may affect. */
+    public long addHeldRequestBarrier(int sessionId) {
+        return state.heldCancelTargets.addBarrier(sessionId);
+    }
+
+    private boolean startHeldRequest(Request held, OrderRequestDecoder decoder, long maxOrderId, long timestampNs) {
         requireFinishedRequest();
-        heldRequest.decodeRequest(decoder);
-        heldRequest.maxOrderId = maxOrderId;
-        heldRequest.isOvertaken = isOvertaken;
-        heldRequest.mayBeAnswered = mayBeAnswered;
-        heldRequest.instrument = state.instruments.findInstrument(heldRequest.symbol);
-        state.clOrdIds.hashRequest(heldRequest);
-        return startRequest(heldRequest, timestampNs);
+        held.decodeRequest(decoder);
+        held.maxOrderId = maxOrderId;
+        held.instrument = state.instruments.findInstrument(held.symbol);
+        state.clOrdIds.hashRequest(held);
+        return startRequest(held, timestampNs);
     }
 
     private boolean startRequest(Request nextRequest, long timestampNs) {
@@ -206,6 +229,7 @@ public final class MatchingEngine {
     /** Expires the day orders and releases every ClOrdID except those of open GTC orders. */
     public void closeDay() {
         state.counters.startNextDay();
+        state.heldCancelTargets.dropIndexes();
         state.depthIndex.dropAllDepths();
         for (int sessionId = 0; state.policies.isDefined(sessionId); sessionId++) {
             if (hasRestingOrders(sessionId)) {

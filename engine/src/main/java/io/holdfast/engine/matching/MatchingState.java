@@ -23,6 +23,7 @@ final class MatchingState {
     final OrderBooks books;
     final SessionOrders sessionOrders;
     final CancelBarriers barriers;
+    final HeldCancelTargets heldCancelTargets;
     final SelfTradeCancels selfTradeCancels;
     final SweepQueue sweepQueue;
     final DepthIndex depthIndex;
@@ -46,6 +47,7 @@ final class MatchingState {
         refusedClOrdIds = new RefusedClOrdIds(memory);
         sessionOrders = new SessionOrders(sessionRecords, orders, counters);
         barriers = new CancelBarriers(memory, sessionRecords, orders, counters);
+        heldCancelTargets = new HeldCancelTargets(memory, orders, sessionOrders, counters);
         depthIndex = new DepthIndex(memory.getCacheMemory(), orders, instruments, policies, barriers);
         books = new OrderBooks(orders, levels, instruments, barriers, depthIndex, minDeepOrderCount);
         sweepQueue = new SweepQueue(memory);

@@ -88,6 +88,10 @@ final class Orders extends RecordPool {
         putInt(order, QUANTITY, getFilledQuantity(order));
     }
 
+    int getClOrdId(int order) {
+        return getInt(order, CL_ORD_ID);
+    }
+
     void setClOrdId(int order, int clOrdId) {
         putInt(order, CL_ORD_ID, clOrdId);
     }

@@ -41,10 +41,16 @@ final class Request {
     /** A request that was held while its session went on knows only the orders up to this ID. */
     long maxOrderId = Long.MAX_VALUE;
 
-    /** It is a held request whose session has gone on. */
+    /** The OrderID of a held request's pending notice, or 0. */
+    long noticeOrderId;
+
+    /** A held request whose session has gone on to a later trading day, to which its ClOrdID does not belong. */
+    boolean isFromEarlierDay;
+
+    /** Only under the rules of cluster version 2: a held request whose session has gone on. */
     boolean isOvertaken;
 
-    /** It is a held request whose resend by the broker may have been applied. */
+    /** Only under the rules of cluster version 2: a held request whose resend may have been applied. */
     boolean mayBeAnswered;
 
     /** A text exceeded its maximum length, so it must not be used as a key. */

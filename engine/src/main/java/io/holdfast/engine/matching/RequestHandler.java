@@ -51,8 +51,8 @@ final class RequestHandler {
         int hash = request.clOrdIdHash;
         int firstUse = findClOrdId(request.sessionId, request.clOrdId, hash);
         if (request.isOvertaken && (firstUse != 0 || state.counters.getEndOfDayBarrier() > request.maxOrderId)) {
-            applyOvertakenRequest(request, firstUse == 0);
-        } else if (firstUse != 0) {
+            applyVersion2OvertakenRequest(request, firstUse == 0);
+        } else if (firstUse != 0 && !mayCancelWithReusedClOrdId(request, firstUse)) {
             handleDuplicate(request, clOrdIds.getOrder(firstUse));
         } else if (request.type == RequestType.NEW_ORDER) {
             handleNewOrder(request, hash);
@@ -69,8 +69,28 @@ final class RequestHandler {
         refuseUpdate(request, order, Reason.CAPACITY_EXHAUSTED);
     }
 
+    /** A ClOrdID that a later day has used again does not make a held cancel a duplicate. */
+    private boolean mayCancelWithReusedClOrdId(Request request, int firstUse) {
+        return request.isFromEarlierDay
+                && (request.type == RequestType.CANCEL || request.type == RequestType.MASS_CANCEL)
+                && !isUnchangedSince(request, firstUse);
+    }
+
+    /** Tells whether {@code clOrdId} has been that of one open order ever since the held {@code request} was sent. */
+    private boolean isUnchangedSince(Request request, int clOrdId) {
+        int order = clOrdIds.getOrder(clOrdId);
+        return isCancellable(request, order) && orders.getClOrdId(order) == clOrdId;
+    }
+
+    private boolean isCancellable(Request request, int order) {
+        return order != 0
+                && orders.isOpen(order)
+                && orders.getOrderId(order) <= request.maxOrderId
+                && !state.heldCancelTargets.isReplacedAfter(request, order);
+    }
+
     /** Stores no ClOrdID. If the ClOrdID is in use or a resend may have had the answer, only a cancel's effect remains. */
-    private void applyOvertakenRequest(Request request, boolean isClOrdIdFree) {
+    private void applyVersion2OvertakenRequest(Request request, boolean isClOrdIdFree) {
         boolean needsAnswer = isClOrdIdFree && !request.mayBeAnswered;
         if (request.type == RequestType.MASS_CANCEL) {
             Reason reason = validator.validateMassRequest(request, request.instrument);
@@ -103,6 +123,8 @@ final class RequestHandler {
     private void handleDuplicate(Request request, int firstOrder) {
         if (request.isPossResend && firstOrder != 0 && request.type != RequestType.MASS_CANCEL) {
             reportStatus(request, firstOrder);
+        } else if (request.noticeOrderId != 0) {
+            refuseUpdate(request, findAmendedOrder(request), Reason.DUPLICATE_CL_ORD_ID);
         } else {
             int order = request.type == RequestType.NEW_ORDER ? firstOrder : findOrder(request, request.origClOrdId);
             refuseUpdate(request, order, Reason.DUPLICATE_CL_ORD_ID);
@@ -110,6 +132,10 @@ final class RequestHandler {
     }
 
     private void handleNewOrder(Request request, int hash) {
+        if (request.isFromEarlierDay) {
+            refuseUpdate(request, 0, Reason.EXPIRED);
+            return;
+        }
         Instrument instrument = request.instrument;
         Reason reason = validator.validateNewOrder(request, instrument);
         long orderId = reason == Reason.NONE ? state.counters.allocateOrderId() : 0;
@@ -129,8 +155,8 @@ final class RequestHandler {
         Reason reason = validator.validateAmendment(request, order);
         if (reason != Reason.NONE) {
             int namedOrder = state.isVersion2Active() ? order : 0;
-            int clOrdId = clOrdIds.addClOrdId(request.sessionId, request.clOrdId, hash, namedOrder);
-            if (namedOrder != 0 && orders.isOpen(namedOrder)) {
+            int clOrdId = storeClOrdId(request, hash, namedOrder);
+            if (clOrdId != 0 && namedOrder != 0 && orders.isOpen(namedOrder)) {
                 state.refusedClOrdIds.addClOrdId(request.sessionId, clOrdId);
             }
             refuseUpdate(request, order, reason);
@@ -139,7 +165,10 @@ final class RequestHandler {
         if (state.isVersion2Active()) {
             useLastAcceptedClOrdId(request, order);
         }
-        orders.setClOrdId(order, clOrdIds.addClOrdId(request.sessionId, request.clOrdId, hash, order));
+        int clOrdId = storeClOrdId(request, hash, order);
+        if (clOrdId != 0) {
+            orders.setClOrdId(order, clOrdId);
+        }
         if (request.type == RequestType.CANCEL) {
             cancelOrder(request, order);
         } else if (request.quantity <= orders.getFilledQuantity(order)) {
@@ -149,13 +178,30 @@ final class RequestHandler {
         }
     }
 
+    /** Returns the ClOrdID's handle, or 0 if the close has already released it. */
+    private int storeClOrdId(Request request, int hash, int order) {
+        return request.isFromEarlierDay ? 0 : clOrdIds.addClOrdId(request.sessionId, request.clOrdId, hash, order);
+    }
+
     /** The answer's OrigClOrdID is the order's, also if the request named a refused or an earlier one. */
     private void useLastAcceptedClOrdId(Request request, int order) {
         orders.loadClOrdId(order, request.origClOrdId);
     }
 
     private int findAmendedOrder(Request request) {
-        int order = clOrdIds.getOrder(findClOrdId(request.sessionId, request.origClOrdId, request.origClOrdIdHash));
+        int origClOrdId = findClOrdId(request.sessionId, request.origClOrdId, request.origClOrdIdHash);
+        int order = clOrdIds.getOrder(origClOrdId);
+        if (request.noticeOrderId == 0) {
+            if (request.isFromEarlierDay && isCancellable(request, order) && !isUnchangedSince(request, origClOrdId)) {
+                // A refused request of a later day may have attached the OrigClOrdID to another order.
+                return 0;
+            }
+        } else if (order == 0 || orders.getOrderId(order) != request.noticeOrderId) {
+            order = state.heldCancelTargets.findRestingOrder(request.sessionId, request.noticeOrderId);
+            if (order != 0) {
+                closer.applyBarriers(request.sessionId, order);
+            }
+        }
         return order != 0 && orders.getOrderId(order) <= request.maxOrderId ? order : 0;
     }
 
@@ -178,6 +224,7 @@ final class RequestHandler {
         } else {
             state.books.removeOrder(order);
         }
+        state.heldCancelTargets.onReplaced(request.sessionId, order);
         orders.setTerms(order, request);
         reports.reportAnswer(request, order, FixCodes.EXEC_REPLACED, Reason.NONE);
         if (!keepsPriority) {
@@ -188,7 +235,7 @@ final class RequestHandler {
 
     private void handleMassCancel(Request request, int hash) {
         Reason reason = validator.validateMassRequest(request, request.instrument);
-        clOrdIds.addClOrdId(request.sessionId, request.clOrdId, hash, 0);
+        storeClOrdId(request, hash, 0);
         if (reason != Reason.NONE) {
             refuseUpdate(request, 0, reason);
             return;

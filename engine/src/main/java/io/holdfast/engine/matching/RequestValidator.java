@@ -59,6 +59,9 @@ final class RequestValidator {
         if (!orders.isOpen(order)) {
             return Reason.ORDER_NOT_OPEN;
         }
+        if (state.heldCancelTargets.isReplacedAfter(request, order)) {
+            return Reason.ORDER_REPLACED_LATER;
+        }
         Instrument instrument = request.instrument;
         if (request.side != orders.getSide(order)
                 || instrument == null

@@ -4,7 +4,7 @@ import io.holdfast.engine.memory.LongListPool;
 import io.holdfast.engine.memory.LongTable;
 import io.holdfast.engine.memory.StateMemory;
 
-/** For each session, a bitmap of the inbound MsgSeqNums of applied held requests that its broker may yet resend. */
+/** Numbered bitmaps of the inbound MsgSeqNums of applied requests that may yet arrive on another way. */
 final class AppliedSeqNums {
     /** Twice the default lease. It bounds the work for a broker that jumps ahead with a SequenceReset. */
     private static final long MAX_BIT_COUNT = 1 << 23;
@@ -20,44 +20,54 @@ final class AppliedSeqNums {
     private final LongTable rows;
     private final LongListPool words;
 
-    AppliedSeqNums(StateMemory memory) {
-        rows = new LongTable(memory, "held-requests.applied", COLUMN_COUNT);
-        words = new LongListPool(memory, "held-requests.applied");
+    AppliedSeqNums(StateMemory memory, String name) {
+        rows = new LongTable(memory, name, COLUMN_COUNT);
+        words = new LongListPool(memory, name);
     }
 
-    /** The broker will not be asked for any number below {@code minResentSeqNum}. */
-    void addSeqNum(int sessionId, long seqNum, long minResentSeqNum) {
-        if (!rows.getFlag(sessionId, END_SEQ_NUM)) {
-            rows.setValue(sessionId, FIRST_SEQ_NUM, minResentSeqNum);
+    /** No number below {@code minSeqNum} will be looked up. */
+    void addSeqNum(int bitmapId, long seqNum, long minSeqNum) {
+        if (!rows.getFlag(bitmapId, END_SEQ_NUM)) {
+            rows.setValue(bitmapId, FIRST_SEQ_NUM, minSeqNum);
         }
-        long bitIndex = seqNum - rows.getValue(sessionId, FIRST_SEQ_NUM);
+        long bitIndex = seqNum - rows.getValue(bitmapId, FIRST_SEQ_NUM);
         if (bitIndex < 0 || bitIndex >= MAX_BIT_COUNT) {
             return;
         }
-        long wordIndex = getWordIndex(sessionId, bitIndex);
-        while (words.getEndIndex(sessionId) <= wordIndex) {
-            words.appendElement(sessionId, 0);
+        long wordIndex = getWordIndex(bitmapId, bitIndex);
+        while (words.getEndIndex(bitmapId) <= wordIndex) {
+            words.appendElement(bitmapId, 0);
         }
-        words.setElement(sessionId, wordIndex, words.getElement(sessionId, wordIndex) | (1L << bitIndex));
-        rows.raiseValue(sessionId, END_SEQ_NUM, seqNum + 1);
+        words.setElement(bitmapId, wordIndex, words.getElement(bitmapId, wordIndex) | (1L << bitIndex));
+        rows.raiseValue(bitmapId, END_SEQ_NUM, seqNum + 1);
     }
 
-    boolean containsSeqNum(int sessionId, long seqNum) {
-        long bitIndex = seqNum - rows.getValue(sessionId, FIRST_SEQ_NUM);
+    boolean containsSeqNum(int bitmapId, long seqNum) {
+        long bitIndex = seqNum - rows.getValue(bitmapId, FIRST_SEQ_NUM);
         return bitIndex >= 0
-                && seqNum < rows.getValue(sessionId, END_SEQ_NUM)
-                && (words.getElement(sessionId, getWordIndex(sessionId, bitIndex)) & (1L << bitIndex)) != 0;
+                && seqNum < rows.getValue(bitmapId, END_SEQ_NUM)
+                && (words.getElement(bitmapId, getWordIndex(bitmapId, bitIndex)) & (1L << bitIndex)) != 0;
     }
 
     /** Frees the bitmap if all of its numbers are below {@code seqNum}. */
-    void clearIfBelow(int sessionId, long seqNum) {
-        if (rows.getFlag(sessionId, END_SEQ_NUM) && rows.getValue(sessionId, END_SEQ_NUM) <= seqNum) {
-            words.trimList(sessionId, words.getEndIndex(sessionId));
-            rows.setValue(sessionId, END_SEQ_NUM, 0);
+    void clearIfBelow(int bitmapId, long seqNum) {
+        if (rows.getFlag(bitmapId, END_SEQ_NUM) && rows.getValue(bitmapId, END_SEQ_NUM) <= seqNum) {
+            words.trimList(bitmapId, words.getEndIndex(bitmapId));
+            rows.setValue(bitmapId, END_SEQ_NUM, 0);
         }
     }
 
-    private long getWordIndex(int sessionId, long bitIndex) {
-        return words.getStartIndex(sessionId) + bitIndex / Long.SIZE;
+    /** Replaces the bitmap {@code bitmapId} with the bitmap {@code sourceId} of {@code source}. */
+    void copyBitmap(int bitmapId, AppliedSeqNums source, int sourceId) {
+        clearIfBelow(bitmapId, Long.MAX_VALUE);
+        rows.setValue(bitmapId, FIRST_SEQ_NUM, source.rows.getValue(sourceId, FIRST_SEQ_NUM));
+        rows.setValue(bitmapId, END_SEQ_NUM, source.rows.getValue(sourceId, END_SEQ_NUM));
+        for (long index = source.words.getStartIndex(sourceId); index < source.words.getEndIndex(sourceId); index++) {
+            words.appendElement(bitmapId, source.words.getElement(sourceId, index));
+        }
+    }
+
+    private long getWordIndex(int bitmapId, long bitIndex) {
+        return words.getStartIndex(bitmapId) + bitIndex / Long.SIZE;
     }
 }

@@ -8,6 +8,7 @@ import static io.holdfast.protocol.Messages.HEADER_LENGTH;
 
 import io.holdfast.engine.memory.LongTable;
 import io.holdfast.engine.memory.StateMemory;
+import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.Flag;
 import io.holdfast.protocol.sbe.HeldRequestDecoder;
@@ -15,14 +16,14 @@ import io.holdfast.protocol.sbe.MessageHeaderDecoder;
 import io.holdfast.protocol.sbe.OrderRequestDecoder;
 import io.holdfast.protocol.sbe.OrderRequestEncoder;
 import java.util.BitSet;
-import java.util.function.LongSupplier;
+import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
- * Admits each held request once, whether its original or any copy comes first, and whatever the session has done since.
- * See journal/held-cancels.md.
+ * Admits each request once, whether its original, a copy or the broker's resend comes first. A request's identity is its
+ * session, its inbound MsgSeqNum, and the numbering between two resets to which that belongs. See journal/held-cancels.md.
  */
 public final class HeldRequestTable {
     /** In place of a maxOrderId: the request has been applied before. */
@@ -46,8 +47,12 @@ public final class HeldRequestTable {
     private static final int COLUMN_COUNT = 4;
 
     private final SessionTable sessions;
-    private final LongSupplier lastOrderId;
+    private final IntToLongFunction addBarrier;
     private final LongTable rows;
+
+    /** By session: its lowest uncommitted inbound number at the last close of the day in its epoch, or 0. */
+    private final LongTable seqNumsAtClose;
+
     private final UnsettledRanges ranges;
     private final AppliedSeqNums appliedSeqNums;
 
@@ -60,12 +65,14 @@ public final class HeldRequestTable {
     private final OrderRequestEncoder requestEditor = new OrderRequestEncoder();
     private final UnsafeBuffer requestBuffer = new UnsafeBuffer(new byte[Messages.MAX_REQUEST_LENGTH]);
 
-    public HeldRequestTable(StateMemory memory, SessionTable sessions, LongSupplier lastOrderId) {
+    /** {@code addBarrier} takes a session that goes on without some requests, and returns their maxOrderId. */
+    public HeldRequestTable(StateMemory memory, SessionTable sessions, IntToLongFunction addBarrier) {
         this.sessions = sessions;
-        this.lastOrderId = lastOrderId;
+        this.addBarrier = addBarrier;
         rows = new LongTable(memory, "held-requests.sessions", COLUMN_COUNT);
         ranges = new UnsettledRanges(memory);
-        appliedSeqNums = new AppliedSeqNums(memory);
+        appliedSeqNums = new AppliedSeqNums(memory, "held-requests.applied");
+        seqNumsAtClose = new LongTable(memory, "held-requests.closes", 1);
         IntStream.range(0, sessions.getSessionCount())
                 .filter(sessionId -> rows.getFlag(sessionId, RAISED_SEQ_NUM))
                 .forEach(raisedSessions::set);
@@ -94,7 +101,7 @@ public final class HeldRequestTable {
         return request.wrapAndApplyHeader(requestBuffer, 0, header);
     }
 
-    /** Tells whether the session has passed the request's number. */
+    /** For the rules of cluster version 2: tells whether the session has passed the request's number. */
     public boolean isLoadedRequestOvertaken() {
         int sessionId = request.sessionId();
         return isKnownSession()
@@ -103,10 +110,15 @@ public final class HeldRequestTable {
                         || request.inboundSeqNum() < getUnraisedSeqNum(sessionId));
     }
 
-    /** Returns false if the broker has only gap-filled or reset the request's number. */
+    /** Tells whether the request may have been resent under cluster version 2, which kept no exact record of that. */
     public boolean mayLoadedRequestBeResent() {
         long range = findRange();
         return range != UnsettledRanges.NONE && request.inboundSeqNum() >= ranges.getFirstResentSeqNum(range);
+    }
+
+    /** Tells whether the day closed between the request and the Logon that overtook it. */
+    public boolean doesLoadedRequestPrecedeClose() {
+        return ranges.precedesClose(findRange());
     }
 
     /** Returns the highest OrderID that the request may affect, or {@link #SETTLED}. */
@@ -114,6 +126,7 @@ public final class HeldRequestTable {
         int sessionId = request.sessionId();
         long seqNum = request.inboundSeqNum();
         long maxOrderId = IN_ORDER;
+        long numbering = UnsettledRanges.CURRENT_NUMBERING;
         if (isInOrder()) {
             raiseInboundSeqNum(sessionId, seqNum + 1);
         } else {
@@ -121,8 +134,14 @@ public final class HeldRequestTable {
             if (range == UnsettledRanges.NONE) {
                 return SETTLED;
             }
+            boolean isApplied = ranges.isApplied(range, seqNum);
+            numbering = ranges.getNumbering(range, rows.getValue(sessionId, RESET_EPOCH));
             maxOrderId = ranges.settleNumbers(sessionId, range, held.firstSeqNum(), seqNum);
+            if (isApplied) {
+                return SETTLED;
+            }
         }
+        markApplied(request, held.logonId(), numbering);
         if (request.sessionEpoch() > rows.getValue(sessionId, RESET_EPOCH)) {
             if (isAppliedResend(request)) {
                 return SETTLED;
@@ -142,6 +161,9 @@ public final class HeldRequestTable {
         int sessionId = order.sessionId();
         boolean isRepeat = isAppliedResend(order);
         markIfResent(order);
+        if (order.possDupRaw() == Flag.TRUE.value()) {
+            markApplied(order, sessions.rows.getValue(sessionId, LOGON_ID), UnsettledRanges.CURRENT_NUMBERING);
+        }
         if (raisedSessions.get(sessionId)) {
             // A copy may have fenced an earlier query, so the broker may yet have to resend this request too.
             appliedSeqNums.addSeqNum(sessionId, order.inboundSeqNum(), rows.getValue(sessionId, UNRAISED_SEQ_NUM));
@@ -149,8 +171,26 @@ public final class HeldRequestTable {
         return !isRepeat;
     }
 
+    public void onDayClosed() {
+        for (int sessionId = 0; isVersion3Active() && sessionId < sessions.getSessionCount(); sessionId++) {
+            seqNumsAtClose.setValue(sessionId, 0, getUnraisedSeqNum(sessionId));
+        }
+    }
+
+    private boolean isVersion3Active() {
+        return sessions.version.isAtLeast(ClusterVersion.V3);
+    }
+
+    private void markApplied(OrderRequestDecoder order, long logonId, long numbering) {
+        if (isVersion3Active()) {
+            int sessionId = order.sessionId();
+            ranges.markApplied(
+                    sessionId, logonId, numbering, rows.getValue(sessionId, RESET_EPOCH), order.inboundSeqNum());
+        }
+    }
+
     private void markIfResent(OrderRequestDecoder order) {
-        if (order.possDupRaw() == Flag.TRUE.value()) {
+        if (order.possDupRaw() == Flag.TRUE.value() && !isVersion3Active()) {
             ranges.markResent(order.sessionId(), rows.getValue(order.sessionId(), RESET_EPOCH), order.inboundSeqNum());
         }
     }
@@ -181,6 +221,9 @@ public final class HeldRequestTable {
     }
 
     void onSequenceReset(int sessionId) {
+        if (isVersion3Active()) {
+            ranges.endNumbering(sessionId, rows.getValue(sessionId, RESET_EPOCH), sessions.getEpoch(sessionId));
+        }
         rows.setValue(sessionId, RESET_EPOCH, sessions.getEpoch(sessionId));
         appliedSeqNums.clearIfBelow(sessionId, Long.MAX_VALUE);
     }
@@ -189,26 +232,35 @@ public final class HeldRequestTable {
     void endEpoch(int sessionId) {
         int epoch = sessions.getEpoch(sessionId);
         if (sessions.rows.getValue(sessionId, CONNECTION) != CLOSED && rows.getValue(sessionId, ENDED_EPOCH) != epoch) {
-            long nextSeqNum = sessions.rows.getValue(sessionId, NEXT_INBOUND_SEQ_NUM);
-            long logonId = sessions.rows.getValue(sessionId, LOGON_ID);
-            ranges.addRange(sessionId, epoch, logonId, nextSeqNum, Long.MAX_VALUE, lastOrderId.getAsLong());
+            skipNumbers(sessionId, epoch, Long.MAX_VALUE);
             // The rejects between the copies were never committed, so the broker must resend their requests.
             sessions.rows.setValue(sessionId, NEXT_INBOUND_SEQ_NUM, getUnraisedSeqNum(sessionId));
         }
         rows.setValue(sessionId, ENDED_EPOCH, epoch);
         setRaisedSeqNum(sessionId, 0);
+        if (isVersion3Active()) {
+            seqNumsAtClose.setValue(sessionId, 0, 0);
+        }
+    }
+
+    /** Makes a range of the current connection's numbers from the next one up to {@code endSeqNum}, if there are any. */
+    private void skipNumbers(int sessionId, int epoch, long endSeqNum) {
+        long nextSeqNum = sessions.rows.getValue(sessionId, NEXT_INBOUND_SEQ_NUM);
+        if (nextSeqNum >= endSeqNum) {
+            return;
+        }
+        long logonId = sessions.rows.getValue(sessionId, LOGON_ID);
+        long range =
+                ranges.addRange(sessionId, epoch, logonId, nextSeqNum, endSeqNum, addBarrier.applyAsLong(sessionId));
+        if (isVersion3Active()) {
+            boolean precedesClose = seqNumsAtClose.getValue(sessionId, 0) == getUnraisedSeqNum(sessionId);
+            ranges.setHistory(range, precedesClose, appliedSeqNums, sessionId);
+        }
     }
 
     /** The higher number also fences the originals of earlier requests, which must not execute after this one. */
     private void raiseInboundSeqNum(int sessionId, long raisedSeqNum) {
-        long nextSeqNum = sessions.rows.getValue(sessionId, NEXT_INBOUND_SEQ_NUM);
-        ranges.addRange(
-                sessionId,
-                request.sessionEpoch(),
-                held.logonId(),
-                nextSeqNum,
-                held.firstSeqNum(),
-                lastOrderId.getAsLong());
+        skipNumbers(sessionId, request.sessionEpoch(), held.firstSeqNum());
         rows.setValue(sessionId, UNRAISED_SEQ_NUM, getUnraisedSeqNum(sessionId));
         setRaisedSeqNum(sessionId, raisedSeqNum);
         sessions.rows.setValue(sessionId, NEXT_INBOUND_SEQ_NUM, raisedSeqNum);

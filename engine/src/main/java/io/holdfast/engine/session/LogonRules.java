@@ -41,7 +41,8 @@ final class LogonRules {
             return LogonOutcome.REFUSED_INVALID;
         }
         boolean canAvoidSkip = skipsLease(clientId, logon) && !rows.getFlag(sessionId, IS_UNTRUSTED);
-        return canAvoidSkip && logon.awaitsHandover() == Flag.TRUE
+        return (canAvoidSkip && logon.awaitsHandover() == Flag.TRUE)
+                        || (table.mayHaveHeldRequests(sessionId) && logon.awaitsHeldRequests() == Flag.TRUE)
                 ? LogonOutcome.HANDOVER_PENDING
                 : LogonOutcome.ACCEPTED;
     }

@@ -10,6 +10,7 @@ import static io.holdfast.engine.session.SessionColumns.IS_HANDOVER_DUE;
 import static io.holdfast.engine.session.SessionColumns.IS_JOURNAL_REPLAYED;
 import static io.holdfast.engine.session.SessionColumns.IS_REPLY_PRESET;
 import static io.holdfast.engine.session.SessionColumns.IS_RESET_DUE;
+import static io.holdfast.engine.session.SessionColumns.IS_UNTRUSTED;
 import static io.holdfast.engine.session.SessionColumns.LOGON_ID;
 import static io.holdfast.engine.session.SessionColumns.NEXT_INBOUND_SEQ_NUM;
 import static io.holdfast.engine.session.SessionColumns.NEXT_SEQ_NUM;
@@ -29,6 +30,7 @@ import io.holdfast.engine.memory.LongTable;
 import io.holdfast.engine.memory.PrefetchQueue;
 import io.holdfast.engine.memory.StateMemory;
 import io.holdfast.engine.version.ActiveVersion;
+import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.LogonOutcome;
 import io.holdfast.protocol.sbe.MessageHeaderEncoder;
@@ -115,6 +117,7 @@ public final class SessionTable {
                     .handoverRequired(Messages.toFlag(isHandoverRequired(sessionId)))
                     .expiriesPending(
                             Messages.toFlag(rows.getFlag(sessionId, IS_RESET_DUE) && areExpiriesPending(sessionId)))
+                    .mayHaveHeldRequests(Messages.toFlag(mayHaveHeldRequests(sessionId)))
                     .nextInboundSeqNum(rows.getValue(sessionId, NEXT_INBOUND_SEQ_NUM));
             encodeLatestAttempt(sessionId, clientId);
         }
@@ -153,6 +156,13 @@ public final class SessionTable {
         return rows.getValue(sessionId, CONNECTION) != CLOSED && !rows.getFlag(sessionId, IS_JOURNAL_REPLAYED);
     }
 
+    /** Tells whether some node may have an uncommitted held request of the session's last connection. */
+    boolean mayHaveHeldRequests(int sessionId) {
+        boolean hasLostJournal =
+                rows.getValue(sessionId, CONNECTION) != CLOSED && rows.getFlag(sessionId, IS_UNTRUSTED);
+        return version.isAtLeast(ClusterVersion.V3) && (hasLostJournal || mayHaveUncommittedRecords(sessionId));
+    }
+
     /** Tells whether the owner must end the connection. */
     public boolean isLogoutRequired(int sessionId) {
         return isLoggedOn(sessionId)
@@ -161,7 +171,7 @@ public final class SessionTable {
                         || isHandoverRequired(sessionId));
     }
 
-    private boolean isHandoverRequired(int sessionId) {
+    public boolean isHandoverRequired(int sessionId) {
         return rows.getFlag(sessionId, IS_HANDOVER_DUE) && mayHaveUncommittedRecords(sessionId);
     }
 

@@ -37,6 +37,11 @@ public final class StateLayout {
                 held-requests.ranges held-requests.sessions matching.attributes
                 matching.foregroundCredits matching.refusedClOrdIds matching.statusCredits retention retention.closed-days
                 """);
+        addRegions(new Region(1, ClusterVersion.V3), """
+                held-requests.closes held-requests.range-applied held-requests.range-applied.free-nodes
+                held-requests.range-applied.lists held-requests.range-applied.nodes held-requests.range-histories
+                matching.heldBarriers matching.replaceBarriers
+                """);
     }
 
     private StateLayout() {}

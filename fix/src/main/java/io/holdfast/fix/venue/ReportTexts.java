@@ -84,6 +84,7 @@ final class ReportTexts {
             case DUPLICATE_CL_ORD_ID -> "Duplicate ClOrdID(11)";
             case UNKNOWN_ORDER -> "Unknown order";
             case ORDER_NOT_OPEN -> "Order is no longer open";
+            case ORDER_REPLACED_LATER -> "A later replace of the order was accepted first";
             case ORDER_MISMATCH -> "Symbol(55) or Side(54) differs from the order's";
             case QUANTITY_NOT_ABOVE_FILLED -> "OrderQty(38) must be above CumQty(14)";
             case QUANTITY_LIMIT -> "OrderQty(38) exceeds the session's limit";

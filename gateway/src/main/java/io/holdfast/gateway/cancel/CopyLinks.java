@@ -6,6 +6,7 @@ import io.holdfast.cancel.CopyStore;
 import io.holdfast.cancel.LeaderChannel;
 import io.holdfast.gateway.cluster.ClusterClient;
 import io.holdfast.platform.Environment;
+import io.holdfast.platform.NodeId;
 import io.holdfast.platform.link.Link;
 import io.holdfast.platform.link.LinkHandler;
 import io.holdfast.platform.link.MalformedMessageException;
@@ -14,6 +15,8 @@ import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.HeldCopiesCommittedDecoder;
 import io.holdfast.protocol.sbe.HeldCopiesDecoder;
 import io.holdfast.protocol.sbe.HeldCopiesStoredDecoder;
+import io.holdfast.protocol.sbe.HeldProgressDecoder;
+import io.holdfast.protocol.sbe.QueryHeldProgressDecoder;
 import java.util.Objects;
 import org.agrona.DirectBuffer;
 
@@ -22,11 +25,20 @@ public final class CopyLinks implements LinkHandler, LeaderChannel {
     private final ClusterClient client;
     private final CopySender sender;
     private final CopyStore store;
+    private final CopyPoller poller;
+    private final NodeId backupGateway;
 
-    public CopyLinks(Environment environment, int gatewayCount, ClusterClient client, CopySender sender) {
+    public CopyLinks(
+            Environment environment, int matcherCount, int gatewayCount, ClusterClient client, CopySender sender) {
         this.client = client;
         this.sender = sender;
         store = new CopyStore(environment, gatewayCount, this);
+        poller = new CopyPoller(NodeId.ofGateway(client.getClientId()), matcherCount, store);
+        backupGateway = NodeId.ofGateway((client.getClientId() + 1) % gatewayCount);
+    }
+
+    public CopyPoller getPoller() {
+        return poller;
     }
 
     public void doWork(long nowNs) {
@@ -36,7 +48,10 @@ public final class CopyLinks implements LinkHandler, LeaderChannel {
 
     @Override
     public void onLinkOpened(Link link) {
-        sender.addLink(link);
+        poller.addLink(link);
+        if (link.getPeer().kind() == NodeId.Kind.MATCHER || link.getPeer().equals(backupGateway)) {
+            sender.addLink(link);
+        }
     }
 
     @Override
@@ -51,6 +66,10 @@ public final class CopyLinks implements LinkHandler, LeaderChannel {
                 case HeldCopiesCommittedDecoder.TEMPLATE_ID -> store.onCommitted(buffer, offset, length);
                 case HeldCopiesStoredDecoder.TEMPLATE_ID ->
                     sender.onStored(link, CopyStore.decodeStoredPosition(buffer, offset, length));
+                case QueryHeldProgressDecoder.TEMPLATE_ID ->
+                    store.answerQuery(link, buffer, offset, length, this::getProgress);
+                case HeldProgressDecoder.TEMPLATE_ID ->
+                    poller.onReply(link, CopyStore.decodeProgress(buffer, offset, length));
                 default -> link.close("unexpected message template " + templateId);
             }
         } catch (MalformedMessageException e) {
@@ -67,5 +86,9 @@ public final class CopyLinks implements LinkHandler, LeaderChannel {
     @Override
     public void sendToLeader(DirectBuffer buffer, int length) {
         Objects.requireNonNull(client.getLeaderLink()).offer(buffer, 0, length);
+    }
+
+    private long getProgress(int gatewayIndex) {
+        return gatewayIndex == client.getClientId() ? sender.getProgress() : store.expediteCopies(gatewayIndex);
     }
 }

@@ -18,7 +18,7 @@ import org.agrona.ExpandableArrayBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
- * Appends held requests to the record stream, and copies them to every linked node. What follows one in the stream is not
+ * Appends held requests to the record stream, and copies them to each linked holder. What follows one in the stream is not
  * released until each of those nodes has stored it or timed out.
  */
 public final class CopySender {
@@ -53,6 +53,7 @@ public final class CopySender {
     private long announcedPosition;
 
     private long sentNs;
+    private boolean hasLeader;
 
     /** The positions are those of the record stream. */
     private record Batch(long startPosition, long endPosition, long sentNs) {}
@@ -82,14 +83,16 @@ public final class CopySender {
     }
 
     /** Holds the OrderRequest at {@code offset}. The other arguments are the fields of a HeldRequest. */
-    public void holdRequest(long logonId, long firstSeqNum, DirectBuffer buffer, int offset, int length, long nowNs) {
+    public void holdRequest(
+            long logonId, long firstSeqNum, long orderId, DirectBuffer buffer, int offset, int length, long nowNs) {
         int heldLength = held.wrapAndApplyHeader(heldBuffer, 0, header)
                 .logonId(logonId)
                 .firstSeqNum(firstSeqNum)
+                .orderId(orderId)
                 .putRequest(buffer, offset, length)
                 .limit();
         if (unsent.getSize() + LENGTH_PREFIX_SIZE + heldLength > CopyStore.MAX_BATCH_LENGTH) {
-            sendCopies(/* hasLeader= */ false, nowNs);
+            sendCopies(nowNs);
         }
         endPosition = records.append(heldBuffer, 0, heldLength);
         if (unsent.isEmpty()) {
@@ -109,14 +112,21 @@ public final class CopySender {
     }
 
     public void doWork(boolean hasLeader, long nowNs) {
+        this.hasLeader = hasLeader;
         if (nowNs - sentNs >= SEND_INTERVAL_NS
                 && (!unsent.isEmpty() || (hasLeader && announcedPosition < endPosition))) {
-            sendCopies(hasLeader, nowNs);
+            sendCopies(nowNs);
         }
         while (!unconfirmedBatches.isEmpty() && confirmBatch(unconfirmedBatches.element(), nowNs)) {
             unconfirmedBatches.remove();
             updateReleaseLimit();
         }
+    }
+
+    /** Returns the progress of a HeldProgress about this gateway's own requests, those of its journal included. */
+    long getProgress() {
+        long committedPosition = records.getCommittedPosition();
+        return records.isRecovered() && committedPosition >= endPosition ? CopyStore.ALL_COMMITTED : committedPosition;
     }
 
     void onStored(Link link, long storedPosition) {
@@ -128,7 +138,7 @@ public final class CopySender {
         }
     }
 
-    private void sendCopies(boolean hasLeader, long nowNs) {
+    private void sendCopies(long nowNs) {
         sentNs = nowNs;
         announcedPosition = records.getCommittedPosition();
         copies.wrapAndApplyHeader(message, 0, header)

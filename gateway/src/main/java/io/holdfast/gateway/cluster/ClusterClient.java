@@ -13,6 +13,7 @@ import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.CommitPositionDecoder;
 import io.holdfast.protocol.sbe.HeldCopiesCommittedDecoder;
 import io.holdfast.protocol.sbe.HeldCopiesStoredDecoder;
+import io.holdfast.protocol.sbe.HeldProgressDecoder;
 import io.holdfast.protocol.sbe.MatcherStatusDecoder;
 import io.holdfast.protocol.sbe.MessageHeaderDecoder;
 import io.holdfast.protocol.sbe.MessageHeaderEncoder;
@@ -272,7 +273,8 @@ public final class ClusterClient implements LinkHandler, RecordStream.EntryConsu
             }
             matchers.onCommitPosition(link, positionDecoder);
         } else if (templateId == HeldCopiesStoredDecoder.TEMPLATE_ID
-                || templateId == HeldCopiesCommittedDecoder.TEMPLATE_ID) {
+                || templateId == HeldCopiesCommittedDecoder.TEMPLATE_ID
+                || templateId == HeldProgressDecoder.TEMPLATE_ID) {
             listener.onCopyReply(link, buffer, offset, length);
         } else if (templateId == MatcherStatusDecoder.TEMPLATE_ID) {
             statusDecoder.wrapAndApplyHeader(buffer, offset, headerDecoder);

@@ -10,7 +10,7 @@ public interface ClusterListener {
 
     default void onMatcherLinkOpened(Link link) {}
 
-    /** Handles a HeldCopiesStored or HeldCopiesCommitted. */
+    /** Handles a HeldCopiesStored, HeldCopiesCommitted or HeldProgress. */
     default void onCopyReply(Link link, DirectBuffer buffer, int offset, int length) {}
 
     /** Handles any matcher message that has no method of its own. */

@@ -10,6 +10,7 @@ import io.holdfast.fix.session.LogonRequest;
 import io.holdfast.fix.session.SessionRules;
 import io.holdfast.gateway.broker.BrokerSocket;
 import io.holdfast.gateway.broker.InputScheduler;
+import io.holdfast.gateway.cancel.CopyPoller;
 import io.holdfast.gateway.cluster.ClusterClient;
 import io.holdfast.gateway.metrics.GatewayMetrics;
 import io.holdfast.gateway.session.AcceptedLogon;
@@ -62,6 +63,7 @@ public final class LogonService {
 
     private final LoopClock clock;
     private final ClusterClient client;
+    private final CopyPoller copyPoller;
     private final RecordWriter recordWriter;
     private final SessionDirectory directory;
     private final InputScheduler inputScheduler;
@@ -88,6 +90,7 @@ public final class LogonService {
     public LogonService(
             LoopClock clock,
             ClusterClient client,
+            CopyPoller copyPoller,
             RecordWriter recordWriter,
             SessionDirectory directory,
             InputScheduler inputScheduler,
@@ -97,6 +100,7 @@ public final class LogonService {
             Function<SessionScheduler.LogonRestarter, SessionScheduler> createScheduler) {
         this.clock = clock;
         this.client = client;
+        this.copyPoller = copyPoller;
         this.recordWriter = recordWriter;
         this.directory = directory;
         this.inputScheduler = inputScheduler;
@@ -270,10 +274,20 @@ public final class LogonService {
         refuseLogon(pending, DisconnectReason.INVALID_LOGON);
     }
 
-    /** Submits the Logon again once the owner has closed the session, or will not do so in time. */
+    /**
+     * Submits the Logon again once the owner has closed the session, or will not do so in time, and the reachable held
+     * requests are committed.
+     */
     private void continueHandover(PendingLogon pending, SessionStateDecoder state) {
         boolean isClosed = state.handoverRequired() != Flag.TRUE;
+        if (pending.awaitsHeldRequests && state.mayHaveHeldRequests() == Flag.TRUE) {
+            if (!copyPoller.pollNodes(state.ownerClientId(), pending.receivedNs, clock.getNowNs())) {
+                return;
+            }
+            pending.awaitsHeldRequests = false;
+        }
         if (isClosed
+                || state.ownerClientId() == client.getClientId()
                 || state.ownerReachable() != Flag.TRUE
                 || clock.getNowNs() - pending.receivedNs >= HANDOVER_TIMEOUT_NS) {
             pending.awaitsHandover = isClosed;
@@ -321,6 +335,7 @@ public final class LogonService {
                 .nextExpectedSeqNum(claim.request().nextExpectedSeqNum())
                 .invalid(Messages.toFlag(claim.request().problem() != null))
                 .awaitsHandover(Messages.toFlag(pending.awaitsHandover))
+                .awaitsHeldRequests(Messages.toFlag(pending.awaitsHeldRequests))
                 .reset(Messages.toFlag(claim.request().reset()));
         pending.requestNumber = client.submit(request, 0, HEADER_LENGTH + logon.encodedLength());
         inFlightCount++;

@@ -33,6 +33,7 @@ final class PendingLogon implements SocketListener {
     long logonId;
     long requestNumber;
     boolean awaitsHandover = true;
+    boolean awaitsHeldRequests = true;
     boolean done;
 
     private final LogonService service;

@@ -13,6 +13,7 @@ import io.holdfast.protocol.sbe.Flag;
 import io.holdfast.protocol.sbe.MessageHeaderDecoder;
 import io.holdfast.protocol.sbe.OrderRequestDecoder;
 import io.holdfast.protocol.sbe.OrderRequestEncoder;
+import io.holdfast.protocol.sbe.PendingNoticeDecoder;
 import io.holdfast.protocol.sbe.Reason;
 import io.holdfast.protocol.sbe.RequestType;
 import org.agrona.DirectBuffer;
@@ -33,6 +34,7 @@ final class LateResponder {
     private final GatewayMetrics metrics;
     private final BusinessRejectWriter rejects = new BusinessRejectWriter();
     private final UnsafeBuffer notice = new UnsafeBuffer(new byte[Messages.MAX_REQUEST_LENGTH]);
+    private final PendingNoticeDecoder noticeDecoder = new PendingNoticeDecoder();
     private final UnsafeBuffer requestBytes = new UnsafeBuffer();
     private final OrderRequestDecoder request = new OrderRequestDecoder();
     private final OrderRequestEncoder requestEditor = new OrderRequestEncoder();
@@ -79,11 +81,12 @@ final class LateResponder {
                         rejects.getBuffer(),
                         rejects.encodeUnavailableReject(request, clock.getEpochNs()));
             } else {
+                int noticeLength = encodeNotice(orders, outbound);
                 // Even a committed cancel was ignored if a Logon elsewhere came before it.
                 if (isCancel() || !flow.isHeadCommitted()) {
-                    holdRequest(queue.getHeadRequestNumber(), outbound, isConnected);
+                    holdRequest(queue.getHeadRequestNumber(), noticeLength, outbound, isConnected);
                 }
-                sendResponse(flow, outbound, notice, encodeNotice(orders, outbound));
+                sendResponse(flow, outbound, notice, noticeLength);
             }
         }
     }
@@ -115,7 +118,7 @@ final class LateResponder {
     }
 
     /** Makes the outcome that the request's notice promises independent of this process. */
-    private void holdRequest(long requestNumber, OutboundSequence outbound, boolean isConnected) {
+    private void holdRequest(long requestNumber, int noticeLength, OutboundSequence outbound, boolean isConnected) {
         if (!isCancel()) {
             requestEditor.wrap(requestBytes, HEADER_LENGTH).refusal(Reason.EXPIRED);
             if (requestNumber != 0) {
@@ -128,8 +131,17 @@ final class LateResponder {
             return;
         }
         long firstSeqNum = outbound.chainHeldRequest(request.inboundSeqNum());
+        long orderId = noticeLength == 0
+                ? 0
+                : noticeDecoder.wrapAndApplyHeader(notice, 0, headerDecoder).orderId();
         copySender.holdRequest(
-                outbound.getLogonId(), firstSeqNum, requestBytes, 0, requestBytes.capacity(), clock.getNowNs());
+                outbound.getLogonId(),
+                firstSeqNum,
+                orderId,
+                requestBytes,
+                0,
+                requestBytes.capacity(),
+                clock.getNowNs());
     }
 
     /** Returns 0 if the order is not loaded yet. The request's outcome is then its first response. */

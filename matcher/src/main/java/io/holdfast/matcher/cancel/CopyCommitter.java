@@ -32,11 +32,11 @@ final class CopyCommitter {
     private static final int BATCH_HEADER_LENGTH =
             HEADER_LENGTH + RequestBatchEncoder.BLOCK_LENGTH + RequestBatchEncoder.requestsHeaderLength();
 
-    /** A leader that commits nothing gets each forward again and again. */
-    private static final int MAX_PENDING_REPLIES = 64;
-
     /** A copy overtakes an earlier one of its session only when the gateway that has both is silent for this long. */
     private static final long OWNER_TIMEOUT_NS = 10_000_000_000L;
+
+    /** The same while a Logon waits. It also counts from the last commit of any node's copies. */
+    private static final long HANDOVER_TIMEOUT_NS = 400_000_000L;
 
     private final Engine engine;
     private final Replica replica;
@@ -44,6 +44,8 @@ final class CopyCommitter {
     private final GatewayLiveness liveness;
     private final ArrayDeque<PendingReply> pendingReplies = new ArrayDeque<>();
     private final ExpandableArrayBuffer batch = new ExpandableArrayBuffer();
+    private long lastBusyNs;
+    private long idleNs;
 
     private record PendingReply(long entryNumber, Reply reply) {}
 
@@ -70,8 +72,7 @@ final class CopyCommitter {
 
     /** Takes as many of the requests as fit in the next entry. {@code receiver} gets the HeldCopiesCommitted. */
     void commitCopies(CommitHeldCopiesDecoder forward, Consumer<DirectBuffer> receiver) {
-        boolean canPropose =
-                replica.isLeader() && engine.isVersionServed() && pendingReplies.size() < MAX_PENDING_REPLIES;
+        boolean canPropose = replica.isLeader() && engine.isVersionServed();
         UnsafeBuffer requests = new UnsafeBuffer();
         forward.wrapRequests(requests);
         if (!canPropose) {
@@ -87,11 +88,15 @@ final class CopyCommitter {
     private void proposeRequests(long forwardId, DirectBuffer requests, Consumer<DirectBuffer> receiver) {
         int batchLength = BATCH_HEADER_LENGTH;
         int byteCount = 0;
+        // The holders of a gateway's copies forward the same ones, which only the engine can tell apart.
+        boolean isGatewayInFlight = pendingReplies.stream()
+                .anyMatch(pending -> pending.reply().forwardId() >>> Integer.SIZE == forwardId >>> Integer.SIZE);
         Long2LongHashMap nextSeqNums = new Long2LongHashMap(0);
         for (UnsafeBuffer request : Messages.splitItems(requests)) {
             int itemLength = LENGTH_PREFIX_SIZE + request.capacity();
             if (!engine.isHeldRequestSettled(request)) {
-                if (batchLength + itemLength > proposer.getMaxCommandLength()
+                if (isGatewayInFlight
+                        || batchLength + itemLength > proposer.getMaxCommandLength()
                         || awaitsPredecessor(request, nextSeqNums)) {
                     break;
                 }
@@ -109,7 +114,9 @@ final class CopyCommitter {
         }
     }
 
-    void sendDueReplies() {
+    void sendDueReplies(long nowNs) {
+        lastBusyNs = replica.isLeader() && pendingReplies.isEmpty() ? lastBusyNs : nowNs;
+        idleNs = nowNs - lastBusyNs;
         while (!pendingReplies.isEmpty()
                 && proposer.isSettled(pendingReplies.element().entryNumber())) {
             pendingReplies.remove().reply().sendReply();
@@ -125,16 +132,18 @@ final class CopyCommitter {
     private boolean awaitsPredecessor(DirectBuffer request, Long2LongHashMap nextSeqNums) {
         MessageHeaderDecoder header = new MessageHeaderDecoder();
         HeldRequestDecoder held = new HeldRequestDecoder().wrapAndApplyHeader(request, 0, header);
-        long seqNum = new OrderRequestDecoder()
-                .wrapAndApplyHeader(request, held.limit() + HeldRequestDecoder.requestHeaderLength(), header)
-                .inboundSeqNum();
-        if (nextSeqNums.put(held.logonId(), seqNum + 1) == held.firstSeqNum()) {
+        OrderRequestDecoder order = new OrderRequestDecoder()
+                .wrapAndApplyHeader(request, held.limit() + HeldRequestDecoder.requestHeaderLength(), header);
+        if (nextSeqNums.put(held.logonId(), order.inboundSeqNum() + 1) == held.firstSeqNum()) {
             return false;
         }
         int ownerClientId = engine.findHeldPredecessorOwner(request);
-        return ownerClientId >= 0
-                && ownerClientId < liveness.getGatewayCount()
-                && liveness.getSilenceNs(ownerClientId) < OWNER_TIMEOUT_NS;
+        if (ownerClientId < 0 || ownerClientId >= liveness.getGatewayCount()) {
+            return false;
+        }
+        long silenceNs = liveness.getSilenceNs(ownerClientId);
+        return Math.min(silenceNs, idleNs) < HANDOVER_TIMEOUT_NS
+                || (silenceNs < OWNER_TIMEOUT_NS && !engine.isHandoverRequired(order.sessionId()));
     }
 
     private boolean areHeldRequests(DirectBuffer requests) {

@@ -14,6 +14,7 @@ import io.holdfast.protocol.sbe.CommitHeldCopiesDecoder;
 import io.holdfast.protocol.sbe.HeldCopiesCommittedDecoder;
 import io.holdfast.protocol.sbe.HeldCopiesDecoder;
 import io.holdfast.protocol.sbe.MessageHeaderDecoder;
+import io.holdfast.protocol.sbe.QueryHeldProgressDecoder;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import org.agrona.DirectBuffer;
@@ -42,7 +43,7 @@ public final class HeldCopyService implements LinkHandler, LeaderChannel {
     }
 
     public void doWork(long nowNs) {
-        committer.sendDueReplies();
+        committer.sendDueReplies(nowNs);
         store.doWork(nowNs);
     }
 
@@ -61,12 +62,14 @@ public final class HeldCopyService implements LinkHandler, LeaderChannel {
         matcherLinks.remove(link.getPeer().index());
     }
 
-    /** Handles a HeldCopies, CommitHeldCopies or HeldCopiesCommitted whose layout is checked. */
+    /** Handles a HeldCopies, CommitHeldCopies, HeldCopiesCommitted or QueryHeldProgress whose layout is checked. */
     @Override
     public boolean onMessage(Link link, DirectBuffer buffer, int offset, int length) {
         switch (Messages.getTemplateId(buffer, offset)) {
             case HeldCopiesDecoder.TEMPLATE_ID -> store.onCopies(link, buffer, offset, length);
             case HeldCopiesCommittedDecoder.TEMPLATE_ID -> store.onCommitted(buffer, offset, length);
+            case QueryHeldProgressDecoder.TEMPLATE_ID ->
+                store.answerQuery(link, buffer, offset, length, store::expediteCopies);
             default -> commitCopies(buffer, offset, reply -> link.offer(reply, 0, reply.capacity()));
         }
         return true;

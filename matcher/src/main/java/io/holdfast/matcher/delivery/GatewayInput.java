@@ -14,6 +14,7 @@ import io.holdfast.protocol.sbe.Flag;
 import io.holdfast.protocol.sbe.GatewayStatusDecoder;
 import io.holdfast.protocol.sbe.HeldCopiesDecoder;
 import io.holdfast.protocol.sbe.MessageHeaderDecoder;
+import io.holdfast.protocol.sbe.QueryHeldProgressDecoder;
 import io.holdfast.protocol.sbe.QuerySessionDecoder;
 import io.holdfast.protocol.sbe.RegisterClientDecoder;
 import io.holdfast.protocol.sbe.RequestBatchDecoder;
@@ -33,6 +34,7 @@ public final class GatewayInput implements LinkHandler {
             .allowMessage(SubscribeDecoder.class)
             .allowMessage(HeldCopiesDecoder.class)
             .allowMessage(CommitHeldCopiesDecoder.class)
+            .allowMessage(QueryHeldProgressDecoder.class)
             .allowMessage(QuerySessionDecoder.class)
             .allowMessage(FetchResendDecoder.class)
             .allowMessage(FetchOpenOrdersDecoder.class);
@@ -91,7 +93,9 @@ public final class GatewayInput implements LinkHandler {
             }
             case FetchResendDecoder.TEMPLATE_ID, FetchOpenOrdersDecoder.TEMPLATE_ID ->
                 output.getFetchServer().addFetch(gateway, MessageChecker.copyMessage(buffer, offset, length));
-            case HeldCopiesDecoder.TEMPLATE_ID, CommitHeldCopiesDecoder.TEMPLATE_ID -> {
+            case HeldCopiesDecoder.TEMPLATE_ID,
+                    CommitHeldCopiesDecoder.TEMPLATE_ID,
+                    QueryHeldProgressDecoder.TEMPLATE_ID -> {
                 return heldCopies.onMessage(link, buffer, offset, length);
             }
             default -> throw new IllegalStateException("templateId " + templateId + " is allowed but not handled");

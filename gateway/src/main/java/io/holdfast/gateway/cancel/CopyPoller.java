@@ -1,0 +1,116 @@
+package io.holdfast.gateway.cancel;
+
+import io.holdfast.cancel.CopyStore;
+import io.holdfast.platform.NodeId;
+import io.holdfast.platform.link.Link;
+import io.holdfast.protocol.sbe.HeldProgressDecoder;
+import io.holdfast.protocol.sbe.MessageHeaderEncoder;
+import io.holdfast.protocol.sbe.QueryHeldProgressEncoder;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Objects;
+import org.agrona.ExpandableArrayBuffer;
+import org.agrona.collections.Int2ObjectHashMap;
+
+/** Asks every node whether it has uncommitted held requests of a gateway, while a Logon waits for them. */
+public final class CopyPoller {
+    private static final long QUERY_INTERVAL_NS = 10_000_000L;
+
+    /** A node that is silent for this long counts as unreachable. */
+    private static final long REPLY_TIMEOUT_NS = 250_000_000L;
+
+    /** A node that commits nothing for this long cannot reach the leader or read its disk. */
+    private static final long PROGRESS_TIMEOUT_NS = 1_000_000_000L;
+
+    private final NodeId localId;
+    private final int matcherCount;
+    private final CopyStore store;
+    private final Map<NodeId, Link> links = new LinkedHashMap<>();
+    private final Int2ObjectHashMap<Poll> pollsByGateway = new Int2ObjectHashMap<>();
+    private final ExpandableArrayBuffer message = new ExpandableArrayBuffer();
+
+    private static final class Poll {
+        private final Map<NodeId, Long> doneTimesNs = new HashMap<>();
+        private final Map<NodeId, Long> progressByNode = new HashMap<>();
+        private long queryNs;
+        private long deadlineNs;
+
+        Poll(long nowNs) {
+            queryNs = nowNs - QUERY_INTERVAL_NS;
+            deadlineNs = nowNs + REPLY_TIMEOUT_NS;
+        }
+
+        void addReply(NodeId node, long repliedQueryNs, long progress) {
+            if (progress == CopyStore.ALL_COMMITTED) {
+                doneTimesNs.put(node, repliedQueryNs);
+            } else if (!Objects.equals(progressByNode.put(node, progress), progress)) {
+                deadlineNs = queryNs + PROGRESS_TIMEOUT_NS;
+            }
+        }
+
+        boolean isDoneSince(NodeId node, long sinceNs) {
+            Long doneNs = doneTimesNs.get(node);
+            return doneNs != null && doneNs - sinceNs >= 0;
+        }
+    }
+
+    CopyPoller(NodeId localId, int matcherCount, CopyStore store) {
+        this.localId = localId;
+        this.matcherCount = matcherCount;
+        this.store = store;
+    }
+
+    /**
+     * Tells whether every reachable node has committed the requests of {@code gatewayIndex} that it had at {@code
+     * sinceNs}. The caller repeats the call until they have.
+     */
+    public boolean pollNodes(int gatewayIndex, long sinceNs, long nowNs) {
+        Poll poll = pollsByGateway.get(gatewayIndex);
+        if (poll == null || nowNs - poll.queryNs > REPLY_TIMEOUT_NS) {
+            poll = new Poll(nowNs);
+            pollsByGateway.put(gatewayIndex, poll);
+        }
+        if (isDoneSince(poll, sinceNs)) {
+            return true;
+        }
+        if (nowNs - poll.queryNs >= QUERY_INTERVAL_NS) {
+            sendQueries(gatewayIndex, poll, nowNs);
+        }
+        return nowNs - poll.deadlineNs >= 0 && nowNs - sinceNs >= REPLY_TIMEOUT_NS;
+    }
+
+    void addLink(Link link) {
+        links.put(link.getPeer(), link);
+    }
+
+    void onReply(Link link, HeldProgressDecoder reply) {
+        Poll poll = pollsByGateway.get(reply.gatewayIndex());
+        if (poll != null) {
+            poll.addReply(link.getPeer(), reply.queryId(), reply.progress());
+        }
+    }
+
+    /** A matcher without a link is waited for too, because it may just have started. */
+    private boolean isDoneSince(Poll poll, long sinceNs) {
+        for (int matcherIndex = 0; matcherIndex < matcherCount; matcherIndex++) {
+            if (!poll.isDoneSince(NodeId.ofMatcher(matcherIndex), sinceNs)) {
+                return false;
+            }
+        }
+        return poll.isDoneSince(localId, sinceNs)
+                && links.values().stream()
+                        .allMatch(link -> !link.isOpen() || poll.isDoneSince(link.getPeer(), sinceNs));
+    }
+
+    private void sendQueries(int gatewayIndex, Poll poll, long nowNs) {
+        poll.queryNs = nowNs;
+        poll.addReply(localId, nowNs, store.expediteCopies(gatewayIndex));
+        int length = new QueryHeldProgressEncoder()
+                .wrapAndApplyHeader(message, 0, new MessageHeaderEncoder())
+                .queryId(nowNs)
+                .gatewayIndex(gatewayIndex)
+                .limit();
+        links.values().forEach(link -> link.offer(message, 0, length));
+    }
+}
