@@ -253,6 +253,17 @@
     <data name="request" id="3" type="Payload"/>
   </sbe:message>
 
+  <!-- A replace that got a BusinessReject. Its ClOrdID leads to its order and stays free for reuse, whatever the session's epoch. -->
+  <sbe:message name="RefusedReplace" id="7" sinceVersion="3">
+    <field name="sessionId" id="1" type="int32"/>
+    <field name="sessionEpoch" id="2" type="int32"/>
+    <field name="orderId" id="3" type="int64"
+           description="0 if no report has shown the order to the gateway"/>
+    <field name="transactTimeNs" id="4" type="int64"/>
+    <data name="clOrdId" id="5" type="Text"/>
+    <data name="origClOrdId" id="6" type="Text"/>
+  </sbe:message>
+
   <!-- ===== Commands: a log entry is a sequence of them, each behind an int32 length. ===== -->
 
   <!-- Request n is applied only if n is the last applied number plus 1. Numbers start at 1 in each client epoch. -->
@@ -499,7 +510,7 @@
     <field name="toSeqNum" id="5" type="int64"/>
   </sbe:message>
 
-  <!-- Asks for the open orders of a session, from which pending notices take their quantities. -->
+  <!-- Asks for the open orders of a session and then, since version 3, its finished ones, latest first, from which pending notices take their quantities. -->
   <sbe:message name="FetchOpenOrders" id="64">
     <field name="fetchId" id="1" type="int64"/>
     <field name="sessionId" id="2" type="int32"/>
@@ -611,7 +622,7 @@
     <field name="lastReportIndex" id="6" type="int64"
            description="The orders are as the session's reports through this index left them. Absent in release 0.1.0"/>
     <data name="orders" id="5" type="Payload"
-           description="Reports, each behind an int32 length. One with an origClOrdId repeats its order for that refused ClOrdID"/>
+           description="Reports, each behind an int32 length. One with an origClOrdId repeats its order for that other ClOrdID, which is free for reuse if the reason is EXPIRED"/>
   </sbe:message>
 
   <!-- Precedes the first message that may show the effect of entries up to this one. -->

@@ -3,7 +3,9 @@ package io.holdfast.engine;
 import static io.holdfast.engine.MessageValidator.MALFORMED;
 import static io.holdfast.protocol.Messages.LENGTH_PREFIX_SIZE;
 
+import io.holdfast.engine.matching.MatchingEngine;
 import io.holdfast.engine.version.ActiveVersion;
+import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.sbe.ActivateVersionDecoder;
 import io.holdfast.protocol.sbe.MessageHeaderDecoder;
 import io.holdfast.protocol.sbe.RequestBatchDecoder;
@@ -14,6 +16,7 @@ final class EntryApplier {
     private final ActiveVersion version;
     private final int maxClusterVersion;
     private final VenueState venue;
+    private final MatchingEngine matching;
     private final StepBudget budget;
     private final BatchApplier batches;
     private final CommandApplier commands;
@@ -24,6 +27,7 @@ final class EntryApplier {
         this.version = state.version;
         this.maxClusterVersion = maxClusterVersion;
         this.venue = state.venue;
+        this.matching = state.matching;
         this.budget = budget;
         this.batches = new BatchApplier(state, budget, listener);
         this.commands = new CommandApplier(state, budget, listener);
@@ -73,5 +77,8 @@ final class EntryApplier {
                     + ", and this release supports up to " + maxClusterVersion);
         }
         version.raiseVersion(clusterVersion);
+        if (version.isAtLeast(ClusterVersion.V3)) {
+            matching.startLinkingClOrdIds();
+        }
     }
 }

@@ -11,11 +11,18 @@ import java.util.function.IntPredicate;
 /**
  * The ClOrdIDs in use, by session. The owner of each stored text is its order. For a request without an order (a mass
  * cancel, or a cancel or replace of an unknown order) it is the complement of the day.
+ *
+ * <p>The ClOrdID of a replace that a gateway refused is <em>reusable</em>: it leads to its order, but is not in use. It is
+ * indexed under another hash, so that the duplicate check does not find it.
  */
 final class ClOrdIds {
+    /** No bucket index includes this bit, so both hashes of a text share a cache line. */
+    private static final int REUSABLE_HASH_BIT = 1 << 31;
+
     private final RegionView seed;
     private final TextPool texts;
     private final HashIndex index;
+    private final ClOrdIdChains chains;
     private final Orders orders;
     private final Counters counters;
 
@@ -24,10 +31,11 @@ final class ClOrdIds {
     private Text lookupText = storedText;
     private int lookupSessionId;
 
-    ClOrdIds(StateMemory memory, TextPool texts, Orders orders, Counters counters) {
+    ClOrdIds(StateMemory memory, TextPool texts, ClOrdIdChains chains, Orders orders, Counters counters) {
         this.seed = new RegionView(memory, "matching.clOrdIds.seed");
         this.texts = texts;
         this.index = new HashIndex(memory, "matching.clOrdIds");
+        this.chains = chains;
         this.orders = orders;
         this.counters = counters;
     }
@@ -51,6 +59,10 @@ final class ClOrdIds {
         return text.computeHash(seed.getLong(0), sessionId);
     }
 
+    static int toReusableHash(int hash) {
+        return hash ^ REUSABLE_HASH_BIT;
+    }
+
     void hashRequest(Request request) {
         request.hasFinalHashes = !texts.isUnused();
         request.clOrdIdHash = computeHash(request.sessionId, request.clOrdId);
@@ -70,6 +82,9 @@ final class ClOrdIds {
     int addClOrdId(int sessionId, Text text, int hash, int order) {
         int clOrdId = texts.addText(sessionId, text, order != 0 ? order : ~counters.getDay());
         index.addHandle(hash, clOrdId);
+        if (order != 0) {
+            chains.linkClOrdId(clOrdId, order);
+        }
         return clOrdId;
     }
 
@@ -88,9 +103,11 @@ final class ClOrdIds {
         return owner > 0 ? orders.wasClosedBefore(owner, counters.getDay()) : owner < 0 && ~owner < counters.getDay();
     }
 
-    /** Hides a released ClOrdID from lookups. Its text stays, because a mass status may still report its order. */
+    /** Hides a ClOrdID from lookups. Its text stays, because a mass status may still report its order. */
     void removeFromIndex(int clOrdId) {
-        index.removeHandle(computeHash(texts.getSessionId(clOrdId), texts.loadText(clOrdId, storedText)), clOrdId);
+        int hash = computeHash(texts.getSessionId(clOrdId), texts.loadText(clOrdId, storedText));
+        index.removeHandle(hash, clOrdId);
+        index.removeHandle(toReusableHash(hash), clOrdId);
     }
 
     /**
@@ -100,6 +117,7 @@ final class ClOrdIds {
         int clOrdId = texts.getNextHandle(cursor);
         if (clOrdId != 0 && isReleased(clOrdId)) {
             removeFromIndex(clOrdId);
+            chains.clearLink(clOrdId);
             texts.freeText(clOrdId);
         }
         return clOrdId;

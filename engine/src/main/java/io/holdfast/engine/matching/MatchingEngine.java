@@ -10,6 +10,7 @@ import io.holdfast.protocol.sbe.DefineSessionDecoder;
 import io.holdfast.protocol.sbe.DefinitionConflict;
 import io.holdfast.protocol.sbe.OrderRequestDecoder;
 import io.holdfast.protocol.sbe.Reason;
+import io.holdfast.protocol.sbe.RefusedReplaceDecoder;
 import java.util.Arrays;
 import java.util.Objects;
 
@@ -39,6 +40,7 @@ public final class MatchingEngine {
     private final Request[] group = new Request[MAX_GROUP_SIZE];
     private final Request heldRequest = new Request();
     private final Request version2HeldRequest = new Request();
+    private final Request refusedReplace = new Request();
     private final int quantum;
 
     private int groupSize;
@@ -176,6 +178,30 @@ public final class MatchingEngine {
         return startRequest(held, timestampNs);
     }
 
+    /**
+     * Makes the ClOrdID of a replace that a gateway refused lead to its order. It leaves the group as it is.
+     *
+     * @param isLate whether the session has logged on again, so that the OrigClOrdID may name another order by now
+     * @param precedesClose whether a trading day has closed since the refusal
+     */
+    public void applyRefusedReplace(
+            RefusedReplaceDecoder decoder, boolean isLate, boolean precedesClose, long timestampNs) {
+        requireFinishedRequest();
+        refusedReplace.decodeRefusedReplace(decoder);
+        refusedReplace.orderId = isLate ? decoder.orderId() : 0;
+        refusedReplace.maxOrderId = isLate && precedesClose && decoder.orderId() == 0
+                ? state.counters.getEndOfDayBarrier()
+                : Long.MAX_VALUE;
+        state.clOrdIds.hashRequest(refusedReplace);
+        reports.setTimestamp(timestampNs);
+        handler.handleRefusedReplace(refusedReplace, isLate);
+    }
+
+    /** Called once cluster version 3 is active. From then on {@link #scanOpenOrders} lists every ClOrdID of an order. */
+    public void startLinkingClOrdIds() {
+        state.clOrdIdChains.startLinking();
+    }
+
     private boolean startRequest(Request nextRequest, long timestampNs) {
         request = nextRequest;
         isRequestUnanswered = state.policies.isDefined(request.sessionId);
@@ -232,6 +258,7 @@ public final class MatchingEngine {
         state.heldCancelTargets.dropIndexes();
         state.depthIndex.dropAllDepths();
         for (int sessionId = 0; state.policies.isDefined(sessionId); sessionId++) {
+            state.sessionOrders.clearFinishedOrders(sessionId);
             if (hasRestingOrders(sessionId)) {
                 state.barriers.addEndOfDayBarrier(sessionId);
                 sweeps.scheduleSweep(sessionId);
@@ -241,7 +268,7 @@ public final class MatchingEngine {
     }
 
     public boolean hasBackgroundWork() {
-        return sweeps.hasWork() || reclaimer.hasWork();
+        return sweeps.hasWork() || reclaimer.hasWork() || state.clOrdIdChains.isScanning();
     }
 
     /** Tells whether background steps still have reports to write. */
@@ -264,6 +291,7 @@ public final class MatchingEngine {
         boolean hadSweeps = sweeps.hasWork();
         reports.setTimestamp(timestampNs);
         sweeps.runQuantum();
+        state.clOrdIdChains.linkStoredClOrdIds(quantum * RECLAIMED_RECORDS_PER_ORDER, state.counters.getDay());
         // A session can keep a sweep pending for ever, so reclaiming must not wait for an empty queue.
         if (!hadSweeps || (state.isVersion2Active() && reclaimer.hasWork() && sweeps.allowsReclaiming())) {
             reclaimer.reclaimRecords(quantum * RECLAIMED_RECORDS_PER_ORDER);
@@ -272,7 +300,8 @@ public final class MatchingEngine {
 
     /**
      * Sends up to {@code maxReportCount} open orders of a session to {@code target}, as status reports with ExecID 0. It
-     * changes no state. A scan may repeat an order, and misses none that rests from its start to its end.
+     * changes no state. A scan may repeat an order, and misses none that rests from its start to its end. The day's
+     * finished orders follow, latest first.
      *
      * @param cursor 0 to start, then the previous result
      * @return 0 at the end

@@ -18,6 +18,7 @@ final class MatchingState {
     final Instruments instruments;
     final Orders orders;
     final ClOrdIds clOrdIds;
+    final ClOrdIdChains clOrdIdChains;
     final RefusedClOrdIds refusedClOrdIds;
     final PriceLevels levels;
     final OrderBooks books;
@@ -43,7 +44,8 @@ final class MatchingState {
         version = new ActiveVersion(memory);
         attributes = new AttributePool(memory, "matching.attributes");
         orders = new Orders(memory, clOrdIdTexts, texts, attributes);
-        clOrdIds = new ClOrdIds(memory, clOrdIdTexts, orders, counters);
+        clOrdIdChains = new ClOrdIdChains(memory, clOrdIdTexts, orders);
+        clOrdIds = new ClOrdIds(memory, clOrdIdTexts, clOrdIdChains, orders, counters);
         refusedClOrdIds = new RefusedClOrdIds(memory);
         sessionOrders = new SessionOrders(sessionRecords, orders, counters);
         barriers = new CancelBarriers(memory, sessionRecords, orders, counters);

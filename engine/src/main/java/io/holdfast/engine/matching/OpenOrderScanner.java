@@ -1,21 +1,30 @@
 package io.holdfast.engine.matching;
 
 import io.holdfast.engine.matching.table.Text;
+import io.holdfast.protocol.sbe.Reason;
 
 /**
  * Lists a session's open orders page by page without changing state. A cursor is an order's handle and the reclaimer's
  * generation. One that this replica cannot trust restarts the scan, which repeats orders but misses none. An order
  * behind a cancel barrier is listed, because it is open to its broker until its cancel is reported.
  *
- * <p>At the end, an order is listed again for each of its {@link RefusedClOrdIds}, with that as its OrigClOrdID. The cursor
- * is then the negated count of the remaining slots.
+ * <p>The day's finished orders follow, latest first, and a cursor among them has FINISHED_BIT. Until the {@link ClOrdIdChains}
+ * are complete, the {@link RefusedClOrdIds} follow instead, and the cursor is the negated count of the remaining slots.
+ *
+ * <p>An order is listed again for each of its other ClOrdIDs, with that as its OrigClOrdID. A cursor inside such a chain is
+ * negative, and has the next ClOrdID's handle in place of all but the lowest bit of the generation.
  */
 final class OpenOrderScanner {
+    private static final int HANDLE_BITS = 31;
+
+    /** Above every order handle, because each order takes two of the 2^31 words of ClOrdID texts. */
+    private static final int FINISHED_BIT = 1 << 30;
+
     private final MatchingState state;
     private final Orders orders;
     private final MemoryReclaimer reclaimer;
     private final ReportWriter reports;
-    private final Text refusedClOrdId = new Text();
+    private final Text clOrdIdText = new Text();
 
     OpenOrderScanner(MatchingState state, MemoryReclaimer reclaimer, ReportWriter reports) {
         this.state = state;
@@ -28,28 +37,85 @@ final class OpenOrderScanner {
         if (!state.policies.isDefined(sessionId)) {
             return 0;
         }
-        if (cursor < 0) {
+        if (cursor < 0 && cursor >= -RefusedClOrdIds.SLOT_COUNT) {
             return scanRefusedClOrdIds(sessionId, -cursor, maxOrderCount, timestampNs, target);
         }
-        int firstOrder = state.sessionOrders.getFirstOrder(sessionId);
-        int order = (int) cursor;
-        if (cursor != toCursor(order) || !orders.isAllocated(order) || orders.getOrderId(order) == 0) {
-            order = firstOrder;
+        boolean isFinished = (cursor & FINISHED_BIT) != 0;
+        int order = (int) cursor & (FINISHED_BIT - 1);
+        int clOrdId = cursor < 0 ? (int) (cursor >>> HANDLE_BITS) & Integer.MAX_VALUE : 0;
+        if (cursor != toCursor(isFinished, order, clOrdId)
+                || !orders.isAllocated(order)
+                || orders.getOrderId(order) == 0
+                || (clOrdId != 0 && state.clOrdIds.getOrder(clOrdId) != order)) {
+            order = getFirstOrder(sessionId, isFinished);
+            clOrdId = 0;
         }
-        int count = 0;
-        for (; order != 0 && count < maxOrderCount; count++) {
-            if (!orders.isAllocated(order) || (orders.isOpen(order) && orders.getSessionId(order) != sessionId)) {
-                order = firstOrder;
+        for (int count = 0; ; count++) {
+            if (order == 0 && !isFinished) {
+                if (!state.clOrdIdChains.isComplete()) {
+                    return scanRefusedClOrdIds(sessionId, Long.MAX_VALUE, maxOrderCount - count, timestampNs, target);
+                }
+                isFinished = true;
+                order = getFirstOrder(sessionId, isFinished);
+            }
+            if (order == 0 || count >= maxOrderCount) {
+                return order == 0 ? 0 : toCursor(isFinished, order, clOrdId);
+            }
+            if (!mayBeInList(sessionId, isFinished, order)) {
+                order = getFirstOrder(sessionId, isFinished);
+                clOrdId = 0;
                 continue;
             }
-            if (orders.isOpen(order)) {
-                reports.describeOrder(order, timestampNs, target);
+            clOrdId = isFinished || orders.isOpen(order) ? listChainItem(order, clOrdId, timestampNs, target) : 0;
+            if (clOrdId == 0) {
+                order = isFinished
+                        ? state.sessionOrders.getPreviousFinishedOrder(order)
+                        : state.sessionOrders.getNextOrder(order);
             }
-            order = state.sessionOrders.getNextOrder(order);
         }
-        return order != 0
-                ? toCursor(order)
-                : scanRefusedClOrdIds(sessionId, Long.MAX_VALUE, maxOrderCount - count, timestampNs, target);
+    }
+
+    private int getFirstOrder(int sessionId, boolean isFinished) {
+        return isFinished
+                ? state.sessionOrders.getLastFinishedOrder(sessionId)
+                : state.sessionOrders.getFirstOrder(sessionId);
+    }
+
+    private boolean mayBeInList(int sessionId, boolean isFinished, int order) {
+        if (!orders.isAllocated(order)) {
+            return false;
+        }
+        if (orders.isOpen(order)) {
+            return !isFinished && orders.getSessionId(order) == sessionId;
+        }
+        return !isFinished
+                || (!orders.wasClosedBefore(order, state.counters.getDay()) && orders.getSessionId(order) == sessionId);
+    }
+
+    /** Lists the order itself if {@code clOrdId} is 0. Returns the next ClOrdID to list, or 0 after the last. */
+    private int listChainItem(int order, int clOrdId, long timestampNs, ReportSink target) {
+        int accepted = orders.getClOrdId(order);
+        if (clOrdId == 0) {
+            reports.describeOrder(order, timestampNs, target);
+        } else {
+            listClOrdId(order, clOrdId, timestampNs, target);
+        }
+        int next = state.clOrdIdChains.getNextClOrdId(clOrdId == 0 ? accepted : clOrdId);
+        return next == accepted || next == clOrdId ? 0 : next;
+    }
+
+    /** Skips a reusable ClOrdID that leads to another order by now. */
+    private void listClOrdId(int order, int clOrdId, long timestampNs, ReportSink target) {
+        ClOrdIds clOrdIds = state.clOrdIds;
+        int sessionId = orders.getSessionId(order);
+        int hash = clOrdIds.computeHash(sessionId, clOrdIds.loadText(clOrdId, clOrdIdText));
+        int used = clOrdIds.findClOrdId(sessionId, clOrdIdText, hash);
+        if (used == clOrdId) {
+            reports.describeOrder(order, clOrdIdText, Reason.NONE, timestampNs, target);
+        } else if ((clOrdIds.getOrder(used) == 0 || clOrdIds.isReleased(used))
+                && clOrdIds.findClOrdId(sessionId, clOrdIdText, ClOrdIds.toReusableHash(hash)) == clOrdId) {
+            reports.describeOrder(order, clOrdIdText, Reason.EXPIRED, timestampNs, target);
+        }
     }
 
     private long scanRefusedClOrdIds(
@@ -59,14 +125,18 @@ final class OpenOrderScanner {
             int clOrdId = state.refusedClOrdIds.getClOrdId(sessionId, slotIndex - 1);
             int order = state.clOrdIds.getOrder(clOrdId);
             if (order != 0 && orders.isOpen(order) && orders.getSessionId(order) == sessionId) {
-                reports.describeOrder(order, state.clOrdIds.loadText(clOrdId, refusedClOrdId), timestampNs, target);
+                listClOrdId(order, clOrdId, timestampNs, target);
                 count++;
             }
         }
         return -slotIndex;
     }
 
-    private long toCursor(int order) {
-        return (long) reclaimer.getGeneration() << Integer.SIZE | order;
+    private long toCursor(boolean isFinished, int order, int clOrdId) {
+        long generation = reclaimer.getGeneration();
+        long highBits = clOrdId == 0
+                ? generation << Integer.SIZE
+                : Long.MIN_VALUE | generation << (2 * HANDLE_BITS) | (long) clOrdId << HANDLE_BITS;
+        return highBits | (isFinished ? FINISHED_BIT : 0) | order;
     }
 }

@@ -22,6 +22,9 @@ final class OrderCloser {
         boolean belongsToEarlierDay =
                 orders.getOrderId(order) < state.counters.getEndOfDayBarrier() && !orders.isGoodTillCancel(order);
         orders.closeOrder(order, status, reason, state.counters.getDay() - (belongsToEarlierDay ? 1 : 0));
+        if (!belongsToEarlierDay && state.clOrdIdChains.isLinking()) {
+            state.sessionOrders.addFinishedOrder(sessionId, order);
+        }
     }
 
     /** Cancels or expires an open order without a request for it, and reports that. */

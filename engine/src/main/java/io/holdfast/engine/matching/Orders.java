@@ -88,6 +88,7 @@ final class Orders extends RecordPool {
         putInt(order, QUANTITY, getFilledQuantity(order));
     }
 
+    /** Returns the handle of the last accepted ClOrdID. */
     int getClOrdId(int order) {
         return getInt(order, CL_ORD_ID);
     }

@@ -4,14 +4,14 @@ import io.holdfast.engine.memory.RegionView;
 import io.holdfast.engine.memory.StateMemory;
 
 /**
- * For each session, a ring of the ClOrdIDs of its latest refused amendments of open orders. A broker that has missed a
- * reject names that ClOrdID on its next connection, so a gateway loads them for its pending notices.
+ * For each session, a ring of the ClOrdIDs of its latest refused amendments of open orders. Gateways load them
+ * only until the {@link ClOrdIdChains} of cluster version 3 are complete.
  */
 final class RefusedClOrdIds {
     private static final int RECORD_SIZE = 1024;
     private static final int ADDED_COUNT = 0;
     private static final int FIRST_SLOT = 8;
-    private static final int SLOT_COUNT = (RECORD_SIZE - FIRST_SLOT) / Integer.BYTES;
+    static final int SLOT_COUNT = (RECORD_SIZE - FIRST_SLOT) / Integer.BYTES;
 
     private final RegionView region;
 

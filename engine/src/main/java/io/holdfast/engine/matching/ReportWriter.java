@@ -98,11 +98,11 @@ final class ReportWriter {
 
     /** Describes an order to {@code target} with ExecID 0, and changes no replicated state. */
     void describeOrder(int order, long nowNs, ReportSink target) {
-        describeOrder(order, EMPTY_TEXT, nowNs, target);
+        describeOrder(order, EMPTY_TEXT, Reason.NONE, nowNs, target);
     }
 
-    void describeOrder(int order, Text origClOrdId, long nowNs, ReportSink target) {
-        report.setEvent(RequestType.NONE, 0, FixCodes.EXEC_ORDER_STATUS, Reason.NONE);
+    void describeOrder(int order, Text origClOrdId, Reason reason, long nowNs, ReportSink target) {
+        report.setEvent(RequestType.NONE, 0, FixCodes.EXEC_ORDER_STATUS, reason);
         report.setExecution(0, nowNs);
         publishOrder(order, origClOrdId, target);
     }

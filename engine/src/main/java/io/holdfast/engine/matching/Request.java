@@ -7,6 +7,7 @@ import io.holdfast.protocol.sbe.Flag;
 import io.holdfast.protocol.sbe.OrderRequestDecoder;
 import io.holdfast.protocol.sbe.OrderType;
 import io.holdfast.protocol.sbe.Reason;
+import io.holdfast.protocol.sbe.RefusedReplaceDecoder;
 import io.holdfast.protocol.sbe.RequestType;
 import io.holdfast.protocol.sbe.TimeInForce;
 import org.agrona.DirectBuffer;
@@ -102,6 +103,14 @@ final class Request {
             orderId = 0;
             attributes.clear();
         }
+    }
+
+    /** Sets only the session and the two ClOrdIDs. */
+    void decodeRefusedReplace(RefusedReplaceDecoder decoder) {
+        sessionId = decoder.sessionId();
+        isTruncated = false;
+        int offset = decodeText(clOrdId, decoder.buffer(), decoder.limit(), Messages.MAX_CL_ORD_ID_LENGTH);
+        decodeText(origClOrdId, decoder.buffer(), offset, Messages.MAX_CL_ORD_ID_LENGTH);
     }
 
     /** Tells whether the request has an OrderID(37) other than {@code actualOrderId}. */

@@ -43,6 +43,27 @@ final class RequestHandler {
         }
     }
 
+    /** Makes the ClOrdID of a replace that a gateway refused lead to its order. The latest such refusal decides. */
+    void handleRefusedReplace(Request request, boolean isLate) {
+        int order = findOrder(request, request.origClOrdId);
+        if (order == 0
+                || orders.getOrderId(order) > request.maxOrderId
+                || request.namesOtherOrderId(orders.getOrderId(order))
+                || clOrdIds.isFull()
+                || clOrdIds.getOrder(findClOrdId(request.sessionId, request.clOrdId, request.clOrdIdHash)) != 0) {
+            return;
+        }
+        int hash = ClOrdIds.toReusableHash(request.clOrdIdHash);
+        int previous = findClOrdId(request.sessionId, request.clOrdId, hash);
+        if (previous != 0) {
+            if (isLate || clOrdIds.getOrder(previous) == order) {
+                return;
+            }
+            clOrdIds.removeFromIndex(previous);
+        }
+        clOrdIds.addClOrdId(request.sessionId, request.clOrdId, hash, order);
+    }
+
     private void handleUpdate(Request request) {
         if (request.isTruncated || clOrdIds.isFull() || state.texts.isFull()) {
             handleUnstorableUpdate(request);
@@ -189,7 +210,7 @@ final class RequestHandler {
     }
 
     private int findAmendedOrder(Request request) {
-        int origClOrdId = findClOrdId(request.sessionId, request.origClOrdId, request.origClOrdIdHash);
+        int origClOrdId = findOrderClOrdId(request.sessionId, request.origClOrdId, request.origClOrdIdHash);
         int order = clOrdIds.getOrder(origClOrdId);
         if (request.noticeOrderId == 0) {
             if (request.isFromEarlierDay && isCancellable(request, order) && !isUnchangedSince(request, origClOrdId)) {
@@ -293,7 +314,13 @@ final class RequestHandler {
             return 0;
         }
         int hash = clOrdIds.computeHash(request.sessionId, clOrdId);
-        return clOrdIds.getOrder(findClOrdId(request.sessionId, clOrdId, hash));
+        return clOrdIds.getOrder(findOrderClOrdId(request.sessionId, clOrdId, hash));
+    }
+
+    /** Returns the ClOrdID with {@code text} that leads to an order, which may be a reusable one, or 0. */
+    private int findOrderClOrdId(int sessionId, Text text, int hash) {
+        int clOrdId = findClOrdId(sessionId, text, hash);
+        return clOrdIds.getOrder(clOrdId) != 0 ? clOrdId : findClOrdId(sessionId, text, ClOrdIds.toReusableHash(hash));
     }
 
     /** Looks a ClOrdID up as if all background work were done, so an order's last report precedes any reuse of it. */

@@ -198,6 +198,7 @@ final class RequestPrefetcher {
             return;
         }
         orders.prefetchReferences(order, queue);
+        state.clOrdIdChains.prefetchLink(order, queue);
         int previous = orders.getLink(order, Orders.PREVIOUS_IN_LEVEL);
         int next = orders.getLink(order, Orders.NEXT_IN_LEVEL);
         if (previous == next) {

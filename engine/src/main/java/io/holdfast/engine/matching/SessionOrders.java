@@ -3,6 +3,7 @@ package io.holdfast.engine.matching;
 import static io.holdfast.engine.matching.Orders.NEXT_IN_SESSION;
 import static io.holdfast.engine.matching.Orders.PREVIOUS_IN_SESSION;
 import static io.holdfast.engine.matching.SessionRecord.FIRST_ORDER;
+import static io.holdfast.engine.matching.SessionRecord.LAST_FINISHED_ORDER;
 import static io.holdfast.engine.matching.SessionRecord.LAST_ORDER;
 import static io.holdfast.engine.matching.SessionRecord.ORDER_COUNT;
 
@@ -11,6 +12,7 @@ import io.holdfast.engine.matching.table.RecordTable;
 /**
  * The resting orders of each session, in OrderID order. A removed order keeps its forward link, so a cursor that
  * points at it still reaches every later order that was resting then, until {@link MemoryReclaimer} frees orders.
+ * Its backward link serves a second list: the orders that have finished on the current day, latest first.
  */
 final class SessionOrders {
 
@@ -61,6 +63,23 @@ final class SessionOrders {
     /** Returns 0 if the session has no resting order. */
     int getLastOrder(int sessionId) {
         return Math.max(0, lists.getInt(sessionId, LAST_ORDER));
+    }
+
+    void addFinishedOrder(int sessionId, int order) {
+        orders.setLink(order, PREVIOUS_IN_SESSION, getLastFinishedOrder(sessionId));
+        lists.putInt(sessionId, LAST_FINISHED_ORDER, order);
+    }
+
+    int getLastFinishedOrder(int sessionId) {
+        return lists.getInt(sessionId, LAST_FINISHED_ORDER);
+    }
+
+    int getPreviousFinishedOrder(int order) {
+        return Math.max(0, orders.getLink(order, PREVIOUS_IN_SESSION));
+    }
+
+    void clearFinishedOrders(int sessionId) {
+        lists.putInt(sessionId, LAST_FINISHED_ORDER, 0);
     }
 
     private void linkNeighbors(int sessionId, int previous, int next) {

@@ -16,6 +16,7 @@ final class SessionRecord {
     static final int FIRST_ORDER = 32;
     static final int LAST_ORDER = 36;
     static final int ORDER_COUNT = 40;
+    static final int LAST_FINISHED_ORDER = 44;
 
     // Owned by CancelBarriers.
     static final int UNSWEPT_BARRIER = 48;

@@ -67,6 +67,7 @@ public final class ClusterClient implements LinkHandler, RecordStream.EntryConsu
     private boolean registrationSent;
     private int clientEpoch;
     private int windowBytes;
+    private int activeVersion;
     private long sequenceLease;
     private long leaderDirectoryVersion;
     private long lastProgressNs;
@@ -151,6 +152,11 @@ public final class ClusterClient implements LinkHandler, RecordStream.EntryConsu
     /** Returns how long there has been no leader, or 0 if there is one. */
     public long getLeaderlessNs() {
         return leader == null ? nowNs - leaderHeardNs : 0;
+    }
+
+    /** Returns the highest cluster version that a matcher has reported as active. */
+    public int getActiveVersion() {
+        return activeVersion;
     }
 
     /** Tells whether Logons can be served: the journal is committed and the session definitions have arrived. */
@@ -299,6 +305,7 @@ public final class ClusterClient implements LinkHandler, RecordStream.EntryConsu
         }
         nowNs = environment.getClock().getNanoTime();
         matcher.heardNs = nowNs;
+        activeVersion = Math.max(activeVersion, status.activeVersion());
         matchers.onStatus(matcher, status);
         followLeader();
     }

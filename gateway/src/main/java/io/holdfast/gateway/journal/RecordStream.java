@@ -9,6 +9,7 @@ import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.HeldRequestDecoder;
 import io.holdfast.protocol.sbe.JournalMarkEncoder;
 import io.holdfast.protocol.sbe.MessageHeaderEncoder;
+import io.holdfast.protocol.sbe.RefusedReplaceDecoder;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.slf4j.Logger;
@@ -189,11 +190,12 @@ public final class RecordStream {
         }
     }
 
-    /** After lost entries, any but a HeldRequest would contradict the numbering or skip their inbound numbers. */
+    /** After lost entries, a sequence record or a request would contradict the numbering or skip their inbound numbers. */
     private boolean canReplay(DirectBuffer buffer, int offset) {
 
         return !journal.getRecovered().isAfterDamage(transmitPosition)
-                || Messages.getTemplateId(buffer, offset) == HeldRequestDecoder.TEMPLATE_ID;
+                || Messages.getTemplateId(buffer, offset) == HeldRequestDecoder.TEMPLATE_ID
+                || Messages.getTemplateId(buffer, offset) == RefusedReplaceDecoder.TEMPLATE_ID;
     }
 
     private void bypassJournal(long nowNs) {

@@ -3,8 +3,8 @@ package io.holdfast.gateway.order;
 import org.agrona.DirectBuffer;
 
 /**
- * The last reported state of one session's orders, by a seeded 64-bit hash of the ClOrdID, for pending notices. Finished
- * orders stay for two seconds, because a cancel may have crossed their last report.
+ * The last reported state of one session's orders, by a seeded 64-bit hash of the ClOrdID, for pending notices. The state is
+ * under the last accepted ClOrdID, and every other ClOrdID of the order is an alias that lasts as long as the state.
  */
 public final class OrderCache {
     private static final long MULTIPLIER = 0x9E37_79B9_7F4A_7C15L;
@@ -15,7 +15,7 @@ public final class OrderCache {
     private static final int STORED_ORDERS_PER_FREE_ENTRY = 3;
 
     private final OrderTable table;
-    private final long owner;
+    private final int owner;
     private final long seed;
     private long openOrderCount;
     private boolean hasDroppedOrders;
@@ -43,19 +43,24 @@ public final class OrderCache {
     }
 
     public boolean containsOrder(long key) {
-        return table.containsOrder(owner, key);
+        return resolveKey(key) != 0;
+    }
+
+    /** Returns the key of the last accepted ClOrdID of the order that {@code key} leads to, or 0. */
+    long resolveKey(long key) {
+        return table.resolveKey(owner, key);
     }
 
     /** Fills {@code state} and returns true if {@code key} is known. */
     public boolean findOrder(long key, OrderState state) {
-        if (!containsOrder(key)) {
-            return false;
-        }
-        table.getOrder(owner, key, state);
-        return true;
+        return table.findOrder(owner, key, state);
     }
 
-    /** Stores {@code state}. A {@code finished} entry is dropped some time after its retention. */
+    AliasType getAliasType(long key) {
+        return table.getAliasType(owner, key);
+    }
+
+    /** Stores {@code state}. A {@code finished} entry is dropped when the table needs its slot. */
     public void putOrder(long key, OrderState state, boolean finished, long nowNs) {
         if (!finished && !isWithinShare(STORED_ORDERS_PER_FREE_ENTRY) && !containsOrder(key)) {
             hasDroppedOrders = true;
@@ -64,14 +69,33 @@ public final class OrderCache {
         }
     }
 
+    /** Makes {@code key} lead to the order that {@code targetKey} leads to. Does nothing if there is none. */
+    void addAlias(long key, AliasType type, long targetKey, long nowNs) {
+        long orderKey = resolveKey(targetKey);
+        if (orderKey != 0) {
+            putAlias(key, type, orderKey, nowNs);
+        }
+    }
+
+    /** Superseded ClOrdIDs lead to one entry for the OrderID, so a replace redirects all of them in one step. */
+    void supersedeKey(long oldKey, long newKey, long orderId, long nowNs) {
+        long orderIdKey = mixWord(mixWord(~seed, orderId), seed) | 1;
+        putAlias(orderIdKey, AliasType.COMMITTED, newKey, nowNs);
+        putAlias(oldKey, AliasType.COMMITTED, orderIdKey, nowNs);
+    }
+
+    void removeKey(long key, long nowNs) {
+        putAlias(key, AliasType.COMMITTED, 0, nowNs);
+    }
+
     /** Tells whether the table's budget allows this session another open order. */
     public boolean hasCapacity() {
         return isWithinShare(ADMITTED_ORDERS_PER_FREE_ENTRY);
     }
 
-    /** Tells whether an open order may be missing, because the table had no room for it. */
+    /** Tells whether an open order or one of its ClOrdIDs may be missing, because the table had no room for it. */
     public boolean hasDroppedOrders() {
-        return hasDroppedOrders;
+        return hasDroppedOrders || table.hasEvictedAliases(owner);
     }
 
     /** Lets the table drop every order of this cache, also those that are stored later. */
@@ -79,6 +103,12 @@ public final class OrderCache {
         table.removeOwner(owner, openOrderCount);
         openOrderCount = 0;
         isReleased = true;
+    }
+
+    private void putAlias(long key, AliasType type, long targetKey, long nowNs) {
+        if (!isReleased && key != targetKey) {
+            openOrderCount += table.putAlias(owner, key, type, targetKey, nowNs);
+        }
     }
 
     private boolean isWithinShare(int ordersPerFreeEntry) {

@@ -1,60 +1,73 @@
 package io.holdfast.gateway.order;
 
+import static io.holdfast.gateway.order.OrderEntries.ENTRY_LONGS;
+import static io.holdfast.gateway.order.OrderEntries.TICK_BITS;
+
 import java.util.Arrays;
-import org.agrona.collections.LongHashSet;
+import org.agrona.collections.Int2IntCounterMap;
+import org.agrona.collections.IntHashSet;
 
 /**
  * The entries of every {@link OrderCache} of a gateway. One table has a steady size, whereas thousands of small ones
  * would each grow with every new peak of their own. It is sharded so that no rebuild stalls the event loop, and a rebuild
- * is also the only way in which entries are removed. See journal/order-path.md.
+ * is also the only way in which entries are removed. See journal/order-path.md and journal/clordid-aliases.md.
  */
 public final class OrderTable {
     private static final int SHARD_BITS = 9;
 
-    // The longs of an entry. STATUS holds the tick of the last update, OrdStatus, FINISHED_BIT and LeavesQty.
-    private static final int KEY = 0;
-    private static final int OWNER = 1;
-    private static final int ORDER_ID = 2;
-    private static final int AVERAGE_PRICE = 3;
-    private static final int QUANTITIES = 4;
-    private static final int STATUS = 5;
-    private static final int ENTRY_LONGS = 6;
-
     // A rebuilt shard holds at least 1,200 orders per owner, up to 630,000 in all, so that a usual day never grows it.
     private static final int RESERVED_SLOTS_PER_OWNER = 4;
+    private static final int MIN_RESERVED_SLOTS = 32;
     private static final int MAX_RESERVED_SLOTS = 2048;
     private static final int MIN_SLOTS = 8;
-    private static final int MAX_SLOTS = 1 << 24;
+    private static final int SLOT_BITS = 24;
 
-    // In tenths of a shard's slots. A rebuild resizes a shard whose kept entries are outside MIN_LOAD to MAX_LOAD.
+    // In tenths of a shard's slots. A rebuild resizes a shard whose required entries are outside MIN_LOAD to MAX_LOAD.
     private static final int MIN_LOAD = 1;
     private static final int RESIZED_LOAD = 4;
     private static final int MAX_LOAD = 6;
     private static final int REBUILD_LOAD = 8;
 
-    /** The part of the budget's slots that open orders may take. Finished ones have the rest up to MAX_LOAD. */
+    /** The part of the budget's slots that open orders may take. Other entries have the rest up to MAX_LOAD. */
     private static final int OPEN_ORDER_LOAD = 5;
 
-    private static final long RETENTION_TICKS = 2_000;
-    private static final long NO_RETENTION = -1;
-    private static final int TICK_SHIFT = 20;
-    private static final long TICK_MASK = 0xFF_FFFF;
-    private static final long FINISHED_BIT = 1L << 31;
-    private static final int ORD_STATUS_SHIFT = 32;
-    private static final int STATUS_TICK_SHIFT = 40;
+    /** A shard grows for at most this many entries besides open orders: in all, ten minutes of replaces at peak flow. */
+    private static final int MAX_EVICTABLE_COUNT = 2048;
+
+    // The eviction ranks, lowest first. A shard does not grow for an order that finished more than RECENT_TICKS ago.
+    private static final long OLD_RANK = 0;
+    private static final long RECENT_RANK = 1;
+    private static final long OPEN_ALIAS_RANK = 2;
+    private static final long OPEN_ORDER_RANK = 3;
+    private static final int RANK_SHIFT = 60;
+    private static final long RECENT_TICKS = 2_000;
+
+    /** The longest path is from an alias to a superseded ClOrdID, to the OrderID, to the last accepted ClOrdID. */
+    private static final int MAX_ALIAS_HOPS = 8;
 
     private final long[][] shards = new long[1 << SHARD_BITS][];
     private final int[] entryCounts = new int[1 << SHARD_BITS];
-    private final LongHashSet owners = new LongHashSet();
+    private final IntHashSet owners = new IntHashSet();
+    private final IntHashSet ownersWithEvictedAliases = new IntHashSet();
+    private final Int2IntCounterMap aliasCountsByOwner = new Int2IntCounterMap(0);
     private final long seed;
     private final int maxShardSlots;
     private long openOrderCount;
     private long[] scratch = new long[0];
-    private long lastOwner;
+
+    /** For each entry in {@link #scratch}, a number that sorts in eviction order and ends with the entry's index. */
+    private long[] priorities = new long[0];
+
+    private int lastOwner;
+    private int lastSerial;
+
+    // The result of the last selectEntry, selectOrder or claimSlot.
+    private long[] selectedShard = new long[0];
+    private int selectedSlot;
 
     /** Creates a table that takes about {@code maxBytes} at most. */
     public OrderTable(long seed, long maxBytes) {
-        maxShardSlots = Math.clamp(maxBytes / shards.length / (ENTRY_LONGS * Long.BYTES), MIN_SLOTS, MAX_SLOTS);
+        maxShardSlots = Math.clamp(maxBytes / shards.length / (ENTRY_LONGS * Long.BYTES), MIN_SLOTS, 1 << SLOT_BITS);
         this.seed = seed;
         Arrays.fill(shards, new long[0]);
     }
@@ -71,101 +84,185 @@ public final class OrderTable {
         return seed;
     }
 
-    long addOwner() {
+    int addOwner() {
         owners.add(++lastOwner);
         return lastOwner;
     }
 
-    void removeOwner(long owner, long ownerOpenOrderCount) {
+    void removeOwner(int owner, long ownerOpenOrderCount) {
         openOrderCount -= ownerOpenOrderCount;
         owners.remove(owner);
+        ownersWithEvictedAliases.remove(owner);
+    }
+
+    boolean hasEvictedAliases(int owner) {
+        return ownersWithEvictedAliases.contains(owner);
     }
 
     long getSizeBytes() {
         return Arrays.stream(shards).mapToLong(shard -> shard.length).sum() * Long.BYTES;
     }
 
-    boolean containsOrder(long owner, long key) {
-        long[] shard = shards[getShardIndex(key)];
-        return shard.length > 0 && shard[findSlot(shard, owner, key) + KEY] != 0;
+    /** Returns the key of the entry with the state of the order that {@code key} leads to, or 0. */
+    long resolveKey(int owner, long key) {
+        return selectEntry(owner, key) && selectOrder() ? OrderEntries.getKey(selectedShard, selectedSlot) : 0;
     }
 
-    /** The order must be in the table. */
-    void getOrder(long owner, long key, OrderState state) {
-        long[] shard = shards[getShardIndex(key)];
-        int slot = findSlot(shard, owner, key);
-        state.orderId = shard[slot + ORDER_ID];
-        state.averagePrice = shard[slot + AVERAGE_PRICE];
-        state.orderQuantity = (int) (shard[slot + QUANTITIES] >>> Integer.SIZE);
-        state.cumulativeQuantity = (int) shard[slot + QUANTITIES];
-        state.leavesQuantity = (int) (shard[slot + STATUS] & (FINISHED_BIT - 1));
-        state.ordStatus = (byte) (shard[slot + STATUS] >>> ORD_STATUS_SHIFT);
+    boolean findOrder(int owner, long key, OrderState state) {
+        if (resolveKey(owner, key) == 0) {
+            return false;
+        }
+        OrderEntries.readState(selectedShard, selectedSlot, state);
+        return true;
+    }
+
+    AliasType getAliasType(int owner, long key) {
+        return selectEntry(owner, key) ? OrderEntries.getAliasType(selectedShard, selectedSlot) : AliasType.NONE;
     }
 
     /** Returns the change in the count of open orders. */
-    int putOrder(long owner, long key, OrderState state, boolean finished, long nowNs) {
-        int shardIndex = getShardIndex(key);
-        long tick = nowNs >>> TICK_SHIFT & TICK_MASK;
-        if (entryCounts[shardIndex] >= getEntryLimit(shards[shardIndex], REBUILD_LOAD)) {
-            rebuildShard(shardIndex, tick);
-        }
-        long[] shard = shards[shardIndex];
-        int slot = findSlot(shard, owner, key);
-        boolean wasOpen = shard[slot + KEY] != 0 && (shard[slot + STATUS] & FINISHED_BIT) == 0;
-        int openCountChange = (finished ? 0 : 1) - (wasOpen ? 1 : 0);
-        openOrderCount += openCountChange;
-        if (shard[slot + KEY] == 0) {
-            entryCounts[shardIndex]++;
-        }
-        shard[slot + KEY] = key;
-        shard[slot + OWNER] = owner;
-        shard[slot + ORDER_ID] = state.orderId;
-        shard[slot + AVERAGE_PRICE] = state.averagePrice;
-        shard[slot + QUANTITIES] = (long) state.orderQuantity << Integer.SIZE | state.cumulativeQuantity;
-        shard[slot + STATUS] = tick << STATUS_TICK_SHIFT
-                | (state.ordStatus & 0xFFL) << ORD_STATUS_SHIFT
-                | (finished ? FINISHED_BIT : 0)
-                | state.leavesQuantity;
+    int putOrder(int owner, long key, OrderState state, boolean finished, long nowNs) {
+        int openCountChange = claimSlot(owner, key, state.orderId, !finished, nowNs);
+        OrderEntries.writeState(selectedShard, selectedSlot, state, finished, nowNs);
         return openCountChange;
     }
 
-    private void rebuildShard(int shardIndex, long tick) {
-        int keptCount = copyKeptEntries(shards[shardIndex], tick, RETENTION_TICKS);
-        if (keptCount >= maxShardSlots * MAX_LOAD / 10) {
-            keptCount = copyKeptEntries(shards[shardIndex], tick, NO_RETENTION);
+    /** The alias leads nowhere if {@code targetKey} has no entry. Returns the change in the count of open orders. */
+    int putAlias(int owner, long key, AliasType type, long targetKey, long nowNs) {
+        boolean hasTarget = selectEntry(owner, targetKey);
+        int targetSerial = hasTarget ? OrderEntries.getSerial(selectedShard, selectedSlot) : 0;
+        long orderId = hasTarget ? OrderEntries.getOrderId(selectedShard, selectedSlot) : 0;
+        int openCountChange = claimSlot(owner, key, orderId, false, nowNs);
+        OrderEntries.writeAlias(selectedShard, selectedSlot, type, hasTarget ? targetKey : 0, targetSerial, nowNs);
+        return openCountChange;
+    }
+
+    /** Selects the slot of {@code key} and gives it to {@code orderId}. Returns the change in the count of open orders. */
+    private int claimSlot(int owner, long key, long orderId, boolean isOpenOrder, long nowNs) {
+        int shardIndex = getShardIndex(key);
+        if (entryCounts[shardIndex] >= getEntryLimit(shards[shardIndex], REBUILD_LOAD)) {
+            rebuildShard(shardIndex, nowNs);
         }
-        long[] shard = clearOrResize(shards[shardIndex], keptCount);
-        for (int source = 0; source < keptCount * ENTRY_LONGS; source += ENTRY_LONGS) {
-            int slot = findSlot(shard, scratch[source + OWNER], scratch[source + KEY]);
-            System.arraycopy(scratch, source, shard, slot, ENTRY_LONGS);
+        if (!selectEntry(owner, key)) {
+            entryCounts[shardIndex]++;
+        }
+        int openCountChange = (isOpenOrder ? 1 : 0) - (OrderEntries.isOpenOrder(selectedShard, selectedSlot) ? 1 : 0);
+        openOrderCount += openCountChange;
+        OrderEntries.writeIdentity(selectedShard, selectedSlot, owner, key, orderId, ++lastSerial);
+        return openCountChange;
+    }
+
+    /** Selects the slot that holds {@code key}, or the free one where it belongs. */
+    private boolean selectEntry(int owner, long key) {
+        selectedShard = shards[getShardIndex(key)];
+        if (selectedShard.length == 0) {
+            return false;
+        }
+        selectedSlot = findSlot(selectedShard, owner, key);
+        return OrderEntries.getKey(selectedShard, selectedSlot) != 0;
+    }
+
+    /** Moves the selection along its aliases, and tells whether they lead to an order. */
+    private boolean selectOrder() {
+        int owner = OrderEntries.getOwner(selectedShard, selectedSlot);
+        for (int count = 0; OrderEntries.getAliasType(selectedShard, selectedSlot) != AliasType.NONE; count++) {
+            int serial = OrderEntries.getTargetSerial(selectedShard, selectedSlot);
+            if (count == MAX_ALIAS_HOPS
+                    || !selectEntry(owner, OrderEntries.getTargetKey(selectedShard, selectedSlot))
+                    || OrderEntries.getSerial(selectedShard, selectedSlot) != serial) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private void rebuildShard(int shardIndex, long nowNs) {
+        int validCount = copyValidEntries(shards[shardIndex], nowNs);
+        Arrays.sort(priorities, 0, validCount);
+        int openCount = countFromRank(OPEN_ORDER_RANK, validCount);
+        int maxCount = Math.clamp(maxShardSlots * MAX_LOAD / 10 - 2L, openCount, openCount + MAX_EVICTABLE_COUNT);
+        if (countFromRank(OPEN_ALIAS_RANK, validCount) > maxCount) {
+            sortAliasesByOwner(validCount - countFromRank(OPEN_ALIAS_RANK, validCount), validCount - openCount);
+        }
+        int requiredCount = Math.min(countFromRank(RECENT_RANK, validCount), maxCount);
+        long[] shard = clearOrResize(shards[shardIndex], requiredCount);
+        int keptCount = Math.clamp(getEntryLimit(shard, RESIZED_LOAD), requiredCount, validCount);
+        for (int index = 0; index < validCount; index++) {
+            int source = (int) (priorities[index] & ((1 << SLOT_BITS) - 1)) * ENTRY_LONGS;
+            int owner = OrderEntries.getOwner(scratch, source);
+            if (index >= validCount - keptCount) {
+                int slot = findSlot(shard, owner, OrderEntries.getKey(scratch, source));
+                System.arraycopy(scratch, source, shard, slot, ENTRY_LONGS);
+            } else if (priorities[index] >>> RANK_SHIFT == OPEN_ALIAS_RANK) {
+                ownersWithEvictedAliases.add(owner);
+            }
         }
         if (scratch.length < shard.length) {
             scratch = new long[shard.length + shard.length / 2];
+            priorities = new long[scratch.length / ENTRY_LONGS];
         }
         shards[shardIndex] = shard;
         entryCounts[shardIndex] = keptCount;
     }
 
-    /** Copies the entries that are still needed to {@link #scratch}, and returns their count. */
-    private int copyKeptEntries(long[] shard, long tick, long retentionTicks) {
-        int keptCount = 0;
+    /** Copies the entries that lead to an order to {@link #scratch}, sets their priorities, and returns their count. */
+    private int copyValidEntries(long[] shard, long nowNs) {
+        int count = 0;
         for (int slot = 0; slot < shard.length; slot += ENTRY_LONGS) {
-            if (shard[slot + KEY] != 0
-                    && !isExpired(shard[slot + STATUS], tick, retentionTicks)
-                    && owners.contains(shard[slot + OWNER])) {
-                System.arraycopy(shard, slot, scratch, keptCount++ * ENTRY_LONGS, ENTRY_LONGS);
+            selectedShard = shard;
+            selectedSlot = slot;
+            if (OrderEntries.getKey(shard, slot) != 0
+                    && owners.contains(OrderEntries.getOwner(shard, slot))
+                    && selectOrder()) {
+                priorities[count] = computePriority(shard, slot, nowNs) | count;
+                System.arraycopy(shard, slot, scratch, count++ * ENTRY_LONGS, ENTRY_LONGS);
             }
         }
-        return keptCount;
+        return count;
+    }
+
+    /** The entry's order must be selected. */
+    private long computePriority(long[] shard, int slot, long nowNs) {
+        AliasType type = OrderEntries.getAliasType(shard, slot);
+        boolean isOpen = OrderEntries.isOpenOrder(selectedShard, selectedSlot);
+        long ageTicks = isOpen
+                ? OrderEntries.getAgeTicks(shard, slot, nowNs)
+                : OrderEntries.getAgeTicks(selectedShard, selectedSlot, nowNs);
+        long rank = ageTicks > RECENT_TICKS ? OLD_RANK : RECENT_RANK;
+        // A pending cancel is about to finish its order.
+        if (isOpen && type != AliasType.PENDING_CANCEL) {
+            rank = type == AliasType.NONE ? OPEN_ORDER_RANK : OPEN_ALIAS_RANK;
+        }
+        return rank << RANK_SHIFT | ((1L << TICK_BITS) - 1 - ageTicks) << SLOT_BITS;
+    }
+
+    private int countFromRank(long rank, int validCount) {
+        int index = Arrays.binarySearch(priorities, 0, validCount, rank << RANK_SHIFT);
+        return validCount - (index < 0 ? -index - 1 : index);
+    }
+
+    /** Moves the aliases of the owners that have the most to the start of the range, where they are evicted first. */
+    private void sortAliasesByOwner(int startIndex, int endIndex) {
+        aliasCountsByOwner.clear();
+        for (int index = endIndex - 1; index >= startIndex; index--) {
+            int entryIndex = (int) (priorities[index] & ((1 << SLOT_BITS) - 1));
+            long newerCount =
+                    aliasCountsByOwner.incrementAndGet(OrderEntries.getOwner(scratch, entryIndex * ENTRY_LONGS));
+            priorities[index] =
+                    OPEN_ALIAS_RANK << RANK_SHIFT | (Integer.MAX_VALUE - newerCount) << SLOT_BITS | entryIndex;
+        }
+        Arrays.sort(priorities, startIndex, endIndex);
     }
 
     private long[] clearOrResize(long[] shard, int entryCount) {
-        int reservedSlots = Math.clamp((long) owners.size() * RESERVED_SLOTS_PER_OWNER, MIN_SLOTS, MAX_RESERVED_SLOTS);
+        int reservedSlots = Math.min(
+                maxShardSlots,
+                Math.clamp((long) owners.size() * RESERVED_SLOTS_PER_OWNER, MIN_RESERVED_SLOTS, MAX_RESERVED_SLOTS));
         boolean isTooSmall = entryCount >= getEntryLimit(shard, MAX_LOAD);
         boolean isTooLarge =
                 entryCount < getEntryLimit(shard, MIN_LOAD) && shard.length > MAX_RESERVED_SLOTS * ENTRY_LONGS;
         if (isTooSmall || isTooLarge) {
-            int slotCount = Math.min(maxShardSlots, Math.max(reservedSlots, entryCount * 10 / RESIZED_LOAD));
+            int slotCount = Math.clamp(entryCount * 10L / RESIZED_LOAD, reservedSlots, maxShardSlots);
             // Open orders are never dropped, so a shard that has more than its share of them exceeds maxShardSlots.
             return new long[Math.max(slotCount, (entryCount + 2) * 10 / MAX_LOAD) * ENTRY_LONGS];
         }
@@ -177,15 +274,11 @@ public final class OrderTable {
         return shard.length / ENTRY_LONGS * load / 10;
     }
 
-    private static boolean isExpired(long status, long tick, long retentionTicks) {
-        return (status & FINISHED_BIT) != 0 && ((tick - (status >>> STATUS_TICK_SHIFT)) & TICK_MASK) > retentionTicks;
-    }
-
-    /** Returns the slot that holds the order, or the free one where it belongs. */
-    private static int findSlot(long[] shard, long owner, long key) {
+    private static int findSlot(long[] shard, int owner, long key) {
         long slotCount = shard.length / ENTRY_LONGS;
         int slot = (int) ((Integer.toUnsignedLong((int) key) * slotCount) >>> Integer.SIZE) * ENTRY_LONGS;
-        while (shard[slot + KEY] != 0 && (shard[slot + KEY] != key || shard[slot + OWNER] != owner)) {
+        while (OrderEntries.getKey(shard, slot) != 0
+                && (OrderEntries.getKey(shard, slot) != key || OrderEntries.getOwner(shard, slot) != owner)) {
             slot = slot + ENTRY_LONGS == shard.length ? 0 : slot + ENTRY_LONGS;
         }
         return slot;

@@ -25,12 +25,6 @@ public final class OrderTracker {
     static final byte PENDING_CANCEL = '6';
     static final byte PENDING_REPLACE = 'E';
 
-    /** In place of an OrdStatus: the entry's orderId is the key of another ClOrdID of its order. */
-    private static final byte ALIAS = 0;
-
-    /** Ends the search in a cycle, which a broker can make of ClOrdIDs that name no order. */
-    private static final int MAX_ALIAS_COUNT = 256;
-
     private final ReportDecoder openOrder = new ReportDecoder();
     private final PendingNoticeEncoder notice = new PendingNoticeEncoder();
     private final MessageHeaderDecoder headerDecoder = new MessageHeaderDecoder();
@@ -54,24 +48,45 @@ public final class OrderTracker {
         long origKey = report.origClOrdIdLength() == 0 ? 0 : readKey(cache, report);
         boolean isCancelAnswer = origKey != 0 && execType == EXEC_TYPE_CANCELED;
         cache.putOrder(isCancelAnswer ? origKey : key, state, state.leavesQuantity == 0, nowNs);
-        if (origKey != 0 && execType == EXEC_TYPE_REPLACED) {
-            putAlias(cache, origKey, key, true, nowNs);
+        // A late copy of a cancel may have a ClOrdID that another order has taken since a close.
+        if (isCancelAnswer && !isInUse(cache, key)) {
+            cache.addAlias(key, AliasType.COMMITTED, origKey, nowNs);
+        } else if (origKey != 0 && origKey != key && execType == EXEC_TYPE_REPLACED) {
+            cache.supersedeKey(origKey, key, state.orderId, nowNs);
         }
     }
 
-    /** Adds an order from an earlier connection, unless a report on this one has already shown it. */
-    public void loadOpenOrder(OrderCache cache, DirectBuffer buffer, int offset, long nowNs) {
+    /**
+     * Adds an order from an earlier connection, unless a report on this one has already shown it. Returns true if the order has finished.
+     */
+    public boolean loadOrder(OrderCache cache, DirectBuffer buffer, int offset, long nowNs) {
         ReportDecoder report = openOrder.wrapAndApplyHeader(buffer, offset, headerDecoder);
         long key = readKey(cache, report);
         if (!cache.containsOrder(key)) {
             readState(report);
-            cache.putOrder(key, state, false, nowNs);
+            cache.putOrder(key, state, state.leavesQuantity == 0, nowNs);
         }
-        // An OrigClOrdID is that of a refused request, which still leads to the order.
-        long refusedKey = report.origClOrdIdLength() == 0 ? 0 : readKey(cache, report);
-        if (refusedKey != 0 && !cache.containsOrder(refusedKey)) {
-            putAlias(cache, refusedKey, key, false, nowNs);
+        long aliasKey = report.origClOrdIdLength() == 0 ? 0 : readKey(cache, report);
+        if (aliasKey != 0
+                && !cache.containsOrder(aliasKey)
+                && cache.findOrder(key, state)
+                && state.orderId == report.orderId()) {
+            cache.addAlias(
+                    aliasKey, report.reason() == Reason.EXPIRED ? AliasType.REUSABLE : AliasType.COMMITTED, key, nowNs);
         }
+        return report.leavesQuantity() == 0;
+    }
+
+    /** Takes note of a replace that gets a BusinessMessageReject. Returns the OrderID of its order, or 0. */
+    public long trackRefusedReplace(OrderCache cache, OrderRequestDecoder request, long nowNs) {
+        request.sbeRewind().wrapClOrdId(clOrdId);
+        request.wrapOrigClOrdId(origClOrdId);
+        long key = computeKey(cache, clOrdId);
+        long origKey = computeKey(cache, origClOrdId);
+        if (!isInUse(cache, key)) {
+            cache.addAlias(key, AliasType.REUSABLE, origKey, nowNs);
+        }
+        return cache.findOrder(origKey, state) ? state.orderId : 0;
     }
 
     /** Tells whether {@code request} is a cancel or replace of an order that {@code cache} lacks. */
@@ -88,8 +103,7 @@ public final class OrderTracker {
     public void trackUnreportedRequest(OrderCache cache, OrderRequestDecoder request, long nowNs) {
         request.wrapClOrdId(clOrdId);
         request.wrapOrigClOrdId(origClOrdId);
-        setUnreportedState(request);
-        trackRequest(cache, request.requestType(), nowNs);
+        trackRequest(cache, request, nowNs);
     }
 
     /** Encodes the PendingNotice that answers {@code request} under {@code seqNum}, and returns its length. */
@@ -125,15 +139,15 @@ public final class OrderTracker {
         notice.putAccount(text, 0, text.capacity());
         request.wrapAttributes(text);
         notice.putAttributes(text, 0, text.capacity());
-        trackRequest(cache, request.requestType(), nowNs);
+        trackRequest(cache, request, nowNs);
         return HEADER_LENGTH + notice.encodedLength();
     }
 
     private void findState(OrderCache cache, PendingAmendments amendments, OrderRequestDecoder request) {
         RequestType type = request.requestType();
         boolean isNew = type == RequestType.NEW_ORDER;
-        long origKey = followAliases(cache, computeKey(cache, origClOrdId));
-        boolean known = !isNew && cache.findOrder(origKey, state) && state.ordStatus != ALIAS;
+        long origKey = cache.resolveKey(computeKey(cache, origClOrdId));
+        boolean known = !isNew && cache.findOrder(origKey, state);
         if (!known) {
             setUnreportedState(request);
         }
@@ -151,28 +165,56 @@ public final class OrderTracker {
     /** The ClOrdID of a refused request leads to its order, whose last accepted ClOrdID the reject names. */
     private void trackRefusal(OrderCache cache, ReportDecoder reject, long nowNs) {
         long key = readKey(cache, reject);
+        if (isPending(cache, key)) {
+            cache.removeKey(key, nowNs);
+        }
         if (reject.kind() != ReportKind.CANCEL_REJECT
                 || reject.orderId() == 0
-                || reject.reason() == Reason.DUPLICATE_CL_ORD_ID) {
-            if (cache.findOrder(key, state) && (state.ordStatus == PENDING_NEW || state.ordStatus == ALIAS)) {
-                cache.putOrder(key, state, true, nowNs);
-            }
-        } else if (reject.leavesQuantity() > 0) {
-            putAlias(cache, key, readKey(cache, reject), true, nowNs);
+                || reject.reason() == Reason.DUPLICATE_CL_ORD_ID
+                || isInUse(cache, key)) {
+            return;
+        }
+        readState(reject);
+        if (reject.leavesQuantity() > 0) {
+            long origKey = readKey(cache, reject);
+            cache.putOrder(origKey, state, false, nowNs);
+            cache.addAlias(key, AliasType.COMMITTED, origKey, nowNs);
         } else {
-            readState(reject);
             cache.putOrder(key, state, true, nowNs);
         }
     }
 
-    /** A later cancel or replace may name this request's ClOrdID until its outcome ends the entry. */
-    private void trackRequest(OrderCache cache, RequestType type, long nowNs) {
+    /** A later cancel or replace may name this request's ClOrdID before its outcome. */
+    private void trackRequest(OrderCache cache, OrderRequestDecoder request, long nowNs) {
         long key = computeKey(cache, clOrdId);
-        if (type == RequestType.NEW_ORDER && !cache.containsOrder(key)) {
-            cache.putOrder(key, state, false, nowNs);
-        } else if (type == RequestType.REPLACE && !cache.containsOrder(key)) {
-            putAlias(cache, key, followAliases(cache, computeKey(cache, origClOrdId)), false, nowNs);
+        boolean isRepeat = request.possDup() == Flag.TRUE || request.possResend() == Flag.TRUE;
+        if (isRepeat ? cache.containsOrder(key) : isInUse(cache, key)) {
+            return;
         }
+        switch (request.requestType()) {
+            case NEW_ORDER -> {
+                setUnreportedState(request);
+                cache.putOrder(key, state, false, nowNs);
+            }
+            case REPLACE -> cache.addAlias(key, AliasType.PENDING_REPLACE, computeKey(cache, origClOrdId), nowNs);
+            case CANCEL -> cache.addAlias(key, AliasType.PENDING_CANCEL, computeKey(cache, origClOrdId), nowNs);
+            default -> {
+                // No other ClOrdID leads to an order.
+            }
+        }
+    }
+
+    /** The ClOrdID of a finished order counts as free, because a close, which no report shows, may have released it. */
+    private boolean isInUse(OrderCache cache, long key) {
+        return cache.findOrder(key, state) && state.leavesQuantity > 0 && cache.getAliasType(key) != AliasType.REUSABLE;
+    }
+
+    private boolean isPending(OrderCache cache, long key) {
+        return switch (cache.getAliasType(key)) {
+            case NONE -> cache.findOrder(key, state) && state.ordStatus == PENDING_NEW;
+            case PENDING_REPLACE, PENDING_CANCEL -> true;
+            case COMMITTED, REUSABLE -> false;
+        };
     }
 
     private void setUnreportedState(OrderRequestDecoder request) {
@@ -182,24 +224,6 @@ public final class OrderTracker {
         state.cumulativeQuantity = 0;
         state.leavesQuantity = request.requestType() == RequestType.NEW_ORDER ? state.orderQuantity : 0;
         state.ordStatus = PENDING_NEW;
-    }
-
-    private long followAliases(OrderCache cache, long firstKey) {
-        long key = firstKey;
-        for (int count = 0;
-                count < MAX_ALIAS_COUNT && cache.findOrder(key, state) && state.ordStatus == ALIAS;
-                count++) {
-            key = state.orderId;
-        }
-        return key;
-    }
-
-    private void putAlias(OrderCache cache, long key, long targetKey, boolean isFinished, long nowNs) {
-        state.ordStatus = ALIAS;
-        state.orderId = targetKey;
-        if (key != targetKey) {
-            cache.putOrder(key, state, isFinished, nowNs);
-        }
     }
 
     private static long computeKey(OrderCache cache, DirectBuffer text) {

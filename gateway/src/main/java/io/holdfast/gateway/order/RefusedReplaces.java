@@ -14,8 +14,9 @@ import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One connection's replaces that got a BusinessMessageReject. No matcher knows their ClOrdIDs, so a cancel or replace that
- * names one is rewritten to name what that replace named.
+ * One connection's replaces that got a BusinessMessageReject, for the two cases that a RefusedReplace record does not cover:
+ * cluster version 3 is not active, or the copy of a held cancel has no OrderID and may overtake the record. A cancel or
+ * replace that names one is rewritten to name what that replace named.
  */
 public final class RefusedReplaces {
     /** About twice the replaces that the busiest session sends while one waits for its response. */
@@ -25,7 +26,6 @@ public final class RefusedReplaces {
     private static final int MIN_COUNT_PER_GENERATION = 64;
 
     private static final long BYTES_PER_REPLACE = 80;
-    private static final long GENERATION_NS = 30_000_000_000L;
 
     private final OrderCache cache;
     private final ByteBudget budget;
@@ -35,36 +35,28 @@ public final class RefusedReplaces {
     private Long2ObjectHashMap<byte[]> olderTargets = new Long2ObjectHashMap<>();
     private long recentCount;
     private long olderCount;
-    private long generationStartNs;
 
-    public RefusedReplaces(OrderCache cache, ByteBudget budget, long nowNs) {
-        generationStartNs = nowNs;
+    public RefusedReplaces(OrderCache cache, ByteBudget budget) {
         this.cache = cache;
         this.budget = budget;
     }
 
-    public void addReplace(String clOrdId, String origClOrdId, long nowNs) {
+    public void addReplace(String clOrdId, String origClOrdId) {
         long key = computeKey(clOrdId.getBytes(ISO_8859_1));
-        if (cache.containsOrder(key) || origClOrdId.length() > Messages.MAX_CL_ORD_ID_LENGTH) {
+        if ((cache.containsOrder(key) && cache.getAliasType(key) != AliasType.REUSABLE)
+                || origClOrdId.length() > Messages.MAX_CL_ORD_ID_LENGTH) {
             return;
         }
-        if (nowNs - generationStartNs >= GENERATION_NS
-                || recentCount >= (budget.isExhausted() ? MIN_COUNT_PER_GENERATION : MAX_COUNT_PER_GENERATION)) {
+        if (recentCount >= (budget.isExhausted() ? MIN_COUNT_PER_GENERATION : MAX_COUNT_PER_GENERATION)) {
             budget.addBytes(-olderCount * BYTES_PER_REPLACE);
             olderCount = recentCount;
             recentCount = 0;
-            generationStartNs = nowNs;
             olderTargets = recentTargets;
             recentTargets = new Long2ObjectHashMap<>();
         }
         recentTargets.put(key, followChain(origClOrdId.getBytes(ISO_8859_1)));
         recentCount++;
         budget.addBytes(BYTES_PER_REPLACE);
-    }
-
-    /** Tells whether every replace is so old that no request that names it can still be on its way. */
-    public boolean isExpired(long nowNs) {
-        return nowNs - generationStartNs >= 2 * GENERATION_NS;
     }
 
     /** Ends the use of this instance. */

@@ -171,6 +171,9 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
 
     public void onLocalMessageCommitted() {
         outbound.onLocalMessageCommitted();
+        if (outbound.getUncommittedLocalCount() == 0) {
+            orders.onRefusalsCommitted();
+        }
     }
 
     @Override

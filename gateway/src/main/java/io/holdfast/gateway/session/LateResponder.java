@@ -32,6 +32,7 @@ final class LateResponder {
     private final CopySender copySender;
     private final OrderTracker orderTracker;
     private final GatewayMetrics metrics;
+    private final RefusedReplaceWriter refusedReplaces;
     private final BusinessRejectWriter rejects = new BusinessRejectWriter();
     private final UnsafeBuffer notice = new UnsafeBuffer(new byte[Messages.MAX_REQUEST_LENGTH]);
     private final PendingNoticeDecoder noticeDecoder = new PendingNoticeDecoder();
@@ -53,6 +54,7 @@ final class LateResponder {
         this.copySender = copySender;
         this.orderTracker = orderTracker;
         this.metrics = metrics;
+        refusedReplaces = new RefusedReplaceWriter(clock, records, orderTracker);
     }
 
     /** Responds to a bounded number of one session's requests that are due. */
@@ -73,7 +75,7 @@ final class LateResponder {
             } else if (canRefuse(queue.getHeadRequestNumber() != 0)) {
                 metrics.unavailableRejects.increment();
                 if (request.requestType() == RequestType.REPLACE) {
-                    orders.onReplaceRefused(request.clOrdId(), request.origClOrdId());
+                    refusedReplaces.recordRefusal(request, orders, client.getActiveVersion());
                 }
                 sendResponse(
                         flow,

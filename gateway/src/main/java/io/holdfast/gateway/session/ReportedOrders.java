@@ -21,8 +21,10 @@ import org.agrona.MutableDirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
-/** A session's orders as its broker knows them: those left open by earlier connections, and those reported since. */
+/** A session's orders as its broker knows them: those of earlier connections, and those reported since. */
 final class ReportedOrders implements Fetch {
+    /** The load ends with the page that reaches this many ClOrdIDs of finished orders, because it delays the Logon reply. */
+    private static final int LOADED_FINISHED_COUNT = 128;
 
     private final LoopClock clock;
     private final FetchScheduler fetches;
@@ -37,7 +39,9 @@ final class ReportedOrders implements Fetch {
     /** Null until a replace is refused, so that the order path reads one field. */
     private @Nullable RefusedReplaces refusedReplaces;
 
+    private boolean hasUnrecordedRefusals;
     private long cursor;
+    private int finishedCount;
     private boolean complete;
 
     /** The newest report whose effect the loaded orders may show. */
@@ -81,19 +85,25 @@ final class ReportedOrders implements Fetch {
         return amendments;
     }
 
-    void onReplaceRefused(String clOrdId, String origClOrdId) {
+    /** Makes later requests that name {@code clOrdId} name {@code origClOrdId}: until the commit if {@code hasRecord}. */
+    void addRefusedReplace(String clOrdId, String origClOrdId, boolean hasRecord) {
         if (refusedReplaces == null) {
-            refusedReplaces = new RefusedReplaces(cache, refusalBudget, clock.getNowNs());
+            refusedReplaces = new RefusedReplaces(cache, refusalBudget);
         }
-        refusedReplaces.addReplace(clOrdId, origClOrdId, clock.getNowNs());
+        refusedReplaces.addReplace(clOrdId, origClOrdId);
+        hasUnrecordedRefusals |= !hasRecord;
+    }
+
+    /** Called when every BusinessMessageReject of the connection is committed. */
+    void onRefusalsCommitted() {
+        if (!hasUnrecordedRefusals) {
+            dropRefusedReplaces();
+        }
     }
 
     /** See {@link RefusedReplaces#rewriteRequest}. */
     @Nullable
     UnsafeBuffer rewriteRequest(DirectBuffer buffer, int offset, int length) {
-        if (refusedReplaces != null && refusedReplaces.isExpired(clock.getNowNs())) {
-            dropRefusedReplaces();
-        }
         return refusedReplaces == null ? null : refusedReplaces.rewriteRequest(buffer, offset, length);
     }
 
@@ -139,10 +149,12 @@ final class ReportedOrders implements Fetch {
         int position = reply.limit() + OpenOrdersDecoder.ordersHeaderLength();
         int limit = position + reply.ordersLength();
         for (; position < limit; position += LENGTH_PREFIX_SIZE + buffer.getInt(position)) {
-            orderTracker.loadOpenOrder(cache, buffer, position + LENGTH_PREFIX_SIZE, clock.getNowNs());
+            if (orderTracker.loadOrder(cache, buffer, position + LENGTH_PREFIX_SIZE, clock.getNowNs())) {
+                finishedCount++;
+            }
         }
         cursor = reply.cursor();
-        complete = cursor == 0;
+        complete = cursor == 0 || finishedCount >= LOADED_FINISHED_COUNT;
         if (!complete) {
             fetches.schedule(this);
         }

@@ -1,0 +1,94 @@
+package io.holdfast.engine.matching;
+
+import io.holdfast.engine.matching.table.TextPool;
+import io.holdfast.engine.memory.PrefetchQueue;
+import io.holdfast.engine.memory.RegionView;
+import io.holdfast.engine.memory.StateMemory;
+
+/**
+ * Links the ClOrdIDs of each order in a circular list, so that a gateway can load all of them. Linking starts with cluster
+ * version 3, and a background scan then adds the ClOrdIDs that were stored before.
+ */
+final class ClOrdIdChains extends RegionView {
+    // The addresses below the link of the lowest text handle.
+    private static final int PHASE = 0;
+    private static final int SCAN_CURSOR = 4;
+
+    private static final int INACTIVE = 0;
+    private static final int SCANNING = 1;
+    private static final int COMPLETE = 2;
+
+    /** A text takes at least two words, so half of its handle is unique. */
+    private static final int HANDLES_PER_LINK = 2;
+
+    private final TextPool texts;
+    private final Orders orders;
+
+    ClOrdIdChains(StateMemory memory, TextPool texts, Orders orders) {
+        super(memory, "matching.clOrdIds.links");
+        this.texts = texts;
+        this.orders = orders;
+    }
+
+    void startLinking() {
+        if (!isLinking()) {
+            putInt(PHASE, texts.isUnused() ? COMPLETE : SCANNING);
+        }
+    }
+
+    boolean isLinking() {
+        return getInt(PHASE) != INACTIVE;
+    }
+
+    boolean isScanning() {
+        return getInt(PHASE) == SCANNING;
+    }
+
+    boolean isComplete() {
+        return getInt(PHASE) == COMPLETE;
+    }
+
+    void linkStoredClOrdIds(int maxCount, int day) {
+        for (int count = 0; count < maxCount && isScanning(); count++) {
+            int clOrdId = texts.getNextHandle(getInt(SCAN_CURSOR));
+            putInt(SCAN_CURSOR, clOrdId);
+            if (clOrdId == 0) {
+                putInt(PHASE, COMPLETE);
+            } else if (texts.getOwner(clOrdId) > 0
+                    && getNextClOrdId(clOrdId) == clOrdId
+                    && !orders.wasClosedBefore(texts.getOwner(clOrdId), day)) {
+                linkClOrdId(clOrdId, texts.getOwner(clOrdId));
+            }
+        }
+    }
+
+    /** Inserts {@code clOrdId} after the last accepted ClOrdID of {@code order}. */
+    void linkClOrdId(int clOrdId, int order) {
+        int accepted = orders.getClOrdId(order);
+        if (accepted != 0 && accepted != clOrdId && isLinking()) {
+            putInt(toAddress(clOrdId), getNextClOrdId(accepted));
+            putInt(toAddress(accepted), clOrdId);
+        }
+    }
+
+    /** Returns {@code clOrdId} if its order has no other. */
+    int getNextClOrdId(int clOrdId) {
+        int next = getInt(toAddress(clOrdId));
+        return next == 0 ? clOrdId : next;
+    }
+
+    /** The ClOrdIDs of an order are released together, so the rest of the list needs no repair. */
+    void clearLink(int clOrdId) {
+        if (getNextClOrdId(clOrdId) != clOrdId) {
+            putInt(toAddress(clOrdId), 0);
+        }
+    }
+
+    void prefetchLink(int order, PrefetchQueue queue) {
+        prefetchLine(toAddress(orders.getClOrdId(order)), queue);
+    }
+
+    private static long toAddress(int clOrdId) {
+        return (long) (clOrdId / HANDLES_PER_LINK) * Integer.BYTES;
+    }
+}

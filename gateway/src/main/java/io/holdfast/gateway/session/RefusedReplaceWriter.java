@@ -1,0 +1,49 @@
+package io.holdfast.gateway.session;
+
+import io.holdfast.gateway.journal.RecordStream;
+import io.holdfast.gateway.order.OrderTracker;
+import io.holdfast.protocol.ClusterVersion;
+import io.holdfast.protocol.Messages;
+import io.holdfast.protocol.sbe.MessageHeaderEncoder;
+import io.holdfast.protocol.sbe.OrderRequestDecoder;
+import io.holdfast.protocol.sbe.RefusedReplaceEncoder;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** Makes the ClOrdID of a replace that gets a BusinessMessageReject lead to its order, here and at the matchers. */
+final class RefusedReplaceWriter {
+    private final LoopClock clock;
+    private final RecordStream records;
+    private final OrderTracker orderTracker;
+    private final UnsafeBuffer buffer = new UnsafeBuffer(new byte[Messages.MAX_REQUEST_LENGTH]);
+    private final UnsafeBuffer text = new UnsafeBuffer();
+    private final RefusedReplaceEncoder record = new RefusedReplaceEncoder();
+    private final MessageHeaderEncoder header = new MessageHeaderEncoder();
+
+    RefusedReplaceWriter(LoopClock clock, RecordStream records, OrderTracker orderTracker) {
+        this.clock = clock;
+        this.records = records;
+        this.orderTracker = orderTracker;
+    }
+
+    /** Must precede the reject's sequence record, so that the refusal is durable before the broker sees it. */
+    void recordRefusal(OrderRequestDecoder replace, ReportedOrders orders, int clusterVersion) {
+        long orderId = orderTracker.trackRefusedReplace(orders.getCache(), replace, clock.getNowNs());
+        boolean hasRecord = clusterVersion >= ClusterVersion.V3;
+        if (hasRecord) {
+            record.wrapAndApplyHeader(buffer, 0, header)
+                    .sessionId(replace.sessionId())
+                    .sessionEpoch(replace.sessionEpoch())
+                    .orderId(orderId)
+                    .transactTimeNs(clock.getEpochNs());
+            replace.sbeRewind().wrapClOrdId(text);
+            record.putClOrdId(text, 0, text.capacity());
+            replace.wrapOrigClOrdId(text);
+            record.putOrigClOrdId(text, 0, text.capacity());
+            records.append(buffer, 0, record.limit());
+        }
+        boolean mayHaveOrder = !orders.isComplete() || !orderTracker.namesUnknownOrder(orders.getCache(), replace);
+        if (!hasRecord || (orderId == 0 && mayHaveOrder)) {
+            orders.addRefusedReplace(replace.sbeRewind().clOrdId(), replace.origClOrdId(), hasRecord);
+        }
+    }
+}

@@ -1,0 +1,301 @@
+package io.holdfast.simulation;
+
+import static io.holdfast.simulation.Durations.SECOND_NS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.holdfast.config.GatewaySettings;
+import io.holdfast.config.MatcherSettings;
+import io.holdfast.platform.simulation.SimulatedNode;
+import io.holdfast.platform.simulation.Simulator;
+import io.holdfast.protocol.ClusterVersion;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The GTC order X rests with 30 of 200 filled. Requests name it by a superseded or a refused ClOrdID. */
+class ClOrdIdChainScenarioTest {
+    private static final String BUY = "|55=SYM0|54=1";
+    private static final String TERMS = BUY + "|38=200|40=2|44=5|59=1";
+    private static final String OPEN_STATE = "37=1|14=30|151=170";
+
+    private final ClusterPlan plan =
+            Scenarios.createPlan(ClusterPlan.createConfig(3, 2, MatcherSettings.DEFAULT, GatewaySettings.DEFAULT)
+                    .withDefinitions(List.of(ClusterPlan.createSession(0)), ClusterPlan.createInstruments(1)));
+    private final Simulator simulator = new Simulator(1, plan.machines());
+    private final SimulatedCluster cluster = new SimulatedCluster(plan, simulator, new RunReport(simulator, false));
+    private final SimulatedNode primary = cluster.gateways.getFirst().node;
+    private final ScriptedBroker broker = new ScriptedBroker(simulator, plan.createBroker(0));
+
+    /** What happens between the use of a ClOrdID and the request that names it. */
+    enum Event {
+        NONE,
+        LONG_DELAY,
+        MANY_ORDERS,
+        RECONNECT,
+        RESET,
+        GATEWAY_RESTART,
+        MOVE,
+        CLOSE_AND_RECONNECT
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void reachesTheOrderThroughReplacesThatGotBusinessRejects(Event event) {
+        startVenue(ClusterVersion.LATEST);
+        startOutage();
+        refuseReplace("Y1", "X");
+        refuseReplace("Y2", "Y1");
+        endOutage();
+
+        applyEvent(event);
+
+        assertResponse("H", "11=Y2" + BUY, "150=I|39=1|" + OPEN_STATE);
+        assertResponse("G", "11=Z|41=Y1" + TERMS, "150=5|41=X|" + OPEN_STATE);
+        assertResponse("F", "11=C|41=Y2" + BUY, "150=4|37=1|41=Z");
+        assertResponse("F", "11=D|41=Y1" + BUY, "35=9|37=1|39=4|41=C");
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void showsTheOrderInThePendingNoticeForEachOfItsClOrdIds(Event event) {
+        startVenue(ClusterVersion.LATEST);
+        startOutage();
+        refuseReplace("Y", "X");
+        endOutage();
+        extendChain(600);
+        applyEvent(event);
+
+        startOutage();
+
+        assertNotices(OPEN_STATE, "X", "Y", "ACCEPTED0", "ACCEPTED300", "ACCEPTED599", "REJECTED0", "REJECTED599");
+        assertNotices(OPEN_STATE, "CANCEL-X");
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"LONG_DELAY", "RECONNECT", "GATEWAY_RESTART", "MOVE"})
+    void showsAFinishedOrderInThePendingNotice(Event event) {
+        startVenue(ClusterVersion.LATEST);
+        assertResponse("G", "11=Y|41=X" + TERMS, "150=5");
+        assertResponse("F", "11=C|41=Y" + BUY, "150=4");
+        applyEvent(event);
+
+        startOutage();
+
+        assertNotices("37=1|14=30|151=0", "X", "Y", "C");
+        assertNotices("37=2|14=30|151=0", "SELL");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void appliesAResentCancelAfterTheRefusalIsReplayedFromTheJournal(boolean movesToBackup) {
+        startVenue(ClusterVersion.LATEST);
+        startOutage();
+        refuseReplace("Y", "X");
+        primary.pause();
+        broker.sendMessage("F", "11=C|41=Y" + BUY);
+        simulator.runFor(SECOND_NS);
+        broker.disconnect();
+        primary.powerOff();
+        endOutage();
+
+        logOn(movesToBackup, false);
+        broker.resendMessage(5, "F", "11=C|41=Y" + BUY);
+        simulator.runFor(SECOND_NS);
+
+        assertLastMessage("11=C", "150=4|37=1|41=X");
+    }
+
+    @Test
+    void leavesARefusedClOrdIdFreeForReuse() {
+        startVenue(ClusterVersion.LATEST);
+        assertResponse("D", "11=OTHER" + TERMS, "150=0|37=3");
+        startOutage();
+        refuseReplace("Y1", "X");
+        refuseReplace("Y2", "X");
+        refuseReplace("Y2", "OTHER");
+        refuseReplace("Y3", "X");
+        endOutage();
+
+        assertResponse("D", "11=Y1" + TERMS, "150=0|37=4");
+        assertResponse("H", "11=Y2" + BUY, "150=I|37=3");
+        applyEvent(Event.MOVE);
+        startOutage();
+        refuseReplace("Y3", "OTHER");
+
+        assertNotices("37=4", "Y1");
+        assertNotices("37=3", "Y2", "Y3");
+    }
+
+    @Test
+    void keepsAClOrdIdWithItsOrderWhenADuplicateIsRefused() {
+        startVenue(ClusterVersion.LATEST);
+        assertResponse("D", "11=OTHER" + TERMS, "150=0");
+        startOutage();
+
+        refuseReplace("X", "OTHER");
+
+        assertNotices(OPEN_STATE, "X");
+        endOutage();
+        assertResponse("H", "11=X" + BUY, "150=I|37=1|39=4");
+    }
+
+    @Test
+    void leadsNoClOrdIdOfAnEarlierDayToALaterOrder() {
+        startVenue(ClusterVersion.LATEST);
+        assertResponse("G", "11=Y|41=X" + TERMS, "150=5");
+        assertResponse("F", "11=C|41=Y" + BUY, "150=4");
+        closeDay();
+        assertResponse("D", "11=Y" + TERMS, "150=0|37=4");
+        startOutage();
+        refuseReplace("C", "Y");
+
+        assertNotices("37=NONE", "X");
+        assertNotices("37=4|151=200", "C");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void appliesALateRefusalOnlyToTheOrderThatItNamed(boolean reusesClOrdId) {
+        startVenue(ClusterVersion.LATEST);
+        startOutage();
+        refuseReplace("Y", "X");
+        broker.disconnect();
+        primary.powerOff();
+        cluster.matchers.forEach(matcher -> matcher.node.start());
+        simulator.runFor(20 * SECOND_NS);
+        logOn(true, true);
+        if (reusesClOrdId) {
+            assertResponse("F", "11=C|41=X" + BUY, "150=4");
+            closeDay();
+            assertResponse("D", "11=X" + TERMS, "150=0");
+        }
+
+        endOutage();
+
+        assertResponse("H", "11=Y" + BUY, reusesClOrdId ? "150=I|37=NONE|103=5" : "150=I|" + OPEN_STATE);
+    }
+
+    @Test
+    void keepsTheClOrdIdsFromBeforeAnUpgrade() {
+        startVenue(ClusterVersion.V2);
+        extendChain(600);
+        startOutage();
+        refuseReplace("Y", "X");
+        endOutage();
+        applyEvent(Event.LONG_DELAY);
+        assertResponse("G", "11=Z|41=Y" + TERMS, "150=5|" + OPEN_STATE);
+
+        broker.disconnect();
+        for (ClusterMember member : cluster.members) {
+            member.node.kill();
+            member.setMaxClusterVersion(ClusterVersion.LATEST);
+        }
+        endOutage();
+        simulator.runFor(20 * SECOND_NS);
+        logOn(false, false);
+        startOutage();
+
+        assertNotices(OPEN_STATE, "X", "ACCEPTED0", "REJECTED0", "Z");
+    }
+
+    private void startVenue(int clusterVersion) {
+        cluster.members.forEach(member -> member.setMaxClusterVersion(clusterVersion));
+        endOutage();
+        logOn(false, true);
+        assertResponse("D", "11=X" + TERMS, "150=0|37=1");
+        assertResponse("D", "11=SELL|55=SYM0|54=2|38=30|40=2|44=5", "150=F|39=2");
+    }
+
+    private void applyEvent(Event event) {
+        switch (event) {
+            case NONE -> {}
+            case LONG_DELAY -> {
+                for (int count = 0; count < 10; count++) {
+                    broker.sendMessage("1", "112=T");
+                    simulator.runFor(20 * SECOND_NS);
+                }
+            }
+            case MANY_ORDERS -> {
+                simulator.runFor(3 * SECOND_NS);
+                for (int index = 0; index < 20_000; index++) {
+                    broker.sendMessage("D", "11=RESTING" + index + TERMS);
+                    simulator.runFor(SECOND_NS / 10_000);
+                }
+                simulator.runFor(SECOND_NS);
+            }
+            case RECONNECT -> logOn(false, false);
+            case RESET -> logOn(false, true);
+            case GATEWAY_RESTART -> {
+                broker.disconnect();
+                primary.powerOff();
+                endOutage();
+                logOn(false, false);
+            }
+            case MOVE -> logOn(true, false);
+            case CLOSE_AND_RECONNECT -> {
+                closeDay();
+                logOn(false, false);
+            }
+        }
+    }
+
+    private void extendChain(int replaceCount) {
+        for (int index = 0; index < replaceCount; index++) {
+            broker.sendMessage("G", "11=ACCEPTED" + index + "|41=X" + TERMS);
+            broker.sendMessage("G", "11=REJECTED" + index + "|41=X" + TERMS.replace("54=1", "54=2"));
+        }
+        simulator.runFor(SECOND_NS);
+        assertThat(broker.listMessages("150=5")).hasSize(replaceCount);
+        assertThat(broker.listMessages("35=9")).hasSize(replaceCount);
+    }
+
+    private void logOn(boolean isAtBackup, boolean isReset) {
+        if (isAtBackup) {
+            broker.logOnAtBackup(isReset);
+        } else {
+            broker.logOn(isReset);
+        }
+        cluster.waitUntil("the Logon", () -> !broker.listMessages("35=A").isEmpty());
+    }
+
+    private void closeDay() {
+        SimulatedOperator.closeDay(simulator, cluster.findLeader().orElseThrow());
+        simulator.runFor(SECOND_NS);
+    }
+
+    private void startOutage() {
+        cluster.matchers.forEach(matcher -> matcher.node.kill());
+        simulator.runFor(SECOND_NS);
+    }
+
+    private void endOutage() {
+        cluster.repairAll();
+        cluster.waitUntilLive();
+    }
+
+    private void refuseReplace(String clOrdId, String origClOrdId) {
+        broker.sendMessage("G", "11=" + clOrdId + "|41=" + origClOrdId + TERMS);
+        simulator.runFor(2 * SECOND_NS);
+        assertLastMessage("35=j", "380=4|379=" + clOrdId);
+    }
+
+    private void assertNotices(String expectedFields, String... origClOrdIds) {
+        for (String origClOrdId : origClOrdIds) {
+            assertResponse("F", "11=CANCEL-%s|41=%<s".formatted(origClOrdId) + BUY, "150=6|" + expectedFields);
+        }
+    }
+
+    /** {@code fields} starts with the ClOrdID. */
+    private void assertResponse(String msgType, String fields, String expectedFields) {
+        broker.sendMessage(msgType, fields);
+        simulator.runFor(2 * SECOND_NS);
+        assertLastMessage(fields.substring(0, fields.indexOf('|')), expectedFields);
+    }
+
+    private void assertLastMessage(String selectedField, String expectedFields) {
+        assertThat(broker.listMessages(selectedField).getLast().split("\\|", -1))
+                .contains(expectedFields.split("\\|", -1));
+    }
+}
