@@ -14,6 +14,7 @@
   <modules>
     <module>harness</module>
     <module>aeron-echo</module>
+    <module>exchange-core</module>
     <module>log-echo</module>
     <module>micro</module>
   </modules>

@@ -9,6 +9,7 @@ import io.holdfast.loadgen.workload.WeightedSampler;
 import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.Flag;
 import io.holdfast.protocol.sbe.MessageHeaderDecoder;
+import io.holdfast.protocol.sbe.OrderRequestDecoder;
 import io.holdfast.protocol.sbe.OrderRequestEncoder;
 import io.holdfast.protocol.sbe.OrderType;
 import io.holdfast.protocol.sbe.Reason;
@@ -19,6 +20,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.SplittableRandom;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.IntArrayList;
@@ -51,6 +53,8 @@ final class OrderFlow implements EngineListener {
     private static final int FIELD_COUNT = 4;
 
     private final EntryWriter writer;
+    private final Consumer<OrderRequestDecoder> observer;
+    private final OrderRequestDecoder writtenRequest = new OrderRequestDecoder();
     private final RandomGenerator random = new SplittableRandom(1);
     private final WeightedSampler symbolSampler = createZipfSampler(SYMBOL_COUNT);
     private final WeightedSampler sessionSampler = createZipfSampler(SESSION_COUNT);
@@ -61,7 +65,7 @@ final class OrderFlow implements EngineListener {
     private final BitSet filledOrders = new BitSet();
     private final OrderRequestEncoder request = new OrderRequestEncoder();
     private final ReportDecoder report = new ReportDecoder();
-    private final MessageHeaderDecoder reportHeader = new MessageHeaderDecoder();
+    private final MessageHeaderDecoder header = new MessageHeaderDecoder();
     private final UnsafeBuffer clOrdId = new UnsafeBuffer(new byte[CL_ORD_ID_LENGTH]);
     private double aggressiveShare;
     private double passiveShare = 1;
@@ -73,7 +77,8 @@ final class OrderFlow implements EngineListener {
     private int side;
     private int depthTicks;
 
-    OrderFlow(EntryWriter writer) {
+    OrderFlow(EntryWriter writer, Consumer<OrderRequestDecoder> observer) {
+        this.observer = observer;
         this.writer = writer;
         Arrays.setAll(symbols, index -> VenueCommands.getSymbol(index).getBytes(StandardCharsets.US_ASCII));
         Arrays.setAll(openOrders, _ -> new IntArrayList());
@@ -108,7 +113,7 @@ final class OrderFlow implements EngineListener {
 
     @Override
     public void onReportAppended(int sessionId, long reportIndex, DirectBuffer buffer, int offset, int length) {
-        if (report.wrapAndApplyHeader(buffer, offset, reportHeader).ordStatus() == '2') {
+        if (report.wrapAndApplyHeader(buffer, offset, header).ordStatus() == '2') {
             filledOrders.set(buffer.parseNaturalIntAscii(
                     offset + CL_ORD_ID_OFFSET + CL_ORD_ID_LENGTH / 2, CL_ORD_ID_LENGTH / 2));
         }
@@ -186,6 +191,7 @@ final class OrderFlow implements EngineListener {
                 .putSymbol(symbols[symbol], 0, symbols[symbol].length)
                 .putAccount(clOrdId, 0, 0)
                 .putAttributes(clOrdId, 0, 0);
+        observer.accept(writtenRequest.wrapAndApplyHeader(writer.buffer, writer.getMessageOffset(), header));
         writer.finishRequest(request.limit());
         if (orderType == OrderType.LIMIT
                 && (timeInForce == TimeInForce.DAY || timeInForce == TimeInForce.GOOD_TILL_CANCEL)) {

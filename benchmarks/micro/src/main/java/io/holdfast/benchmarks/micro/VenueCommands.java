@@ -19,13 +19,18 @@ final class VenueCommands {
     static final int SYMBOL_COUNT = 1_000;
     static final long TICK_SIZE = Messages.PRICE_SCALE / 100;
 
+    private static final String SYMBOL_PREFIX = "SYM";
     private static final int FIRM_COUNT = 400;
     private static final long LIMIT = 1_000_000;
 
     private VenueCommands() {}
 
     static String getSymbol(int index) {
-        return "SYM" + (SYMBOL_COUNT + index);
+        return SYMBOL_PREFIX + (SYMBOL_COUNT + index);
+    }
+
+    static int parseSymbolIndex(String symbol) {
+        return Integer.parseInt(symbol.substring(SYMBOL_PREFIX.length())) - SYMBOL_COUNT;
     }
 
     static void writeEntry(EntryWriter writer) {
