@@ -28,6 +28,8 @@
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <sbe.outputDirectory>${project.build.directory}/generated-sources/sbe</sbe.outputDirectory>
+    <!-- The JVMs that run the test classes of one module: one per 8 cores, and at least one. -->
+    <forkCount>0.125C</forkCount>
     <errorprone.options>-Xplugin:ErrorProne -XepExcludedPaths:.*/target/generated-.*</errorprone.options>
   </properties>
 

@@ -9,6 +9,11 @@
   </parent>
   <artifactId>holdfast-system-tests</artifactId>
 
+  <properties>
+    <!-- A test class with its clusters needs about 3 cores. -->
+    <forkCount>0.34C</forkCount>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.holdfast</groupId>

@@ -1,7 +1,7 @@
 package io.holdfast.cli;
 
-import io.holdfast.cli.local.FreePorts;
 import io.holdfast.cli.local.LocalCluster;
+import io.holdfast.cli.local.PortReservation;
 import io.holdfast.cli.testbed.TlsFiles;
 import io.holdfast.config.file.ClusterFile;
 import java.io.IOException;
@@ -21,10 +21,15 @@ public final class TrainingRun {
 
     /** Takes an empty directory, which the caller deletes. */
     public static void main(String[] arguments) throws IOException {
-        Path directory = Path.of(arguments[0]);
+        try (PortReservation ports = PortReservation.reservePorts(1)) {
+            runCommands(Path.of(arguments[0]), ports.getBasePort());
+        }
+    }
+
+    private static void runCommands(Path directory, int basePort) throws IOException {
         String directoryOption = "--dir=" + directory;
         String configPath = directory.resolve(ClusterFile.FILE_NAME).toString();
-        HoldfastCommand.runCommand("init", directoryOption, "--gateways=1", "--base-port=" + FreePorts.findBasePort());
+        HoldfastCommand.runCommand("init", directoryOption, "--gateways=1", "--base-port=" + basePort);
         // A TLS link loads the classes of a plain one too.
         TlsFiles.writeKeyStore(directory);
         Files.writeString(Path.of(configPath), TlsFiles.SETTINGS, StandardOpenOption.APPEND);

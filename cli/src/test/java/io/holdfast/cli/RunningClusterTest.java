@@ -5,8 +5,8 @@ import static io.holdfast.cli.CommandResult.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.holdfast.cli.local.FreePorts;
 import io.holdfast.cli.local.LocalCluster;
+import io.holdfast.cli.local.PortReservation;
 import io.holdfast.config.SessionDefinition;
 import io.holdfast.config.file.BrokersFile;
 import io.holdfast.config.file.ClusterPlan;
@@ -19,6 +19,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -27,6 +28,9 @@ import org.junit.jupiter.api.io.TempDir;
 /** The commands on real node processes. The tests share one cluster, and each starts by bringing all of it up. */
 class RunningClusterTest {
     private static final Duration TIMEOUT = Duration.ofSeconds(60);
+
+    @AutoClose
+    private static final PortReservation PORTS = PortReservation.reservePorts(1);
 
     /** More than one page of a listing holds. */
     private static final int SESSION_COUNT = 1000;
@@ -38,8 +42,8 @@ class RunningClusterTest {
 
     @BeforeAll
     static void createCluster() throws IOException {
-        cluster = LocalCluster.createCluster(
-                directory, new ClusterPlan(3, 1, SESSION_COUNT, 10, 2, FreePorts.findBasePort()));
+        cluster =
+                LocalCluster.createCluster(directory, new ClusterPlan(3, 1, SESSION_COUNT, 10, 2, PORTS.getBasePort()));
         // A command fails by design if the leader changes under it, so a busy machine must not cause an election.
         Files.writeString(
                 directory.resolve("cluster.toml"),

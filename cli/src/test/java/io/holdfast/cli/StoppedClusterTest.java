@@ -6,17 +6,21 @@ import static io.holdfast.cli.CommandResult.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.holdfast.cli.local.FreePorts;
+import io.holdfast.cli.local.PortReservation;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The commands on a cluster none of whose nodes runs. */
 class StoppedClusterTest {
+    @AutoClose
+    private final PortReservation ports = PortReservation.reservePorts(2);
+
     @TempDir
     private Path directory;
 
@@ -24,7 +28,7 @@ class StoppedClusterTest {
 
     @BeforeEach
     void initializeCluster() {
-        runCommand("init", "--dir", directory, "--symbols", 2, "--base-port", FreePorts.findBasePort())
+        runCommand("init", "--dir", directory, "--symbols", 2, "--base-port", ports.getBasePort())
                 .assertSuccess();
         config = directory.resolve("cluster.toml");
     }

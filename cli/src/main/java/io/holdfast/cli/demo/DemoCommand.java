@@ -1,10 +1,9 @@
 package io.holdfast.cli.demo;
 
 import io.holdfast.cli.CommandException;
-import io.holdfast.cli.local.FreePorts;
 import io.holdfast.cli.local.LocalCluster;
+import io.holdfast.cli.local.PortReservation;
 import io.holdfast.cli.testbed.TemporaryCluster;
-import io.holdfast.config.file.ClusterPlan;
 import io.holdfast.loadgen.LoadRun;
 import io.holdfast.loadgen.broker.Phase;
 import io.holdfast.loadgen.broker.Progress;
@@ -34,9 +33,12 @@ public final class DemoCommand implements Callable<Integer> {
     @Override
     public Integer call() throws InterruptedException {
         DemoSize size = DemoSize.selectSize(Runtime.getRuntime().availableProcessors());
-        ClusterPlan plan = size.createPlan(FreePorts.findBasePort());
-        try (TemporaryCluster cluster =
-                new TemporaryCluster(TemporaryCluster.getDefaultParentDirectory(), plan, "", false)) {
+        try (PortReservation ports = PortReservation.reservePorts(size.gatewayCount());
+                TemporaryCluster cluster = new TemporaryCluster(
+                        TemporaryCluster.getDefaultParentDirectory(),
+                        size.createPlan(ports.getBasePort()),
+                        "",
+                        false)) {
             try {
                 runDemo(cluster, size);
             } catch (RuntimeException e) {

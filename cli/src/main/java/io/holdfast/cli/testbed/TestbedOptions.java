@@ -1,6 +1,6 @@
 package io.holdfast.cli.testbed;
 
-import io.holdfast.cli.local.FreePorts;
+import io.holdfast.cli.local.PortReservation;
 import io.holdfast.config.TlsSettings;
 import io.holdfast.config.file.ClusterPlan;
 import io.holdfast.loadgen.options.LoadOptions;
@@ -57,6 +57,9 @@ public final class TestbedOptions {
     @Option(names = "--tls", description = "Use TLS on the FIX ports and between the nodes.")
     private boolean usesTls;
 
+    /** The clusters of one command run one after another, and share these ports until the process ends. */
+    private @Nullable PortReservation ports;
+
     public TestbedOptions(
             int gatewayCount, int sessionCount, int firmCount, int symbolCount, int restingOrderCount, int rate) {
         this.gatewayCount = gatewayCount;
@@ -77,7 +80,7 @@ public final class TestbedOptions {
                         sessionCount,
                         Math.min(firmCount, sessionCount),
                         symbolCount,
-                        basePort > 0 ? basePort : FreePorts.findBasePort()),
+                        selectBasePort()),
                 settings,
                 usesTls);
         if (keepsDirectory) {
@@ -138,5 +141,15 @@ public final class TestbedOptions {
                         restingOrderCount,
                         rate,
                         Runtime.getRuntime().availableProcessors());
+    }
+
+    private int selectBasePort() {
+        if (basePort > 0) {
+            return basePort;
+        }
+        if (ports == null) {
+            ports = PortReservation.reservePorts(gatewayCount);
+        }
+        return ports.getBasePort();
     }
 }

@@ -2,7 +2,7 @@ package io.holdfast.cli.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.holdfast.cli.local.FreePorts;
+import io.holdfast.cli.local.PortReservation;
 import io.holdfast.config.Metrics;
 import io.holdfast.platform.Clock;
 import io.holdfast.protocol.sbe.NodeState;
@@ -12,11 +12,15 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class MonitoringServerTest {
-    private final int port = FreePorts.findBasePort();
+    @AutoClose
+    private final PortReservation ports = PortReservation.reservePorts(1);
+
+    private final int port = ports.getBasePort();
     private final Metrics metrics = new Metrics();
     private final MonitoringServer server = new MonitoringServer(new Clock() {
         @Override

@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * The size of a new cluster, and the hosts and ports of its nodes. Every port lies in {@code [basePort, basePort +
@@ -54,6 +55,20 @@ public record ClusterPlan(
                 basePort,
                 List.of(ClusterConfig.LOOPBACK_HOST),
                 List.of(ClusterConfig.LOOPBACK_HOST));
+    }
+
+    /** Returns the ports of a cluster on loopback with {@code gatewayCount} gateways and the most matchers. */
+    public static List<Integer> listLoopbackPorts(int basePort, int gatewayCount) {
+        ClusterPlan plan =
+                new ClusterPlan(Collections.max(ClusterFile.MATCHER_COUNTS), gatewayCount, 1, 1, 1, basePort);
+        return Stream.concat(
+                        plan.listMatchers().stream()
+                                .flatMap(matcher -> Stream.of(matcher.port(), matcher.metricsPort())),
+                        plan.listGateways().stream()
+                                .flatMap(gateway ->
+                                        Stream.of(gateway.fixPort(), gateway.adminPort(), gateway.metricsPort())))
+                .filter(port -> port > 0)
+                .toList();
     }
 
     List<MatcherConfig> listMatchers() {

@@ -7,7 +7,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.holdfast.cli.ClassLocator;
 import io.holdfast.cli.HoldfastCommand;
-import io.holdfast.cli.local.FreePorts;
+import io.holdfast.cli.local.PortReservation;
 import io.holdfast.config.file.BrokersFile;
 import io.holdfast.config.file.ClusterFile;
 import io.holdfast.systemtests.fixture.CommandRun;
@@ -20,6 +20,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -28,6 +29,9 @@ class ReleaseArchiveTest {
     private static final String COMMAND = "/opt/holdfast/bin/holdfast";
     private static final String CONFIG_OPTION = " --config /etc/holdfast/cluster.toml";
     private static final String UNIT_COMMAND_KEY = "ExecStart=";
+
+    @AutoClose
+    private final PortReservation ports = PortReservation.reservePorts(1);
 
     private final List<Process> nodes = new ArrayList<>();
 
@@ -42,8 +46,7 @@ class ReleaseArchiveTest {
     @Test
     void tradesOnNodesStartedWithTheCommandsOfTheSystemdUnits() throws IOException, InterruptedException {
         installArchive();
-        runCommand(COMMAND + " init --dir /etc/holdfast --matchers 1 --gateways 1 --base-port "
-                + FreePorts.findBasePort());
+        runCommand(COMMAND + " init --dir /etc/holdfast --matchers 1 --gateways 1 --base-port " + ports.getBasePort());
         startUnit("matcher");
         startUnit("gateway");
         TestCluster.waitUntil("status reports a leader and a ready gateway", this::isServing);

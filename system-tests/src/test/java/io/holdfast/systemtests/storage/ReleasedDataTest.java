@@ -4,8 +4,8 @@ import static io.holdfast.systemtests.fixture.Orders.formatSell;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.holdfast.cli.Polling;
-import io.holdfast.cli.local.FreePorts;
 import io.holdfast.cli.local.LocalCluster;
+import io.holdfast.cli.local.PortReservation;
 import io.holdfast.config.file.BrokersFile;
 import io.holdfast.platform.NodeId;
 import io.holdfast.systemtests.fixture.FixClient;
@@ -25,6 +25,7 @@ import java.util.regex.Pattern;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -35,6 +36,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ReleasedDataTest {
     private static final int RECORDED_BASE_PORT = 6400;
     private static final List<Integer> ORDER_STATE_TAGS = List.of(37, 39, 38, 44, 14, 151, 6);
+
+    @AutoClose
+    private static final PortReservation PORTS = PortReservation.reservePorts(3);
 
     private final Map<String, FixClient> brokers = new TreeMap<>();
     private final Set<String> execIds = new HashSet<>();
@@ -126,7 +130,7 @@ class ReleasedDataTest {
                 Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("rw-------"));
             }
         }
-        int portShift = FreePorts.findBasePort() - RECORDED_BASE_PORT;
+        int portShift = PORTS.getBasePort() - RECORDED_BASE_PORT;
         Path configPath = directory.resolve("cluster.toml");
         Files.writeString(
                 configPath,
