@@ -51,3 +51,17 @@ to 770 ms with 21 sessions. A cache for matchers is untried.
 
 `/health` first compared `System.nanoTime` with the event loop's time, whose origin differs, and called every node
 stalled. Its unit test passed, because it supplied both values; a request to a real node showed the fault.
+
+## Silent loggers
+
+About one start in 500 lost every line of one class. `ClassPreloader` initializes classes on several threads, and it was
+the first code to ask SLF4J for a logger. While one thread initializes SLF4J, the others get substitute loggers. SLF4J
+connects the substitutes once, at the end, so one that is created just after that discards its events permanently.
+
+| option | outcome |
+| --- | --- |
+| Preload on one thread | Rejected. It lengthens every start, and other commands start threads before their first log line too. |
+| Initialize SLF4J before any command runs | Chosen. No substitute is ever created. |
+
+`NodeLoggingTest` checks for substitutes instead of waiting for the rare silent one. Before the change, 33 of a matcher's
+loggers were substitutes.

@@ -72,6 +72,7 @@ public final class HoldfastCommand {
 
     /** Runs one command in this process and returns its exit code. */
     public static int runCommand(String... arguments) {
+        Logging.initializeLoggers();
         Optional<StatusCommand> status = StatusCommand.parsePlainArguments(List.of(arguments));
         if (status.isEmpty()) {
             return parseAndRunCommand(arguments);

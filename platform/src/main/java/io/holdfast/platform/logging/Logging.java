@@ -30,6 +30,14 @@ public final class Logging extends ContextAwareBase implements Configurator {
     private static final String PATTERN =
             "%d{yyyy-MM-dd'T'HH:mm:ss.SSS'Z', UTC} %-5level %logger{0}: %replace(%msg){'\\p{Cntrl}', '?'}%n";
 
+    /**
+     * Initializes SLF4J. A process calls it before it starts a thread, because a thread that asks for a logger during the
+     * initialization gets a substitute, which may stay silent permanently.
+     */
+    public static void initializeLoggers() {
+        LoggerFactory.getILoggerFactory();
+    }
+
     /** Sets the root level, such as "WARN" or "OFF", unless {@link #LEVEL_PROPERTY} is set. */
     public static void setDefaultLevel(String level) {
         if (LoggerFactory.getILoggerFactory() instanceof LoggerContext context) {
