@@ -79,8 +79,18 @@ class ReleaseArchiveTest {
                         Path.of("../bin/package").toAbsolutePath().toString(), "--no-build", rootDirectory.toString())))
                 .assertExitCode(0)
                 .strip();
+        assertThat(Path.of(archivePath).getFileName().toString()).isNotIn(listEarlierArchiveNames());
         Files.createDirectories(rootDirectory.resolve("opt/holdfast"));
         runCommand("tar -xzf " + Path.of(archivePath).getFileName() + " -C /opt/holdfast --strip-components=1");
+    }
+
+    /** The first section of the changelog describes this build, and each later one an earlier release. */
+    private static List<String> listEarlierArchiveNames() throws IOException {
+        return Files.readAllLines(Path.of("../CHANGELOG.md")).stream()
+                .filter(line -> line.startsWith("## "))
+                .skip(1)
+                .map(heading -> heading.replace("## ", "holdfast-") + ".tar.gz")
+                .toList();
     }
 
     /** Formats and starts instance 0 of the unit for {@code nodeKind}. */
