@@ -66,14 +66,14 @@ class ChangeSetTest {
         assertThat(commitRows(1, 31)).isEqualTo(CommandOutcome.CONFLICT);
         assertThat(fixture.applyOperatorCommand(row)).isEqualTo(CommandOutcome.CONFLICT);
         assertThat(checkRows(encodeNewSessions(0, 1)[0], row)).containsExactly(DefinitionConflict.NONE, conflict);
-        assertThat(engine.getDirectoryVersion()).isOne();
+        assertThat(engine.getSessions().getDirectoryVersion()).isOne();
 
         fixture.applyOperatorCommand(TestMessages.encodeCancelFirmOrders("F"));
         fixture.finishBackgroundWork();
         session.close(2, 2);
         stageRows(2, 0, encodeNewSessions(0, 1)[0], row);
         assertThat(commitRows(2, 2)).isEqualTo(CommandOutcome.OK);
-        assertThat(engine.getSessionCount()).isEqualTo(2);
+        assertThat(engine.getSessions().getSessionCount()).isEqualTo(2);
     }
 
     @Test
@@ -107,16 +107,16 @@ class ChangeSetTest {
                 assertThat(fixture.restoreSnapshot(fixture.takeSnapshot())).isTrue();
             }
         }
-        assertThat(engine.getSessionCount()).isOne();
+        assertThat(engine.getSessions().getSessionCount()).isOne();
 
         UnsafeBuffer entry = new UnsafeBuffer(encodeItems(TestMessages.encodeOperatorCommand(encodeCommit(1, 2000))));
         long index = engine.getAppliedIndex() + 1;
         for (boolean isFinished = false; !isFinished; ) {
-            int sessionCount = engine.getSessionCount();
+            int sessionCount = engine.getSessions().getSessionCount();
             isFinished = engine.applyEntry(index, EngineFixture.getTimestampNs(index), entry, 0, entry.capacity());
-            assertThat(engine.getSessionCount() - sessionCount).isLessThan(100);
+            assertThat(engine.getSessions().getSessionCount() - sessionCount).isLessThan(100);
         }
-        assertThat(engine.findSessionId("NEW1999")).isEqualTo(2000);
+        assertThat(engine.getSessions().findSessionId("NEW1999")).isEqualTo(2000);
     }
 
     @Test
@@ -128,12 +128,12 @@ class ChangeSetTest {
         stageRows(2, 0, encodeNewSessions(100, 5));
         assertThat(stageRows(1, 5, encodeNewSessions(5, 5))).isEqualTo(CommandOutcome.NOT_FOUND);
         assertThat(commitRows(1, 5)).isEqualTo(CommandOutcome.NOT_FOUND);
-        assertThat(engine.getSessionCount()).isOne();
+        assertThat(engine.getSessions().getSessionCount()).isOne();
 
         assertThat(commitRows(2, 5)).isEqualTo(CommandOutcome.OK);
         assertThat(commitRows(2, 5)).isEqualTo(CommandOutcome.NOT_FOUND);
-        assertThat(engine.findSessionId("NEW100")).isOne();
-        assertThat(engine.getSessionCount()).isEqualTo(6);
+        assertThat(engine.getSessions().findSessionId("NEW100")).isOne();
+        assertThat(engine.getSessions().getSessionCount()).isEqualTo(6);
     }
 
     @Test
@@ -145,7 +145,7 @@ class ChangeSetTest {
     }
 
     private List<DefinitionConflict> checkRows(byte[]... rows) {
-        return engine.checkDefinitions(new UnsafeBuffer(encodeItems(rows)), 0);
+        return engine.getVenue().checkDefinitions(new UnsafeBuffer(encodeItems(rows)), 0);
     }
 
     private CommandOutcome stageRows(long changeSetId, int firstRowIndex, byte[]... rows) {

@@ -34,7 +34,7 @@ class ClientSessionTest {
 
         assertThat(session.getReports()).hasSize(2);
         assertThat(session.getState(PRIMARY).nextInboundSeqNum()).isEqualTo(4);
-        assertThat(fixture.engine.getLastRequestNumber(PRIMARY)).isEqualTo(3);
+        assertThat(fixture.engine.getSessions().getLastRequestNumber(PRIMARY)).isEqualTo(3);
     }
 
     @Test
@@ -48,12 +48,12 @@ class ClientSessionTest {
     @Test
     void raisesEpochOnlyForNewIncarnation() {
         fixture.applyCommands(encodeRegistration(PRIMARY, 1, 1));
-        assertThat(fixture.engine.getLastRequestNumber(PRIMARY)).isEqualTo(1);
+        assertThat(fixture.engine.getSessions().getLastRequestNumber(PRIMARY)).isEqualTo(1);
         fixture.restartClient(PRIMARY, 1);
         fixture.applyCommands(encodeBatch(PRIMARY, 1, 1, createOrder()));
 
-        assertThat(fixture.engine.getClientEpoch(PRIMARY)).isEqualTo(2);
-        assertThat(fixture.engine.getLastRequestNumber(PRIMARY)).isZero();
+        assertThat(fixture.engine.getSessions().getClientEpoch(PRIMARY)).isEqualTo(2);
+        assertThat(fixture.engine.getSessions().getLastRequestNumber(PRIMARY)).isZero();
         assertThat(session.getReports()).isEmpty();
     }
 
@@ -89,8 +89,8 @@ class ClientSessionTest {
                 encodeRegistration(PRIMARY, 1, 1), encodeClientLost(PRIMARY, 2), encodeClientLost(BACKUP, 1));
         fixture.finishBackgroundWork();
 
-        assertThat(fixture.engine.getCounters().restingOrderCount()).isEqualTo(1);
-        assertThat(fixture.engine.countLoggedOnSessions()).isEqualTo(1);
+        assertThat(fixture.engine.getVenue().getCounters().restingOrderCount()).isEqualTo(1);
+        assertThat(fixture.engine.getSessions().countLoggedOnSessions()).isEqualTo(1);
     }
 
     private byte[] createOrder() {

@@ -31,13 +31,15 @@ class CommandTest {
         fixture.applyOperatorCommand(encodeSession("S0", "G", _ -> {}));
         fixture.applyCommands(encodeSession("S0", "F", definition -> definition.fileFingerprint(5)));
 
-        assertThat(engine.getSessionSummary(0).firm()).isEqualTo("G");
-        assertThat(engine.getDirectoryVersion()).isEqualTo(3);
-        assertThat(List.of(0, 2, 3)).map(engine::findSessionChangedAfter).containsExactly(1, 0, -1);
+        assertThat(engine.getSessions().getSessionSummary(0).firm()).isEqualTo("G");
+        assertThat(engine.getSessions().getDirectoryVersion()).isEqualTo(3);
+        assertThat(List.of(0, 2, 3))
+                .map(engine.getSessions()::findSessionChangedAfter)
+                .containsExactly(1, 0, -1);
         assertThat(getDefinition(0)).isEqualTo(encodeSession("S0", "G", definition -> definition.fileFingerprint(5)));
 
         fixture.applyCommands(encodeSession("S0", "F", definition -> definition.fileFingerprint(6)));
-        assertThat(engine.getSessionSummary(0).firm()).isEqualTo("F");
+        assertThat(engine.getSessions().getSessionSummary(0).firm()).isEqualTo("F");
     }
 
     @Test
@@ -58,7 +60,7 @@ class CommandTest {
         assertThat(copy.getReports()).isEqualTo(buyer.getReports().subList(0, 2));
         assertThat(movedCopy.readStoredReports()).hasSize(2).isEqualTo(seller.getReports());
         assertThat(copy.resendAll()).containsExactly("1=1", "2=2");
-        assertThat(engine.getCounters().reportCount()).isEqualTo(5);
+        assertThat(engine.getVenue().getCounters().reportCount()).isEqualTo(5);
     }
 
     @Test
@@ -100,7 +102,7 @@ class CommandTest {
 
     private byte[] getDefinition(int sessionId) {
         MutableDirectBuffer buffer = new ExpandableArrayBuffer();
-        engine.encodeSessionDefinition(sessionId, buffer, 0);
+        engine.getSessions().encodeSessionDefinition(sessionId, buffer, 0);
         SessionDefinitionDecoder decoder =
                 new SessionDefinitionDecoder().wrapAndApplyHeader(buffer, 0, new MessageHeaderDecoder());
         byte[] definition = new byte[decoder.definitionLength()];

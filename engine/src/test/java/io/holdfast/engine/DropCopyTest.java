@@ -35,11 +35,11 @@ class DropCopyTest {
         trader.logOn(PRIMARY);
 
         trader.sendOrders(1);
-        assertThat(fixture.engine.getLastReportIndex(1)).isZero();
+        assertThat(fixture.engine.getReports().getLastReportIndex(1)).isZero();
 
         fixture.applyCommands(TestMessages.encodeActivation(ClusterVersion.V2));
         trader.sendOrders(1);
-        assertThat(fixture.engine.getLastReportIndex(1)).isOne();
+        assertThat(fixture.engine.getReports().getLastReportIndex(1)).isOne();
     }
 
     private static byte[] encodeDropCopy(Flag enabled) {

@@ -25,9 +25,10 @@ class EndOfDayTest {
     void ignoresScheduledCloseBeforeFirstDay() {
         fixture.applyCommands(encodeCloseDay(EngineFixture.getTimestampNs(0)), encodeVenue(5));
 
-        assertThat(fixture.engine.hasBackgroundWork()).isFalse();
-        assertThat(fixture.engine.getDayCloser().getLastCloseTimeNs()).isEqualTo(EngineFixture.getTimestampNs(1));
-        assertThat(fixture.engine.getSequenceLease()).isEqualTo(EngineFixture.LEASE);
+        assertThat(fixture.engine.getVenue().hasBackgroundWork()).isFalse();
+        assertThat(fixture.engine.getVenue().getDayCloser().getLastCloseTimeNs())
+                .isEqualTo(EngineFixture.getTimestampNs(1));
+        assertThat(fixture.engine.getVenue().getSequenceLease()).isEqualTo(EngineFixture.LEASE);
     }
 
     @Test
@@ -88,7 +89,7 @@ class EndOfDayTest {
     @Test
     void compactsSegmentsToUndeliveredReports() {
         TestSession absent = scatterUndeliveredReports();
-        assertThat(fixture.engine.getCounters().storeBytes()).isGreaterThan(20 * SEGMENT_SIZE);
+        assertThat(fixture.engine.getVenue().getCounters().storeBytes()).isGreaterThan(20 * SEGMENT_SIZE);
         List<FileExtent> snapshot = fixture.takeSnapshot();
 
         assertThat(countSegmentBytes()).isLessThan(3 * SEGMENT_SIZE);

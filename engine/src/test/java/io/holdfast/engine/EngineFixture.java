@@ -64,7 +64,7 @@ final class EngineFixture {
     }
 
     TestSession addSession(String firm, Consumer<DefineSessionEncoder> options) {
-        int sessionId = engine.getSessionCount();
+        int sessionId = engine.getSessions().getSessionCount();
         applyCommands(encodeSession("S" + sessionId, firm, options));
         return new TestSession(this, sessionId);
     }
@@ -99,18 +99,22 @@ final class EngineFixture {
 
     void applyRequests(int clientId, byte[]... requests) {
         applyCommands(encodeBatch(
-                clientId, engine.getClientEpoch(clientId), engine.getLastRequestNumber(clientId) + 1, requests));
+                clientId,
+                engine.getSessions().getClientEpoch(clientId),
+                engine.getSessions().getLastRequestNumber(clientId) + 1,
+                requests));
     }
 
     void restartClient(int clientId, long journalMark) {
-        applyCommands(encodeRegistration(clientId, engine.getClientIncarnation(clientId) + 1, journalMark));
+        applyCommands(
+                encodeRegistration(clientId, engine.getSessions().getClientIncarnation(clientId) + 1, journalMark));
     }
 
     void finishBackgroundWork() {
-        for (int i = 0; i < 10_000 && engine.hasBackgroundWork(); i++) {
+        for (int i = 0; i < 10_000 && engine.getVenue().hasBackgroundWork(); i++) {
             applyCommands(encodeTick());
         }
-        assertThat(engine.hasBackgroundWork()).isFalse();
+        assertThat(engine.getVenue().hasBackgroundWork()).isFalse();
     }
 
     CompletableFuture<List<FileExtent>> startSnapshot() {

@@ -60,13 +60,13 @@ class HeldRequestTest {
         forwardCopies(heldCancelOfB);
 
         assertThat(takeReports()).containsExactly("c:4", "a:4", "b:4");
-        assertThat(fixture.engine.isHeldRequestSettled(new UnsafeBuffer(heldCancelOfB)))
+        assertThat(fixture.engine.getSessions().isHeldRequestSettled(new UnsafeBuffer(heldCancelOfB)))
                 .isTrue();
     }
 
     @Test
     void ignoresTheCopyOfAnAppliedOriginalOnAnyLaterDay() {
-        assertThat(fixture.engine.isHeldRequestSettled(new UnsafeBuffer(heldCancelOfA)))
+        assertThat(fixture.engine.getSessions().isHeldRequestSettled(new UnsafeBuffer(heldCancelOfA)))
                 .isFalse();
         fixture.applyRequests(PRIMARY, encodeCancel(1, 6, "a", "A", false));
         closeDay();
@@ -96,7 +96,7 @@ class HeldRequestTest {
         forwardCopies(heldCancelOfA);
 
         assertThat(takeReports()).containsExactly("A:0", "a:8");
-        assertThat(fixture.engine.getCounters().restingOrderCount()).isOne();
+        assertThat(fixture.engine.getVenue().getCounters().restingOrderCount()).isOne();
     }
 
     @Test

@@ -86,10 +86,11 @@ class MalformedEntryTest {
         replica.log.addAll(fixture.log.subList(replica.log.size(), fixture.log.size()));
         replica.replayLog();
 
-        assertThat(replica.engine.getCounters()).isEqualTo(fixture.engine.getCounters());
+        assertThat(replica.engine.getVenue().getCounters())
+                .isEqualTo(fixture.engine.getVenue().getCounters());
         assertThat(replica.engine.getChecksum()).isEqualTo(fixture.engine.getChecksum());
         assertThat(fixture.log).hasSizeGreaterThan(200);
-        return fixture.engine.getCounters();
+        return fixture.engine.getVenue().getCounters();
     }
 
     @Test
@@ -98,9 +99,11 @@ class MalformedEntryTest {
         fixture.addSession("F");
         fixture.applyRequests(EngineFixture.PRIMARY, new byte[5], encodeLogon(0, 1, 1, 1, false));
 
-        assertThat(fixture.engine.getLastRequestNumber(EngineFixture.PRIMARY)).isEqualTo(2);
-        assertThat(fixture.engine.getSessionEpoch(0)).isEqualTo(1);
-        assertThat(fixture.engine.getCounters().malformedMessageCount()).isEqualTo(1);
+        assertThat(fixture.engine.getSessions().getLastRequestNumber(EngineFixture.PRIMARY))
+                .isEqualTo(2);
+        assertThat(fixture.engine.getSessions().getSessionEpoch(0)).isEqualTo(1);
+        assertThat(fixture.engine.getVenue().getCounters().malformedMessageCount())
+                .isEqualTo(1);
     }
 
     private static byte[] createEntry(EngineFixture fixture, RandomWorkload workload, SplittableRandom random) {
@@ -108,8 +111,8 @@ class MalformedEntryTest {
         int clientId = EngineFixture.PRIMARY;
         byte[] batch = encodeBatch(
                 clientId,
-                fixture.engine.getClientEpoch(clientId),
-                fixture.engine.getLastRequestNumber(clientId) + 1,
+                fixture.engine.getSessions().getClientEpoch(clientId),
+                fixture.engine.getSessions().getLastRequestNumber(clientId) + 1,
                 session.createRequest(RequestType.get((short) random.nextInt(7)), TestSession.SELL, 3),
                 encodeRecord(
                         session.sessionId,

@@ -37,8 +37,8 @@ class OrderLookaheadTest {
                 encodeBatch(PRIMARY, EPOCH + 1, 5, encodeSell(4)),
                 encodeBatch(PRIMARY, EPOCH, 4, encodeSell(5), encodeBuy(6)));
 
-        assertThat(fixture.engine.getCounters().orderRequestCount()).isEqualTo(3);
-        assertThat(fixture.engine.getCounters().restingOrderCount()).isEqualTo(3);
+        assertThat(fixture.engine.getVenue().getCounters().orderRequestCount()).isEqualTo(3);
+        assertThat(fixture.engine.getVenue().getCounters().restingOrderCount()).isEqualTo(3);
     }
 
     @Test
@@ -49,8 +49,8 @@ class OrderLookaheadTest {
         fixture.applyCommands(
                 encodeBatch(PRIMARY, EPOCH, 2, encodeBuy(2)), halt, encodeBatch(PRIMARY, EPOCH, 3, encodeBuy(3)));
 
-        assertThat(fixture.engine.getCounters().orderRequestCount()).isEqualTo(2);
-        assertThat(fixture.engine.getCounters().restingOrderCount()).isEqualTo(1);
+        assertThat(fixture.engine.getVenue().getCounters().orderRequestCount()).isEqualTo(2);
+        assertThat(fixture.engine.getVenue().getCounters().restingOrderCount()).isEqualTo(1);
     }
 
     @Test
@@ -61,7 +61,7 @@ class OrderLookaheadTest {
                 .mapToObj(number -> encodeBatch(PRIMARY, EPOCH, number, encodeBuy(number)))
                 .toArray(byte[][]::new));
 
-        assertThat(fixture.engine.getCounters().restingOrderCount()).isEqualTo(orderCount);
+        assertThat(fixture.engine.getVenue().getCounters().restingOrderCount()).isEqualTo(orderCount);
     }
 
     private static byte[] encodeBuy(long inboundSeqNum) {

@@ -38,7 +38,11 @@ final class RandomWorkload {
                 case 5, 6, 7 -> session.sendWatermark(reportCount, random.nextInt(reportCount + 1));
                 case 8 ->
                     session.sendBusinessReject(
-                            fixture.engine.getSessionSummary(session.sessionId).nextOutboundSeqNum(), reportCount);
+                            fixture.engine
+                                    .getSessions()
+                                    .getSessionSummary(session.sessionId)
+                                    .nextOutboundSeqNum(),
+                            reportCount);
                 default ->
                     session.sendOrders(
                             random.nextInt(1, 20),
@@ -52,7 +56,8 @@ final class RandomWorkload {
     /** Returns all that a gateway can observe, after checking every stored report. */
     List<Object> observeState() {
         List<Object> state = new ArrayList<>(List.of(
-                fixture.engine.getChecksum(), fixture.engine.getCounters().storeBytes()));
+                fixture.engine.getChecksum(),
+                fixture.engine.getVenue().getCounters().storeBytes()));
         for (TestSession session : sessions) {
             assertThat(session.readStoredReports()).isEqualTo(getRetainedReports(session));
             state.addAll(List.of(session.getState(EngineFixture.PRIMARY).toString(), session.resendAll()));
@@ -61,7 +66,7 @@ final class RandomWorkload {
     }
 
     List<ByteBuffer> getRetainedReports(TestSession session) {
-        int firstIndex = (int) fixture.engine.getFirstReportIndex(session.sessionId);
+        int firstIndex = (int) fixture.engine.getReports().getFirstReportIndex(session.sessionId);
         return session.getReports().subList(firstIndex - 1, session.getReports().size());
     }
 }

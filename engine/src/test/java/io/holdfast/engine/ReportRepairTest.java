@@ -234,7 +234,11 @@ class ReportRepairTest {
                 }
                 int reportCount = busy.getReports().size();
                 busy.sendBusinessReject(
-                        fixture.engine.getSessionSummary(busy.sessionId).nextOutboundSeqNum(), reportCount);
+                        fixture.engine
+                                .getSessions()
+                                .getSessionSummary(busy.sessionId)
+                                .nextOutboundSeqNum(),
+                        reportCount);
                 busy.sendWatermark(reportCount, reportCount);
             }
         }

@@ -81,6 +81,6 @@ class ReportRetentionTest {
                 .isTrue();
         fixture.finishBackgroundWork();
         session.sendWatermark(session.getReports().size(), session.getReports().size());
-        return fixture.engine.getFirstReportIndex(session.sessionId);
+        return fixture.engine.getReports().getFirstReportIndex(session.sessionId);
     }
 }

@@ -38,8 +38,8 @@ class ReportStoreTest {
             fixture.runFor(1_000_000);
             assertThat(session.readStoredReports()).isEqualTo(session.getReports());
         }
-        assertThat(fixture.engine.isReportInMemory(0, 1)).isFalse();
-        assertThat(fixture.engine.isReportInMemory(0, 150)).isTrue();
+        assertThat(fixture.engine.getReports().isReportInMemory(0, 1)).isFalse();
+        assertThat(fixture.engine.getReports().isReportInMemory(0, 150)).isTrue();
     }
 
     @Test
@@ -55,7 +55,7 @@ class ReportStoreTest {
                             index, EngineFixture.getTimestampNs(index), entry, 0, entry.capacity()))
                     .isFalse();
         }
-        assertThat(fixture.engine.getCounters().storeBytes())
+        assertThat(fixture.engine.getVenue().getCounters().storeBytes())
                 .isLessThan(2L * EngineConfig.forSimulation().store().maxUnwrittenSize());
 
         fixture.replayLog();
@@ -119,14 +119,14 @@ class ReportStoreTest {
         session.sendOrders(500);
         fixture.restoreSnapshot(fixture.takeSnapshot());
         fixture.node.getDisk().getFaults().hangOperations("state/", DiskOperation.READ);
-        fixture.engine.readStoredReports(0, 1, (_, _, _, _, _) -> true, () -> {});
-        assertThat(fixture.engine.measureReadStallNs(100)).isZero();
+        fixture.engine.getReports().readStoredReports(0, 1, (_, _, _, _, _) -> true, () -> {});
+        assertThat(fixture.engine.getReports().measureReadStallNs(100)).isZero();
         fixture.runFor(10_000_000);
-        assertThat(fixture.engine.measureReadStallNs(150)).isEqualTo(50);
+        assertThat(fixture.engine.getReports().measureReadStallNs(150)).isEqualTo(50);
 
         fixture.node.getDisk().getFaults().releaseOperations();
         fixture.runFor(10_000_000);
-        assertThat(fixture.engine.measureReadStallNs(200)).isZero();
+        assertThat(fixture.engine.getReports().measureReadStallNs(200)).isZero();
     }
 
     @Test
@@ -168,13 +168,13 @@ class ReportStoreTest {
     void refusesReadsWhileAllReadersAreBusy() {
         session.sendOrders(1);
         List<Boolean> results = Stream.generate(
-                        () -> fixture.engine.readStoredReports(0, 1, (_, _, _, _, _) -> true, () -> {}))
+                        () -> fixture.engine.getReports().readStoredReports(0, 1, (_, _, _, _, _) -> true, () -> {}))
                 .limit(5)
                 .toList();
         fixture.runFor(10_000_000);
 
         assertThat(results).containsExactly(true, true, true, true, false);
-        assertThat(fixture.engine.readStoredReports(0, 1, (_, _, _, _, _) -> true, () -> {}))
+        assertThat(fixture.engine.getReports().readStoredReports(0, 1, (_, _, _, _, _) -> true, () -> {}))
                 .isTrue();
     }
 }

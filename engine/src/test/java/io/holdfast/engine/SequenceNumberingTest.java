@@ -102,7 +102,7 @@ class SequenceNumberingTest {
         session.logOn(BACKUP);
         fixture.applyRequests(PRIMARY, lateOrder, lateRecord);
 
-        assertThat(fixture.engine.getLastRequestNumber(PRIMARY)).isEqualTo(6);
+        assertThat(fixture.engine.getSessions().getLastRequestNumber(PRIMARY)).isEqualTo(6);
         assertThat(session.getReports()).hasSize(3);
         assertThat(session.resendAll()).isEmpty();
         assertThat(session.getState(PRIMARY).logonOutcome()).isEqualTo(LogonOutcome.NONE);
@@ -225,7 +225,8 @@ class SequenceNumberingTest {
     void repliesWithHigherOperatorNumberAndKeepsHistory() {
         session.close(1, 1);
         assertThat(fixture.applyOperatorCommand(encodeSetNumbers(0, 2, 50))).isEqualTo(CommandOutcome.OK);
-        assertThat(fixture.engine.getSessionSummary(0).nextOutboundSeqNum()).isEqualTo(50);
+        assertThat(fixture.engine.getSessions().getSessionSummary(0).nextOutboundSeqNum())
+                .isEqualTo(50);
         SessionStateDecoder state = session.logOn(BACKUP);
         session.sendWatermark(3, 3);
 

@@ -157,7 +157,7 @@ class SnapshotDamageTest {
 
         fixture.scrubFiles();
         assertThat(readAllFiles()).isEqualTo(expectedFiles);
-        assertThat(fixture.engine.getSessionCount()).isZero();
+        assertThat(fixture.engine.getSessions().getSessionCount()).isZero();
     }
 
     private void damageTwoBlocks() {

@@ -74,7 +74,7 @@ class SnapshotTest {
                 session.resendAll();
             }
         } else {
-            assertThat(fixture.engine.getSessionCount()).isZero();
+            assertThat(fixture.engine.getSessions().getSessionCount()).isZero();
         }
     }
 

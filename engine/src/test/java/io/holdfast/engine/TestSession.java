@@ -56,12 +56,12 @@ final class TestSession {
 
     SessionStateDecoder getState(int receivingClientId) {
         MutableDirectBuffer buffer = new ExpandableArrayBuffer();
-        fixture.engine.encodeSessionState(sessionId, receivingClientId, buffer, 0);
+        fixture.engine.getSessions().encodeSessionState(sessionId, receivingClientId, buffer, 0);
         return new SessionStateDecoder().wrapAndApplyHeader(buffer, 0, new MessageHeaderDecoder());
     }
 
     int getEpoch() {
-        return fixture.engine.getSessionEpoch(sessionId);
+        return fixture.engine.getSessions().getSessionEpoch(sessionId);
     }
 
     List<ByteBuffer> getReports() {
@@ -111,9 +111,12 @@ final class TestSession {
 
     ResendBatchDecoder fetchResend(int epoch, long fromSeqNum, long toSeqNum) {
         CompletableFuture<ByteBuffer> reply = new CompletableFuture<>();
-        assertThat(fixture.engine.fetchResend(
-                        TestMessages.createFetch(sessionId, epoch, fromSeqNum, toSeqNum),
-                        (buffer, offset, length) -> reply.complete(TestMessages.copyBytes(buffer, offset, length))))
+        assertThat(fixture.engine
+                        .getReports()
+                        .fetchResend(
+                                TestMessages.createFetch(sessionId, epoch, fromSeqNum, toSeqNum),
+                                (buffer, offset, length) ->
+                                        reply.complete(TestMessages.copyBytes(buffer, offset, length))))
                 .isTrue();
         return new ResendBatchDecoder()
                 .wrapAndApplyHeader(new UnsafeBuffer(fixture.waitFor(reply)), 0, new MessageHeaderDecoder());
@@ -136,18 +139,20 @@ final class TestSession {
     /** Reads the stream as a subscription does, until a read gives nothing. */
     List<ByteBuffer> readStoredReports() {
         List<ByteBuffer> reports = new ArrayList<>();
-        long firstIndex = fixture.engine.getFirstReportIndex(sessionId);
+        long firstIndex = fixture.engine.getReports().getFirstReportIndex(sessionId);
         ReportConsumer consumer = (_, reportIndex, buffer, offset, length) -> {
             assertThat(reportIndex).isEqualTo(firstIndex + reports.size());
             return reports.add(TestMessages.copyBytes(buffer, offset, length));
         };
         for (int count = -1; count < reports.size(); ) {
             count = reports.size();
-            if (fixture.engine.isReportInMemory(sessionId, firstIndex + count)) {
-                fixture.engine.readRecentReports(sessionId, firstIndex + count, 5, consumer);
+            if (fixture.engine.getReports().isReportInMemory(sessionId, firstIndex + count)) {
+                fixture.engine.getReports().readRecentReports(sessionId, firstIndex + count, 5, consumer);
             } else {
                 CompletableFuture<Boolean> done = new CompletableFuture<>();
-                fixture.engine.readStoredReports(sessionId, firstIndex + count, consumer, () -> done.complete(true));
+                fixture.engine
+                        .getReports()
+                        .readStoredReports(sessionId, firstIndex + count, consumer, () -> done.complete(true));
                 fixture.waitFor(done);
             }
         }

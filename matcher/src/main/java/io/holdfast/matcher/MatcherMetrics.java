@@ -43,7 +43,7 @@ final class MatcherMetrics {
         this.metrics = metrics;
         this.engine = engine;
         this.replica = replica;
-        counters = engine.getCounters();
+        counters = engine.getVenue().getCounters();
         electionCount = metrics.addCounter("elections", "Term changes seen while not recovering.");
         log.setTimers(new LogTimers(
                 addTimer("log_write_seconds", "One write of this matcher's log, with its fsync."),
@@ -97,7 +97,7 @@ final class MatcherMetrics {
     void pollTimer(long nowNs) {
         if (nowNs >= nextSampleNs) {
             nextSampleNs = nowNs + SAMPLE_INTERVAL_NS;
-            counters = engine.getCounters();
+            counters = engine.getVenue().getCounters();
             samplers.forEach(Runnable::run);
         }
     }

@@ -194,7 +194,7 @@ public final class MatcherNode implements Agent {
         log.setClientDelayNs(liveness.findLongestRoundTripNs());
         // Only a leader's damage blocks a session, and a follower must keep its part in elections meanwhile.
         long damageStallNs = replica.isLeader() ? engine.measureDamageStallNs(nowNs) : 0;
-        log.setReadStallNs(Math.max(engine.measureReadStallNs(nowNs), damageStallNs));
+        log.setReadStallNs(Math.max(engine.getReports().measureReadStallNs(nowNs), damageStallNs));
         recordExchange.doWork(nowNs);
         operators.sendResults();
         heldCopies.doWork(nowNs);

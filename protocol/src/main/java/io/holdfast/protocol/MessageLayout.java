@@ -3,16 +3,13 @@ package io.holdfast.protocol;
 import static io.holdfast.protocol.Messages.HEADER_LENGTH;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
+import io.holdfast.protocol.sbe.MessageFields;
 import io.holdfast.protocol.sbe.MessageHeaderDecoder;
-import java.lang.reflect.Method;
-import java.util.Arrays;
-import java.util.Comparator;
-import java.util.List;
 import java.util.Map;
 import org.agrona.DirectBuffer;
 
 /**
- * Checks that a decoder stays inside a message of any schema version. The layout is read from the generated decoder, so
+ * Checks that a decoder stays inside a message of any schema version. The layout is generated from the schema, so
  * a field that is added to the schema cannot invalidate an earlier message.
  */
 public final class MessageLayout {
@@ -40,28 +37,23 @@ public final class MessageLayout {
     private final int[] blockLengthsByVersion = new int[ClusterVersion.LATEST + 1];
     private final DataField[] dataFields;
 
-    /** The IDs of the message's data fields must rise in the order of the fields. */
     public MessageLayout(Class<?> decoderClass) {
-        try {
-            templateId = decoderClass.getField("TEMPLATE_ID").getInt(null);
-        } catch (ReflectiveOperationException e) {
-            throw new IllegalArgumentException("decoderClass " + decoderClass + " has no TEMPLATE_ID", e);
+        MessageFields fields = MessageFields.BY_DECODER_CLASS.get(decoderClass);
+        if (fields == null) {
+            throw new IllegalArgumentException("decoderClass " + decoderClass + " is no message of the schema");
         }
-        for (String name : listFields(decoderClass, "EncodingOffset")) {
-            int end = getProperty(decoderClass, name + "EncodingOffset")
-                    + getProperty(decoderClass, name + "EncodingLength");
-            for (int version = getProperty(decoderClass, name + "SinceVersion");
-                    version <= ClusterVersion.LATEST;
-                    version++) {
-                blockLengthsByVersion[version] = Math.max(blockLengthsByVersion[version], end);
+        templateId = fields.templateId();
+        for (MessageFields.FixedField field : fields.fixedFields()) {
+            for (int version = field.sinceVersion(); version <= ClusterVersion.LATEST; version++) {
+                blockLengthsByVersion[version] =
+                        Math.max(blockLengthsByVersion[version], field.offset() + field.length());
             }
         }
-        dataFields = listFields(decoderClass, "HeaderLength").stream()
-                .sorted(Comparator.comparingInt(name -> getProperty(decoderClass, name + "Id")))
-                .map(name -> new DataField(
-                        getProperty(decoderClass, name + "SinceVersion"),
-                        getProperty(decoderClass, name + "HeaderLength"),
-                        MAX_DATA_LENGTHS.getOrDefault(name, Integer.MAX_VALUE)))
+        dataFields = fields.dataFields().stream()
+                .map(field -> new DataField(
+                        field.sinceVersion(),
+                        field.prefixSize(),
+                        MAX_DATA_LENGTHS.getOrDefault(field.name(), Integer.MAX_VALUE)))
                 .toArray(DataField[]::new);
     }
 
@@ -101,21 +93,5 @@ public final class MessageLayout {
             case Character.BYTES -> buffer.getChar(offset, LITTLE_ENDIAN);
             default -> buffer.getInt(offset, LITTLE_ENDIAN);
         };
-    }
-
-    private static List<String> listFields(Class<?> decoderClass, String methodSuffix) {
-        return Arrays.stream(decoderClass.getMethods())
-                .map(Method::getName)
-                .filter(name -> name.endsWith(methodSuffix))
-                .map(name -> name.substring(0, name.length() - methodSuffix.length()))
-                .toList();
-    }
-
-    private static int getProperty(Class<?> decoderClass, String methodName) {
-        try {
-            return (int) decoderClass.getMethod(methodName).invoke(null);
-        } catch (ReflectiveOperationException e) {
-            throw new IllegalArgumentException("decoderClass " + decoderClass + " has no method " + methodName, e);
-        }
     }
 }

@@ -105,10 +105,10 @@ public final class BudgetMonitor {
 
     /** Returns false if it must be repeated at once. */
     private boolean sampleUsage(long nowNs) {
-        EngineCounters counters = engine.getCounters();
+        EngineCounters counters = engine.getVenue().getCounters();
         long excessBytes = Math.max(0, counters.stateBytes() - maxAllocatedBytes);
         usage = StorageSize.estimateUsage(
-                counters, engine.getUsedStateBytes() + EXCESS_MEMORY_WEIGHT * excessBytes, logSizes);
+                counters, engine.getVenue().getUsedStateBytes() + EXCESS_MEMORY_WEIGHT * excessBytes, logSizes);
         double usedFraction = members.computeUsedFraction(usage);
         updateRestrictedSessions(usedFraction);
         metrics.setValues(usage, members.getOwnBudget(), restrictedSessions.cardinality());
@@ -120,7 +120,7 @@ public final class BudgetMonitor {
     }
 
     private void updateRestrictedSessions(double usedFraction) {
-        StorageQuota quota = engine.getStorageQuota();
+        StorageQuota quota = engine.getVenue().getStorageQuota();
         boolean wasQuotaSet = isQuotaSet;
         isQuotaSet = quota.getMaxReportCount() != StorageQuota.UNLIMITED;
         if (isQuotaSet && !wasQuotaSet) {
@@ -131,7 +131,7 @@ public final class BudgetMonitor {
             LOG.info("the storage budget restricts no session any more");
         }
         restrictedSessions.clear();
-        for (int sessionId = 0; isQuotaSet && sessionId < engine.getSessionCount(); sessionId++) {
+        for (int sessionId = 0; isQuotaSet && sessionId < engine.getSessions().getSessionCount(); sessionId++) {
             restrictedSessions.set(sessionId, quota.isRestricted(sessionId));
         }
     }

@@ -36,7 +36,7 @@ final class QuotaPublisher {
     /** Returns false if the entry had no room for a command that is due. */
     boolean proposeQuota(double usedFraction) {
         long quota = QuotaPolicy.computeQuota(usedFraction, this::countRetainedReports);
-        if (!QuotaPolicy.isChangeDue(engine.getStorageQuota().getMaxReportCount(), quota)
+        if (!QuotaPolicy.isChangeDue(engine.getVenue().getStorageQuota().getMaxReportCount(), quota)
                 || !proposer.isSettled(commandEntryNumber)) {
             return true;
         }
@@ -66,10 +66,10 @@ final class QuotaPublisher {
 
     /** A drop copy refers to the reports of other sessions, and stores none. */
     private long countRetainedReports() {
-        StorageQuota quota = engine.getStorageQuota();
+        StorageQuota quota = engine.getVenue().getStorageQuota();
         long reportCount = 0;
-        for (int sessionId = engine.getSessionCount() - 1; sessionId >= 0; sessionId--) {
-            reportCount += engine.isDropCopy(sessionId) ? 0 : quota.countRetainedReports(sessionId);
+        for (int sessionId = engine.getSessions().getSessionCount() - 1; sessionId >= 0; sessionId--) {
+            reportCount += engine.getSessions().isDropCopy(sessionId) ? 0 : quota.countRetainedReports(sessionId);
         }
         return reportCount;
     }

@@ -94,7 +94,7 @@ final class CopyCommitter {
         Long2LongHashMap nextSeqNums = new Long2LongHashMap(0);
         for (UnsafeBuffer request : Messages.splitItems(requests)) {
             int itemLength = LENGTH_PREFIX_SIZE + request.capacity();
-            if (!engine.isHeldRequestSettled(request)) {
+            if (!engine.getSessions().isHeldRequestSettled(request)) {
                 if (isGatewayInFlight
                         || batchLength + itemLength > proposer.getMaxCommandLength()
                         || awaitsPredecessor(request, nextSeqNums)) {
@@ -137,13 +137,13 @@ final class CopyCommitter {
         if (nextSeqNums.put(held.logonId(), order.inboundSeqNum() + 1) == held.firstSeqNum()) {
             return false;
         }
-        int ownerClientId = engine.findHeldPredecessorOwner(request);
+        int ownerClientId = engine.getSessions().findHeldPredecessorOwner(request);
         if (ownerClientId < 0 || ownerClientId >= liveness.getGatewayCount()) {
             return false;
         }
         long silenceNs = liveness.getSilenceNs(ownerClientId);
         return Math.min(silenceNs, idleNs) < HANDOVER_TIMEOUT_NS
-                || (silenceNs < OWNER_TIMEOUT_NS && !engine.isHandoverRequired(order.sessionId()));
+                || (silenceNs < OWNER_TIMEOUT_NS && !engine.getSessions().isHandoverRequired(order.sessionId()));
     }
 
     private boolean areHeldRequests(DirectBuffer requests) {

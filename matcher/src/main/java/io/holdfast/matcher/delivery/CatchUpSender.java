@@ -64,8 +64,9 @@ final class CatchUpSender {
         Link link = subscription.gateway.link;
         int queuedBytes = link.getQueuedBytes();
         currentSubscription = subscription;
-        engine.readRecentReports(
-                subscription.sessionId, subscription.nextReportIndex, REPORTS_PER_TURN, recentReportConsumer);
+        engine.getReports()
+                .readRecentReports(
+                        subscription.sessionId, subscription.nextReportIndex, REPORTS_PER_TURN, recentReportConsumer);
         endTurn(subscription);
         return link.getQueuedBytes() - queuedBytes;
     }
@@ -95,15 +96,16 @@ final class CatchUpSender {
 
     private boolean tryStartStoredRead(Subscription subscription) {
         GatewayLink gateway = subscription.gateway;
-        boolean isStarted = engine.readStoredReports(
-                subscription.sessionId,
-                subscription.nextReportIndex,
-                (_, reportIndex, buffer, offset, length) ->
-                        sendReport(subscription, reportIndex, buffer, offset, length),
-                () -> {
-                    gateway.storedReadCount--;
-                    endTurn(subscription);
-                });
+        boolean isStarted = engine.getReports()
+                .readStoredReports(
+                        subscription.sessionId,
+                        subscription.nextReportIndex,
+                        (_, reportIndex, buffer, offset, length) ->
+                                sendReport(subscription, reportIndex, buffer, offset, length),
+                        () -> {
+                            gateway.storedReadCount--;
+                            endTurn(subscription);
+                        });
         if (isStarted) {
             gateway.storedReadCount++;
         }
@@ -111,7 +113,7 @@ final class CatchUpSender {
     }
 
     private boolean isInMemory(Subscription subscription) {
-        return engine.isReportInMemory(subscription.sessionId, subscription.nextReportIndex);
+        return engine.getReports().isReportInMemory(subscription.sessionId, subscription.nextReportIndex);
     }
 
     private void endTurn(Subscription subscription) {

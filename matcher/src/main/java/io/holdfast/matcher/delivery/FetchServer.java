@@ -79,7 +79,7 @@ final class FetchServer {
             return tryStartResend(gateway, fetch);
         } else {
             fetchOpenOrders.wrapAndApplyHeader(fetch, 0, headerDecoder);
-            sendResponse(gateway, response, 0, engine.encodeOpenOrders(fetchOpenOrders, response, 0));
+            sendResponse(gateway, response, 0, engine.getReports().encodeOpenOrders(fetchOpenOrders, response, 0));
         }
         return true;
     }
@@ -90,8 +90,8 @@ final class FetchServer {
         }
         // The response may come inside the call.
         gateway.activeResendCount++;
-        boolean isStarted = engine.fetchResend(
-                fetchResend.wrapAndApplyHeader(fetch, 0, headerDecoder), (buffer, offset, length) -> {
+        boolean isStarted = engine.getReports()
+                .fetchResend(fetchResend.wrapAndApplyHeader(fetch, 0, headerDecoder), (buffer, offset, length) -> {
                     gateway.activeResendCount--;
                     sendResponse(gateway, buffer, offset, length);
                 });

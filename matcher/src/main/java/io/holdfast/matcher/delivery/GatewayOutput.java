@@ -79,7 +79,7 @@ public final class GatewayOutput implements Agent {
     public void onReportAppended(int sessionId, long reportIndex, DirectBuffer buffer, int offset, int length) {
         if (replica.isLeader() && !subscriptions.hasSubscription(sessionId)) {
             // A new leader does not wait for thousands of Subscribes. The owner sends one if it has missed a report.
-            GatewayLink owner = findGateway(engine.findConnectedClientId(sessionId));
+            GatewayLink owner = findGateway(engine.getSessions().findConnectedClientId(sessionId));
             if (owner != null) {
                 subscriptions.subscribeAtHead(owner, sessionId, reportIndex);
             }
@@ -100,7 +100,7 @@ public final class GatewayOutput implements Agent {
         if (replica.isLeader()) {
             requestSessionState(sessionId, clientId);
             requestSessionState(sessionId, previousOwnerClientId);
-            GatewayLink owner = findGateway(engine.findConnectedClientId(sessionId));
+            GatewayLink owner = findGateway(engine.getSessions().findConnectedClientId(sessionId));
             if (owner != null) {
                 subscriptions.awaitSubscribe(owner, sessionId);
             }

@@ -44,13 +44,13 @@ final class StateSender {
                 .term(replica.getTerm())
                 .appliedTerm(replica.getLastEntryTerm())
                 .appliedIndex(replica.getLastEntryIndex())
-                .clientEpoch(engine.getClientEpoch(gateway.clientId))
-                .incarnation(engine.getClientIncarnation(gateway.clientId))
-                .lastRequestNumber(engine.getLastRequestNumber(gateway.clientId))
-                .windowBytes(engine.isVenueDefined() && engine.isVersionServed() ? windowBytes : 0)
+                .clientEpoch(engine.getSessions().getClientEpoch(gateway.clientId))
+                .incarnation(engine.getSessions().getClientIncarnation(gateway.clientId))
+                .lastRequestNumber(engine.getSessions().getLastRequestNumber(gateway.clientId))
+                .windowBytes(engine.getVenue().isVenueDefined() && engine.isVersionServed() ? windowBytes : 0)
                 .sessionWorkRate(fairRate.getSessionWorkRate())
-                .directoryVersion(engine.getDirectoryVersion())
-                .sequenceLease(engine.getSequenceLease())
+                .directoryVersion(engine.getSessions().getDirectoryVersion())
+                .sequenceLease(engine.getVenue().getSequenceLease())
                 .echoedTimeNs(gateway.echoedTimeNs)
                 .activeVersion(engine.getActiveVersion());
         gateway.isStatusDue = !gateway.link.offer(message, 0, Messages.HEADER_LENGTH + status.encodedLength());
@@ -65,7 +65,7 @@ final class StateSender {
                 && gateway.hasCapacityForSessionState()
                 && sentCount < MAX_SESSION_STATES_PER_STEP) {
             int sessionId = gateway.takePendingSessionId();
-            int length = engine.encodeSessionState(sessionId, gateway.clientId, message, 0);
+            int length = engine.getSessions().encodeSessionState(sessionId, gateway.clientId, message, 0);
             int ownerClientId =
                     message.getInt(Messages.HEADER_LENGTH + SessionStateEncoder.ownerClientIdEncodingOffset());
             sessionState
@@ -81,10 +81,10 @@ final class StateSender {
     int sendDefinitions(GatewayLink gateway) {
         int sentBytes = 0;
         for (int count = 0; count < MAX_DEFINITIONS_PER_STEP && needsDefinition(gateway); count++) {
-            int sessionId = engine.findSessionChangedAfter(gateway.getDirectoryVersion());
-            int length = engine.encodeSessionDefinition(sessionId, message, 0);
+            int sessionId = engine.getSessions().findSessionChangedAfter(gateway.getDirectoryVersion());
+            int length = engine.getSessions().encodeSessionDefinition(sessionId, message, 0);
             gateway.sendOrClose(message, 0, length);
-            gateway.raiseDirectoryVersion(engine.getSessionVersion(sessionId));
+            gateway.raiseDirectoryVersion(engine.getSessions().getSessionVersion(sessionId));
             sentBytes += length;
         }
         return sentBytes;
@@ -92,7 +92,7 @@ final class StateSender {
 
     private boolean needsDefinition(GatewayLink gateway) {
         return replica.isLeader()
-                && gateway.getDirectoryVersion() < engine.getDirectoryVersion()
+                && gateway.getDirectoryVersion() < engine.getSessions().getDirectoryVersion()
                 && gateway.hasCapacityForBulk();
     }
 }

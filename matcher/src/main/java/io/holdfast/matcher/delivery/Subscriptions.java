@@ -46,7 +46,7 @@ final class Subscriptions {
         subscription.nextReportIndex = nextReportIndex;
         updateSubscription(subscription);
         // The gateway may have had no link when the logout became due.
-        if (nextReportIndex != Subscription.ENDED && engine.isLogoutRequired(sessionId)) {
+        if (nextReportIndex != Subscription.ENDED && engine.getSessions().isLogoutRequired(sessionId)) {
             gateway.requestSessionState(sessionId);
         }
     }
@@ -54,7 +54,7 @@ final class Subscriptions {
     /** Starts a live stream whose first report is the one being appended. */
     void subscribeAtHead(GatewayLink gateway, int sessionId, long reportIndex) {
         Subscription subscription = findOrAddSubscription(gateway, sessionId);
-        subscription.sessionEpoch = engine.getSessionEpoch(sessionId);
+        subscription.sessionEpoch = engine.getSessions().getSessionEpoch(sessionId);
         subscription.nextReportIndex = reportIndex;
         subscription.isLive = true;
     }
@@ -148,7 +148,7 @@ final class Subscriptions {
             return false;
         }
         int sessionId = subscription.sessionId;
-        int sessionEpoch = engine.getSessionEpoch(sessionId);
+        int sessionEpoch = engine.getSessions().getSessionEpoch(sessionId);
         if (sessionEpoch < subscription.sessionEpoch) {
             return false;
         }
@@ -157,13 +157,13 @@ final class Subscriptions {
             subscription.gateway.requestSessionState(sessionId);
             return false;
         }
-        subscription.isLive = subscription.nextReportIndex > engine.getLastReportIndex(sessionId);
+        subscription.isLive = subscription.nextReportIndex > engine.getReports().getLastReportIndex(sessionId);
         return !subscription.isLive;
     }
 
     /** Only delivered reports are reclaimed, so such a cursor is stale: another leader has sent them since. */
     private boolean isCursorReclaimed(Subscription subscription) {
-        long firstReportIndex = engine.getFirstReportIndex(subscription.sessionId);
+        long firstReportIndex = engine.getReports().getFirstReportIndex(subscription.sessionId);
         if (subscription.nextReportIndex >= firstReportIndex) {
             return false;
         }

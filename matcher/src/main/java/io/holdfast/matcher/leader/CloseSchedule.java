@@ -35,7 +35,7 @@ final class CloseSchedule {
 
     /** Also false once the log's anchors give another next close, as after a change of the time zone's rules. */
     boolean isInLog() {
-        DayCloser closer = engine.getDayCloser();
+        DayCloser closer = engine.getVenue().getDayCloser();
         if (tradingDay != null && dayStartNs != closer.getLastCloseTimeNs()) {
             dayStartNs = closer.getLastCloseTimeNs();
             dayEndNs = tradingDay.getNextCloseNs(dayStartNs);
@@ -52,7 +52,7 @@ final class CloseSchedule {
         if (epochNs == ReplicatedLog.NO_TIME) {
             return false;
         }
-        DayCloser closer = engine.getDayCloser();
+        DayCloser closer = engine.getVenue().getDayCloser();
         long startNs = closer.getScheduleFingerprint() == fingerprint ? closer.getLastCloseTimeNs() : epochNs;
         int length = DefineVenueEncoder.closeAnchorsNsLength();
         long[] anchorsNs = tradingDay == null

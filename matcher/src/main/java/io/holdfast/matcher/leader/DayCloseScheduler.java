@@ -45,7 +45,7 @@ final class DayCloseScheduler implements LeaderTask {
 
     @Override
     public void pollTask(long nowNs) {
-        DayCloser closer = engine.getDayCloser();
+        DayCloser closer = engine.getVenue().getDayCloser();
         if (nowNs < nextCheckNs
                 || closer.getScheduleFingerprint() != tradingDay.getFingerprint()
                 || writer.isCommandInFlight()) {

@@ -41,7 +41,7 @@ final class DefinitionImport implements LeaderTask {
             return;
         }
         int rowCount = config.instruments().size() + config.sessions().size();
-        if (!engine.isVenueDefined() && nextRowIndex < rowCount) {
+        if (!engine.getVenue().isVenueDefined() && nextRowIndex < rowCount) {
             submitRows(Math.min(nextRowIndex + ROWS_PER_STEP, rowCount));
         } else {
             defineVenue
@@ -55,9 +55,9 @@ final class DefinitionImport implements LeaderTask {
     }
 
     private boolean isVenueCurrent() {
-        return engine.getSequenceLease() >= config.matcherSettings().sequenceLease()
+        return engine.getVenue().getSequenceLease() >= config.matcherSettings().sequenceLease()
                 && schedule.isInLog()
-                && engine.getReportRetentionNs() == reportRetentionNs;
+                && engine.getVenue().getReportRetentionNs() == reportRetentionNs;
     }
 
     private void submitRows(int endRowIndex) {

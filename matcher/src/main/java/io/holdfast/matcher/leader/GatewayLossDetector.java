@@ -48,7 +48,7 @@ final class GatewayLossDetector implements LeaderTask {
     }
 
     private boolean reportLoss(int clientId) {
-        int clientEpoch = engine.getClientEpoch(clientId);
+        int clientEpoch = engine.getSessions().getClientEpoch(clientId);
         clientLost.clientId(clientId).clientEpoch(clientEpoch);
         if (clientEpoch == 0 || !writer.submitFixedCommand(ClientLostEncoder.BLOCK_LENGTH)) {
             return false;

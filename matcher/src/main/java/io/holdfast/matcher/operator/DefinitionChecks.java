@@ -29,7 +29,7 @@ final class DefinitionChecks {
                 new DefinitionCheckEncoder().wrapAndApplyHeader(item, 0, new MessageHeaderEncoder());
         ExpandableArrayBuffer items = new ExpandableArrayBuffer();
         int length = 0;
-        for (DefinitionConflict conflict : engine.checkDefinitions(rows, request.addedInstrumentCount())) {
+        for (DefinitionConflict conflict : engine.getVenue().checkDefinitions(rows, request.addedInstrumentCount())) {
             check.conflict(conflict);
             length = Messages.putItem(items, length, item, 0, item.capacity());
         }

@@ -47,12 +47,16 @@ final class Listings {
     }
 
     void listSessions(Link link, long commandId, long cursor) {
-        listDefinitions(link, commandId, cursor, engine.getSessionCount(), this::encodeSessionInfo);
+        listDefinitions(link, commandId, cursor, engine.getSessions().getSessionCount(), this::encodeSessionInfo);
     }
 
     void listInstruments(Link link, long commandId, long cursor) {
         listDefinitions(
-                link, commandId, cursor, engine.getInstrumentCount(), index -> engine.encodeInstrument(index, item, 0));
+                link,
+                commandId,
+                cursor,
+                engine.getVenue().getInstrumentCount(),
+                index -> engine.getVenue().encodeInstrument(index, item, 0));
     }
 
     /** Returns false if the reports are on disk and every reader is busy. */
@@ -60,13 +64,14 @@ final class Listings {
         if (refuseSessionRequest(link, commandId, sessionId, cursor)) {
             return true;
         }
-        long firstIndex = Math.max(cursor, engine.getFirstReportIndex(sessionId));
-        ReportPage page = new ReportPage(link, commandId, firstIndex, engine.getLastReportIndex(sessionId) + 1);
+        long firstIndex = Math.max(cursor, engine.getReports().getFirstReportIndex(sessionId));
+        ReportPage page =
+                new ReportPage(link, commandId, firstIndex, engine.getReports().getLastReportIndex(sessionId) + 1);
         if (firstIndex < page.endIndex) {
-            if (!engine.isReportInMemory(sessionId, firstIndex)) {
-                return engine.readStoredReports(sessionId, firstIndex, page, page::sendPage);
+            if (!engine.getReports().isReportInMemory(sessionId, firstIndex)) {
+                return engine.getReports().readStoredReports(sessionId, firstIndex, page, page::sendPage);
             }
-            engine.readRecentReports(sessionId, firstIndex, MAX_RECENT_REPORTS_PER_PAGE, page);
+            engine.getReports().readRecentReports(sessionId, firstIndex, MAX_RECENT_REPORTS_PER_PAGE, page);
         }
         page.sendPage();
         return true;
@@ -77,17 +82,18 @@ final class Listings {
         if (refuseSessionRequest(link, commandId, sessionId, cursor)) {
             return true;
         }
-        boolean isAtEnd =
-                engine.getSessionEpoch(sessionId) == 0 || Math.max(1, cursor) >= engine.getNextSeqNum(sessionId);
+        boolean isAtEnd = engine.getSessions().getSessionEpoch(sessionId) == 0
+                || Math.max(1, cursor) >= engine.getSessions().getNextSeqNum(sessionId);
         fetchEncoder
                 .wrapAndApplyHeader(item, 0, headerEncoder)
                 .sessionId(sessionId)
-                .sessionEpoch(engine.getSessionEpoch(sessionId))
+                .sessionEpoch(engine.getSessions().getSessionEpoch(sessionId))
                 .fromSeqNum(Math.max(1, cursor))
                 .toSeqNum(Long.MAX_VALUE);
-        return engine.fetchResend(
-                fetchDecoder.wrapAndApplyHeader(item, 0, headerDecoder),
-                (buffer, offset, _) -> sendResendBatch(link, commandId, isAtEnd, buffer, offset));
+        return engine.getReports()
+                .fetchResend(
+                        fetchDecoder.wrapAndApplyHeader(item, 0, headerDecoder),
+                        (buffer, offset, _) -> sendResendBatch(link, commandId, isAtEnd, buffer, offset));
     }
 
     /** A batch that met a damaged record is empty and keeps the cursor, so the client asks again. */
@@ -126,7 +132,7 @@ final class Listings {
         if (refuseRequest(link, commandId, cursor)) {
             return true;
         }
-        boolean isUnknown = sessionId < 0 || sessionId >= engine.getSessionCount();
+        boolean isUnknown = sessionId < 0 || sessionId >= engine.getSessions().getSessionCount();
         if (isUnknown) {
             OperatorReplies.sendResult(link, commandId, CommandOutcome.NOT_FOUND);
         }
@@ -134,9 +140,9 @@ final class Listings {
     }
 
     private int encodeSessionInfo(int sessionId) {
-        engine.encodeSessionDefinition(sessionId, definition, 0);
+        engine.getSessions().encodeSessionDefinition(sessionId, definition, 0);
         sessionDefinition.wrapAndApplyHeader(definition, 0, headerDecoder).wrapDefinition(defineSession);
-        SessionSummary summary = engine.getSessionSummary(sessionId);
+        SessionSummary summary = engine.getSessions().getSessionSummary(sessionId);
         sessionInfo
                 .wrapAndApplyHeader(item, 0, headerEncoder)
                 .sessionId(sessionId)

@@ -36,7 +36,7 @@ final class FlowDriver implements AutoCloseable {
     }
 
     boolean isBookFull() {
-        return engine.getCounters().restingOrderCount() >= restingOrderCount;
+        return engine.getVenue().getCounters().restingOrderCount() >= restingOrderCount;
     }
 
     long getChecksum() {
@@ -49,7 +49,7 @@ final class FlowDriver implements AutoCloseable {
     }
 
     void writeMixedRequests() {
-        flow.setBookDeficit(1 - (double) engine.getCounters().restingOrderCount() / restingOrderCount);
+        flow.setBookDeficit(1 - (double) engine.getVenue().getCounters().restingOrderCount() / restingOrderCount);
         writeEntries();
     }
 
@@ -75,7 +75,7 @@ final class FlowDriver implements AutoCloseable {
     /** Throws if the engine skipped a request. */
     @Override
     public void close() {
-        EngineCounters counters = engine.getCounters();
+        EngineCounters counters = engine.getVenue().getCounters();
         environment.close();
         IoUtil.delete(dataDirectory.toFile(), false);
         if (counters.orderRequestCount() != writtenRequestCount || counters.malformedMessageCount() != 0) {

@@ -59,7 +59,7 @@ public final class ReplayBenchmark implements Agent {
         if (offset == entries.capacity() && startRequestCount == 0) {
             entries = measuredEntries;
             offset = 0;
-            startRequestCount = engine.getCounters().orderRequestCount();
+            startRequestCount = engine.getVenue().getCounters().orderRequestCount();
             startCpuNs = getProcessCpuNs();
             startNs = System.nanoTime();
         } else if (offset == entries.capacity()) {
@@ -85,13 +85,13 @@ public final class ReplayBenchmark implements Agent {
         if (checksum != expectedChecksum) {
             throw new IllegalStateException("the report checksum is " + checksum + ", expected " + expectedChecksum);
         }
-        long requestCount = engine.getCounters().orderRequestCount() - startRequestCount;
+        long requestCount = engine.getVenue().getCounters().orderRequestCount() - startRequestCount;
         System.out.printf(
                 "holdfast threads=%d million_per_second=%.3f cpu_ns_per_request=%d resting_orders=%d checksum=%x%n",
                 threadCount,
                 requestCount * 1e3 / elapsedNs,
                 (getProcessCpuNs() - startCpuNs) / requestCount,
-                engine.getCounters().restingOrderCount(),
+                engine.getVenue().getCounters().restingOrderCount(),
                 checksum);
     }
 

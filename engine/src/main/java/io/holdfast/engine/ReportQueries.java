@@ -1,0 +1,77 @@
+package io.holdfast.engine;
+
+import io.holdfast.platform.Clock;
+import io.holdfast.protocol.sbe.FetchOpenOrdersDecoder;
+import io.holdfast.protocol.sbe.FetchResendDecoder;
+import java.util.function.Supplier;
+import org.agrona.MutableDirectBuffer;
+
+/** Reads the sessions' reports and open orders. See {@link Engine} for the rules of all queries. */
+public final class ReportQueries {
+    private final Supplier<EngineState> stateSource;
+    private final ReportReader reader;
+    private final Clock clock;
+
+    ReportQueries(Supplier<EngineState> stateSource, ReportReader reader, Clock clock) {
+        this.stateSource = stateSource;
+        this.reader = reader;
+        this.clock = clock;
+    }
+
+    /** Returns for how long a read of the report store has made no progress. The caller polls it in every iteration. */
+    public long measureReadStallNs(long nowNs) {
+        return reader.measureStallNs(nowNs);
+    }
+
+    /** Writes an OpenOrders of at most 64 KiB. */
+    public int encodeOpenOrders(FetchOpenOrdersDecoder request, MutableDirectBuffer buffer, int offset) {
+        return reader.encodeOpenOrders(getState(), request, clock.getEpochNanos(), buffer, offset);
+    }
+
+    /** Returns the lowest report index that is not reclaimed. */
+    public long getFirstReportIndex(int sessionId) {
+        return getState().directory.hasSession(sessionId) ? getState().streams.getFirstReportIndex(sessionId) : 1;
+    }
+
+    public long getLastReportIndex(int sessionId) {
+        return getState().directory.hasSession(sessionId) ? getState().streams.getLastReportIndex(sessionId) : 0;
+    }
+
+    /** Returns whether {@link #readRecentReports} can serve this report, and so every later one. */
+    public boolean isReportInMemory(int sessionId, long reportIndex) {
+        return ReportReader.isInMemory(getState(), sessionId, reportIndex);
+    }
+
+    /** Reads from the memory tail, and returns the index after the last consumed report. */
+    public long readRecentReports(int sessionId, long fromIndex, int maxCount, ReportConsumer consumer) {
+        return reader.readRecentReports(getState(), sessionId, fromIndex, maxCount, consumer);
+    }
+
+    /**
+     * Reads a bounded number of reports in the background; {@code consumer} and then {@code onDone} run after this call.
+     * Returns false, and does nothing, while all readers are busy.
+     */
+    public boolean readStoredReports(int sessionId, long fromIndex, ReportConsumer consumer, Runnable onDone) {
+        ReadSlot slot = reader.findIdleSlot();
+        if (slot != null) {
+            slot.startReportRead(getState(), sessionId, fromIndex, consumer, onDone);
+        }
+        return slot != null;
+    }
+
+    /**
+     * Passes one ResendBatch to {@code consumer}, inside this call if no disk read is needed. Returns false, and does
+     * nothing, while all readers are busy.
+     */
+    public boolean fetchResend(FetchResendDecoder request, MessageConsumer consumer) {
+        ReadSlot slot = reader.findIdleSlot();
+        if (slot != null) {
+            slot.startResend(getState(), request, consumer);
+        }
+        return slot != null;
+    }
+
+    private EngineState getState() {
+        return stateSource.get();
+    }
+}

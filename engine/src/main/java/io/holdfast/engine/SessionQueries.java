@@ -1,0 +1,113 @@
+package io.holdfast.engine;
+
+import io.holdfast.engine.session.SessionSummary;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.agrona.DirectBuffer;
+import org.agrona.MutableDirectBuffer;
+
+/** Reads the gateways' registrations, the sessions and their held requests. See {@link Engine} for the rules of all queries. */
+public final class SessionQueries {
+    private final Supplier<EngineState> stateSource;
+
+    SessionQueries(Supplier<EngineState> stateSource) {
+        this.stateSource = stateSource;
+    }
+
+    /** Returns 0 if the client never registered. */
+    public int getClientEpoch(int clientId) {
+        return getState().clients.getEpoch(clientId);
+    }
+
+    public long getClientIncarnation(int clientId) {
+        return getState().clients.getIncarnation(clientId);
+    }
+
+    public long getLastRequestNumber(int clientId) {
+        return getState().clients.getLastRequestNumber(clientId);
+    }
+
+    public boolean isDropCopy(int sessionId) {
+        return getState().directory.isDropCopy(sessionId);
+    }
+
+    public int getSessionCount() {
+        return getState().directory.getSessionCount();
+    }
+
+    public int countLoggedOnSessions() {
+        return (int) IntStream.range(0, getSessionCount())
+                .filter(getState().sessions::isLoggedOn)
+                .count();
+    }
+
+    /** Returns -1 for an unknown {@code senderCompId}. */
+    public int findSessionId(String senderCompId) {
+        return getState().directory.findSessionId(senderCompId);
+    }
+
+    /** Returns 0 for a session that is unknown or has never logged on. */
+    public int getSessionEpoch(int sessionId) {
+        return getState().sessions.getEpoch(sessionId);
+    }
+
+    /** Returns the number after the last one that the session's committed records cover. */
+    public long getNextSeqNum(int sessionId) {
+        return getState().sessions.getNextSeqNum(sessionId);
+    }
+
+    /** Returns the gateway at which a defined session is logged on, or -1. */
+    public int findConnectedClientId(int sessionId) {
+        return getState().sessions.findConnectedClientId(sessionId);
+    }
+
+    public boolean isLogoutRequired(int sessionId) {
+        return getSessionEpoch(sessionId) > 0 && getState().sessions.isLogoutRequired(sessionId);
+    }
+
+    /** Tells whether a Logon waits for the end of the session's last connection. */
+    public boolean isHandoverRequired(int sessionId) {
+        return getSessionEpoch(sessionId) > 0 && getState().sessions.isHandoverRequired(sessionId);
+    }
+
+    /** Tells whether the well-formed HeldRequest {@code message} would change nothing. */
+    public boolean isHeldRequestSettled(DirectBuffer message) {
+        return getState().heldRequests.isSettled(message);
+    }
+
+    /** Returns the gateway that may yet submit an earlier held request of the same session, or -1. */
+    public int findHeldPredecessorOwner(DirectBuffer message) {
+        return getState().heldRequests.findPredecessorOwner(message);
+    }
+
+    public long getDirectoryVersion() {
+        return getState().directory.getDirectoryVersion();
+    }
+
+    /** Returns the session with the lowest version above {@code version}, or -1. */
+    public int findSessionChangedAfter(long version) {
+        return getState().directory.findSessionChangedAfter(version);
+    }
+
+    public long getSessionVersion(int sessionId) {
+        return getState().directory.getVersion(sessionId);
+    }
+
+    public SessionSummary getSessionSummary(int sessionId) {
+        return getState().sessions.getSummary(sessionId);
+    }
+
+    /** Writes the SessionState for {@code clientId}. An unknown session has epoch 0. */
+    public int encodeSessionState(int sessionId, int clientId, MutableDirectBuffer buffer, int offset) {
+        return getState().sessions.encodeState(sessionId, clientId, buffer, offset);
+    }
+
+    /** Writes a SessionDefinition of less than 2 KiB. */
+    public int encodeSessionDefinition(int sessionId, MutableDirectBuffer buffer, int offset) {
+        return getState().directory.encodeDefinition(sessionId, buffer, offset);
+    }
+
+    private EngineState getState() {
+        return stateSource.get();
+    }
+}

@@ -1,0 +1,89 @@
+package io.holdfast.engine;
+
+import io.holdfast.engine.budget.StorageQuota;
+import io.holdfast.protocol.Messages;
+import io.holdfast.protocol.sbe.DefineInstrumentEncoder;
+import io.holdfast.protocol.sbe.DefinitionConflict;
+import io.holdfast.protocol.sbe.MessageHeaderEncoder;
+import java.util.List;
+import java.util.function.Supplier;
+import org.agrona.DirectBuffer;
+import org.agrona.MutableDirectBuffer;
+
+/** Reads the venue's settings, instruments, background work and counters. See {@link Engine} for the rules of all queries. */
+public final class VenueQueries {
+    private final Supplier<EngineState> stateSource;
+
+    VenueQueries(Supplier<EngineState> stateSource) {
+        this.stateSource = stateSource;
+    }
+
+    public int getInstrumentCount() {
+        return getState().matching.getInstrumentCount();
+    }
+
+    /** Returns what a commit now would find for each row of a change set, or nothing if {@code rows} is malformed. */
+    public List<DefinitionConflict> checkDefinitions(DirectBuffer rows, int addedInstrumentCount) {
+        return new DefinitionChecker(getState(), addedInstrumentCount).checkRows(rows);
+    }
+
+    /** Writes a DefineInstrument. */
+    public int encodeInstrument(int index, MutableDirectBuffer buffer, int offset) {
+        DefineInstrumentEncoder encoder =
+                new DefineInstrumentEncoder().wrapAndApplyHeader(buffer, offset, new MessageHeaderEncoder());
+        getState().matching.encodeInstrument(index, encoder);
+        return Messages.HEADER_LENGTH + encoder.encodedLength();
+    }
+
+    public boolean isVenueDefined() {
+        return getSequenceLease() > 0;
+    }
+
+    public long getSequenceLease() {
+        return getState().venue.getSequenceLease();
+    }
+
+    public long getReportRetentionNs() {
+        return getState().reclaimer.getRetention().getRetentionNs();
+    }
+
+    /** The result is valid until the next restore. */
+    public DayCloser getDayCloser() {
+        return getState().dayCloser;
+    }
+
+    /** While this holds, the leader proposes Ticks, each of which does one bounded step. */
+    public boolean hasBackgroundWork() {
+        return getState().hasBackgroundWork();
+    }
+
+    /** Tells whether the background work still has reports to write. */
+    public boolean hasPendingSweeps() {
+        return getState().matching.hasPendingSweeps();
+    }
+
+    /** The result is valid until the next restore. */
+    public StorageQuota getStorageQuota() {
+        return getState().matching.getStorageQuota();
+    }
+
+    public long getUsedStateBytes() {
+        return getState().memory.getUsedBytes();
+    }
+
+    public EngineCounters getCounters() {
+        EngineState state = getState();
+        return new EngineCounters(
+                state.venue.getOrderRequestCount(),
+                state.venue.getReportCount(),
+                state.venue.getMalformedMessageCount(),
+                state.matching.getRestingOrderCount(),
+                state.matching.getClOrdIdCount(),
+                state.memory.getAllocatedBytes(),
+                state.store.getLiveBytes());
+    }
+
+    private EngineState getState() {
+        return stateSource.get();
+    }
+}
