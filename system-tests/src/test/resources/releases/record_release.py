@@ -4,8 +4,9 @@
 usage: record_release.py LAUNCHER clean|crash OUTPUT.zip
 
 LAUNCHER is bin/holdfast of the release. Three matchers and two gateways run the same scenario before and after a
-snapshot. "clean" then stops them with SIGTERM. "crash" pauses the matchers, sends requests that end up only in a
-gateway's journal, and sends SIGKILL to every node.
+snapshot, and then commit held cancels that a Logon has overtaken. "clean" stops them with SIGTERM. "crash" pauses the
+matchers, sends requests that end up only in the journal of gateway 0 and the copies of gateway 1, and sends SIGKILL to
+every node.
 
 The archive holds the configuration, the data directories and, for each session, what the same release answered after
 a restart on a copy of them:
@@ -15,6 +16,7 @@ a restart on a copy of them:
 """
 import csv
 import datetime
+import json
 import os
 import pathlib
 import re
@@ -42,6 +44,7 @@ SESSION_POLICIES = {
 }
 # These log on only once, so their reports stay undelivered and outlive every close of the day.
 ABSENT_SESSIONS = ("F001S04", "F002S04")
+RESEND_FIELDS = "43=Y|122=20200101-00:00:00"
 SESSION_MESSAGE_TYPES = set("012345A")
 TRANSMISSION_TAGS = {"9", "10", "43", "52", "97", "122"}
 
@@ -64,6 +67,7 @@ class Broker:
         self.password = row["password"]
         self.next_seq_num = 1
         self.received = []
+        self.resent_cancels = {}
 
     def log_on(self, gateway_index=0):
         self.socket = socket.create_connection(("127.0.0.1", BASE_PORT + 100 + gateway_index), timeout=30)
@@ -92,7 +96,11 @@ class Broker:
         text, self.input = self.input[: trailer.end()], self.input[trailer.end() :]
         self.received.append(text)
         if "|35=2|" in text:
-            self.send_message("4", f"43=Y|122=20200101-00:00:00|123=Y|36={self.next_seq_num}", parse_fields(text)["7"])
+            seq_num = int(parse_fields(text)["7"])
+            if seq_num in self.resent_cancels:
+                self.send_message("F", f"{RESEND_FIELDS}|{self.resent_cancels[seq_num]}", seq_num)
+                seq_num += 1
+            self.send_message("4", f"{RESEND_FIELDS}|123=Y|36={self.next_seq_num}", seq_num)
         return text
 
     def read_until(self, expected_text):
@@ -139,6 +147,15 @@ class Venue:
     def signal_nodes(self, name_pattern, signal_number):
         for pid_file in self.directory.glob(name_pattern + ".pid"):
             os.kill(int(pid_file.read_text()), signal_number)
+
+    def wait_until_ready(self, gateway_name):
+        command = [self.launcher, "status", "--json", "--config", self.directory / "cluster.toml"]
+        for _ in range(60):
+            nodes = json.loads(subprocess.run(command, stdout=subprocess.PIPE).stdout)["nodes"]
+            if any(node["name"] == gateway_name and node["state"] == "ready" for node in nodes):
+                return
+            time.sleep(0.5)
+        raise TimeoutError(f"{gateway_name} is not ready: {nodes}")
 
     def __enter__(self):
         self.run_launcher("local", "up", "--dir", self.directory)
@@ -251,6 +268,32 @@ def run_scenario(venue, brokers, first_day):
         run_trading_day(venue, brokers, day)
 
 
+def overtake_held_cancels(venue, buyer):
+    """Each cluster version answers these cancels differently, so a replay must use the rules of its own."""
+    buy = "55=SYM0006|54=1"
+    for name in ("RESENT", "GAP-FILLED", "REPLACED"):
+        buyer.send_request("D", name, f"{buy}|40=2|38=100|44=1|59=1")
+    venue.signal_nodes("matcher-*", signal.SIGKILL)
+    venue.signal_nodes("gateway-1", signal.SIGKILL)
+    time.sleep(0.5)
+    resent_seq_num = buyer.next_seq_num
+    for cl_ord_id, name in (("A5", "RESENT"), ("B5", "GAP-FILLED"), ("OVERTAKEN", "REPLACED")):
+        assert "|150=6|" in buyer.send_request("F", cl_ord_id, f"41={name}|{buy}")
+    venue.signal_nodes("gateway-0", signal.SIGKILL)
+    for node in ("matcher-0", "matcher-1", "matcher-2", "gateway-1"):
+        venue.run_launcher("local", "start", "--dir", venue.directory, node)
+    venue.wait_until_ready("gateway-1")
+    buyer.resent_cancels[resent_seq_num] = f"11=A5|41=RESENT|{buy}|60={format_time()}"
+    buyer.log_on(1)
+    buyer.read_until("|35=2|")
+    assert "|150=5|" in buyer.send_request("G", "OVERTAKING", f"41=REPLACED|{buy}|40=2|38=300|44=1|59=1")
+    venue.run_launcher("local", "start", "--dir", venue.directory, "gateway-0")
+    venue.wait_until_ready("gateway-0")
+    buyer.get_status("FLUSH")
+    buyer.log_out()
+    buyer.log_on()
+
+
 def crash_during_outage(venue, buyer):
     buy = "55=SYM0005|54=1"
     venue.signal_nodes("matcher-*", signal.SIGSTOP)
@@ -303,6 +346,7 @@ def record_release(launcher, stop_mode, archive_path, work_directory):
         while not all("Snapshot at entry" in log.read_text() for log in venue.directory.glob("matcher-*.log")):
             time.sleep(0.1)
         run_scenario(venue, brokers, 3)
+        overtake_held_cancels(venue, brokers["F001S01"])
         # Lets the leader log the checksum of all reports, which a replay verifies.
         time.sleep(3)
         if stop_mode == "crash":

@@ -191,6 +191,34 @@ class HeldRequestTest {
         assertThat(takeReports()).containsExactly("a:8", "a:0");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"copy before the move", "copy first", "resend first"})
+    void answersOnceIfTheResendWasHeldTooAndAResetFollowed(String order) {
+        if (order.equals("copy before the move")) {
+            forwardCopies(heldCancelOfA);
+        }
+        fixture.applyRequests(BACKUP, TestMessages.encodeLogon(session.sessionId, 99, 10, 99, false));
+        byte[] heldResend = encodeHeld(99, 1, encodeCancel(2, 6, "a", "A", true));
+        fixture.applyRequests(PRIMARY, TestMessages.encodeLogon(session.sessionId, 100, 1, 100, true));
+        fixture.applyRequests(BACKUP, TestMessages.encodeLogon(session.sessionId, 101, 1, 101, true));
+
+        forwardCopies(order.equals("resend first") ? heldResend : heldCancelOfA);
+        assertThat(fixture.restoreSnapshot(fixture.takeSnapshot())).isTrue();
+        forwardCopies(heldCancelOfA, heldResend, encodeHeld(100, 1, encodeCancel(3, 6, "b", "B", false)));
+
+        assertThat(takeReports()).containsExactly("a:4", "b:4");
+    }
+
+    @Test
+    void remembersAResendWhenALaterCopySplitsItsRange() {
+        fixture.applyRequests(BACKUP, TestMessages.encodeLogon(session.sessionId, 99, 10, 99, false));
+        fixture.applyRequests(BACKUP, encodeCancel(2, 6, "a", "A", true));
+
+        forwardCopies(heldCancelOfC, heldCancelOfA, heldCancelOfB);
+
+        assertThat(takeReports()).containsExactly("a:4", "c:4", "b:4");
+    }
+
     private void closeDay() {
         fixture.applyOperatorCommand(TestMessages.encodeCloseDay(0));
         fixture.finishBackgroundWork();
@@ -240,6 +268,10 @@ class HeldRequestTest {
     }
 
     private byte[] encodeHeld(long firstSeqNum, byte[] request) {
+        return encodeHeld(logonId, firstSeqNum, request);
+    }
+
+    private static byte[] encodeHeld(long logonId, long firstSeqNum, byte[] request) {
         byte[] bytes = new byte[Messages.MAX_REQUEST_LENGTH];
         HeldRequestEncoder held =
                 new HeldRequestEncoder().wrapAndApplyHeader(new UnsafeBuffer(bytes), 0, new MessageHeaderEncoder());

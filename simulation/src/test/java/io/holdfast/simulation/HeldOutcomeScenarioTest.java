@@ -113,7 +113,7 @@ class HeldOutcomeScenarioTest {
         assertThat(broker.listMessages("11=C"))
                 .singleElement()
                 .asString()
-                .contains("|35=9|", "|37=1|", "|39=0|", "|41=R|");
+                .contains("|35=9|", "|37=1|", "|39=0|", "|41=R|", "|102=99|");
     }
 
     @ParameterizedTest

@@ -39,7 +39,7 @@ final class RejectCodes {
     /** Returns CxlRejReason(102). */
     static int getCxlRejReason(Reason reason, FixVersion version) {
         return switch (reason) {
-            case ORDER_NOT_OPEN, ORDER_REPLACED_LATER -> 0;
+            case ORDER_NOT_OPEN -> 0;
             case UNKNOWN_ORDER -> 1;
             case DUPLICATE_CL_ORD_ID -> version == FixVersion.FIX_4_2 ? CXL_REJ_BROKER_OPTION : 6;
             default -> version == FixVersion.FIX_4_2 ? CXL_REJ_BROKER_OPTION : OTHER;

@@ -22,10 +22,12 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -54,7 +56,7 @@ class ReleasedDataTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"e4be452-clean.zip", "e4be452-crash.zip"})
+    @ValueSource(strings = {"e4be452-clean.zip", "e4be452-crash.zip", "fbf729a-clean.zip", "fbf729a-crash.zip"})
     void resendsSameBodiesKeepsOrdersAndContinuesTrading(String archiveName) throws IOException {
         extractArchive(archiveName);
         nodes = new LocalCluster(directory);
@@ -79,6 +81,27 @@ class ReleasedDataTest {
         for (NodeId node : nodes.getConfig().listNodes()) {
             assertThat(nodes.getLogFile(node)).content().doesNotContain("ERROR", "Downloading the snapshot");
         }
+    }
+
+    @Test
+    void appliesCopiesOfFormatVersion1WhoseGatewayHasLostItsDisk() throws IOException {
+        extractArchive("fbf729a-crash.zip");
+        assertThat(directory.resolve("gateway-1/held/gateway-0.v1")).isNotEmptyFile();
+        nodes = new LocalCluster(directory);
+        nodes.wipeNode(NodeId.ofGateway(0));
+        nodes.startAll();
+        nodes.waitUntilReady(TestCluster.TIMEOUT);
+
+        FixClient broker = new FixClient(TestSession.ofBroker(
+                BrokersFile.readBrokers(directory.resolve("brokers.csv")).getFirst()));
+        brokers.put("F001S01", broker);
+        broker.logOnWithReset(nodes.getConfig().gateways().getLast().getFixAddress());
+
+        Stream.generate(() -> broker.receiveMessage().orElseThrow())
+                .filter(message -> message.hasFields("11=HELD") || message.hasFields("35=0"))
+                .findFirst()
+                .orElseThrow()
+                .assertFields("150=4|41=GTC-LOWER5");
     }
 
     private void checkResend(FixClient broker) throws IOException {
