@@ -75,6 +75,9 @@ final class CopyForwarder {
             forwardId++;
         }
         spool.doWork(nowNs);
+        if (!leader.hasLeader()) {
+            deferredUntilNs = nowNs + PROGRESS_TIMEOUT_NS;
+        }
         ByteBuffer head = spool.findHead();
         boolean isDeferred = nowNs - deferredUntilNs < 0 && nowNs - expeditedUntilNs >= 0;
         if (head != null && nowNs - nextForwardNs >= 0 && !isDeferred && leader.hasLeader()) {

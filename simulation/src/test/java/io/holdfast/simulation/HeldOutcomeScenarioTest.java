@@ -35,9 +35,7 @@ class HeldOutcomeScenarioTest {
         cluster.waitUntilLive();
         broker.logOn(true);
         List.of("1", "P", "Q").forEach(clOrdId -> broker.sendMessage("D", "11=" + clOrdId + "|38=100" + TERMS));
-        simulator.runFor(SECOND_NS);
-        listOtherNodes().forEach(SimulatedNode::kill);
-        simulator.runFor(SECOND_NS);
+        stopOtherNodes();
     }
 
     @Test
@@ -150,6 +148,37 @@ class HeldOutcomeScenarioTest {
         assertThat(broker.listMessages("11=C")).singleElement().asString().contains("|150=4|", "|37=2|");
     }
 
+    @Test
+    void rejectsADuplicateOfASupersededClOrdIdAfterAClose() {
+        listOtherNodes().forEach(SimulatedNode::start);
+        cluster.waitUntilLive();
+        broker.sendMessage("G", "11=R|41=P|38=200" + TERMS);
+        stopOtherNodes();
+        holdRequest("F", "11=P|41=1" + INSTRUMENT, "150=6");
+        failOver();
+        logOnAtBackup(true);
+        closeDay();
+
+        restartOrigin();
+
+        assertThat(broker.listMessages("35=9")).singleElement().asString().contains("|37=1|", "|102=6|");
+        assertThat(broker.listMessages("150=4")).isEmpty();
+    }
+
+    @Test
+    void rejectsWithTheStateOfAFinishedOrderAlthoughTheRecordOfARefusedReplaceIsLost() {
+        listOtherNodes().getLast().start();
+        holdRequest("G", "11=R|41=1|38=200" + TERMS, "380=4");
+        holdRequest("F", "11=C1|41=1" + INSTRUMENT, "150=6");
+        holdRequest("F", "11=C2|41=R" + INSTRUMENT, "150=6");
+        failOver();
+
+        logOnAtBackup(true);
+        simulator.runFor(SECOND_NS);
+
+        assertThat(broker.listMessages("11=C2")).singleElement().asString().contains("|35=9|", "|37=1|", "|39=4|");
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {0, 1, 2, 3})
     void appliesTheCopiesOfAReachableNodeBeforeTheLogonReply(int holderIndex) {
@@ -167,6 +196,12 @@ class HeldOutcomeScenarioTest {
 
         assertThat(broker.listMessages("11=R")).singleElement().asString().contains("|35=9|", "|39=4|");
         assertThat(broker.listMessages("11=C")).singleElement().asString().contains("|150=4|");
+    }
+
+    private void stopOtherNodes() {
+        simulator.runFor(SECOND_NS);
+        listOtherNodes().forEach(SimulatedNode::kill);
+        simulator.runFor(SECOND_NS);
     }
 
     private void holdRequest(String msgType, String fields, String noticeField) {

@@ -1,17 +1,24 @@
 package io.holdfast.engine.matching;
 
 import io.holdfast.engine.memory.LongTable;
+import io.holdfast.engine.memory.RegionView;
 import io.holdfast.engine.memory.StateMemory;
 import java.util.Arrays;
 import org.agrona.collections.Int2ObjectHashMap;
 
-/** Finds the order of a held cancel by its OrderID, and tells whether a later replace has overtaken the cancel. */
+/** Finds the order of a held cancel by its OrderID, and tells which ClOrdIDs belong to requests that overtook it. */
 final class HeldCancelTargets {
+    /** A text takes at least two words, so half of its handle is unique. */
+    private static final int HANDLES_PER_TEXT = 2;
+
     /** By session: the OrderID that was allocated when it last went on without all of its held requests. */
     private final LongTable sessionBarriers;
 
-    /** By order: its session's barrier at its last replace. A value left by a freed order is below the next one's ID. */
-    private final LongTable replaceBarriers;
+    /** By ClOrdID: a barrier that preceded it. That is its session's last one, if its order is older than that. */
+    private final LongTable clOrdIdBarriers;
+
+    /** The order handles by OrderID, counted from the last close. */
+    private final RegionView todaysOrders;
 
     private final Orders orders;
     private final SessionOrders sessionOrders;
@@ -40,7 +47,8 @@ final class HeldCancelTargets {
 
     HeldCancelTargets(StateMemory memory, Orders orders, SessionOrders sessionOrders, Counters counters) {
         sessionBarriers = new LongTable(memory, "matching.heldBarriers", 1);
-        replaceBarriers = new LongTable(memory, "matching.replaceBarriers", 1);
+        clOrdIdBarriers = new LongTable(memory, "matching.clOrdIds.barriers", 1);
+        todaysOrders = new RegionView(memory, "matching.ordersById");
         this.orders = orders;
         this.sessionOrders = sessionOrders;
         this.counters = counters;
@@ -53,19 +61,42 @@ final class HeldCancelTargets {
         return barrier - 1;
     }
 
-    void onReplaced(int sessionId, int order) {
-        long barrier = sessionBarriers.getValue(sessionId, 0);
-        if (orders.getOrderId(order) < barrier) {
-            replaceBarriers.setValue(order, 0, barrier);
+    void onOrderAccepted(int order, long orderId) {
+        todaysOrders.putInt((orderId - counters.getEndOfDayBarrier()) * Integer.BYTES, order);
+    }
+
+    void onClOrdIdStored(Request request, int clOrdId, int order) {
+        long barrier = Math.min(sessionBarriers.getValue(request.sessionId, 0), request.maxOrderId);
+        if (barrier != 0 && order != 0 && orders.getOrderId(order) <= barrier) {
+            clOrdIdBarriers.setValue(clOrdId / HANDLES_PER_TEXT, 0, barrier);
         }
     }
 
-    boolean isReplacedAfter(Request request, int order) {
-        return request.maxOrderId != Long.MAX_VALUE && replaceBarriers.getValue(order, 0) > request.maxOrderId;
+    /** Tells whether {@code clOrdId} did not yet lead to {@code order}, which may be 0, when {@code request} was sent. */
+    boolean isStoredAfter(Request request, int clOrdId, int order) {
+        long orderId = order == 0 ? 0 : orders.getOrderId(order);
+        return orderId == 0
+                || Math.max(orderId, clOrdIdBarriers.getValue(clOrdId / HANDLES_PER_TEXT, 0)) > request.maxOrderId;
     }
 
-    /** Returns the session's resting order with {@code orderId}, or 0. */
-    int findRestingOrder(int sessionId, long orderId) {
+    boolean isReplacedAfter(Request request, int openOrder) {
+        return request.maxOrderId != Long.MAX_VALUE && isStoredAfter(request, orders.getClOrdId(openOrder), openOrder);
+    }
+
+    /** Returns the session's order with {@code orderId} if it is open or was entered today, else 0. */
+    int findOrder(int sessionId, long orderId) {
+        long index = Math.clamp(orderId - counters.getEndOfDayBarrier(), 0, Integer.MAX_VALUE);
+        int order = index == 0 ? 0 : todaysOrders.getInt(index * Integer.BYTES);
+        return hasOrderId(order, orderId) && orders.getSessionId(order) == sessionId
+                ? order
+                : findRestingOrder(sessionId, orderId);
+    }
+
+    void dropIndexes() {
+        orderIndexes.clear();
+    }
+
+    private int findRestingOrder(int sessionId, long orderId) {
         OrderIndex index = orderIndexes.get(sessionId);
         if (index == null || index.lastOrderId < Math.min(orderId, counters.getLastOrderId())) {
             index = new OrderIndex(sessionId);
@@ -73,10 +104,10 @@ final class HeldCancelTargets {
         }
         int position = Arrays.binarySearch(index.orderIds, orderId);
         int order = position < 0 ? 0 : index.handles[position];
-        return orders.isAllocated(order) && orders.isOpen(order) && orders.getOrderId(order) == orderId ? order : 0;
+        return hasOrderId(order, orderId) && orders.isOpen(order) ? order : 0;
     }
 
-    void dropIndexes() {
-        orderIndexes.clear();
+    private boolean hasOrderId(int order, long orderId) {
+        return orders.isAllocated(order) && orders.getOrderId(order) == orderId;
     }
 }

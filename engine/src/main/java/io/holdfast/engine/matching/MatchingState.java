@@ -31,7 +31,7 @@ final class MatchingState {
     private final ActiveVersion version;
 
     /** The version never falls, so the order path need not read it again. */
-    private boolean hasSeenVersion2;
+    private int seenVersion;
 
     MatchingState(StateMemory memory, int minDeepOrderCount) {
         TextPool clOrdIdTexts = new TextPool(memory, "matching.clOrdIds.texts");
@@ -57,10 +57,18 @@ final class MatchingState {
     }
 
     boolean isVersion2Active() {
-        if (!hasSeenVersion2) {
-            hasSeenVersion2 = version.isAtLeast(ClusterVersion.V2);
+        return isActive(ClusterVersion.V2);
+    }
+
+    boolean isVersion3Active() {
+        return isActive(ClusterVersion.V3);
+    }
+
+    private boolean isActive(int clusterVersion) {
+        if (seenVersion < clusterVersion) {
+            seenVersion = version.getVersion();
         }
-        return hasSeenVersion2;
+        return seenVersion >= clusterVersion;
     }
 
     boolean isAtOpenOrderLimit(int sessionId) {

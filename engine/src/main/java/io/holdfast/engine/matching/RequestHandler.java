@@ -61,7 +61,7 @@ final class RequestHandler {
             }
             clOrdIds.removeFromIndex(previous);
         }
-        clOrdIds.addClOrdId(request.sessionId, request.clOrdId, hash, order);
+        storeClOrdId(request, hash, order);
     }
 
     private void handleUpdate(Request request) {
@@ -94,20 +94,7 @@ final class RequestHandler {
     private boolean mayCancelWithReusedClOrdId(Request request, int firstUse) {
         return request.isFromEarlierDay
                 && (request.type == RequestType.CANCEL || request.type == RequestType.MASS_CANCEL)
-                && !isUnchangedSince(request, firstUse);
-    }
-
-    /** Tells whether {@code clOrdId} has been that of one open order ever since the held {@code request} was sent. */
-    private boolean isUnchangedSince(Request request, int clOrdId) {
-        int order = clOrdIds.getOrder(clOrdId);
-        return isCancellable(request, order) && orders.getClOrdId(order) == clOrdId;
-    }
-
-    private boolean isCancellable(Request request, int order) {
-        return order != 0
-                && orders.isOpen(order)
-                && orders.getOrderId(order) <= request.maxOrderId
-                && !state.heldCancelTargets.isReplacedAfter(request, order);
+                && state.heldCancelTargets.isStoredAfter(request, firstUse, clOrdIds.getOrder(firstUse));
     }
 
     /** Stores no ClOrdID. If the ClOrdID is in use or a resend may have had the answer, only a cancel's effect remains. */
@@ -166,6 +153,9 @@ final class RequestHandler {
             orders.closeOrder(order, FixCodes.REJECTED, reason, state.counters.getDay());
             refuseUpdate(request, 0, reason);
         } else {
+            if (state.isVersion3Active()) {
+                state.heldCancelTargets.onOrderAccepted(order, orderId);
+            }
             reports.reportAnswer(request, order, FixCodes.NEW, Reason.NONE);
             matcher.setTaker(request.sessionId, order, instrument);
         }
@@ -177,7 +167,7 @@ final class RequestHandler {
         if (reason != Reason.NONE) {
             int namedOrder = state.isVersion2Active() ? order : 0;
             int clOrdId = storeClOrdId(request, hash, namedOrder);
-            if (clOrdId != 0 && namedOrder != 0 && orders.isOpen(namedOrder)) {
+            if (namedOrder != 0 && orders.isOpen(namedOrder)) {
                 state.refusedClOrdIds.addClOrdId(request.sessionId, clOrdId);
             }
             refuseUpdate(request, order, reason);
@@ -186,10 +176,7 @@ final class RequestHandler {
         if (state.isVersion2Active()) {
             useLastAcceptedClOrdId(request, order);
         }
-        int clOrdId = storeClOrdId(request, hash, order);
-        if (clOrdId != 0) {
-            orders.setClOrdId(order, clOrdId);
-        }
+        orders.setClOrdId(order, storeClOrdId(request, hash, order));
         if (request.type == RequestType.CANCEL) {
             cancelOrder(request, order);
         } else if (request.quantity <= orders.getFilledQuantity(order)) {
@@ -199,9 +186,17 @@ final class RequestHandler {
         }
     }
 
-    /** Returns the ClOrdID's handle, or 0 if the close has already released it. */
+    /** Returns the ClOrdID's handle. One of an earlier day is reusable, and yields to a reusable one of today. */
     private int storeClOrdId(Request request, int hash, int order) {
-        return request.isFromEarlierDay ? 0 : clOrdIds.addClOrdId(request.sessionId, request.clOrdId, hash, order);
+        int storedHash = request.isFromEarlierDay ? ClOrdIds.toReusableHash(hash) : hash;
+        boolean isHidden = request.isFromEarlierDay
+                && (order == 0 || findClOrdId(request.sessionId, request.clOrdId, storedHash) != 0);
+        int clOrdId = clOrdIds.addClOrdId(request.sessionId, request.clOrdId, storedHash, order);
+        if (isHidden) {
+            clOrdIds.removeFromIndex(clOrdId);
+        }
+        state.heldCancelTargets.onClOrdIdStored(request, clOrdId, order);
+        return clOrdId;
     }
 
     /** The answer's OrigClOrdID is the order's, also if the request named a refused or an earlier one. */
@@ -213,12 +208,11 @@ final class RequestHandler {
         int origClOrdId = findOrderClOrdId(request.sessionId, request.origClOrdId, request.origClOrdIdHash);
         int order = clOrdIds.getOrder(origClOrdId);
         if (request.noticeOrderId == 0) {
-            if (request.isFromEarlierDay && isCancellable(request, order) && !isUnchangedSince(request, origClOrdId)) {
-                // A refused request of a later day may have attached the OrigClOrdID to another order.
+            if (request.isFromEarlierDay && state.heldCancelTargets.isStoredAfter(request, origClOrdId, order)) {
                 return 0;
             }
         } else if (order == 0 || orders.getOrderId(order) != request.noticeOrderId) {
-            order = state.heldCancelTargets.findRestingOrder(request.sessionId, request.noticeOrderId);
+            order = state.heldCancelTargets.findOrder(request.sessionId, request.noticeOrderId);
             if (order != 0) {
                 closer.applyBarriers(request.sessionId, order);
             }
@@ -245,7 +239,6 @@ final class RequestHandler {
         } else {
             state.books.removeOrder(order);
         }
-        state.heldCancelTargets.onReplaced(request.sessionId, order);
         orders.setTerms(order, request);
         reports.reportAnswer(request, order, FixCodes.EXEC_REPLACED, Reason.NONE);
         if (!keepsPriority) {

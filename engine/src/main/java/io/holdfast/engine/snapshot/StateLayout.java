@@ -40,7 +40,7 @@ public final class StateLayout {
         addRegions(new Region(1, ClusterVersion.V3), """
                 held-requests.closes held-requests.range-applied held-requests.range-applied.free-nodes
                 held-requests.range-applied.lists held-requests.range-applied.nodes held-requests.range-histories
-                matching.clOrdIds.links matching.heldBarriers matching.replaceBarriers
+                matching.clOrdIds.links matching.heldBarriers matching.clOrdIds.barriers matching.ordersById
                 """);
     }
 
