@@ -12,6 +12,8 @@ import io.holdfast.config.file.BrokersFile;
 import io.holdfast.config.file.ClusterPlan;
 import io.holdfast.platform.NodeId;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -154,8 +156,13 @@ class RunningClusterTest {
     }
 
     @Test
-    void drainsGatewayUntilUndone() {
+    void drainsGatewayUntilUndone() throws IOException {
         runAdminCommand("drain-gateway", "gateway-0").assertSuccess();
+        assertThat(cluster.getStatus().listGateways().getFirst().isDraining()).isTrue();
+        try (ServerSocket _ = new ServerSocket(
+                cluster.getConfig().gateways().getFirst().fixPort(), 1, InetAddress.getLoopbackAddress())) {
+            runAdminCommand("drain-gateway", "gateway-0", "--undo").assertFailure(REFUSED, "FIX port of gateway-0");
+        }
         assertThat(cluster.getStatus().listGateways().getFirst().isDraining()).isTrue();
         runAdminCommand("drain-gateway", "gateway-0", "--undo").assertSuccess();
         assertThat(cluster.getStatus().listGateways().getFirst().isDraining()).isFalse();

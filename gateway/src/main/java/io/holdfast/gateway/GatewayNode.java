@@ -58,6 +58,7 @@ public final class GatewayNode implements Agent {
     private final CopyLinks copyLinks;
     private final SessionFactory sessions;
     private final LogonService logons;
+    private final FixPort fixPort;
     private final SessionScheduler scheduler;
     private final MatcherMessageRouter router;
     private @Nullable Runnable onShutdown;
@@ -115,10 +116,10 @@ public final class GatewayNode implements Agent {
         transport = new LinkTransport(environment, nodeId, config.createCredentials());
 
         GatewayConfig addresses = config.gateways().get(index);
+        fixPort = new FixPort(createFixNetwork(config.fixTls(), environment), addresses.getFixBindAddress(), logons);
         transport.listen(
                 addresses.getAdminBindAddress(),
-                new AdminLinks(copyLinks, new OperatorService(client, metrics, logons, transport, matcherCount)));
-        createFixNetwork(config.fixTls(), environment).listen(addresses.getFixBindAddress(), logons::acceptConnection);
+                new AdminLinks(copyLinks, new OperatorService(client, metrics, fixPort, transport, matcherCount)));
         for (int peerIndex = 0; peerIndex < index; peerIndex++) {
             NodeId peer = NodeId.ofGateway(peerIndex);
             transport.dial(peer, config.getOperatorAddress(peer), copyLinks);
@@ -139,7 +140,7 @@ public final class GatewayNode implements Agent {
     public void requestShutdown(Runnable onDone) {
         onShutdown = onDone;
         shutdownDeadlineNs = environment.getClock().getNanoTime() + SHUTDOWN_TIMEOUT_NS;
-        logons.setDraining(true, "The gateway is stopping; log on at the backup address");
+        fixPort.startDrain("The gateway is stopping; log on at the backup address");
     }
 
     @Override

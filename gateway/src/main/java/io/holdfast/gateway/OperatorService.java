@@ -3,7 +3,6 @@ package io.holdfast.gateway;
 import static io.holdfast.protocol.Messages.HEADER_LENGTH;
 
 import io.holdfast.gateway.cluster.ClusterClient;
-import io.holdfast.gateway.logon.LogonService;
 import io.holdfast.gateway.metrics.GatewayMetrics;
 import io.holdfast.platform.NodeId;
 import io.holdfast.platform.link.Link;
@@ -20,16 +19,21 @@ import io.holdfast.protocol.sbe.MessageHeaderEncoder;
 import io.holdfast.protocol.sbe.NodeStatusEncoder;
 import io.holdfast.protocol.sbe.QueryNodeDecoder;
 import io.holdfast.protocol.sbe.SetMatcherAddressDecoder;
+import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Answers the operator commands that a gateway handles itself. */
 final class OperatorService implements LinkHandler {
+    private static final Logger LOG = LoggerFactory.getLogger(OperatorService.class);
+
     private final ClusterClient client;
     private final GatewayMetrics metrics;
-    private final LogonService logons;
+    private final FixPort fixPort;
     private final Transport transport;
     private final int matcherCount;
     private final UnsafeBuffer reply = new UnsafeBuffer(
@@ -38,10 +42,10 @@ final class OperatorService implements LinkHandler {
     private final MessageHeaderEncoder headerEncoder = new MessageHeaderEncoder();
 
     OperatorService(
-            ClusterClient client, GatewayMetrics metrics, LogonService logons, Transport transport, int matcherCount) {
+            ClusterClient client, GatewayMetrics metrics, FixPort fixPort, Transport transport, int matcherCount) {
         this.client = client;
         this.metrics = metrics;
-        this.logons = logons;
+        this.fixPort = fixPort;
         this.transport = transport;
         this.matcherCount = matcherCount;
     }
@@ -77,7 +81,7 @@ final class OperatorService implements LinkHandler {
                 .leaderIndex(client.getLeaderIndex())
                 .commitIndex(client.getWitnessedIndex())
                 .appliedIndex(client.getWitnessedIndex())
-                .draining(Messages.toFlag(logons.isDraining()));
+                .draining(Messages.toFlag(fixPort.isDraining()));
         metrics.encodeStatus(status);
         status.maxVersion(ClusterVersion.LATEST)
                 .activeVersion(0)
@@ -89,8 +93,18 @@ final class OperatorService implements LinkHandler {
 
     private void drainGateway(Link link, DirectBuffer message) {
         DrainGatewayDecoder command = new DrainGatewayDecoder().wrapAndApplyHeader(message, 0, headerDecoder);
-        logons.setDraining(command.draining() == Flag.TRUE, "The gateway is draining; log on at the backup address");
-        sendResult(link, command.commandId(), CommandOutcome.OK);
+        CommandOutcome outcome = CommandOutcome.OK;
+        if (command.draining() == Flag.TRUE) {
+            fixPort.startDrain("The gateway is draining; log on at the backup address");
+        } else {
+            try {
+                fixPort.endDrain();
+            } catch (UncheckedIOException e) {
+                LOG.warn("The gateway stays drained: {}", e.getMessage());
+                outcome = CommandOutcome.CONFLICT;
+            }
+        }
+        sendResult(link, command.commandId(), outcome);
     }
 
     private void setMatcherAddress(Link link, DirectBuffer message) {

@@ -55,14 +55,18 @@ final class NioNetwork implements Network {
     }
 
     @Override
-    public void listen(InetSocketAddress address, Function<Connection, ConnectionHandler> acceptor) {
+    public ListeningSocket listen(InetSocketAddress address, Function<Connection, ConnectionHandler> acceptor) {
         ServerSocketChannel channel = null;
         try {
             channel = ServerSocketChannel.open();
             channel.setOption(StandardSocketOptions.SO_REUSEADDR, true);
             channel.socket().bind(resolveAddress(address), LISTEN_BACKLOG);
             channel.configureBlocking(false);
-            channel.register(selector, SelectionKey.OP_ACCEPT, new Listener(channel, acceptor));
+            SelectionKey key = channel.register(selector, SelectionKey.OP_ACCEPT, new Listener(channel, acceptor));
+            return () -> {
+                suspendedListeners.remove(key);
+                CloseHelper.quietClose(key.channel());
+            };
         } catch (IOException e) {
             CloseHelper.quietClose(channel);
             throw new UncheckedIOException(

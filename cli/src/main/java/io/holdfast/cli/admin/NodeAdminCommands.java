@@ -43,18 +43,19 @@ public final class NodeAdminCommands {
     }
 
     /** {@code holdfast drain-gateway}. */
-    @Command(name = "drain-gateway", description = "Log a gateway's sessions out and refuse new Logons there.")
+    @Command(name = "drain-gateway", description = "Log a gateway's sessions out and close its FIX port.")
     public static final class DrainGateway extends AdminCommand {
         @Parameters(paramLabel = "GATEWAY", description = "For example gateway-0.")
         private String gatewayName = "";
 
-        @Option(names = "--undo", description = "Accept Logons again.")
+        @Option(names = "--undo", description = "Open the port again.")
         private boolean isUndo;
 
         @Override
         void runCommand(ClusterFile file, OperatorClient client) {
             NodeId gateway = NodeNames.parseNode(file.config(), NodeId.Kind.GATEWAY, gatewayName);
-            client.sendCommand(gateway, Requests.createDrainGateway(!isUndo), "the drain of " + gateway);
+            String description = (isUndo ? "opening the FIX port of " : "the drain of ") + gateway;
+            client.sendCommand(gateway, Requests.createDrainGateway(!isUndo), description);
             output.printResult(
                     gateway + (isUndo ? " accepts Logons." : " is draining."),
                     new Row().addValue("node", gateway.toString()).addValue("draining", !isUndo));

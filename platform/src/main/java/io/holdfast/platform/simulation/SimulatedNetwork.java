@@ -2,6 +2,7 @@ package io.holdfast.platform.simulation;
 
 import io.holdfast.platform.Connection;
 import io.holdfast.platform.ConnectionHandler;
+import io.holdfast.platform.ListeningSocket;
 import io.holdfast.platform.simulation.Simulator.Delay;
 import java.io.UncheckedIOException;
 import java.net.BindException;
@@ -112,7 +113,7 @@ public final class SimulatedNetwork {
         findEnds(source, target).forEach(connection -> connection.flipBit(bitOffset));
     }
 
-    void addListener(
+    ListeningSocket addListener(
             SimulatedProcess process, InetSocketAddress address, Function<Connection, ConnectionHandler> acceptor) {
         boolean isWildcard = address.getHostString().equals("0.0.0.0")
                 || (!address.isUnresolved() && address.getAddress().isAnyLocalAddress());
@@ -127,6 +128,10 @@ public final class SimulatedNetwork {
         if (isWildcard) {
             listeners.put(new Endpoint(ANY_HOST, address.getPort()), listener);
         }
+        return () -> {
+            listeners.remove(endpoint, listener);
+            listeners.remove(new Endpoint(ANY_HOST, address.getPort()), listener);
+        };
     }
 
     Connection openConnection(SimulatedProcess process, InetSocketAddress address, ConnectionHandler handler) {

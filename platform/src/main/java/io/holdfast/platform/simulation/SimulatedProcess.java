@@ -6,6 +6,7 @@ import io.holdfast.platform.Connection;
 import io.holdfast.platform.ConnectionHandler;
 import io.holdfast.platform.Disk;
 import io.holdfast.platform.Environment;
+import io.holdfast.platform.ListeningSocket;
 import io.holdfast.platform.Network;
 import io.holdfast.platform.Worker;
 import java.net.InetSocketAddress;
@@ -102,8 +103,8 @@ final class SimulatedProcess implements Environment, Clock, Network {
     }
 
     @Override
-    public void listen(InetSocketAddress address, Function<Connection, ConnectionHandler> acceptor) {
-        simulator.getNetwork().addListener(this, address, acceptor);
+    public ListeningSocket listen(InetSocketAddress address, Function<Connection, ConnectionHandler> acceptor) {
+        return simulator.getNetwork().addListener(this, address, acceptor);
     }
 
     @Override

@@ -4,6 +4,7 @@ import io.holdfast.platform.CallbackTask;
 import io.holdfast.platform.Connection;
 import io.holdfast.platform.ConnectionHandler;
 import io.holdfast.platform.Environment;
+import io.holdfast.platform.ListeningSocket;
 import io.holdfast.platform.Network;
 import io.holdfast.platform.RefusalLog;
 import io.holdfast.platform.Worker;
@@ -45,8 +46,8 @@ public final class TlsNetwork implements Network {
     }
 
     @Override
-    public void listen(InetSocketAddress address, Function<Connection, ConnectionHandler> acceptor) {
-        network.listen(address, socket -> {
+    public ListeningSocket listen(InetSocketAddress address, Function<Connection, ConnectionHandler> acceptor) {
+        return network.listen(address, socket -> {
             TlsConnection connection = createConnection(false);
             connection.setSocket(socket);
             connection.setHandler(acceptor.apply(connection));

@@ -10,6 +10,7 @@ import static io.holdfast.systemtests.fixture.Orders.formatStatus;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.holdfast.platform.NodeId;
+import io.holdfast.systemtests.fixture.CommandRun;
 import io.holdfast.systemtests.fixture.FixClient;
 import io.holdfast.systemtests.fixture.TestCluster;
 import io.holdfast.systemtests.fixture.TestSession;
@@ -76,9 +77,7 @@ class StockEngineTest {
     @ParameterizedTest
     @ValueSource(strings = {"EnableNextExpectedMsgSeqNum=N", "EnableNextExpectedMsgSeqNum=Y"})
     void quickFixJavaMovesToBackupAddressWithoutReset(String setting) throws Exception {
-        InetSocketAddress backup = cluster.getFixAddress(1);
-        String settings = "SocketConnectHost1=%s\nSocketConnectPort1=%d\n%s"
-                .formatted(backup.getHostString(), backup.getPort(), setting);
+        String settings = formatBackupSettings() + setting;
         TestSession session = cluster.addSession();
         StockEngine engine = new QuickFixJavaEngine(session, cluster.getFixAddress(0), settings);
         Broker broker = new Broker(engine, cluster.allocateSymbol(), false);
@@ -95,6 +94,31 @@ class StockEngineTest {
         engine.expectMessage("150=F|11=A|14=10");
         engine.expectResponse(formatCancel("A2", "A", broker.symbol()), "150=4|14=10");
         engine.assertNoSessionMessage("3", "5");
+    }
+
+    @Test
+    void quickFixJavaLeavesADrainedGatewayAndReturnsAfterTheUndo() throws Exception {
+        StockEngine engine =
+                new QuickFixJavaEngine(cluster.addSession(), cluster.getFixAddress(0), formatBackupSettings());
+        String symbol = cluster.allocateSymbol();
+        brokers.add(new Broker(engine, symbol, false));
+        engine.waitUntilLoggedOn(1);
+        engine.expectResponse(formatBuy("A", symbol, 100, "5"), "150=0");
+
+        try {
+            CommandRun.runCommand(cluster, "drain-gateway", "gateway-0").assertExitCode(0);
+            engine.waitUntilLoggedOn(2);
+            engine.expectResponse(formatReplace("A2", "A", symbol, 50, "5"), "150=5");
+
+            undoDrain("gateway-0");
+            CommandRun.runCommand(cluster, "drain-gateway", "gateway-1").assertExitCode(0);
+            engine.waitUntilLoggedOn(3);
+            engine.expectResponse(formatCancel("A3", "A2", symbol), "150=4");
+            engine.assertNoSessionMessage("3");
+        } finally {
+            undoDrain("gateway-0");
+            undoDrain("gateway-1");
+        }
     }
 
     @Test
@@ -130,6 +154,15 @@ class StockEngineTest {
             broker.engine().expectResponse(formatReplace("A4", "A2", broker.symbol(), 40, "5.5"), "150=5");
         }
         finishTrading();
+    }
+
+    private static String formatBackupSettings() {
+        InetSocketAddress backup = cluster.getFixAddress(1);
+        return "SocketConnectHost1=%s\nSocketConnectPort1=%d\n".formatted(backup.getHostString(), backup.getPort());
+    }
+
+    private static void undoDrain(String gatewayName) {
+        CommandRun.runCommand(cluster, "drain-gateway", gatewayName, "--undo").assertExitCode(0);
     }
 
     private void tradeThroughFailures(EngineFactory factory) throws Exception {
