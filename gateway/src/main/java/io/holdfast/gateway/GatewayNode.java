@@ -23,9 +23,11 @@ import io.holdfast.gateway.session.SessionDirectory;
 import io.holdfast.gateway.session.SessionFactory;
 import io.holdfast.gateway.session.SessionScheduler;
 import io.holdfast.platform.Agent;
+import io.holdfast.platform.DataDirectory;
 import io.holdfast.platform.Environment;
 import io.holdfast.platform.Network;
 import io.holdfast.platform.NodeId;
+import io.holdfast.platform.link.ClusterBinding;
 import io.holdfast.platform.link.Link;
 import io.holdfast.platform.link.LinkTransport;
 import io.holdfast.platform.link.Transport;
@@ -76,7 +78,8 @@ public final class GatewayNode implements Agent {
             ClusterConfig config, int index, Environment environment, int maxInFlightCount, int maxBatchLength) {
         this.environment = environment;
         NodeId nodeId = NodeId.ofGateway(index);
-        config.getDataDirectory(environment.getDisk(), nodeId).open(() -> {});
+        DataDirectory dataDirectory = config.getDataDirectory(environment.getDisk(), nodeId);
+        dataDirectory.open(() -> {});
         int matcherCount = config.matchers().size();
         metrics = new GatewayMetrics(environment.getClock());
         records = new RecordStream(environment);
@@ -113,7 +116,12 @@ public final class GatewayNode implements Agent {
                 restarter -> new SessionScheduler(sessions, client, environment.getClock(), restarter));
         scheduler = logons.getScheduler();
         router = new MatcherMessageRouter(clock, directory, fetches, logons);
-        transport = new LinkTransport(environment, nodeId, config.createCredentials());
+        transport = new LinkTransport(
+                environment,
+                nodeId,
+                config.createCredentials(),
+                LinkTransport.Options.DEFAULT,
+                new ClusterBinding(environment, dataDirectory, nodeId));
 
         GatewayConfig addresses = config.gateways().get(index);
         fixPort = new FixPort(createFixNetwork(config.fixTls(), environment), addresses.getFixBindAddress(), logons);
@@ -136,7 +144,7 @@ public final class GatewayNode implements Agent {
         return metrics;
     }
 
-    /** Logs every session out, and runs {@code onDone} once their closing records are durable or time is up. */
+    /** Logs every session out, and runs {@code onDone} once their closing records and the witness are durable, or time is up. */
     public void requestShutdown(Runnable onDone) {
         onShutdown = onDone;
         shutdownDeadlineNs = environment.getClock().getNanoTime() + SHUTDOWN_TIMEOUT_NS;
@@ -192,7 +200,9 @@ public final class GatewayNode implements Agent {
 
     private void finishShutdownIfDue(long nowNs) {
         Runnable onDone = onShutdown;
-        if (onDone != null && (nowNs - shutdownDeadlineNs >= 0 || (!scheduler.hasSessions() && records.isReleased()))) {
+        if (onDone != null
+                && (nowNs - shutdownDeadlineNs >= 0
+                        || (!scheduler.hasSessions() && records.isReleased() && client.storeFinalWitness()))) {
             onShutdown = null;
             onDone.run();
         }

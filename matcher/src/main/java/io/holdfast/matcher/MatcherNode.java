@@ -29,6 +29,7 @@ import io.holdfast.platform.DataDirectory;
 import io.holdfast.platform.Disk;
 import io.holdfast.platform.Environment;
 import io.holdfast.platform.NodeId;
+import io.holdfast.platform.link.ClusterBinding;
 import io.holdfast.platform.link.LinkTransport;
 import io.holdfast.platform.link.Transport;
 import io.holdfast.protocol.sbe.ChecksumVoteDecoder;
@@ -48,6 +49,7 @@ public final class MatcherNode implements Agent {
     private final Metrics metrics = new Metrics();
     private final NodeId nodeId;
     private final Environment environment;
+    private final ClusterBinding binding;
     private final Transport transport;
     private final Engine engine;
     private final Replica replica;
@@ -95,8 +97,12 @@ public final class MatcherNode implements Agent {
         nodeId = NodeId.ofMatcher(index);
         int matcherCount = config.matchers().size();
         int gatewayCount = config.gateways().size();
-        RaftConfig logConfig = createLogConfig(config, nodeId, environment.getDisk(), options);
-        transport = new LinkTransport(environment, nodeId, config.createCredentials(), options.linkOptions());
+        Disk disk = environment.getDisk();
+        DataDirectory directory = config.getDataDirectory(disk, nodeId);
+        DataDirectory.Origin origin = directory.open(() -> LogDirectory.migrateFormatted(disk));
+        RaftConfig logConfig = createLogConfig(config, nodeId, origin, options);
+        binding = new ClusterBinding(environment, directory, nodeId);
+        transport = new LinkTransport(environment, nodeId, config.createCredentials(), options.linkOptions(), binding);
         PeerVersions peerVersions = new PeerVersions(config);
         LinkRouter router = new LinkRouter(config, index, peerVersions, environment.getClock());
         LogTransport logTransport = new LogTransport(transport, router);
@@ -157,8 +163,8 @@ public final class MatcherNode implements Agent {
     }
 
     /** Prepares the data directory of a brand-new cluster's node. Only a matcher's has content besides the identity. */
-    public static void formatDataDirectory(ClusterConfig config, NodeId node, Disk disk) {
-        config.getDataDirectory(disk, node).format(() -> {
+    public static void formatDataDirectory(ClusterConfig config, NodeId node, Disk disk, long formatId) {
+        config.getDataDirectory(disk, node).format(formatId, () -> {
             if (node.kind() == NodeId.Kind.MATCHER) {
                 LogDirectory.format(disk);
             }
@@ -206,13 +212,13 @@ public final class MatcherNode implements Agent {
         return proposer.isReadyToPropose() ? workCount + 1 : workCount;
     }
 
-    private static RaftConfig createLogConfig(ClusterConfig config, NodeId nodeId, Disk disk, MatcherOptions options) {
+    private static RaftConfig createLogConfig(
+            ClusterConfig config, NodeId nodeId, DataDirectory.Origin origin, MatcherOptions options) {
         return new RaftConfig(
                 nodeId.index(),
                 config.matchers().stream().map(MatcherConfig::getAddress).toList(),
                 config.gateways().size(),
-                config.getDataDirectory(disk, nodeId).open(() -> LogDirectory.migrateFormatted(disk))
-                        == DataDirectory.Origin.FORMATTED,
+                origin == DataDirectory.Origin.FORMATTED,
                 RaftConfig.Timing.ofMinTimeout(
                         config.matcherSettings().minFailureTimeout().toNanos()),
                 options.logSizes());
@@ -244,6 +250,9 @@ public final class MatcherNode implements Agent {
             }
             gatewayOutput.onStateChanged(previousState, nowNs);
             matcherMetrics.onStateChanged(previousState);
+            if (replica.isServing()) {
+                binding.bindToAcceptedMatchers();
+            }
             LOG.debug("{} is {} in term {}", nodeId, replica.getState(), replica.getTerm());
         }
 

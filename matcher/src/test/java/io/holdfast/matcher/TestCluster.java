@@ -14,6 +14,7 @@ import io.holdfast.config.SessionDefinition;
 import io.holdfast.config.SessionLimits;
 import io.holdfast.config.TradingDay;
 import io.holdfast.consensus.raft.RaftLog;
+import io.holdfast.platform.FormatIds;
 import io.holdfast.platform.NodeId;
 import io.holdfast.platform.simulation.SimulatedNode;
 import io.holdfast.platform.simulation.Simulator;
@@ -65,7 +66,8 @@ final class TestCluster {
                             environment,
                             MatcherOptions.createForSimulation(),
                             logFactory));
-            MatcherNode.formatDataDirectory(config, NodeId.ofMatcher(index), node.getDisk());
+            MatcherNode.formatDataDirectory(
+                    config, NodeId.ofMatcher(index), node.getDisk(), FormatIds.generateId(simulator.getRandom()));
             node.start();
             nodes.add(node);
         }

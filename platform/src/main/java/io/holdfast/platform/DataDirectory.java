@@ -29,6 +29,8 @@ public final class DataDirectory {
     private final String clusterId;
     private final int matcherCount;
     private final NodeId nodeId;
+    private Origin origin = Origin.REPLACEMENT;
+    private FormatIds formatIds;
     private @Nullable UncheckedIOException readFailure;
 
     /** The arguments after {@code disk} are what the node's configuration says. */
@@ -37,19 +39,22 @@ public final class DataDirectory {
         this.clusterId = clusterId;
         this.matcherCount = matcherCount;
         this.nodeId = nodeId;
+        formatIds = FormatIds.ofUnknown(matcherCount);
     }
 
     /**
      * Prepares the directory for a brand-new cluster. The identity comes last, so it proves that {@code writeContent} ran.
      *
+     * @param formatId from {@link FormatIds#generateId}
      * @throws DataDirectoryException if it already has an identity
      */
-    public void format(Runnable writeContent) {
+    public void format(long formatId, Runnable writeContent) {
         if (hasIdentity()) {
             throw new DataDirectoryException("the data directory of " + nodeId + " is already formatted");
         }
         writeContent.run();
-        writeIdentity(Origin.FORMATTED);
+        origin = Origin.FORMATTED;
+        writeFormatIds(FormatIds.ofFormattedNode(matcherCount, nodeId, formatId));
     }
 
     /**
@@ -61,20 +66,30 @@ public final class DataDirectory {
      */
     public Origin open(Runnable migrateFormatted) {
         disk.dropPageCache();
-        Origin origin = Origin.REPLACEMENT;
         if (hasIdentity()) {
             Identity identity = readIdentity();
             requireEqual("belongs to cluster", identity.clusterId(), clusterId);
             requireEqual("belongs to node", identity.nodeName(), nodeId.toString());
             origin = identity.origin();
             if (identity.matcherCount() != 0) {
-                requireMatcherCount(identity.matcherCount(), origin);
+                requireMatcherCount(identity.matcherCount());
             } else if (origin == Origin.FORMATTED) {
                 migrateFormatted.run();
             }
+            formatIds = identity.matcherCount() == 0 ? FormatIds.ofLegacyCluster(matcherCount) : identity.formatIds();
         }
-        writeIdentity(origin);
+        writeIdentity();
         return origin;
+    }
+
+    public FormatIds getFormatIds() {
+        return formatIds;
+    }
+
+    /** Stores {@code newIds} in both copies of the identity. It blocks. */
+    public void writeFormatIds(FormatIds newIds) {
+        formatIds = newIds;
+        writeIdentity();
     }
 
     private boolean hasIdentity() {
@@ -91,7 +106,8 @@ public final class DataDirectory {
         Identity copy = Identity.parseText(copyText);
         // If only the version's digit differs from the intact copy, the checksum shows that no release wrote it.
         if (copy == null
-                || !text.replaceFirst("\\d", Integer.toString(Identity.VERSION)).equals(copyText)) {
+                || !text.replaceFirst("\\d", Integer.toString(copy.getVersion()))
+                        .equals(copyText)) {
             Identity.findLaterVersion(text).ifPresent(version -> {
                 throw new UnsupportedVersionException(
                         "the file " + IDENTITY_FILE, version, Identity.FIRST_VERSION, Identity.VERSION);
@@ -109,7 +125,7 @@ public final class DataDirectory {
         return copy;
     }
 
-    private void requireMatcherCount(int storedCount, Origin origin) {
+    private void requireMatcherCount(int storedCount) {
         if (storedCount != matcherCount) {
             throw new DataDirectoryException("the data directory belongs to a cluster with a matcher count of "
                     + storedCount + ", but cluster.toml lists " + matcherCount
@@ -143,8 +159,8 @@ public final class DataDirectory {
     }
 
     /** Replaces each copy that differs. */
-    private void writeIdentity(Origin origin) {
-        String text = new Identity(clusterId, nodeId.toString(), origin, matcherCount).formatText();
+    private void writeIdentity() {
+        String text = new Identity(clusterId, nodeId.toString(), origin, matcherCount, formatIds).formatText();
         for (String path : List.of(IDENTITY_FILE, IDENTITY_COPY_FILE)) {
             if (readText(path).equals(text)) {
                 continue;

@@ -15,28 +15,29 @@ import org.junit.jupiter.api.Test;
 
 final class DataDirectoryTest {
     private static final NodeId NODE = NodeId.ofMatcher(1);
+    private static final long FORMAT_ID = 77;
 
     private final SimulatedDisk disk = new SimulatedDisk(1);
     private final DataDirectory directory = new DataDirectory(disk, "venue", 3, NODE);
 
     @Test
     void formattingSurvivesAPowerLossAndHappensOnce() {
-        directory.format(() -> {});
+        directory.format(FORMAT_ID, () -> {});
         disk.losePower();
         assertThat(directory.open(() -> {})).isEqualTo(Origin.FORMATTED);
-        assertThatThrownBy(() -> directory.format(() -> {})).hasMessageContaining("already formatted");
+        assertThatThrownBy(() -> directory.format(FORMAT_ID, () -> {})).hasMessageContaining("already formatted");
     }
 
     @Test
     void anEmptyDirectoryStaysAReplacement() {
         assertThat(directory.open(() -> {})).isEqualTo(Origin.REPLACEMENT);
         assertThat(directory.open(() -> {})).isEqualTo(Origin.REPLACEMENT);
-        assertThatThrownBy(() -> directory.format(() -> {})).isInstanceOf(DataDirectoryException.class);
+        assertThatThrownBy(() -> directory.format(FORMAT_ID, () -> {})).isInstanceOf(DataDirectoryException.class);
     }
 
     @Test
     void refusesAnotherClusterOrNode() {
-        directory.format(() -> {});
+        directory.format(FORMAT_ID, () -> {});
         assertThatThrownBy(() -> new DataDirectory(disk, "staging", 3, NODE).open(() -> {}))
                 .hasMessage("the data directory belongs to cluster venue, expected staging");
         assertThatThrownBy(() -> new DataDirectory(disk, "venue", 3, NodeId.ofGateway(1)).open(() -> {}))
@@ -45,18 +46,18 @@ final class DataDirectoryTest {
 
     @Test
     void refusesAnotherMatcherCount() {
-        directory.format(() -> {});
+        directory.format(FORMAT_ID, () -> {});
         assertThatThrownBy(() -> new DataDirectory(disk, "venue", 1, NODE).open(() -> {}))
                 .hasMessageContaining("matcher count of 3, but cluster.toml lists 1");
     }
 
     @Test
     void refusesAnUnknownVersionDespiteAnIntactCopy() {
-        directory.format(() -> {});
-        writeIdentity("format_version=3\nnew_field=1\n");
+        directory.format(FORMAT_ID, () -> {});
+        writeIdentity("format_version=4\nnew_field=1\n");
         assertThatThrownBy(() -> directory.open(() -> {}))
                 .isInstanceOf(UnsupportedVersionException.class)
-                .hasMessageStartingWith("the file identity has format version 3, expected 1 to 2");
+                .hasMessageStartingWith("the file identity has format version 4, expected 1 to 3");
     }
 
     @Test
@@ -71,8 +72,30 @@ final class DataDirectoryTest {
     }
 
     @Test
+    void keepsVersionTwoInLegacyClusterSoThatItCanRollBack() {
+        directory.open(() -> {});
+        directory.writeFormatIds(FormatIds.ofLegacyCluster(3));
+
+        ByteBuffer bytes = ByteBuffer.allocate((int) disk.getFileSize(DataDirectory.IDENTITY_FILE));
+        try (DiskFile file = disk.openFile(DataDirectory.IDENTITY_FILE)) {
+            file.read(bytes, 0);
+        }
+        assertThat(new String(bytes.array(), UTF_8)).matches("""
+                        format_version=2
+                        cluster_id=venue
+                        node=matcher-1
+                        origin=REPLACEMENT
+                        matcher_count=3
+                        checksum=\\d+
+                        """);
+        DataDirectory reopened = new DataDirectory(disk, "venue", 3, NODE);
+        reopened.open(() -> {});
+        assertThat(reopened.getFormatIds()).isEqualTo(FormatIds.ofLegacyCluster(3));
+    }
+
+    @Test
     void repairsEveryFlippedBitAndRefusesDamageToBothCopies() {
-        directory.format(() -> {});
+        directory.format(FORMAT_ID, () -> {});
         SimulatedDisk.Image image = disk.captureImage();
         for (int bitOffset = 0; bitOffset < disk.getFileSize(DataDirectory.IDENTITY_FILE) * Byte.SIZE; bitOffset++) {
             List<String> paths = List.of(DataDirectory.IDENTITY_FILE, DataDirectory.IDENTITY_COPY_FILE);
@@ -90,7 +113,7 @@ final class DataDirectoryTest {
 
     @Test
     void restoresAMissingIdentity() {
-        directory.format(() -> {});
+        directory.format(FORMAT_ID, () -> {});
         disk.deleteFile(DataDirectory.IDENTITY_FILE);
         assertThat(directory.open(() -> {})).isEqualTo(Origin.FORMATTED);
         assertThat(disk.hasFile(DataDirectory.IDENTITY_FILE)).isTrue();
@@ -98,7 +121,7 @@ final class DataDirectoryTest {
 
     @Test
     void reportsAReadErrorAsSuch() {
-        directory.format(() -> {});
+        directory.format(FORMAT_ID, () -> {});
         disk.getFaults().failOperations(DiskFaults.PERSISTENT, "");
         assertThatThrownBy(() -> directory.open(() -> {})).isInstanceOf(UncheckedIOException.class);
         disk.getFaults().clearFailures();

@@ -7,6 +7,7 @@ import io.holdfast.platform.Agent;
 import io.holdfast.platform.DataDirectory;
 import io.holdfast.platform.DataDirectoryException;
 import io.holdfast.platform.Environment;
+import io.holdfast.platform.FormatIds;
 import io.holdfast.platform.NodeId;
 import io.holdfast.platform.UnsupportedVersionException;
 import io.holdfast.platform.simulation.SimulatedNode;
@@ -19,6 +20,7 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SplittableRandom;
 
 /** One machine that runs a production matcher or gateway, through all its restarts. */
 abstract sealed class ClusterMember permits MatcherMember, GatewayMember {
@@ -27,6 +29,7 @@ abstract sealed class ClusterMember permits MatcherMember, GatewayMember {
     final ClusterPlan plan;
 
     private final RunReport report;
+    private final SplittableRandom formatRandom;
     private final List<Metrics> metricsByProcess = new ArrayList<>();
     private final Set<StopCause> allowedStopCauses = EnumSet.noneOf(StopCause.class);
     private int maxClusterVersion = ClusterVersion.LATEST;
@@ -38,7 +41,14 @@ abstract sealed class ClusterMember permits MatcherMember, GatewayMember {
         this.plan = plan;
         this.report = report;
         node = simulator.addNode(id.toString(), this::startProcess);
-        MatcherNode.formatDataDirectory(plan.config(), id, node.getDisk());
+        formatRandom = new SplittableRandom(id.index());
+        formatDisk();
+    }
+
+    /** Empties the disk of a stopped node, and prepares it for a new cluster. */
+    final void formatDisk() {
+        node.getDisk().wipe();
+        MatcherNode.formatDataDirectory(plan.config(), id, node.getDisk(), FormatIds.generateId(formatRandom));
     }
 
     /** Creates the production node and passes its metrics to {@link #addMetrics}. */

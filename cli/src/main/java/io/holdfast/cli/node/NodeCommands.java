@@ -13,9 +13,11 @@ import io.holdfast.gateway.metrics.GatewayMetrics;
 import io.holdfast.matcher.MatcherNode;
 import io.holdfast.platform.Environment;
 import io.holdfast.platform.FileDisk;
+import io.holdfast.platform.FormatIds;
 import io.holdfast.platform.NodeId;
 import io.holdfast.protocol.Messages;
 import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -29,7 +31,7 @@ public final class NodeCommands {
 
     public static void formatDirectory(ClusterConfig config, NodeId node, Path dataDirectory) {
         try (FileDisk disk = new FileDisk(dataDirectory)) {
-            MatcherNode.formatDataDirectory(config, node, disk);
+            MatcherNode.formatDataDirectory(config, node, disk, FormatIds.generateId(new SecureRandom()));
         }
     }
 

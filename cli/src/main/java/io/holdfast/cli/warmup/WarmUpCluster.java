@@ -15,6 +15,7 @@ import io.holdfast.matcher.MatcherNode;
 import io.holdfast.matcher.MatcherOptions;
 import io.holdfast.platform.Agent;
 import io.holdfast.platform.Environment;
+import io.holdfast.platform.FormatIds;
 import io.holdfast.platform.NodeId;
 import io.holdfast.platform.simulation.SimulatedNode;
 import io.holdfast.platform.simulation.Simulator;
@@ -61,7 +62,7 @@ final class WarmUpCluster {
     /** Starts a node on a formatted disk. */
     SimulatedNode startNode(NodeId nodeId, Function<Environment, Agent> factory) {
         SimulatedNode node = simulator.addNode(nodeId.toString(), factory);
-        MatcherNode.formatDataDirectory(config, nodeId, node.getDisk());
+        MatcherNode.formatDataDirectory(config, nodeId, node.getDisk(), FormatIds.generateId(simulator.getRandom()));
         node.start();
         return node;
     }

@@ -140,6 +140,11 @@ public final class ClusterClient implements LinkHandler, RecordStream.EntryConsu
         return matchers.getWitnessedIndex();
     }
 
+    /** Accepts no further commit. Returns true once the next process will know the last one. */
+    public boolean storeFinalWitness() {
+        return witnessFile.createFinalFile();
+    }
+
     /** Returns the reports per second that one session may cause, or 0 for no limit, as while there is no leader. */
     public int getSessionWorkRate() {
         return leader == null ? 0 : leader.sessionWorkRate;

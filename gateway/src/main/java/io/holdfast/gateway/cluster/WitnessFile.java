@@ -13,8 +13,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps a {@link CommitWitness} complete across a restart during an outage. The empty file {@code witness-TERM-INDEX}
- * exists only while no process of this gateway has accepted a later commit.
+ * Keeps a {@link CommitWitness} complete across a clean stop, or a restart during an outage. The empty file {@code
+ * witness-TERM-INDEX} exists only while no process of this gateway has accepted a later commit.
  */
 final class WitnessFile {
     private static final Logger LOG = LoggerFactory.getLogger(WitnessFile.class);
@@ -27,7 +27,9 @@ final class WitnessFile {
     private final Disk disk;
     private final Worker worker;
     private @Nullable String path;
+    private boolean isCreating;
     private boolean isDeleting;
+    private boolean isFinal;
     private long advancedNs;
 
     /** Belongs to the worker. A file that could not be created needs no deletion, which would fail too. */
@@ -53,17 +55,25 @@ final class WitnessFile {
 
     /** {@code outageNs} is for how long the gateway has had no leader, or no answer from it. */
     void createIfDue(long outageNs, long nowNs) {
-        if (Math.min(outageNs, nowNs - advancedNs) >= MIN_OUTAGE_NS && path == null && witness.isComplete()) {
-            String newPath = "witness-" + witness.getTerm() + "-" + witness.getIndex();
-            path = newPath;
-            worker.submit(new CallbackTask(() -> createFile(newPath), () -> {}));
+        if (Math.min(outageNs, nowNs - advancedNs) >= MIN_OUTAGE_NS) {
+            createIfComplete();
         }
+    }
+
+    /** Creates the file for good, so that this process accepts no later commit. Returns whether that has ended. */
+    boolean createFinalFile() {
+        isFinal = true;
+        createIfComplete();
+        return !isCreating && !isDeleting;
     }
 
     /** Returns false while the message that names this commit must wait for the file's deletion. */
     boolean prepareForCommit(long term, long index, long nowNs) {
         if (!witness.isAdvancedBy(term, index)) {
             return true;
+        }
+        if (isFinal) {
+            return false;
         }
         advancedNs = nowNs;
         String oldPath = path;
@@ -72,6 +82,15 @@ final class WitnessFile {
             worker.submit(new CallbackTask(() -> deleteFile(oldPath), this::onDeleted));
         }
         return oldPath == null;
+    }
+
+    private void createIfComplete() {
+        if (path == null && witness.isComplete()) {
+            String newPath = "witness-" + witness.getTerm() + "-" + witness.getIndex();
+            path = newPath;
+            isCreating = true;
+            worker.submit(new CallbackTask(() -> createFile(newPath), () -> isCreating = false));
+        }
     }
 
     private void createFile(String newPath) {

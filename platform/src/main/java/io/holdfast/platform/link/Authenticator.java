@@ -3,24 +3,31 @@ package io.holdfast.platform.link;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.holdfast.platform.FormatIds;
 import io.holdfast.platform.NodeId;
+import io.holdfast.platform.link.PeerFilter.Verdict;
 import java.nio.ByteBuffer;
 import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
 import java.util.Arrays;
 import java.util.List;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
 
 /**
- * Encodes and checks the two handshake messages.
+ * Encodes and checks the handshake messages.
  *
  * <pre>
  * hello: magic (4) | wire version (2) | matcher count (2) | lowest cluster version (2) | highest cluster version (2)
- *        | node kind (4) | node index (4) | cluster ID (64, zero-padded) | nonce (16)
+ *        | node kind (4) | node index (4) | cluster ID (64, zero-padded) | extension marker (4) | nonce (12)
  * proof: HMAC-SHA256(secret, sender's role | dialer's hello | acceptor's hello), or zeros to refuse the peer's proof
+ * format IDs: count (1) | 7 IDs (8 each, zero-padded)
+ * verdict: accept, retry or refuse (1)
  * </pre>
+ *
+ * The last two follow only if both hellos have the marker. A release without them takes it for a part of the nonce.
  */
 final class Authenticator {
     static final int WIRE_VERSION = 2;
@@ -30,8 +37,12 @@ final class Authenticator {
 
     static final int HELLO_LENGTH = 100;
     static final int PROOF_LENGTH = 32;
+    static final int MAX_ID_COUNT = 7;
+    static final int FORMAT_IDS_LENGTH = 1 + MAX_ID_COUNT * Long.BYTES;
+    static final int VERDICT_LENGTH = 1;
 
     private static final int MAGIC = 0x4B4C4648;
+    private static final int FORMAT_IDS_MARKER = 0x31444946;
     private static final int VERSION_OFFSET = 4;
     private static final int MATCHER_COUNT_OFFSET = 6;
     private static final int MIN_VERSION_OFFSET = 8;
@@ -39,12 +50,15 @@ final class Authenticator {
     private static final int KIND_OFFSET = 12;
     private static final int INDEX_OFFSET = 16;
     private static final int CLUSTER_ID_OFFSET = 20;
-    private static final int NONCE_OFFSET = CLUSTER_ID_OFFSET + ClusterCredentials.MAX_CLUSTER_ID_BYTES;
+    private static final int MARKER_OFFSET = CLUSTER_ID_OFFSET + ClusterCredentials.MAX_CLUSTER_ID_BYTES;
     private static final String ALGORITHM = "HmacSHA256";
 
     /** The index in this list is the wire code. */
     private static final List<NodeId.Kind> KINDS =
             List.of(NodeId.Kind.MATCHER, NodeId.Kind.GATEWAY, NodeId.Kind.OPERATOR);
+
+    /** The index in this list is the wire code. */
+    private static final List<Verdict> VERDICTS = List.of(Verdict.REFUSE, Verdict.RETRY, Verdict.ACCEPT);
 
     /** The peer must not get a link. The message names the cause and holds no secret. */
     static final class RefusedException extends Exception {
@@ -89,7 +103,8 @@ final class Authenticator {
                 .putInt(KINDS.indexOf(localId.kind()))
                 .putInt(localId.index())
                 .put(paddedClusterId)
-                .putLong(random.nextLong())
+                .putInt(FORMAT_IDS_MARKER)
+                .putInt(random.nextInt())
                 .putLong(random.nextLong())
                 .array();
     }
@@ -109,7 +124,7 @@ final class Authenticator {
 
     /** Returns the identity that {@code hello} claims. */
     PeerHello decodePeer(byte[] hello) throws RefusedException {
-        byte[] peerClusterId = Arrays.copyOfRange(hello, CLUSTER_ID_OFFSET, NONCE_OFFSET);
+        byte[] peerClusterId = Arrays.copyOfRange(hello, CLUSTER_ID_OFFSET, MARKER_OFFSET);
         if (!Arrays.equals(peerClusterId, paddedClusterId)) {
             String printableId = new String(peerClusterId, UTF_8).trim().replaceAll("\\P{Print}", "?");
             throw new RefusedException("the peer belongs to cluster " + printableId + ", expected " + clusterId);
@@ -146,6 +161,41 @@ final class Authenticator {
 
     boolean isProofValid(byte[] proof, boolean isFromDialer, byte[] dialerHello, byte[] acceptorHello) {
         return MessageDigest.isEqual(proof, createProof(isFromDialer, dialerHello, acceptorHello));
+    }
+
+    static boolean announcesFormatIds(byte[] hello) {
+        return readInt(hello, MARKER_OFFSET) == FORMAT_IDS_MARKER;
+    }
+
+    /** Returns the IDs of a peer that announces none. Its release opens only the data directories of a legacy cluster. */
+    FormatIds getImpliedFormatIds(NodeId peer) {
+        return peer.kind() == NodeId.Kind.OPERATOR
+                ? FormatIds.NONE
+                : FormatIds.ofLegacyCluster(credentials.matcherCount());
+    }
+
+    static byte[] encodeFormatIds(FormatIds ids) {
+        ByteBuffer message = ByteBuffer.allocate(FORMAT_IDS_LENGTH).order(LITTLE_ENDIAN);
+        message.put((byte) ids.values().size());
+        ids.values().forEach(message::putLong);
+        return message.array();
+    }
+
+    FormatIds decodeFormatIds(byte[] input, int offset) throws RefusedException {
+        ByteBuffer message = ByteBuffer.wrap(input, offset, FORMAT_IDS_LENGTH).order(LITTLE_ENDIAN);
+        int count = message.get();
+        if (count != 0 && count != credentials.matcherCount()) {
+            throw new RefusedException("the peer has " + count + " format IDs, expected " + credentials.matcherCount());
+        }
+        return new FormatIds(Stream.generate(message::getLong).limit(count).toList());
+    }
+
+    static byte[] encodeVerdict(Verdict verdict) {
+        return new byte[] {(byte) VERDICTS.indexOf(verdict)};
+    }
+
+    static Verdict decodeVerdict(byte code) {
+        return code >= 0 && code < VERDICTS.size() ? VERDICTS.get(code) : Verdict.REFUSE;
     }
 
     private static int readUnsignedShort(byte[] message, int offset) {

@@ -7,19 +7,24 @@ import static java.util.Objects.requireNonNull;
 
 import io.holdfast.platform.Connection;
 import io.holdfast.platform.ConnectionHandler;
+import io.holdfast.platform.FormatIds;
 import io.holdfast.platform.NodeId;
 import io.holdfast.platform.link.Authenticator.RefusedException;
+import io.holdfast.platform.link.PeerFilter.Verdict;
 import java.util.Arrays;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Mutual challenge-response on one connection: dialer's hello, acceptor's hello, dialer's proof, acceptor's proof. The
- * acceptor answers even a hello that it refuses, so that the dialer finds the same mismatch. It reads no byte beyond
- * the handshake, and afterwards forwards the connection's events to the link.
+ * acceptor answers even a hello that it refuses, so that the dialer finds the same mismatch. Then each end sends its
+ * format IDs, and its verdict on the other's. It reads no byte beyond the handshake, and afterwards forwards the
+ * connection's events to the link.
  */
 final class Handshake implements ConnectionHandler {
-    private static final int TOTAL_LENGTH = HELLO_LENGTH + PROOF_LENGTH;
+    private static final int PROOF_END = HELLO_LENGTH + PROOF_LENGTH;
+    private static final int FORMAT_IDS_END = PROOF_END + Authenticator.FORMAT_IDS_LENGTH;
+    private static final int TOTAL_LENGTH = FORMAT_IDS_END + Authenticator.VERDICT_LENGTH;
     private static final long CONNECT_TIMEOUT_NS = 500_000_000;
     private static final long HANDSHAKE_TIMEOUT_NS = 3_000_000_000L;
 
@@ -33,6 +38,7 @@ final class Handshake implements ConnectionHandler {
     }
 
     private final Authenticator authenticator;
+    private final PeerFilter filter;
     private final @Nullable NodeId dialedPeer;
     private final Listener listener;
     private final long startNs;
@@ -48,12 +54,19 @@ final class Handshake implements ConnectionHandler {
     private int queuedBytes;
     private int sentBytes;
     private boolean isConnected;
-    private boolean isPeerVerified;
+    private Verdict localVerdict = Verdict.REFUSE;
+    private boolean isPeerAccepted;
     private boolean isFinished;
 
     /** {@code dialedPeer} is null on the accepting side. */
-    Handshake(Authenticator authenticator, @Nullable NodeId dialedPeer, Listener listener, long nowNs) {
+    Handshake(
+            Authenticator authenticator,
+            PeerFilter filter,
+            @Nullable NodeId dialedPeer,
+            Listener listener,
+            long nowNs) {
         this.authenticator = authenticator;
+        this.filter = filter;
         this.dialedPeer = dialedPeer;
         this.listener = listener;
         this.startNs = nowNs;
@@ -125,7 +138,9 @@ final class Handshake implements ConnectionHandler {
             switch (receivedBytes) {
                 case PREAMBLE_LENGTH -> handlePreamble();
                 case HELLO_LENGTH -> handleHello();
-                case TOTAL_LENGTH -> handleProof();
+                case PROOF_END -> handleProof();
+                case FORMAT_IDS_END -> handleFormatIds();
+                case TOTAL_LENGTH -> handleVerdict(Authenticator.decodeVerdict(input[FORMAT_IDS_END]));
                 default -> {}
             }
         }
@@ -142,7 +157,7 @@ final class Handshake implements ConnectionHandler {
 
     private void handleHello() throws RefusedException {
         peer = authenticator.decodePeer(input);
-        expectedBytes = TOTAL_LENGTH;
+        expectedBytes = PROOF_END;
         if (isDialer()) {
             if (!peer.nodeId().equals(dialedPeer)) {
                 throw new RefusedException("the peer is " + peer.nodeId() + ", expected " + dialedPeer);
@@ -153,19 +168,51 @@ final class Handshake implements ConnectionHandler {
 
     private void handleProof() throws RefusedException {
         byte[] peerHello = Arrays.copyOf(input, HELLO_LENGTH);
-        byte[] proof = Arrays.copyOfRange(input, HELLO_LENGTH, TOTAL_LENGTH);
+        byte[] proof = Arrays.copyOfRange(input, HELLO_LENGTH, PROOF_END);
+        boolean isValid;
         if (isDialer()) {
-            isPeerVerified = authenticator.isProofValid(proof, false, localHello, peerHello);
-            flushOutput();
+            isValid = authenticator.isProofValid(proof, false, localHello, peerHello);
         } else {
-            isPeerVerified = authenticator.isProofValid(proof, true, peerHello, localHello);
-            sendMessage(
-                    isPeerVerified ? authenticator.createProof(false, peerHello, localHello) : new byte[PROOF_LENGTH]);
+            isValid = authenticator.isProofValid(proof, true, peerHello, localHello);
+            sendMessage(isValid ? authenticator.createProof(false, peerHello, localHello) : new byte[PROOF_LENGTH]);
         }
-        if (!isPeerVerified) {
+        if (!isValid) {
+            throw new RefusedException("authentication failed: " + getPeerId() + " has a different cluster secret");
+        }
+        if (Authenticator.announcesFormatIds(peerHello)) {
+            expectedBytes = FORMAT_IDS_END;
+            sendMessage(Authenticator.encodeFormatIds(filter.getFormatIds()));
+        } else {
+            checkFormatIds(authenticator.getImpliedFormatIds(getPeerId()));
+            handleVerdict(Verdict.ACCEPT);
+        }
+    }
+
+    private void handleFormatIds() throws RefusedException {
+        checkFormatIds(authenticator.decodeFormatIds(input, PROOF_END));
+        expectedBytes = TOTAL_LENGTH;
+        sendMessage(Authenticator.encodeVerdict(localVerdict));
+    }
+
+    private void checkFormatIds(FormatIds peerIds) {
+        localVerdict = peerIds.equals(FormatIds.NONE) ? Verdict.ACCEPT : filter.checkPeer(getPeerId(), peerIds);
+    }
+
+    private void handleVerdict(Verdict peerVerdict) throws RefusedException {
+        if (localVerdict == Verdict.REFUSE || peerVerdict == Verdict.REFUSE) {
             throw new RefusedException(
-                    "authentication failed: " + requireNonNull(peer).nodeId() + " has a different cluster secret");
+                    "the data directory of " + getPeerId() + " is from another `holdfast format` than this node's");
         }
+        if (localVerdict == Verdict.RETRY || peerVerdict == Verdict.RETRY) {
+            abort("a new data directory is not yet bound to a majority of the matchers");
+            return;
+        }
+        isPeerAccepted = true;
+        flushOutput();
+    }
+
+    private NodeId getPeerId() {
+        return requireNonNull(peer).nodeId();
     }
 
     private void sendMessage(byte[] message) {
@@ -182,7 +229,7 @@ final class Handshake implements ConnectionHandler {
             return;
         }
         sentBytes += byteCount;
-        if (isPeerVerified && sentBytes == TOTAL_LENGTH && !isFinished) {
+        if (isPeerAccepted && sentBytes == queuedBytes && !isFinished) {
             isFinished = true;
             successor = listener.onAuthenticated(target, requireNonNull(peer));
         }

@@ -49,6 +49,7 @@ public final class LinkTransport implements Transport {
     private final Network network;
     private final Options options;
     private final Authenticator authenticator;
+    private final PeerFilter filter;
     private final RefusalLog refusalLog;
     private final List<FramedLink> links = new ArrayList<>();
     private final List<Dialer> dialers = new ArrayList<>();
@@ -60,12 +61,23 @@ public final class LinkTransport implements Transport {
     }
 
     public LinkTransport(Environment environment, NodeId localId, ClusterCredentials credentials, Options options) {
+        this(environment, localId, credentials, options, PeerFilter.ACCEPT_ALL);
+    }
+
+    public LinkTransport(
+            Environment environment,
+            NodeId localId,
+            ClusterCredentials credentials,
+            Options options,
+            PeerFilter filter) {
+        this.filter = filter;
         this.environment = environment;
         SSLContext sslContext = credentials.sslContext();
         this.network = sslContext == null ? environment.getNetwork() : new TlsNetwork(environment, sslContext, true);
         this.options = options;
         this.authenticator = new Authenticator(localId, credentials, environment.getRandom());
         this.refusalLog = new RefusalLog(environment.getClock());
+        filter.setInvalidationListener(this::closeMatcherLinks);
     }
 
     @Override
@@ -115,6 +127,12 @@ public final class LinkTransport implements Transport {
         }
     }
 
+    private void closeMatcherLinks() {
+        links.stream()
+                .filter(link -> link.getPeer().kind() == NodeId.Kind.MATCHER)
+                .forEach(link -> link.close("the format IDs of this node have changed"));
+    }
+
     private void checkTimers(long nowNs) {
         for (int i = 0; i < links.size(); i++) {
             links.get(i).checkTimers(nowNs);
@@ -138,7 +156,7 @@ public final class LinkTransport implements Transport {
             inboundHandshakes.removeFirst().abort("too many unauthenticated connections");
         }
         Acceptor acceptor = new Acceptor(connection.getRemoteHost(), handler);
-        Handshake handshake = new Handshake(authenticator, null, acceptor, getNanoTime());
+        Handshake handshake = new Handshake(authenticator, filter, null, acceptor, getNanoTime());
         handshake.setConnection(connection);
         inboundHandshakes.addLast(handshake);
         return handshake;
@@ -235,7 +253,7 @@ public final class LinkTransport implements Transport {
             if (handshake != null) {
                 handshake.checkTimeout(nowNs);
             } else if (nowNs >= nextDialNs && findLink(peer) == null) {
-                handshake = new Handshake(authenticator, peer, this, nowNs);
+                handshake = new Handshake(authenticator, filter, peer, this, nowNs);
                 handshake.setConnection(network.connect(address, handshake));
             }
         }

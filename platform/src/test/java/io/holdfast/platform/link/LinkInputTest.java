@@ -11,6 +11,7 @@ import static io.holdfast.platform.link.LinkFixture.SECOND_NS;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.holdfast.platform.FormatIds;
 import io.holdfast.platform.simulation.ScriptedPeer;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -31,6 +32,26 @@ final class LinkInputTest {
             assertThat(peer.hasReachedEnd()).as("index %d", index).isTrue();
             assertThat(fixture.matcher.events).as("index %d", index).isEmpty();
         }
+    }
+
+    @Test
+    void sendsNoFormatIdsToPeerThatAnnouncesNone() {
+        LinkFixture fixture = new LinkFixture(1);
+        fixture.matcherNode.start();
+        Authenticator authenticator = new Authenticator(GATEWAY, CREDENTIALS, fixture.simulator.getRandom());
+        ScriptedPeer peer = ScriptedPeer.connect(fixture.simulator, ADDRESS);
+        byte[] hello = flipBit(authenticator.createHello(), HELLO_LENGTH - 16);
+        byte[] message = fixture.createBytes(10);
+
+        peer.sendBytes(hello);
+        fixture.simulator.runFor(10 * MILLISECOND_NS);
+        peer.sendBytes(authenticator.createProof(true, hello, peer.getReceivedBytes()));
+        peer.sendBytes(encodeFrame(message, 0));
+        fixture.simulator.runFor(10 * MILLISECOND_NS);
+
+        assertThat(fixture.matcher.receivedMessages).containsExactly(message);
+        assertThat(peer.getReceivedBytes())
+                .hasSizeLessThanOrEqualTo(HELLO_LENGTH + PROOF_LENGTH + Frames.PREFIX_LENGTH);
     }
 
     @Test
@@ -148,6 +169,8 @@ final class LinkInputTest {
         fixture.simulator.runFor(10 * MILLISECOND_NS);
         byte[] proof = authenticator.createProof(true, hello, peer.getReceivedBytes());
         peer.sendBytes(flipBit(proof, corruptedIndex - HELLO_LENGTH));
+        peer.sendBytes(Authenticator.encodeFormatIds(FormatIds.NONE));
+        peer.sendBytes(Authenticator.encodeVerdict(PeerFilter.Verdict.ACCEPT));
         fixture.simulator.runFor(10 * MILLISECOND_NS);
         return peer;
     }

@@ -1,0 +1,169 @@
+package io.holdfast.platform.link;
+
+import io.holdfast.platform.CallbackTask;
+import io.holdfast.platform.DataDirectory;
+import io.holdfast.platform.Environment;
+import io.holdfast.platform.FormatIds;
+import io.holdfast.platform.NodeId;
+import io.holdfast.platform.Worker;
+import java.io.UncheckedIOException;
+import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps apart the nodes of clusters that were formatted with the same configuration. A formatted or empty data directory
+ * is bound, once, to the first majority of matchers whose {@link FormatIds} agree. See journal/format-ids.md.
+ */
+public final class ClusterBinding implements PeerFilter {
+    private static final Logger LOG = LoggerFactory.getLogger(ClusterBinding.class);
+
+    private final Environment environment;
+    private final DataDirectory directory;
+    private final NodeId nodeId;
+    private final Worker worker;
+
+    /** What each matcher, this one included, last presented. */
+    private final FormatIds[] matcherIds;
+
+    private FormatIds ids;
+    private FormatIds durableIds;
+
+    /** Until the directory is bound: its own IDs and those of the matchers that it has accepted. */
+    private FormatIds provisionalIds;
+
+    private boolean isWriting;
+    private Runnable invalidationListener = () -> {};
+
+    /** {@code directory} must be open. From now on only this object's worker uses it. */
+    public ClusterBinding(Environment environment, DataDirectory directory, NodeId nodeId) {
+        this.environment = environment;
+        this.directory = directory;
+        this.nodeId = nodeId;
+        worker = environment.createWorker("identity-file");
+        ids = directory.getFormatIds();
+        durableIds = ids;
+        provisionalIds = ids;
+        matcherIds = new FormatIds[ids.values().size()];
+        Arrays.setAll(matcherIds, index -> nodeId.equals(NodeId.ofMatcher(index)) ? ids : FormatIds.NONE);
+    }
+
+    @Override
+    public FormatIds getFormatIds() {
+        return ids;
+    }
+
+    @Override
+    public void setInvalidationListener(Runnable listener) {
+        invalidationListener = listener;
+    }
+
+    @Override
+    public Verdict checkPeer(NodeId peer, FormatIds peerIds) {
+        if (isMatcher(peer) && peer.index() < matcherIds.length) {
+            matcherIds[peer.index()] = peerIds;
+        }
+        if (!ids.coversMajority()) {
+            ids = findMajorityIds();
+            if (ids.conflictsWith(provisionalIds)) {
+                invalidationListener.run();
+            }
+        }
+        if (!ids.coversMajority()) {
+            return checkProvisionally(peer, peerIds);
+        }
+        boolean isForeign = ids.conflictsWith(peerIds);
+        storeIds(isForeign ? ids : ids.mergeWith(peerIds));
+        if (isForeign) {
+            stopIfMajorityIsForeign();
+            return Verdict.REFUSE;
+        }
+        // No log entry may be durable before the binding is. A gateway must serve even while its disk fails.
+        return durableIds.coversMajority() || !isMatcher(nodeId) ? Verdict.ACCEPT : Verdict.RETRY;
+    }
+
+    /** Binds a matcher that serves although no majority had an ID, as after a forced recovery. */
+    public void bindToAcceptedMatchers() {
+        if (ids.coversMajority()) {
+            return;
+        }
+        if (provisionalIds.coversMajority()) {
+            storeIds(provisionalIds);
+        } else if (ids.isUnknown()) {
+            // No directory has survived, so this is a new cluster.
+            long formatId = FormatIds.generateId(environment.getRandom());
+            storeIds(FormatIds.ofFormattedNode(matcherIds.length, nodeId, formatId));
+            matcherIds[nodeId.index()] = ids;
+            invalidationListener.run();
+        }
+    }
+
+    /** Replacements link to a surviving minority, so that they can tell the operator what is lost, and be forced. */
+    private Verdict checkProvisionally(NodeId peer, FormatIds peerIds) {
+        if (!isMatcher(nodeId) || !isMatcher(peer)) {
+            return Verdict.RETRY;
+        }
+        if (provisionalIds.conflictsWith(peerIds)) {
+            return Verdict.REFUSE;
+        }
+        provisionalIds = provisionalIds.mergeWith(peerIds);
+        return Verdict.ACCEPT;
+    }
+
+    /** Returns the merged IDs of a majority of matchers that agree, or else {@link #ids}. */
+    private FormatIds findMajorityIds() {
+        for (FormatIds candidate : matcherIds) {
+            FormatIds merged = FormatIds.ofUnknown(matcherIds.length).mergeWith(candidate);
+            int agreeingCount = 0;
+            for (FormatIds other : matcherIds) {
+                if (!other.isUnknown() && !merged.conflictsWith(other)) {
+                    merged = merged.mergeWith(other);
+                    agreeingCount++;
+                }
+            }
+            if (agreeingCount > matcherIds.length / 2) {
+                return merged;
+            }
+        }
+        return ids;
+    }
+
+    private void stopIfMajorityIsForeign() {
+        if (Arrays.stream(matcherIds).filter(ids::conflictsWith).count() > matcherIds.length / 2) {
+            environment.stopNode("the data directory of " + nodeId + " is from another `holdfast format` than those of "
+                    + "a majority of the matchers. To join their cluster, move it aside and start on an empty one");
+        }
+    }
+
+    /** A failed write is repeated at the next handshake. */
+    private void storeIds(FormatIds newIds) {
+        ids = newIds;
+        if (isWriting || newIds.equals(durableIds)) {
+            return;
+        }
+        isWriting = true;
+        AtomicBoolean isDurable = new AtomicBoolean();
+        worker.submit(new CallbackTask(() -> isDurable.set(tryWriteIds(newIds)), () -> {
+            isWriting = false;
+            if (isDurable.get()) {
+                durableIds = newIds;
+                storeIds(ids);
+            }
+        }));
+    }
+
+    private boolean tryWriteIds(FormatIds newIds) {
+        try {
+            directory.writeFormatIds(newIds);
+            return true;
+        } catch (UncheckedIOException e) {
+            LOG.warn("the file {} was not updated: {}", DataDirectory.IDENTITY_FILE, e.getMessage());
+            return false;
+        }
+    }
+
+    private static boolean isMatcher(NodeId node) {
+        return node.kind() == NodeId.Kind.MATCHER;
+    }
+}
