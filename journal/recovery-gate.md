@@ -76,7 +76,7 @@ majorities that complete later. From then on the replica behaves as an ordinary 
 
 - "Recovered majority" and "all but one" are both instances of this. With three members "all but one" is not, which was
   the first fault.
-- With nobody absent, k is 0: waiting could produce no further copy.
+- With every member present and intact, k is 0: waiting could produce no further copy.
 - k is 2 with seven members, so that seven still survive two old disks.
 - The evidence is a fact about the past, so it stays valid when a member leaves. That replaced the flag for a first election.
 - The evidence does not depend on the replica's own disk. So a replacement may vote and lead once it has it, its log
@@ -133,3 +133,41 @@ cluster. It is also what remains if one member has never run and another is rest
   could not read the entries that every follower lacked.
 - A member with the longest log, which reached only one member of a healthy majority, blocked that member's vote (1 seed in
   about 26,000). A member that hears no majority is now treated like a stalled one.
+
+## A replacement is not its disk
+
+The second design set k to 0 whenever every member was heard, on the argument that waiting could produce no further copy.
+That is false for a member on an empty directory: its volume may only be unmounted. With one such member, one restored and
+one lagging, three matchers served without an acknowledged order. A replacement now counts as absent for k, and a forced
+recovery always raises the fence, because that volume can come back.
+
+The price is that three matchers with one lost disk now wait after a power loss of everything. That had been the one way to
+resume a bare majority without accepting a loss, so `confirm-disks` replaces it. Both simulations now run that command when
+`status` advises it beside a replacement, and never when all logs are intact.
+
+| option for the statement | outcome |
+| --- | --- |
+| It sets k to 0 on the matcher that receives it | Rejected. It would also cover a matcher that starts later, on a restored disk. |
+| It marks one process's disk, and the mark travels in the status | Chosen. k counts only unmarked members. The 500 ms wait stays, so that gateways can report first. |
+
+## A clean stop
+
+| option | outcome |
+| --- | --- |
+| A matcher writes a marker at a clean stop | Rejected. A backup is a copy of a cleanly stopped matcher, so it has the marker. |
+| The matchers agree on one marker for the whole stop | Rejected. Stop A, B and C, back up B, let B and C serve, restore B, and start A and B. They hold the same marker, just as if B and C had never served. |
+| Each gateway writes its witness file at a clean stop | Chosen. It adds no rule to the gate. Every gateway must return, and a restored gateway disk is a second old disk. |
+
+## A fence against a serving leader
+
+On separate machines at peak flow, a restarted leader deposed its successor in 10 of 20 restarts. The first guess was that
+its links open one by one. That does it in the simulation if they are 500 ms apart. A second way needs much less: the gate
+looks for evidence during the whole catch-up, when its 500 ms have long passed, so a single iteration in which only a bare
+majority's statuses were recent raised the fence. Both now have a test in `RecoveryGateTest`.
+
+The timeout's purpose was a leader that needs the restarted member for its majority. The first fix never fenced while a
+heard member had a leader, and relied on such a leader to step down. `HungDiskTest` and 1 of 300 Raft seeds then waited for
+ever, behind a leader that stayed but committed nothing. So the 500 ms now count from the last entry that a peer applied,
+and only while entries wait or there is no leader. Two conditions keep a follower's false suspicion from starting a fence.
+A member that has evidence fences only if no log present reaches it. And it fences at once only if no peer hears a member
+that it does not.

@@ -64,6 +64,8 @@
       <choice name="isWritingSnapshot">5</choice>
       <!-- Its log has waited too long for a write or a read, so it cannot lead. -->
       <choice name="isDiskStalled">6</choice>
+      <!-- An operator has stated that its disk was not restored from a backup. -->
+      <choice name="isDiskConfirmed">7</choice>
     </set>
   </types>
 

@@ -694,6 +694,11 @@
     <field name="commandId" id="1" type="int64"/>
   </sbe:message>
 
+  <!-- States that the data directory of a matcher was not restored from a backup. -->
+  <sbe:message name="ConfirmDisk" id="116" sinceVersion="3">
+    <field name="commandId" id="1" type="int64"/>
+  </sbe:message>
+
   <!-- Starts a snapshot on a matcher. -->
   <sbe:message name="TakeSnapshot" id="105">
     <field name="commandId" id="1" type="int64"/>

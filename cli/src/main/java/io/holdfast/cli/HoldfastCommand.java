@@ -60,6 +60,7 @@ public final class HoldfastCommand {
             NodeAdminCommands.DrainGateway.class,
             NodeAdminCommands.ReplaceMatcher.class,
             NodeAdminCommands.Snapshot.class,
+            NodeAdminCommands.ConfirmDisks.class,
             NodeAdminCommands.ForceRecovery.class);
 
     private HoldfastCommand() {}

@@ -97,6 +97,9 @@ public interface ReplicatedLog extends Agent, LinkHandler {
         return true;
     }
 
+    /** Takes an operator's statement that this replica's disk was not restored. It holds until the process ends. */
+    default void confirmDisk() {}
+
     /** Opens the recovery gate on an operator's command, which accepts the loss of entries that only absent disks hold. */
     void forceRecovery();
 

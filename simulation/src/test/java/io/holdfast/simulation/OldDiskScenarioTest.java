@@ -12,6 +12,7 @@ import io.holdfast.platform.simulation.Simulator;
 import io.holdfast.protocol.sbe.NodeState;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.agrona.collections.Long2LongHashMap;
@@ -130,17 +131,78 @@ class OldDiskScenarioTest {
                 .isFalse();
     }
 
+    @Test
+    void waitsForUnmountedVolumeThatHoldsOnlyCopy() {
+        sendOrder();
+        assertThat(broker.listMessages("150=0")).hasSize(1);
+        matchers.forEach(matcher -> matcher.node.kill());
+        SimulatedDisk.Image volume = leader.node.getDisk().captureImage();
+
+        network.healAll();
+        leader.node.getDisk().wipe();
+        restartGateway();
+        restartOnBackup();
+        matchers.forEach(MatcherMember::startIfStopped);
+
+        assertThat(simulator.runUntil(() -> gateway.hasState(NodeState.READY), 3 * SECOND_NS))
+                .isFalse();
+        leader.node.kill();
+        leader.node.getDisk().restoreImage(volume);
+        leader.startIfStopped();
+        waitUntil(() -> lagging.getGauge("resting_orders") == 1 && gateway.hasState(NodeState.READY));
+    }
+
+    @Test
+    void resumesWithBareMajorityAfterCleanStop() {
+        sendOrder();
+        isolateBroker();
+        stopNodes(gateway, lagging, restored, leader);
+
+        List.of(gateway, restored, lagging).forEach(ClusterMember::startIfStopped);
+
+        waitUntil(() -> lagging.getGauge("resting_orders") == 1 && gateway.hasState(NodeState.READY));
+    }
+
+    @Test
+    void waitsForOrderAfterCleanStopAndRestore() {
+        stopNodes(lagging);
+        sendOrder();
+        assertThat(broker.listMessages("150=0")).hasSize(1);
+        isolateBroker();
+        stopNodes(gateway, restored, leader);
+
+        restartOnBackup();
+        List.of(gateway, lagging).forEach(ClusterMember::startIfStopped);
+
+        assertThat(simulator.runUntil(this::isOtherMemberElected, 3 * SECOND_NS))
+                .isFalse();
+        assertThat(lagging.getLog().findWaitReason()).startsWith("A gateway has seen entry");
+    }
+
+    private void stopNodes(ClusterMember... members) {
+        for (ClusterMember member : members) {
+            AtomicBoolean isDone = new AtomicBoolean();
+            member.node.execute(() -> member.requestShutdown(() -> isDone.set(true)));
+            waitUntil(isDone::get);
+            member.node.powerOff();
+        }
+    }
+
     private void loseMajority(long outageNs) {
         leader.node.kill();
         restored.node.kill();
         simulator.runFor(outageNs);
     }
 
-    /** The broker is cut off first, since it treats a closed connection as a failure. */
-    private void restartGateway() {
+    /** The broker treats a closed connection as a failure. */
+    private void isolateBroker() {
         simulator.getNodes().stream()
                 .filter(node -> node.getName().equals("broker"))
                 .forEach(network::isolate);
+    }
+
+    private void restartGateway() {
+        isolateBroker();
         gateway.node.powerOff();
         gateway.startIfStopped();
     }

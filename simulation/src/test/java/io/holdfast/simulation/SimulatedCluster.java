@@ -91,11 +91,14 @@ final class SimulatedCluster {
 
     void waitUntilLive() {
         long forceTimeNs = simulator.getNowNs() + OPERATOR_DELAY_NS;
-        if (isForcedRecoveryAllowed) {
-            waitUntil("the operator acts", () -> isServedBy(matchers) || simulator.getNowNs() >= forceTimeNs);
+        waitUntil("the operator acts", () -> isServedBy(matchers) || simulator.getNowNs() >= forceTimeNs);
+        if (!confirmDisksIfAdvised() && isForcedRecoveryAllowed) {
             forceRecoveryIfAdvised();
         }
-        waitUntil("the cluster is live", () -> isServedBy(matchers));
+        waitUntil(
+                "the cluster is live",
+                () -> isServedBy(matchers),
+                RECOVERY_TIMEOUT_NS - (isForcedRecoveryAllowed ? 0 : OPERATOR_DELAY_NS));
     }
 
     /** Runs the simulation until {@code condition} holds, and throws AssertionError if it takes too long. */
@@ -151,6 +154,20 @@ final class SimulatedCluster {
         if (report.getCount("metric malformed_commands") > 0) {
             report.addFailure("the engine skipped a malformed command");
         }
+    }
+
+    /** Only beside a replacement, whose earlier disk is absent, may a cluster that is all present need this command. */
+    private boolean confirmDisksIfAdvised() {
+        boolean isAdvised = matchers.stream()
+                .anyMatch(matcher ->
+                        matcher.toString().contains("on the original disk, or run `holdfast confirm-disks`"));
+        if (isAdvised) {
+            report.printTrace(() -> "the operator confirms the disks: " + matchers);
+            report.addCount("disk confirmations", 1);
+            matchers.forEach(
+                    matcher -> matcher.node.execute(() -> matcher.getLog().confirmDisk()));
+        }
+        return isAdvised;
     }
 
     private void forceRecoveryIfAdvised() {

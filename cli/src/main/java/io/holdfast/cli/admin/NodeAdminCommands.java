@@ -3,6 +3,7 @@ package io.holdfast.cli.admin;
 import io.holdfast.cli.CommandException;
 import io.holdfast.cli.NodeNames;
 import io.holdfast.cli.Output.Row;
+import io.holdfast.cli.Polling;
 import io.holdfast.cli.operator.ClusterStatus;
 import io.holdfast.cli.operator.NodeStatus;
 import io.holdfast.cli.operator.OperatorClient;
@@ -12,6 +13,7 @@ import io.holdfast.platform.NodeId;
 import io.holdfast.protocol.sbe.NodeState;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +24,22 @@ import picocli.CommandLine.Parameters;
 /** The commands that act on nodes rather than on the replicated state. */
 public final class NodeAdminCommands {
     private NodeAdminCommands() {}
+
+    private static List<NodeId> listRecoveringMatchers(OperatorClient client) {
+        ClusterStatus status = client.queryMatchers();
+        if (status.findLeader().isPresent()) {
+            throw new CommandException(CommandException.REFUSED, "the cluster has a leader; nothing was changed");
+        }
+        List<NodeId> matchers = status.nodes().stream()
+                .filter(node -> node.state() == NodeState.RECOVERING)
+                .map(NodeStatus::node)
+                .toList();
+        if (matchers.isEmpty()) {
+            throw new CommandException(
+                    CommandException.UNAVAILABLE, "no matcher is recovering: " + status.describeProblems());
+        }
+        return matchers;
+    }
 
     private static NodeId parseMatcher(ClusterFile file, String name) {
         return NodeNames.parseNode(file.config(), NodeId.Kind.MATCHER, name);
@@ -79,6 +97,30 @@ public final class NodeAdminCommands {
         }
     }
 
+    /** {@code holdfast confirm-disks}. */
+    @Command(
+            name = "confirm-disks",
+            description = "State that no recovering matcher runs on a restored disk, so that a bare majority resumes.")
+    public static final class ConfirmDisks extends AdminCommand {
+        private static final Duration ELECTION_TIMEOUT = Duration.ofSeconds(5);
+
+        @Override
+        void runCommand(ClusterFile file, OperatorClient client) {
+            Broadcast broadcast =
+                    Broadcast.sendToNodes(client, listRecoveringMatchers(client), Requests.createConfirmDisk());
+            output.printResult("Confirmed the disks of " + broadcast.describeNodes() + ".", broadcast.toRow());
+            broadcast.checkFailures();
+            ClusterStatus status = Polling.pollUntil(
+                    client::queryMatchers, sample -> sample.findLeader().isPresent(), ELECTION_TIMEOUT);
+            // A matcher that only replays its log has no note.
+            if (status.findLeader().isEmpty()
+                    && status.nodes().stream().anyMatch(node -> node.state() != null && node.note() != null)) {
+                throw new CommandException(
+                        CommandException.UNAVAILABLE, "there is still no leader: " + status.describeProblems());
+            }
+        }
+    }
+
     /** {@code holdfast force-recovery}. */
     @Command(
             name = "force-recovery",
@@ -105,22 +147,6 @@ public final class NodeAdminCommands {
             if (broadcast.confirmedNodes().size() <= file.config().matchers().size() / 2) {
                 broadcast.checkFailures();
             }
-        }
-
-        private static List<NodeId> listRecoveringMatchers(OperatorClient client) {
-            ClusterStatus status = client.queryMatchers();
-            if (status.findLeader().isPresent()) {
-                throw new CommandException(CommandException.REFUSED, "the cluster has a leader; nothing was forced");
-            }
-            List<NodeId> matchers = status.nodes().stream()
-                    .filter(node -> node.state() == NodeState.RECOVERING)
-                    .map(NodeStatus::node)
-                    .toList();
-            if (matchers.isEmpty()) {
-                throw new CommandException(
-                        CommandException.UNAVAILABLE, "no matcher is recovering: " + status.describeProblems());
-            }
-            return matchers;
         }
     }
 

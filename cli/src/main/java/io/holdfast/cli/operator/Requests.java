@@ -5,6 +5,7 @@ import io.holdfast.protocol.sbe.CancelFirmOrdersEncoder;
 import io.holdfast.protocol.sbe.CheckDefinitionsEncoder;
 import io.holdfast.protocol.sbe.CloseDayEncoder;
 import io.holdfast.protocol.sbe.CommitDefinitionsEncoder;
+import io.holdfast.protocol.sbe.ConfirmDiskEncoder;
 import io.holdfast.protocol.sbe.DrainGatewayEncoder;
 import io.holdfast.protocol.sbe.ForceRecoveryEncoder;
 import io.holdfast.protocol.sbe.ListInstrumentsEncoder;
@@ -92,6 +93,13 @@ public final class Requests {
 
     public static NodeRequest createTakeSnapshot() {
         return commandId -> encodeMessage((buffer, header) -> new TakeSnapshotEncoder()
+                .wrapAndApplyHeader(buffer, 0, header)
+                .commandId(commandId)
+                .limit());
+    }
+
+    public static NodeRequest createConfirmDisk() {
+        return commandId -> encodeMessage((buffer, header) -> new ConfirmDiskEncoder()
                 .wrapAndApplyHeader(buffer, 0, header)
                 .commandId(commandId)
                 .limit());

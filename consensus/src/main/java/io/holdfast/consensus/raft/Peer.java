@@ -27,6 +27,7 @@ final class Peer {
     boolean hearsThisReplica;
     boolean isGated;
     boolean isReplacement;
+    boolean isDiskConfirmed;
     boolean offersVote;
     boolean isFitToLead;
     boolean isSnapshotDue;
@@ -74,6 +75,7 @@ final class Peer {
         hearsThisReplica = (heardSet & Membership.toSet(selfIndex)) != 0;
         isGated = status.flags().isGated();
         isReplacement = status.flags().isReplacement();
+        isDiskConfirmed = status.flags().isDiskConfirmed();
         offersVote = status.flags().offersVote();
         isFitToLead = status.flags().isFitToLead();
         isSnapshotDue = status.flags().isSnapshotDue();

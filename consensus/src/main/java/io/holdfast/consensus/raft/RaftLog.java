@@ -269,6 +269,11 @@ public final class RaftLog implements ReplicatedLog {
     }
 
     @Override
+    public void confirmDisk() {
+        gate.confirmDisk();
+    }
+
+    @Override
     public void forceRecovery() {
         repair.acceptDataLoss();
         gate.forceRecovery();

@@ -11,8 +11,20 @@ final class RecoveryEvidence {
     /** Exceeds the terms that absent members can have won, with forgotten votes, before any gateway saw a commit. */
     static final int FENCE_TERM_STEP = 1000;
 
+    /** What is known of this replica's own disk. */
+    enum OwnDisk {
+        LOST,
+        POSSIBLY_OLD,
+        /** An operator has stated that it was not restored. */
+        CONFIRMED,
+        /** An operator has accepted the loss of all that the disks present lack. */
+        FORCED
+    }
+
     private static final String FORCE_ADVICE =
             "run `holdfast force-recovery --accept-data-loss` to give up what only the other disks hold";
+
+    private static final String CONFIRM_ADVICE = "run `holdfast confirm-disks` if no disk was restored from a backup";
 
     private final Replica replica;
     private final Membership membership;
@@ -21,7 +33,10 @@ final class RecoveryEvidence {
     private int absentSet;
     private int intactSet;
     private int restartedCount;
+    private int unconfirmedCount;
     private long quorumSinceNs;
+    private long blockedSinceNs;
+    private long appliedIndex;
     private long fenceTerm;
 
     RecoveryEvidence(Replica replica, ClientWitnesses witnesses, long nowNs) {
@@ -29,49 +44,55 @@ final class RecoveryEvidence {
         this.witnesses = witnesses;
         membership = replica.membership;
         quorumSinceNs = nowNs;
+        blockedSinceNs = nowNs;
     }
 
     /** Returns the position, which the next call overwrites, or null if the members present prove none. */
     @Nullable
-    LogPosition findPosition(boolean isReplacement, boolean isForced, long nowNs) {
-        classifyMembers(isReplacement, nowNs);
-        if (isForced) {
-            if (absentSet != 0 && !hasLeader(nowNs)) {
+    LogPosition findPosition(OwnDisk ownDisk, long nowNs) {
+        classifyMembers(ownDisk, nowNs);
+        boolean hasLeader = hasLeader(nowNs);
+        if (ownDisk == OwnDisk.FORCED) {
+            // The disk of a member that is present as a replacement may still exist, as an absent member's does.
+            if (!hasLeader) {
                 raiseFence(nowNs);
             }
             return longestLog;
         }
-        if (!membership.isQuorum(intactSet)) {
-            quorumSinceNs = nowNs;
-            return null;
-        }
-        boolean hasTimedOut = nowNs - quorumSinceNs >= replica.config.timing().getAbsenceTimeoutNs();
-        if (membership.isQuorumWithout(intactSet, getAssumedOldDiskCount(hasTimedOut))) {
-            return longestLog;
-        }
-        // A fence deposes the leader, so the other links get time to open if there is one.
-        if (witnesses.areAllRegistered() && (hasTimedOut || !hasLeader(nowNs))) {
+        boolean isQuorum = membership.isQuorum(intactSet);
+        quorumSinceNs = isQuorum ? quorumSinceNs : nowNs;
+        blockedSinceNs = checkProgress(hasLeader, nowNs) || !isQuorum ? nowNs : blockedSinceNs;
+        return membership.isQuorumWithout(intactSet, getAssumedOldDiskCount(nowNs)) ? longestLog : null;
+    }
+
+    /** Turns to the gateways after {@link #findPosition} has failed, unless their fence could depose a serving leader. */
+    void fenceUnlessServed(long nowNs) {
+        if (membership.isQuorum(intactSet)
+                && witnesses.areAllRegistered()
+                && (hasTimedOut(blockedSinceNs, nowNs) || !(hasLeader(nowNs) || isLinkPending(nowNs)))) {
             raiseFence(nowNs);
         }
-        return null;
     }
 
     /** Returns what the last {@link #findPosition} lacked, as advice to an operator. */
     String describeMissingEvidence() {
-        String absent = Membership.formatSet(absentSet);
         int lostSet = membership.getComplement(intactSet | absentSet);
         if (!membership.isQuorum(intactSet | absentSet)) {
             return "A majority has lost log data (" + Membership.formatSet(lostSet) + "): restore those disks, or "
                     + FORCE_ADVICE + ".";
         }
-        String cause = "Too few matchers with an intact log are reachable";
+        String remedies = (absentSet == 0 ? "" : "start or repair " + Membership.formatSet(absentSet) + ", or ")
+                + (lostSet == 0 ? "" : "start " + Membership.formatSet(lostSet) + " on the original disk, or ");
         if (!hasLogCovering(witnesses.getPosition())) {
-            cause = "A gateway has seen entry " + witnesses.getPosition().getIndex() + ", which no usable log holds";
-        } else if (membership.isQuorum(intactSet)) {
-            cause = "A restarted matcher's disk may be old, and not every gateway can rule that out (restarted or "
-                    + "unreachable: " + witnesses.formatUnfenced(fenceTerm) + ")";
+            return "A gateway has seen entry " + witnesses.getPosition().getIndex() + ", which no usable log holds: "
+                    + remedies + FORCE_ADVICE + ".";
         }
-        return cause + ": " + (absentSet == 0 ? "" : "start or repair " + absent + ", or ") + FORCE_ADVICE + ".";
+        if (membership.isQuorum(intactSet)) {
+            return "A restarted matcher's disk may be old, and not every gateway can rule that out (restarted or "
+                    + "unreachable: " + witnesses.formatUnfenced(fenceTerm) + "): " + remedies + CONFIRM_ADVICE
+                    + ", or " + FORCE_ADVICE + ".";
+        }
+        return "Too few matchers with an intact log are reachable: " + remedies + FORCE_ADVICE + ".";
     }
 
     boolean hasLogCovering(LogPosition position) {
@@ -86,19 +107,46 @@ final class RecoveryEvidence {
         }
     }
 
-    private int getAssumedOldDiskCount(boolean hasTimedOut) {
-        if (absentSet == 0 || (fenceTerm > 0 && witnesses.haveAllFenced(fenceTerm))) {
+    private int getAssumedOldDiskCount(long nowNs) {
+        // A replacement proves nothing about its earlier disk, which may be merely unmounted.
+        if (membership.getComplement(intactSet) == 0 || (fenceTerm > 0 && witnesses.haveAllFenced(fenceTerm))) {
             return 0;
         }
-        if (!hasTimedOut) {
+        if (!hasTimedOut(quorumSinceNs, nowNs)) {
             return restartedCount;
         }
         boolean isNewCluster =
                 longestLog.getIndex() == 0 && witnesses.getPosition().getIndex() == 0;
-        return isNewCluster ? 0 : Math.min(restartedCount, membership.getToleratedOldDiskCount());
+        return isNewCluster ? 0 : Math.min(unconfirmedCount, membership.getToleratedOldDiskCount());
     }
 
-    private void classifyMembers(boolean isReplacement, long nowNs) {
+    private boolean hasTimedOut(long sinceNs, long nowNs) {
+        return nowNs - sinceNs >= replica.config.timing().getAbsenceTimeoutNs();
+    }
+
+    /** Tells whether the peers have applied an entry since the last call, or have a leader and nothing to apply. */
+    private boolean checkProgress(boolean hasLeader, long nowNs) {
+        long previousIndex = appliedIndex;
+        long lastIndex = 0;
+        for (Peer peer : replica.peers) {
+            if (peer.isHeard(nowNs)) {
+                appliedIndex = Math.max(appliedIndex, peer.appliedIndex);
+                lastIndex = Math.max(lastIndex, peer.last.getIndex());
+            }
+        }
+        return appliedIndex > previousIndex || (hasLeader && appliedIndex >= lastIndex);
+    }
+
+    /** Tells whether a peer hears a member that this replica does not hear yet. */
+    private boolean isLinkPending(long nowNs) {
+        int runningSet = 0;
+        for (Peer peer : replica.peers) {
+            runningSet |= peer.isHeard(nowNs) ? peer.heardSet : 0;
+        }
+        return (runningSet & ~replica.getHeardSet(nowNs)) != 0;
+    }
+
+    private void classifyMembers(OwnDisk ownDisk, long nowNs) {
         longestLog.set(replica.log.getLastTerm(), replica.log.getLastIndex());
         for (Peer peer : replica.peers) {
             // No candidate can be required to match a member that cannot win an election itself.
@@ -107,14 +155,16 @@ final class RecoveryEvidence {
             }
         }
         absentSet = 0;
-        intactSet = isReplacement ? 0 : replica.selfSet;
-        restartedCount = isReplacement ? 0 : 1;
+        intactSet = ownDisk == OwnDisk.LOST ? 0 : replica.selfSet;
+        restartedCount = ownDisk == OwnDisk.LOST ? 0 : 1;
+        unconfirmedCount = ownDisk == OwnDisk.POSSIBLY_OLD ? 1 : 0;
         for (Peer peer : replica.peers) {
             if (!peer.isHeard(nowNs) || !(peer.isReplacement || longestLog.covers(peer.durable))) {
                 absentSet |= Membership.toSet(peer.index);
             } else if (!peer.isReplacement) {
                 intactSet |= Membership.toSet(peer.index);
                 restartedCount += peer.isGated ? 1 : 0;
+                unconfirmedCount += peer.isGated && !peer.isDiskConfirmed ? 1 : 0;
             }
         }
     }

@@ -1,5 +1,6 @@
 package io.holdfast.consensus.raft;
 
+import io.holdfast.consensus.raft.RecoveryEvidence.OwnDisk;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -24,6 +25,7 @@ final class RecoveryGate {
     private boolean isClosed = true;
     private boolean hasEvidence;
     private boolean isForced;
+    private boolean isDiskConfirmed;
     private long learnedTerm;
     private long targetTerm;
     private long targetIndex;
@@ -63,6 +65,15 @@ final class RecoveryGate {
         return required;
     }
 
+    /** Takes an operator's statement that the disk of this process was not restored. */
+    void confirmDisk() {
+        isDiskConfirmed = true;
+    }
+
+    boolean isDiskConfirmed() {
+        return isDiskConfirmed;
+    }
+
     void forceRecovery() {
         if (isClosed) {
             LOG.warn("Recovery is forced: entries that only absent or replaced disks hold are lost");
@@ -92,8 +103,14 @@ final class RecoveryGate {
 
     /** Evidence stays valid when its members leave. Later evidence replaces it, since it may require less. */
     void doWork(long nowNs) {
-        LogPosition position = isClosed ? evidence.findPosition(isReplacement(), isForced, nowNs) : null;
+        if (!isClosed) {
+            return;
+        }
+        LogPosition position = evidence.findPosition(classifyOwnDisk(), nowNs);
         if (position == null) {
+            if (!hasEvidence || !evidence.hasLogCovering(proven)) {
+                evidence.fenceUnlessServed(nowNs);
+            }
             return;
         }
         proven.set(position.getTerm(), position.getIndex());
@@ -109,5 +126,15 @@ final class RecoveryGate {
         return !isClosed || (hasEvidence && evidence.hasLogCovering(getRequiredPosition()))
                 ? null
                 : evidence.describeMissingEvidence();
+    }
+
+    private OwnDisk classifyOwnDisk() {
+        if (isForced) {
+            return OwnDisk.FORCED;
+        }
+        if (isReplacement()) {
+            return OwnDisk.LOST;
+        }
+        return isDiskConfirmed ? OwnDisk.CONFIRMED : OwnDisk.POSSIBLY_OLD;
     }
 }

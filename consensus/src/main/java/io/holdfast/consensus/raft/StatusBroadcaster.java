@@ -85,6 +85,7 @@ final class StatusBroadcaster {
                 .clear()
                 .isGated(gate.isClosed())
                 .isReplacement(gate.isReplacement())
+                .isDiskConfirmed(gate.isDiskConfirmed())
                 .isSnapshotDue(snapshots.isSnapshotDue())
                 .isWritingSnapshot(snapshots.isWritingSnapshot())
                 .isDiskStalled(replica.diskMonitor.isStalled())

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 
 /**
  * Injects seeded faults and then checks that the cluster recovers. It stays within the guarantee: a minority of disks
@@ -66,6 +67,7 @@ final class FaultSchedule {
         }
         cluster.gateways.setCounts(0, 0);
         repairAll();
+        confirmDisksIfAdvised();
         cluster.waitForCommits();
         cluster.waitForConvergence();
         cluster.runFor(100 * MS);
@@ -152,6 +154,22 @@ final class FaultSchedule {
         }
         cluster.gateways.startAll();
         cluster.waitForCommits();
+    }
+
+    /** A replacement's earlier disk is absent, so without gateways the operator confirms those that were not restored. */
+    private void confirmDisksIfAdvised() {
+        cluster.simulator.runUntil(
+                () -> cluster.findLeader() != ReplicatedLog.NO_NODE
+                        && IntStream.range(0, cluster.size)
+                                .allMatch(member -> cluster.getLog(member).getRole() != Role.RECOVERING),
+                2000 * MS);
+        for (int member = 0; member < cluster.size; member++) {
+            String advice = String.valueOf(cluster.getLog(member).findWaitReason());
+            if (advice.contains("on the original disk, or run `holdfast confirm-disks`")
+                    && !oldDiskMembers.get(member)) {
+                runOnLog(member, RaftLog::confirmDisk);
+            }
+        }
     }
 
     private void runOnLog(int member, Consumer<RaftLog> command) {

@@ -65,6 +65,12 @@ class LogRepairTest {
         assertThat(cluster.findLeader()).isEqualTo(ReplicatedLog.NO_NODE);
         assertThat(cluster.getLog(damaged).getDamage()).contains("raft/");
         cluster.getNode(leader).start();
+        if (damage != TailDamage.FLIPPED_ENTRY && damage != TailDamage.FLIPPED_HEADER) {
+            // The end of one log is unknown, so nothing shows whether the leader's disk was restored.
+            cluster.runFor(1000 * MS);
+            assertThat(cluster.getLog(leader).findWaitReason()).contains("confirm-disks");
+            List.of(leader, lagging).forEach(member -> cluster.getLog(member).confirmDisk());
+        }
         assertRepaired();
     }
 

@@ -3,6 +3,8 @@ package io.holdfast.consensus.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.holdfast.consensus.ReplicatedLog;
+import io.holdfast.consensus.Role;
+import io.holdfast.platform.simulation.DiskOperation;
 import io.holdfast.platform.simulation.SimulatedDisk;
 import io.holdfast.platform.simulation.SimulatedNetwork;
 import io.holdfast.platform.simulation.SimulatedNode;
@@ -10,6 +12,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Every scenario also passes through {@link CommitHistory}, which fails if a committed entry is lost. */
@@ -332,6 +335,140 @@ class RecoveryGateTest {
         assertThat(cluster.history.getLastTerm()).isGreaterThan(1000);
         startMembers(cluster, 3, 4);
         cluster.waitForConvergence();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3, true", "5, true", "7, true", "3, false", "5, false"})
+    void waitsForOriginalDisksOfReplacementsWhileAnotherMayBeOld(int memberCount, boolean isDiskEmpty) {
+        SimulatedCluster cluster = SimulatedCluster.startLoaded(1, memberCount);
+        int restored = memberCount / 2;
+        SimulatedDisk.Image backup = cluster.getNode(restored).getDisk().captureImage();
+        IntStream.range(restored + 1, memberCount)
+                .forEach(member -> cluster.getNode(member).powerOff());
+        cluster.waitForCommits();
+        cluster.simulator.getNodes().forEach(SimulatedNode::powerOff);
+        SimulatedDisk.Image unmounted = cluster.getNode(0).getDisk().captureImage();
+
+        cluster.getNode(restored).getDisk().restoreImage(backup);
+        for (int member = 0; member < restored; member++) {
+            if (isDiskEmpty) {
+                cluster.wipeDisk(member);
+            } else {
+                cluster.getNode(member).getDisk().removeFiles("raft/0");
+            }
+        }
+        cluster.simulator.getNodes().forEach(SimulatedNode::start);
+        assertNoLeader(cluster);
+        assertThat(cluster.getLog(restored).findWaitReason()).contains("matcher-0", "on the original disk");
+
+        restartOnImage(cluster.getNode(0), unmounted);
+        cluster.gateways.startAll();
+        cluster.waitForConvergence();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void resumesBareMajorityOnceEveryDiskIsConfirmed(boolean hasReplacements) {
+        SimulatedCluster cluster = startAndPowerOff();
+        if (hasReplacements) {
+            IntStream.of(3, 4).forEach(cluster::wipeDisk);
+            startMembers(cluster, 3, 4);
+        }
+        startMembers(cluster, 0, 1);
+        IntStream.of(0, 1).forEach(member -> cluster.getLog(member).confirmDisk());
+        startMembers(cluster, 2);
+        assertNoLeader(cluster);
+        assertThat(cluster.getLog(0).findWaitReason()).contains("confirm-disks");
+
+        cluster.getLog(2).confirmDisk();
+
+        cluster.waitForCommits();
+        cluster.waitForConvergence();
+    }
+
+    @Test
+    void waitsDespiteConfirmationWhenOneGatewayHasSeenMore() {
+        SimulatedCluster cluster = SimulatedCluster.startLoaded(1, 3);
+        SimulatedDisk.Image backup = cluster.getNode(1).getDisk().captureImage();
+        cluster.getNode(2).powerOff();
+        cluster.waitForCommits();
+        cluster.getNode(0).powerOff();
+        restartOnImage(cluster.getNode(1), backup);
+        startMembers(cluster, 2);
+
+        IntStream.of(1, 2).forEach(member -> cluster.getLog(member).confirmDisk());
+        cluster.runFor(200 * MS);
+        cluster.gateways.setCounts(1, 0);
+
+        assertNoLeader(cluster);
+        assertThat(cluster.getLog(1).findWaitReason()).startsWith("A gateway has seen entry");
+        startMembers(cluster, 0);
+        cluster.waitForConvergence();
+    }
+
+    @Test
+    void countsNoReplacementAfterConfirmation() {
+        SimulatedCluster cluster = startAndPowerOff();
+        cluster.wipeDisk(2);
+        startMembers(cluster, 0, 1, 2);
+
+        IntStream.of(0, 1, 2).forEach(member -> cluster.getLog(member).confirmDisk());
+
+        assertNoLeader(cluster);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, 5, 7})
+    void keepsTermWhileLinksOfRestartedLeaderOpenOneByOne(int memberCount) {
+        SimulatedCluster cluster = SimulatedCluster.startLoaded(1, memberCount);
+        SimulatedNode restarted = cluster.getNode(killLeader(cluster));
+        RaftLog leader = cluster.getLog(cluster.findLeader());
+        long term = leader.getTerm();
+
+        cluster.simulator.getNetwork().isolate(restarted);
+        restarted.start();
+        for (SimulatedNode node : cluster.simulator.getNodes()) {
+            cluster.simulator.getNetwork().heal(restarted, node);
+            cluster.runFor(1500 * MS);
+        }
+
+        cluster.waitForConvergence();
+        assertThat(leader.getTerm()).isEqualTo(term);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, 5, 7})
+    void keepsTermWhenRestartedLeaderHearsBareMajorityDuringCatchUp(int memberCount) {
+        SimulatedCluster cluster = SimulatedCluster.startLoaded(1, memberCount);
+        int restarted = killLeader(cluster);
+        SimulatedNode node = cluster.getNode(restarted);
+        RaftLog leader = cluster.getLog(cluster.findLeader());
+        long term = leader.getTerm();
+        node.start();
+        node.getDisk().getFaults().hangOperations("", DiskOperation.SYNC);
+        cluster.runFor(1000 * MS);
+        assertThat(cluster.getLog(restarted).getRole()).isEqualTo(Role.RECOVERING);
+
+        IntStream.range(0, memberCount)
+                .map(cluster::findFollower)
+                .filter(member -> member != restarted)
+                .limit(memberCount / 2)
+                .forEach(member -> cluster.simulator.getNetwork().blockDirection(cluster.getNode(member), node));
+        cluster.runFor(150 * MS);
+        cluster.simulator.getNetwork().healAll();
+        node.getDisk().getFaults().releaseOperations();
+
+        cluster.waitForConvergence();
+        assertThat(leader.getTerm()).isEqualTo(term);
+    }
+
+    /** Kills the leader while the gateways run, waits for the next one's commits, and returns the killed member. */
+    private static int killLeader(SimulatedCluster cluster) {
+        cluster.gateways.startAll();
+        int leader = cluster.findLeader();
+        cluster.getNode(leader).kill();
+        cluster.waitForCommits();
+        return leader;
     }
 
     /** Returns a cluster that lost power while every log held every entry. */

@@ -46,6 +46,12 @@ public final class NodeControl {
                 : CommandOutcome.CONFLICT;
     }
 
+    CommandOutcome confirmDisk() {
+        LOG.info("an operator states that this data directory was not restored from a backup");
+        log.confirmDisk();
+        return CommandOutcome.OK;
+    }
+
     CommandOutcome forceRecovery() {
         if (log.getRole() != Role.RECOVERING) {
             return CommandOutcome.CONFLICT;

@@ -10,6 +10,7 @@ import io.holdfast.platform.link.Link;
 import io.holdfast.platform.link.LinkHandler;
 import io.holdfast.protocol.sbe.CheckDefinitionsDecoder;
 import io.holdfast.protocol.sbe.CommandOutcome;
+import io.holdfast.protocol.sbe.ConfirmDiskDecoder;
 import io.holdfast.protocol.sbe.ForceRecoveryDecoder;
 import io.holdfast.protocol.sbe.ListInstrumentsDecoder;
 import io.holdfast.protocol.sbe.ListNumberedMessagesDecoder;
@@ -35,6 +36,7 @@ public final class OperatorService implements LinkHandler {
             .allowMessage(QueryNodeDecoder.class)
             .allowMessage(OperatorCommandDecoder.class)
             .allowMessage(TransferLeadershipDecoder.class)
+            .allowMessage(ConfirmDiskDecoder.class)
             .allowMessage(ForceRecoveryDecoder.class)
             .allowMessage(TakeSnapshotDecoder.class)
             .allowMessage(SetMatcherAddressDecoder.class)
@@ -48,6 +50,7 @@ public final class OperatorService implements LinkHandler {
     // The decoders are created here so that no event loop step loads their classes.
     private final OperatorCommandDecoder operatorCommand = new OperatorCommandDecoder();
     private final TransferLeadershipDecoder transferLeadership = new TransferLeadershipDecoder();
+    private final ConfirmDiskDecoder confirmDisk = new ConfirmDiskDecoder();
     private final ForceRecoveryDecoder forceRecovery = new ForceRecoveryDecoder();
     private final TakeSnapshotDecoder takeSnapshot = new TakeSnapshotDecoder();
     private final SetMatcherAddressDecoder setMatcherAddress = new SetMatcherAddressDecoder();
@@ -156,6 +159,11 @@ public final class OperatorService implements LinkHandler {
                                 .wrapAndApplyHeader(buffer, offset, header)
                                 .commandId(),
                         control.transferLeadership(transferLeadership.targetIndex()));
+            case ConfirmDiskDecoder.TEMPLATE_ID ->
+                OperatorReplies.sendResult(
+                        link,
+                        confirmDisk.wrapAndApplyHeader(buffer, offset, header).commandId(),
+                        control.confirmDisk());
             case ForceRecoveryDecoder.TEMPLATE_ID ->
                 OperatorReplies.sendResult(
                         link,

@@ -167,7 +167,7 @@ class SingleMatcherOperationsTest {
                     .contains("belongs to cluster " + nodes.getConfig().clusterId());
             assertThat(startMatcher(stopped, directory, readIdentity(stopped, GATEWAY)))
                     .contains("belongs to node gateway-0, expected matcher-0");
-            assertThat(startMatcher(stopped, directory, ownIdentity.replace("format_version=2", "format_version=99")))
+            assertThat(startMatcher(stopped, directory, ownIdentity.replace("format_version=3", "format_version=99")))
                     .contains("has format version 99, expected 1");
         }
     }

@@ -56,6 +56,12 @@ class DamagedLogTest {
                                 () -> nodes.getStatus().findLeader().isPresent(), Duration.ofMillis(1500)))
                         .as("a leader without the order, after %s", damage)
                         .isFalse();
+                if (damage != TailDamage.FLIPPED_BIT) {
+                    // The end of one log is unknown, so nothing shows whether another disk was restored.
+                    nodes.startNode(INTACT);
+                    TestCluster.waitUntil("three matchers answer", () -> countReachableMatchers(nodes) == 3);
+                    CommandRun.runCommand(cluster, "confirm-disks").assertExitCode(0);
+                }
                 restartAndExpectOrders(cluster, broker, List.of(damage.name()));
             }
             assertThat(nodes.getLogFile(DAMAGED)).content().contains(SEGMENT_PATH, "raft/checkpoint");
