@@ -20,7 +20,7 @@ public interface ReplicatedLog extends Agent, LinkHandler {
 
     /**
      * Appends one entry, stamped with the {@linkplain #getAgreedTimeNs agreed time}. Returns false if this replica is
-     * not the leader, is handing over, has no agreed time, or has too many uncommitted bytes.
+     * not elected, is handing over, has no agreed time, or has too many uncommitted bytes.
      */
     boolean propose(DirectBuffer buffer, int offset, int length);
 

@@ -239,7 +239,7 @@ public final class MatcherNode implements Agent {
         @Override
         public void onStateChanged(NodeState previousState) {
             long nowNs = environment.getClock().getNanoTime();
-            if (previousState == NodeState.LEADER) {
+            if (replica.hasLostLeadership(previousState)) {
                 proposer.onLeadershipLost();
                 heldCopies.onLeadershipLost();
             }
@@ -258,7 +258,9 @@ public final class MatcherNode implements Agent {
 
         @Override
         public void onEntryApplied(long index, long term, DirectBuffer buffer, int offset, int length) {
-            proposer.onEntryApplied(length);
+            if (term == replica.getTerm()) {
+                proposer.onEntryApplied(length);
+            }
             operators.onEntryApplied(term);
             if (ChecksumGuard.isCheckpoint(buffer, offset, length)) {
                 checksumGuard.onCheckpointApplied(index, engine.getChecksum());

@@ -138,8 +138,19 @@ class ReportDeliveryTest {
     }
 
     @Test
-    void aNewLeaderSendsNewReportsUnaskedAndEarlierOnesOnRequest() {
+    void aNewLeaderSendsTheReportsOfInheritedEntriesUnasked() {
         gateway.submitOrders(0, epoch, 2, 2);
+        cluster.getNode(leader).kill();
+        int newLeader = cluster.waitForLeader();
+
+        gateway.waitForReport(newLeader, 0, 2);
+        assertThat(gateway.listReportIndexes(newLeader, 0)).containsExactly(1L, 2L);
+    }
+
+    @Test
+    void aNewLeaderSendsNewReportsUnaskedAndEarlierOnesOnRequest() { gateway.submitOrders(0, epoch, 2, 2);
+        // The next heartbeat makes the followers apply both orders.
+        cluster.simulator.runFor(5_000_000);
         cluster.getNode(leader).kill();
         int newLeader = cluster.waitForLeader();
         gateway.submitOrders(0, epoch, 4, 2);

@@ -71,8 +71,9 @@ final class WarmUpClient implements Agent, ClusterListener {
         records.doWork(nowNs);
         int workCount = transport.doWork(nowNs) + client.doWork(nowNs);
         Link leaderLink = client.getLeaderLink();
-        if (leaderLink != null && subscribedLeaderNumber != client.getLeaderNumber()) {
-            subscribedLeaderNumber = client.getLeaderNumber();
+        if (leaderLink != null
+                && subscribedLeaderNumber != client.getRecipient().getNumber()) {
+            subscribedLeaderNumber = client.getRecipient().getNumber();
             subscribeSessions(leaderLink);
         }
         transport.flushLinks();

@@ -163,7 +163,7 @@ public final class RaftLog implements ReplicatedLog {
             throw new IllegalArgumentException("length " + length + " exceeds maxEntryLength "
                     + config.sizes().maxEntryLength());
         }
-        return leader.isEstablished() && leader.propose(buffer, offset, length);
+        return replica.isLeading() && leader.propose(buffer, offset, length);
     }
 
     @Override

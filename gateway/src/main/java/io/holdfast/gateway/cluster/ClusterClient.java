@@ -46,6 +46,7 @@ public final class ClusterClient implements LinkHandler, RecordStream.EntryConsu
     private final RecordStream records;
     private final ClusterListener listener;
     private final MatcherLinks matchers;
+    private final Recipient recipient = new Recipient();
     private final WitnessFile witnessFile;
     private final InFlightRequests inFlight;
     private final int recordSlotCount;
@@ -59,10 +60,7 @@ public final class ClusterClient implements LinkHandler, RecordStream.EntryConsu
             new UnsafeBuffer(new byte[HEADER_LENGTH + RegisterClientEncoder.BLOCK_LENGTH]);
 
     private @Nullable MatcherView leader;
-    private @Nullable Link followedLink;
     private long followedTerm;
-    private int leaderNumber;
-    private long repointNs;
     private long lastBatchNs;
     private boolean registrationSent;
     private int clientEpoch;
@@ -113,7 +111,7 @@ public final class ClusterClient implements LinkHandler, RecordStream.EntryConsu
 
     /** Returns the leader's link, or null while there is no leader. */
     public @Nullable Link getLeaderLink() {
-        return leader == null ? null : followedLink;
+        return leader == null ? null : leader.link;
     }
 
     /** Returns the leader's matcher index, or -1. */
@@ -121,14 +119,8 @@ public final class ClusterClient implements LinkHandler, RecordStream.EntryConsu
         return leader == null ? -1 : leader.index;
     }
 
-    /** Returns a number that changes whenever the leader or its link does. */
-    public int getLeaderNumber() {
-        return leaderNumber;
-    }
-
-    /** Returns the time since {@link #getLeaderNumber} last changed. */
-    public long getLeaderAgeNs() {
-        return nowNs - repointNs;
+    public Recipient getRecipient() {
+        return recipient;
     }
 
     public long getTerm() {
@@ -226,7 +218,7 @@ public final class ClusterClient implements LinkHandler, RecordStream.EntryConsu
     public int doWork(long nowNs) {
         this.nowNs = nowNs;
         followLeader();
-        failoverLog.logIfSettled(inFlight.getCommittedNumber(), repointNs, nowNs);
+        failoverLog.logIfSettled(inFlight.getCommittedNumber(), recipient.getChangedNs(), nowNs);
         witnessFile.createIfDue(
                 inFlight.isEmpty() ? getLeaderlessNs() : Math.max(getLeaderlessNs(), nowNs - lastProgressNs), nowNs);
         matchers.sendStatusIfDue(listener.getDirectoryVersion(), !inFlight.isEmpty(), nowNs);
@@ -235,7 +227,7 @@ public final class ClusterClient implements LinkHandler, RecordStream.EntryConsu
 
     /** Transmits the record stream and, once that is drained, the queued requests. Returns the count sent. */
     public int transmitRequests() {
-        Link link = getLeaderLink();
+        Link link = recipient.getLink();
         if (link == null) {
             return 0;
         }
@@ -318,11 +310,12 @@ public final class ClusterClient implements LinkHandler, RecordStream.EntryConsu
     private void followLeader() {
         MatcherView current = matchers.findLeader(nowNs);
         leader = current;
+        MatcherView target = matchers.findRecipient(current, recipient.getMatcher(), nowNs);
+        if (recipient.setMatcher(target, nowNs)) {
+            switchRecipient(Objects.requireNonNull(target));
+        }
         if (current == null) {
             return;
-        }
-        if (!Objects.equals(current.link, followedLink) || current.term != followedTerm) {
-            switchLeader(current);
         }
         leaderHeardNs = current.heardNs;
         windowBytes = current.windowBytes;
@@ -336,23 +329,22 @@ public final class ClusterClient implements LinkHandler, RecordStream.EntryConsu
         }
     }
 
-    private void switchLeader(MatcherView newLeader) {
-        boolean isFailover = clientEpoch != 0 && newLeader.term != followedTerm;
+    private void switchRecipient(MatcherView target) {
+        boolean isFailover = clientEpoch != 0 && target.term != followedTerm;
         if (isFailover) {
             failoverLog.onRepoint(
-                    newLeader, inFlight.getLastNumber(), inFlight.isEmpty() ? leaderHeardNs : lastProgressNs);
+                    target, inFlight.getLastNumber(), inFlight.isEmpty() ? leaderHeardNs : lastProgressNs);
         }
-        followedLink = newLeader.link;
-        followedTerm = newLeader.term;
+
+        followedTerm = target.term;
         registrationSent = false;
         inFlight.rewindTransmission();
-        leaderNumber++;
-        repointNs = nowNs;
+
         for (long number = inFlight.getCommittedNumber() + 1; number <= inFlight.getLastNumber(); number++) {
             if (!inFlight.isOrderRequest(number)) {
                 continue;
             }
-            boolean isCommitted = number <= newLeader.lastRequestNumber;
+            boolean isCommitted = number <= target.lastRequestNumber;
             if (isCommitted) {
                 listener.onCommittedInDoubt(inFlight.getOrderSessionId(number));
             }

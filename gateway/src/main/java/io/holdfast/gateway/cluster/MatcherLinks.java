@@ -18,6 +18,9 @@ final class MatcherLinks {
     /** While requests flow, the matchers must notice a slow or broken link before the brokers do. */
     private static final long BUSY_STATUS_INTERVAL_NS = 10_000_000L;
 
+    /** A candidate may fail before anybody learns of its term, and the leader then goes on. */
+    private static final long MAX_CANDIDATE_SILENCE_NS = 3 * BUSY_STATUS_INTERVAL_NS;
+
     private final MatcherView[] matchers;
     private final UnsafeBuffer statusBuffer =
             new UnsafeBuffer(new byte[Messages.HEADER_LENGTH + GatewayStatusEncoder.BLOCK_LENGTH]);
@@ -88,6 +91,23 @@ final class MatcherLinks {
             }
         }
         return leader;
+    }
+
+    /** Returns the candidate of the highest term after {@code leader}'s, or else that leader. {@code current} wins a tie. */
+    @Nullable
+    MatcherView findRecipient(@Nullable MatcherView leader, @Nullable MatcherView current, long nowNs) {
+        MatcherView recipient = leader;
+        for (MatcherView matcher : matchers) {
+            if (matcher.isCandidate(nowNs)
+                    && matcher.term > highestLeaderTerm
+                    && (leader == null || leader.heardNs - matcher.heardNs < MAX_CANDIDATE_SILENCE_NS)
+                    && (recipient == null
+                            || matcher.term > recipient.term
+                            || (matcher.term == recipient.term && matcher.equals(current)))) {
+                recipient = matcher;
+            }
+        }
+        return recipient;
     }
 
     /** Returns the link of the next follower, or else the leader's, among those that are not avoided. */

@@ -28,18 +28,25 @@ final class MatcherView {
     long directoryVersion;
     long sequenceLease;
 
+    /** Rises whenever the matcher may have dropped the requests and subscriptions that it has received. */
+    int inputEpoch;
+
     MatcherView(int index) {
         this.index = index;
     }
 
     void setLink(@Nullable Link link, long nowNs) {
         this.link = link;
+        inputEpoch++;
         state = NodeState.RECOVERING;
         heardNs = nowNs;
         roundTrip.reset();
     }
 
     void applyStatus(MatcherStatusDecoder status) {
+        if (status.term() != term || (status.state() != NodeState.LEADER && status.state() != NodeState.CANDIDATE)) {
+            inputEpoch++;
+        }
         state = status.state();
         term = status.term();
         clientEpoch = status.clientEpoch();
@@ -62,6 +69,10 @@ final class MatcherView {
 
     boolean isLeader(long nowNs) {
         return state == NodeState.LEADER && windowBytes > 0 && isHeard(nowNs);
+    }
+
+    boolean isCandidate(long nowNs) {
+        return state == NodeState.CANDIDATE && windowBytes > 0 && isHeard(nowNs);
     }
 
     boolean canServeReads(long nowNs) {

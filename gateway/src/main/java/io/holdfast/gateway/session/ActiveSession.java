@@ -183,6 +183,9 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
 
     /** Numbers and queues a report if it is the next one. Any other is a repeat, or comes again after a pause. */
     public void onReport(long reportIndex, ReportDecoder report) {
+        if (output.isRepeatedReport(reportIndex)) {
+            return;
+        }
         if (!output.isNextReport(reportIndex) || !canSendReports()) {
             confirmSubscription();
             return;
@@ -267,7 +270,7 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
         if (requiredLogout.awaitsExpiries()) {
             client.querySession(entry.getSessionId());
         }
-        if (client.getLeaderAgeNs() >= CONFIRMATION_DELAY_NS) {
+        if (nowNs - client.getRecipient().getChangedNs() >= CONFIRMATION_DELAY_NS) {
             confirmSubscription();
         }
         if (!protocol.canAcceptMessage() || output.isPaused() || logonGate.isClosed()) {

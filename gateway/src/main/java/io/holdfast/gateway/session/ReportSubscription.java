@@ -1,6 +1,7 @@
 package io.holdfast.gateway.session;
 
 import io.holdfast.gateway.cluster.ClusterClient;
+import io.holdfast.gateway.cluster.Recipient;
 import io.holdfast.platform.link.Link;
 import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.MessageHeaderEncoder;
@@ -17,13 +18,13 @@ final class ReportSubscription {
     private final UnsafeBuffer buffer =
             new UnsafeBuffer(new byte[Messages.HEADER_LENGTH + SubscribeEncoder.BLOCK_LENGTH]);
     private final SubscribeEncoder encoder = new SubscribeEncoder();
-    private final ClusterClient client;
+    private final Recipient recipient;
 
     private boolean open;
     private int informedLeaderNumber = NO_LEADER;
 
     ReportSubscription(ClusterClient client, int sessionId, int sessionEpoch) {
-        this.client = client;
+        recipient = client.getRecipient();
         encoder.wrapAndApplyHeader(buffer, 0, new MessageHeaderEncoder())
                 .sessionId(sessionId)
                 .sessionEpoch(sessionEpoch);
@@ -47,11 +48,11 @@ final class ReportSubscription {
 
     /** Tells the current leader where the stream stands, unless it has been told. */
     void informLeader(long nextReportIndex) {
-        Link leaderLink = client.getLeaderLink();
-        if (leaderLink != null && informedLeaderNumber != client.getLeaderNumber()) {
+        Link leaderLink = recipient.getLink();
+        if (leaderLink != null && informedLeaderNumber != recipient.getNumber()) {
             encoder.nextReportIndex(open ? nextReportIndex : 0);
             if (leaderLink.offer(buffer, 0, buffer.capacity())) {
-                informedLeaderNumber = client.getLeaderNumber();
+                informedLeaderNumber = recipient.getNumber();
             }
         }
     }

@@ -53,6 +53,11 @@ final class SessionOutput {
         return reportIndex == getNextReportIndex() && subscription.isOpen();
     }
 
+    /** A new leader repeats what its predecessor sent last, and its stream reaches the next report unasked. */
+    boolean isRepeatedReport(long reportIndex) {
+        return reportIndex < getNextReportIndex() && subscription.isOpen();
+    }
+
     boolean isBacklogged() {
         return !queue.isBacklogBelow(PAUSE_BACKLOG_BYTES) && !hasLogonCapacity();
     }

@@ -57,6 +57,41 @@ class ClusterClientTest {
     }
 
     @Test
+    void resubmitsToACandidateOnceIfItWins() {
+        ScriptedMatcher candidate = startCampaignWithOrderInDoubt();
+        assertThat(candidate.listMessages(RequestBatchDecoder::new)).hasSize(1);
+
+        candidate.setState(NodeState.LEADER, 2);
+        fixture.runFor(20);
+
+        assertThat(candidate.listMessages(RequestBatchDecoder::new)).hasSize(1);
+    }
+
+    @Test
+    void resubmitsAgainToACandidateThatWinsAfterItsElectionTimedOut() {
+        ScriptedMatcher candidate = startCampaignWithOrderInDoubt();
+
+        candidate.setState(NodeState.FOLLOWER, 2);
+        fixture.runFor(5);
+        candidate.setState(NodeState.LEADER, 2);
+        fixture.runFor(20);
+
+        assertThat(listCommittedClOrdIds()).containsExactly("X");
+    }
+
+    @Test
+    void returnsToTheLeaderWhenTheCandidateFails() {
+        ScriptedMatcher candidate = startCampaignWithOrderInDoubt();
+
+        candidate.node.powerOff();
+        firstLeader.setCommitsOnReceipt(true);
+        broker.sendOrder("Y");
+        fixture.runFor(100);
+
+        assertThat(listCommittedClOrdIds()).containsExactly("X", "Y");
+    }
+
+    @Test
     void neverReturnsToTheLeaderOfAnOlderTerm() {
         fixture.electLeader(1);
         fixture.runFor(20);
@@ -114,6 +149,16 @@ class ClusterClientTest {
 
     private long getIncarnation() {
         return firstLeader.listMessages(RegisterClientDecoder::new).getFirst().incarnation();
+    }
+
+    private ScriptedMatcher startCampaignWithOrderInDoubt() {
+        firstLeader.setCommitsOnReceipt(false);
+        broker.sendOrder("X");
+        fixture.runFor(5);
+        ScriptedMatcher candidate = fixture.matchers.get(1);
+        candidate.setState(NodeState.CANDIDATE, 2);
+        fixture.runFor(5);
+        return candidate;
     }
 
     private void sendLeaderStatus(long incarnation, long lastRequestNumber) {

@@ -110,11 +110,11 @@ public final class GatewayInput implements LinkHandler {
         liveness.setReachable(gateway.clientId, false);
     }
 
-    /** A replica that does not lead drops the command: the gateway resubmits it to the leader of a later term. */
+    /** A follower drops the command: the gateway resubmits it to the next candidate or leader. */
     private boolean submitCommand(GatewayLink gateway, int clientId, DirectBuffer buffer, int offset, int length) {
         MessageChecker.requireInRange("clientId", clientId, gateway.clientId, gateway.clientId);
         MessageChecker.requireInRange("command length", length, 0, proposer.getMaxCommandLength());
-        if (!replica.isLeader() || proposer.appendGatewayCommand(buffer, offset, length)) {
+        if (!replica.isLeaderOrCandidate() || proposer.appendGatewayCommand(buffer, offset, length)) {
             return true;
         }
         // The next GatewayStatus waits behind this message, which is no fault of the network.

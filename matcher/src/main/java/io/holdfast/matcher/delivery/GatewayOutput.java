@@ -66,9 +66,13 @@ public final class GatewayOutput implements Agent {
                 gateway.isStatusDue = true;
                 stateSender.sendStatusIfDue(gateway, nowNs);
                 gateway.flushLink();
+                if (gateway.isStatusDue) {
+                    // The gateway resubmits only if it learns that this replica has dropped its requests.
+                    gateway.link.close("the send buffer is full");
+                }
             }
         }
-        if (previousState == NodeState.LEADER) {
+        if (replica.hasLostLeadership(previousState)) {
             subscriptions.removeAll();
         }
         if (replica.isServing() == (previousState == NodeState.RECOVERING)) {
@@ -77,7 +81,7 @@ public final class GatewayOutput implements Agent {
     }
 
     public void onReportAppended(int sessionId, long reportIndex, DirectBuffer buffer, int offset, int length) {
-        if (replica.isLeader() && !subscriptions.hasSubscription(sessionId)) {
+        if (replica.isLeaderOrCandidate() && !subscriptions.hasSubscription(sessionId)) {
             // A new leader does not wait for thousands of Subscribes. The owner sends one if it has missed a report.
             GatewayLink owner = findGateway(engine.getSessions().findConnectedClientId(sessionId));
             if (owner != null) {
@@ -97,7 +101,7 @@ public final class GatewayOutput implements Agent {
 
     public void onLogonApplied(int sessionId, int clientId, int previousOwnerClientId) {
         subscriptions.onLogonApplied(sessionId);
-        if (replica.isLeader()) {
+        if (replica.isLeaderOrCandidate()) {
             requestSessionState(sessionId, clientId);
             requestSessionState(sessionId, previousOwnerClientId);
             GatewayLink owner = findGateway(engine.getSessions().findConnectedClientId(sessionId));

@@ -45,7 +45,7 @@ public final class Proposer {
         return entry.capacity() - Messages.LENGTH_PREFIX_SIZE;
     }
 
-    /** Adds a command to the entry being gathered, or returns false if it does not fit. Only a leader may call it. */
+    /** Adds a command to the entry being gathered, or returns false if it does not fit. A follower must not call it. */
     public boolean appendCommand(DirectBuffer buffer, int offset, int length) {
         if (length > getMaxCommandLength() - entryLength) {
             return false;
@@ -103,7 +103,7 @@ public final class Proposer {
         return 1;
     }
 
-    /** Counts an applied entry. On a leader, the entries that are not empty are its own proposals, in order. */
+    /** Counts an applied entry of the current term. On a leader, those that are not empty are its proposals, in order. */
     public void onEntryApplied(int length) {
         if (length > 0 && appliedCount < proposedCount) {
             appliedCount++;

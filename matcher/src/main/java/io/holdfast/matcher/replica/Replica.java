@@ -44,6 +44,16 @@ public final class Replica implements StateMachine {
         return state == NodeState.LEADER;
     }
 
+    /** A candidate already gathers the gateways' requests and delivers reports, so that its election delays neither. */
+    public boolean isLeaderOrCandidate() {
+        return state == NodeState.LEADER || state == NodeState.CANDIDATE;
+    }
+
+    /** Tells whether the change from {@code previousState} has ended a campaign without a win, or a leadership. */
+    public boolean hasLostLeadership(NodeState previousState) {
+        return previousState == NodeState.LEADER || (previousState == NodeState.CANDIDATE && !isLeader());
+    }
+
     /** Returns whether the engine's state may be shown to a client. */
     public boolean isServing() {
         return state != NodeState.RECOVERING;
