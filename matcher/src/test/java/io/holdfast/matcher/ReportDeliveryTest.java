@@ -148,7 +148,8 @@ class ReportDeliveryTest {
     }
 
     @Test
-    void aNewLeaderSendsNewReportsUnaskedAndEarlierOnesOnRequest() { gateway.submitOrders(0, epoch, 2, 2);
+    void aNewLeaderSendsNewReportsUnaskedAndEarlierOnesOnRequest() {
+        gateway.submitOrders(0, epoch, 2, 2);
         // The next heartbeat makes the followers apply both orders.
         cluster.simulator.runFor(5_000_000);
         cluster.getNode(leader).kill();

@@ -41,7 +41,7 @@ final class CostMonitor {
             if (peer.answersProbes) {
                 peer.roundTrip.onStarted(nowNs);
             }
-            peer.updateMeanCost(nowNs);
+            peer.updateMeanCost(replica.getCostNs(peer, nowNs), nowNs);
             sendProbe(peer, false, nowNs, nowNs);
         }
         shareJitter(nowNs);

@@ -89,7 +89,7 @@ final class HandoverPolicy {
             isCompetitive &= !peer.isHeard(nowNs)
                     || !peer.answersProbes
                     || peer.isGated
-                    || Cost.computeExcessNs(replica.cost.getTotalNs(), peer.getCostNs(nowNs))
+                    || Cost.computeExcessNs(replica.cost.getTotalNs(), replica.getCostNs(peer, nowNs))
                             <= timing.getBaseTimeoutNs();
         }
         return isCompetitive;
@@ -125,7 +125,7 @@ final class HandoverPolicy {
             if (reachNs > 0 && !smallerReach.hasLasted(reachDelayNs, nowNs)) {
                 reachNs = 0;
             }
-            long excessNs = sign * Cost.computeExcessNs(replica.cost.getTotalNs(), peer.getCostNs(nowNs));
+            long excessNs = sign * Cost.computeExcessNs(replica.cost.getTotalNs(), replica.getCostNs(peer, nowNs));
             excess.update(excessNs + reachNs > marginNs, nowNs);
         }
 
@@ -138,7 +138,7 @@ final class HandoverPolicy {
             if (replica.isLeading()) {
                 return replica.cost.findLargestExcess(peer.cost);
             }
-            return peer.getCostNs(nowNs) > peer.cost.getTotalNs()
+            return replica.getCostNs(peer, nowNs) > peer.cost.getTotalNs()
                     ? HandoverReason.MAJORITY_DELAY
                     : peer.cost.findLargestExcess(replica.cost);
         }

@@ -98,14 +98,9 @@ final class Peer {
         jitterNs = probe.jitterNs();
     }
 
-    /** Returns the member's cost. Its Probes may be late, so the round trip that is measured here is a lower bound. */
-    long getCostNs(long nowNs) {
-        return Math.max(cost.getTotalNs(), roundTrip.getDelayNs(nowNs));
-    }
-
-    void updateMeanCost(long nowNs) {
+    void updateMeanCost(long costNs, long nowNs) {
         double weight = Math.min(1, (double) (nowNs - meanUpdatedNs) / MEAN_COST_PERIOD_NS);
-        meanCostNs += weight * ((double) Math.min(getCostNs(nowNs), contactTimeoutNs) - meanCostNs);
+        meanCostNs += weight * ((double) Math.min(costNs, contactTimeoutNs) - meanCostNs);
         meanUpdatedNs = nowNs;
     }
 

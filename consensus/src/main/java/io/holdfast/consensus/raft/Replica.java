@@ -93,6 +93,11 @@ final class Replica {
         return memberCount;
     }
 
+    /** A member's Probes may be late, so the part of its round trip that this replica does not cause is a lower bound. */
+    long getCostNs(Peer peer, long nowNs) {
+        return Math.max(peer.cost.getTotalNs(), peer.roundTrip.getDelayNs(nowNs) - cost.majorityDelayNs);
+    }
+
     /** Returns the members of {@link #getHeardSet} whose disks have stalled. */
     int getStalledSet(long nowNs) {
         int stalledSet = diskMonitor.isStalled() ? selfSet : 0;

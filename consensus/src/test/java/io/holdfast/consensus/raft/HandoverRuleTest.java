@@ -1,0 +1,130 @@
+package io.holdfast.consensus.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.holdfast.consensus.HandoverReason;
+import io.holdfast.platform.simulation.LinkConditions;
+import io.holdfast.platform.simulation.SimulatedNetwork;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Leaders that are slow instead of silent. Times are virtual. */
+@ParameterizedClass
+@ValueSource(ints = {3, 5, 7})
+class HandoverRuleTest {
+    private static final long MS = SimulatedCluster.MS;
+
+    private final SimulatedCluster cluster;
+    private final SimulatedNetwork network;
+    private final int leader;
+    private final long term;
+
+    HandoverRuleTest(int memberCount) {
+        cluster = SimulatedCluster.startLoaded(1, memberCount);
+        cluster.runFor(500 * MS);
+        network = cluster.simulator.getNetwork();
+        leader = cluster.findLeader();
+        term = getTerm();
+    }
+
+    @Test
+    void replacesLeaderWhoseDelayRisesWithoutAGap() {
+        int delayMs = 0;
+        while (cluster.findLeader() == leader && delayMs < 200) {
+            network.setEgressConditions(cluster.getNode(leader), LinkConditions.IDEAL.withDelayNs(++delayMs * MS));
+            cluster.runFor(100 * MS);
+        }
+        cluster.runFor(3000 * MS);
+
+        assertThat(delayMs).isBetween(8, 14);
+        assertThat(getTerm()).isEqualTo(term + 1);
+        assertThat(cluster.getLog(leader).getHandoverCount(HandoverReason.MAJORITY_DELAY))
+                .isOne();
+    }
+
+    @Test
+    void replacesLeaderWhoseBandwidthIsTooLow() {
+        network.setEgressConditions(cluster.getNode(leader), LinkConditions.IDEAL.withBitsPerSecond(5_000_000));
+
+        assertThat(cluster.waitForLeaderOtherThan(leader)).isLessThan(300 * MS);
+    }
+
+    @Test
+    void replacesLeaderThatReceivesNothing() {
+        IntStream.range(1, cluster.size)
+                .map(cluster::findFollower)
+                .forEach(member -> network.blockDirection(cluster.getNode(member), cluster.getNode(leader)));
+
+        assertThat(cluster.waitForLeaderOtherThan(leader)).isLessThan(50 * MS);
+    }
+
+    @Test
+    void replacesLeaderThatIsFarFromAGateway() {
+        cluster.getLog(leader).setClientDelayNs(30 * MS);
+
+        assertThat(cluster.waitForLeaderOtherThan(leader)).isLessThan(15 * MS);
+        assertThat(cluster.getLog(leader).getHandoverCount(HandoverReason.GATEWAY_DELAY))
+                .isOne();
+    }
+
+    @Test
+    void keepsLeaderWhenEveryMemberIsFarFromAGateway() {
+        IntStream.range(0, cluster.size)
+                .forEach(member -> cluster.getLog(member).setClientDelayNs(80 * MS));
+
+        cluster.runFor(2000 * MS);
+
+        assertThat(getTerm()).isEqualTo(term);
+    }
+
+    @Test
+    void returnsLeadershipOfDistantMemberOnce() {
+        int distant = cluster.findFollower(1);
+        makeDistant(distant);
+
+        assertThat(cluster.getLog(leader).transferLeadership(distant)).isTrue();
+        cluster.runFor(1000 * MS);
+        long settledTerm = getTerm();
+        assertThat(cluster.findLeader()).isNotEqualTo(distant);
+
+        cluster.runFor(3000 * MS);
+        assertThat(getTerm()).isEqualTo(settledTerm).isGreaterThan(term);
+    }
+
+    @Test
+    void electsNearMemberAlthoughDistantOneHasLowerIndex() {
+        int distant = leader == 0 ? 1 : 0;
+        makeDistant(distant);
+
+        cluster.getNode(leader).powerOff();
+        cluster.waitForLeaderOtherThan(leader);
+
+        assertThat(cluster.findLeader()).isNotEqualTo(distant);
+    }
+
+    @Test
+    void stopsReplacingLeadersWhenEachOneIsAsSlow() {
+        for (int step = 0; step < 5000; step++) {
+            for (int member = 0; member < cluster.size; member++) {
+                RaftLog log = cluster.getLog(member);
+                log.setClientDelayNs(log.getLeaderIndex() == member ? 50 * MS : 0);
+            }
+            cluster.runFor(MS);
+        }
+
+        assertThat(getTerm()).isBetween(term + 1, term + 5);
+    }
+
+    private void makeDistant(int member) {
+        LinkConditions conditions = LinkConditions.IDEAL.withDelayNs(15 * MS);
+        network.setEgressConditions(cluster.getNode(member), conditions);
+        network.setIngressConditions(cluster.getNode(member), conditions);
+        cluster.runFor(1000 * MS);
+    }
+
+    private long getTerm() {
+        return cluster.getLog(leader).getTerm();
+    }
+}
