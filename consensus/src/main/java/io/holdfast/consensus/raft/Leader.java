@@ -6,6 +6,7 @@ import io.holdfast.consensus.ReplicatedLog;
 import io.holdfast.consensus.sbe.AppendAcceptedDecoder;
 import io.holdfast.consensus.sbe.AppendRejectedDecoder;
 import io.holdfast.consensus.snapshot.Applier;
+import io.holdfast.consensus.storage.Entries;
 import io.holdfast.consensus.storage.LogStore;
 import io.holdfast.platform.Clock;
 import io.holdfast.platform.DurationSampler;
@@ -104,6 +105,9 @@ final class Leader {
                 || !log.isNearEnd(applier.getAppliedIndex())
                 || !appendEntry(buffer, offset, length, nowNs)) {
             return false;
+        }
+        for (ReplicationStream stream : streams) {
+            stream.catchUpWindow.onEntryAppended(Entries.HEADER_LENGTH + length);
         }
         replicationSampler.onStarted(log.getLastIndex(), nowNs);
         replicateEntries(nowNs);

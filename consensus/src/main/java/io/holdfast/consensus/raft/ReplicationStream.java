@@ -20,6 +20,7 @@ final class ReplicationStream {
     private final LogReader reader;
     private final int maxMessageBytes;
     private final EntryRange range = new EntryRange();
+    final CatchUpWindow catchUpWindow = new CatchUpWindow();
     private long nextIndex;
     private long matchIndex;
     private int streamId;
@@ -80,6 +81,7 @@ final class ReplicationStream {
         if (acceptedStreamId == streamId) {
             isProbing = false;
             matchIndex = Math.max(matchIndex, durableIndex);
+            catchUpWindow.onAcknowledged(durableIndex);
         }
     }
 
@@ -106,11 +108,13 @@ final class ReplicationStream {
         boolean hasEntries = hasCapacity
                 && !isProbing
                 && nextIndex <= log.getLastIndex()
+                && (nextIndex > log.getCommitIndex() || catchUpWindow.hasCredit())
                 && reader.read(nextIndex, maxMessageBytes, range);
         if (hasEntries || isHeartbeatDue) {
             heartbeatDueNs = nowNs + replica.config.timing().getHeartbeatIntervalNs(replica.isBusy);
             if (hasCapacity && sendAppend(hasEntries ? range.getLength() : 0) && hasEntries) {
                 nextIndex = range.getLastIndex() + 1;
+                catchUpWindow.onEntriesSent(range.getLastIndex(), range.getLength());
                 return 1;
             }
         }
@@ -133,6 +137,7 @@ final class ReplicationStream {
 
     private void moveCursor(long previousIndex, long nowNs) {
         nextIndex = previousIndex + 1;
+        catchUpWindow.reset();
         streamId = (streamId + 1) & Integer.MAX_VALUE;
         heartbeatDueNs = nowNs;
     }
