@@ -1,6 +1,7 @@
 package io.holdfast.cli;
 
 import java.time.Duration;
+import java.time.Instant;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -25,6 +26,11 @@ public final class Polling {
             value = source.get();
         }
         return value;
+    }
+
+    /** Returns at once if {@code time} has passed. */
+    public static void sleepUntil(Instant time) {
+        sleepFor(Duration.between(Instant.now(), time));
     }
 
     public static void sleepFor(Duration duration) {

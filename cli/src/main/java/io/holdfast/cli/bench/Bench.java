@@ -1,6 +1,7 @@
 package io.holdfast.cli.bench;
 
 import io.holdfast.cli.CommandException;
+import io.holdfast.cli.chaos.FaultFiles;
 import io.holdfast.cli.testbed.ActiveLoad;
 import io.holdfast.cli.testbed.TemporaryCluster;
 import io.holdfast.loadgen.check.Counter;
@@ -10,6 +11,7 @@ import io.holdfast.loadgen.report.ResultFormatter;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -25,23 +27,32 @@ final class Bench implements AutoCloseable {
             Counter.VENUE_RESEND_REQUESTS);
 
     final BenchOptions options;
+    private final boolean usesFaultFiles;
     private @Nullable TemporaryCluster cluster;
+    private @Nullable FaultFiles faultFiles;
     private Duration startUpTime = Duration.ZERO;
     private boolean hasRestingOrders;
 
-    Bench(BenchOptions options) {
+    Bench(BenchOptions options, boolean usesFaultFiles) {
+        this.usesFaultFiles = usesFaultFiles;
         this.options = options;
     }
 
     TemporaryCluster getCluster() {
         if (cluster == null) {
-            cluster = options.testbed.createCluster("");
+            cluster = options.testbed.createCluster(options.formatSettings());
+            faultFiles = usesFaultFiles ? new FaultFiles(cluster) : null;
             hasRestingOrders = false;
             long startNs = System.nanoTime();
             cluster.startAll();
             startUpTime = Duration.ofNanos(System.nanoTime() - startNs);
         }
         return cluster;
+    }
+
+    /** Returns the fault files of the current cluster. */
+    FaultFiles getFaultFiles() {
+        return Objects.requireNonNull(faultFiles, "the cluster was started without fault files");
     }
 
     /** Returns the time from formatting the current cluster until all its nodes served. */

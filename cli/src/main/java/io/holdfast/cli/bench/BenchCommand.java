@@ -32,7 +32,7 @@ public final class BenchCommand implements Callable<Integer> {
         options.checkRanges();
         System.err.println("# " + options.testbed.describeSize());
         Report report = new Report(output);
-        try (Bench bench = new Bench(options)) {
+        try (Bench bench = new Bench(options, scenarios.stream().anyMatch(Scenario::needsFaultFiles))) {
             scenarios.stream()
                     .flatMap(Scenario::streamParts)
                     .forEach(scenario -> runScenario(scenario, bench, new Figures(report, scenario.toString())));

@@ -1,9 +1,13 @@
 package io.holdfast.cli.bench;
 
+import io.holdfast.cli.CommandException;
 import io.holdfast.cli.load.SecondsConverter;
 import io.holdfast.cli.testbed.TestbedOptions;
 import io.holdfast.loadgen.flood.Flood;
 import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
@@ -28,6 +32,24 @@ final class BenchOptions {
 
     @Option(names = "--faults", paramLabel = "N", description = "Faults per scenario; their kinds take turns.")
     int faultCount = 20;
+
+    @Option(
+            names = "--fault-kinds",
+            split = ",",
+            paramLabel = "KIND",
+            showDefaultValue = Visibility.NEVER,
+            description = "Only these of a scenario's leader faults: ${COMPLETION-CANDIDATES}.")
+    private List<LeaderFault> faultKinds = List.of(LeaderFault.values());
+
+    @Option(
+            names = "--settle-time",
+            paramLabel = "TIME",
+            converter = SecondsConverter.class,
+            description = "Load after a faulty leader has caught up, which counts as part of its recovery.")
+    Duration settleTime = Duration.ofMillis(500);
+
+    @Option(names = "--failure-timeout", paramLabel = "MS", description = "Sets [replication] min_failure_timeout_ms.")
+    private @Nullable Integer failureTimeoutMs;
 
     @Option(
             names = "--fault-time",
@@ -66,6 +88,9 @@ final class BenchOptions {
         checkPositive("--rate", testbed.getRate());
         checkPositive("--duration in milliseconds", duration.toMillis());
         checkPositive("--faults", faultCount);
+        if (failureTimeoutMs != null) {
+            checkPositive("--failure-timeout", failureTimeoutMs);
+        }
         checkPositive("--day-reports", dayReportCount);
         checkPositive("--mass-orders", massOrderCount);
         checkPositive("--flood-time in milliseconds", floodTime.toMillis());
@@ -73,6 +98,21 @@ final class BenchOptions {
             throw new IllegalArgumentException(
                     "--book-depth is " + bookDepth + "; expected 1 to " + Flood.MAX_BOOK_DEPTH);
         }
+    }
+
+    /** Returns the tables to append to cluster.toml. */
+    String formatSettings() {
+        return failureTimeoutMs == null ? "" : "\n[replication]\nmin_failure_timeout_ms = " + failureTimeoutMs + "\n";
+    }
+
+    /** Returns those of a scenario's {@code kinds} that {@code --fault-kinds} names. */
+    List<LeaderFault> selectFaultKinds(List<LeaderFault> kinds) {
+        List<LeaderFault> selectedKinds =
+                kinds.stream().filter(faultKinds::contains).toList();
+        if (selectedKinds.isEmpty()) {
+            throw new CommandException("--fault-kinds is " + faultKinds + "; expected at least one of " + kinds);
+        }
+        return selectedKinds;
     }
 
     /** Returns how long the load takes to send {@code requestCount} requests, each of which causes a report or more. */

@@ -2,6 +2,8 @@ package io.holdfast.cli.bench;
 
 import io.holdfast.cli.testbed.TemporaryCluster;
 import io.holdfast.platform.NodeId;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -13,7 +15,8 @@ import java.util.stream.LongStream;
 record FailoverLogs(List<MatchResult> elections, List<MatchResult> settlements) {
     static final List<String> ELECTION_PHASES = List.of("detection", "agreement", "vote", "commit");
 
-    private static final Pattern ELECTION = Pattern.compile("leads term (?<term>\\d+): detection (?<detection>\\d+) us,"
+    private static final Pattern ELECTION = Pattern.compile("(?m)^(?<time>\\S+) INFO +\\w+: matcher-(?<matcher>\\d+)"
+            + " leads term (?<term>\\d+): detection (?<detection>\\d+) us,"
             + " agreement (?<agreement>\\d+) us, vote (?<vote>\\d+) us, first commit (?<commit>\\d+) us");
     private static final Pattern SETTLEMENT = Pattern.compile("in term (?<term>\\d+): took_us=(?<took>\\d+)"
             + " repoint_us=(?<repoint>\\d+) in_doubt=(?<doubt>\\d+) committed=(?<committed>\\d+)"
@@ -26,12 +29,37 @@ record FailoverLogs(List<MatchResult> elections, List<MatchResult> settlements) 
                 readLines(cluster, cluster.listGateways(), SETTLEMENT, startTerm, endTerm));
     }
 
+    /** Reads every election so far, and no line of a gateway. */
+    static FailoverLogs readElections(TemporaryCluster cluster) {
+        return new FailoverLogs(readLines(cluster, cluster.listMatchers(), ELECTION, 0, Long.MAX_VALUE), List.of());
+    }
+
     static long getValue(MatchResult line, String field) {
         return Long.parseLong(line.group(field));
     }
 
-    Optional<MatchResult> findElectionAfter(long term) {
-        return elections.stream().filter(line -> getValue(line, "term") > term).findFirst();
+    /** Returns when the winner of {@code election} had committed its first entry, truncated to milliseconds. */
+    static Instant getTime(MatchResult election) {
+        return Instant.parse(election.group("time"));
+    }
+
+    static boolean hasWinner(MatchResult election, NodeId matcher) {
+        return getValue(election, "matcher") == matcher.index();
+    }
+
+    /** Returns the elections from {@code startTime} until before {@code endTime}. */
+    List<MatchResult> listElections(Instant startTime, Instant endTime) {
+        return elections.stream()
+                .filter(election -> !getTime(election).isBefore(startTime.truncatedTo(ChronoUnit.MILLIS))
+                        && getTime(election).isBefore(endTime.truncatedTo(ChronoUnit.MILLIS)))
+                .toList();
+    }
+
+    /** Returns the first of {@link #listElections} that another matcher than {@code oldLeader} won. */
+    Optional<MatchResult> findReplacement(NodeId oldLeader, Instant startTime, Instant endTime) {
+        return listElections(startTime, endTime).stream()
+                .filter(election -> !hasWinner(election, oldLeader))
+                .findFirst();
     }
 
     /** Returns each gateway's value of {@code field} for the failover that followed {@code election}. */

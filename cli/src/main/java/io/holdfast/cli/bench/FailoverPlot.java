@@ -13,7 +13,8 @@ final class FailoverPlot {
     private static final int TOP = 40;
     private static final int WIDTH = 640;
     private static final int HEIGHT = 280;
-    private static final List<String> COLORS = List.of("#c0392b", "#2471a3", "#1e8449");
+    private static final List<String> COLORS =
+            List.of("#c0392b", "#2471a3", "#1e8449", "#b9770e", "#7d3c98", "#566573");
 
     private final StringBuilder svg = new StringBuilder();
     private final double maxWaitMs;

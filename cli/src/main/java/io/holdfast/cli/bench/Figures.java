@@ -2,6 +2,7 @@ package io.holdfast.cli.bench;
 
 import io.holdfast.loadgen.check.CheckResult;
 import java.util.Arrays;
+import java.util.List;
 import java.util.stream.DoubleStream;
 import org.jspecify.annotations.Nullable;
 
@@ -59,7 +60,14 @@ final class Figures {
 
     /** Adds the number of leader changes beyond {@code expectedCount}. */
     void addFalseElections(Measurement measurement, int expectedCount) {
-        addFigure("false_elections", measurement.failovers().elections().size() - expectedCount, Target.atMost(0));
+        addFigure("false_elections", measurement.failovers().elections().size() - expectedCount);
+    }
+
+    void addEachWait(List<Steps.Impact> faults) {
+        for (int index = 0; index < faults.size(); index++) {
+            Steps.Impact fault = faults.get(index);
+            addFigure("fault_" + (index + 1) + "." + fault.kind() + "_ms", fault.worstWaitMs());
+        }
     }
 
     /** Adds nothing if {@code values} is empty. */

@@ -2,6 +2,7 @@ package io.holdfast.cli.bench;
 
 import io.holdfast.loadgen.flood.Flood;
 import java.util.EnumSet;
+import java.util.List;
 import java.util.Locale;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
@@ -10,10 +11,20 @@ import java.util.stream.Stream;
 @SuppressWarnings("ImmutableEnumChecker")
 enum Scenario {
     STEADY(LoadScenarios::runSteady),
-    FAILOVER(MatcherScenarios::runFailover),
+    FAILOVER(List.of(LeaderFault.KILL, LeaderFault.PAUSE, LeaderFault.PARTITION)),
+    ONE_WAY_PARTITION(List.of(LeaderFault.SEND_BLOCKED, LeaderFault.RECEIVE_BLOCKED)),
+    GATEWAY_PARTITION(List.of(LeaderFault.ALL_GATEWAYS, LeaderFault.SOME_GATEWAYS)),
+    SLOW_LEADER(List.of(
+            LeaderFault.SUDDEN_DELAY,
+            LeaderFault.RISING_DELAY,
+            LeaderFault.BANDWIDTH_CAP,
+            LeaderFault.SUDDEN_SYNC_DELAY,
+            LeaderFault.RISING_SYNC_DELAY,
+            LeaderFault.CPU_SHORTAGE)),
+    DISTANT_MATCHER(List.of(LeaderFault.PAUSE, LeaderFault.DISTANT_LEADER)),
     HANDOVER(MatcherScenarios::runHandover),
     FOLLOWER(MatcherScenarios::runFollower),
-    QUIET_FAILOVER(MatcherScenarios::runQuietFailover),
+    QUIET_FAILOVER(LeaderFaultScenarios::runQuietFailover),
     SOAK(LoadScenarios::runSoak),
     MAX_RATE(LoadScenarios::runMaxRate),
     IDLE(LoadScenarios::runIdle),
@@ -40,9 +51,16 @@ enum Scenario {
     FLOODS((_, _) -> {});
 
     private final BiConsumer<Bench, Figures> steps;
+    private final List<LeaderFault> faultKinds;
 
     Scenario(BiConsumer<Bench, Figures> steps) {
         this.steps = steps;
+        this.faultKinds = List.of();
+    }
+
+    Scenario(List<LeaderFault> faultKinds) {
+        this.steps = (bench, figures) -> LeaderFaultScenarios.runFaults(bench, figures, faultKinds);
+        this.faultKinds = faultKinds;
     }
 
     Scenario(Flood flood) {
@@ -52,6 +70,10 @@ enum Scenario {
     /** Returns the scenarios to run for this name. */
     Stream<Scenario> streamParts() {
         return this == FLOODS ? EnumSet.range(FOK_FLOOD, BUSY_SESSION).stream() : Stream.of(this);
+    }
+
+    boolean needsFaultFiles() {
+        return !faultKinds.isEmpty() || this == QUIET_FAILOVER;
     }
 
     void runScenario(Bench bench, Figures figures) {

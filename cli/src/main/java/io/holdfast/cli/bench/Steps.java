@@ -2,11 +2,11 @@ package io.holdfast.cli.bench;
 
 import io.holdfast.cli.CommandException;
 import io.holdfast.cli.Polling;
-import io.holdfast.cli.local.Signal;
 import io.holdfast.cli.testbed.ActiveLoad;
 import io.holdfast.cli.testbed.TemporaryCluster;
 import io.holdfast.loadgen.broker.Phase;
 import io.holdfast.loadgen.check.CheckResult;
+import io.holdfast.loadgen.check.Counter;
 import io.holdfast.loadgen.history.Recording;
 import io.holdfast.loadgen.report.FaultImpact;
 import io.holdfast.loadgen.report.LatencyWindow;
@@ -14,6 +14,7 @@ import io.holdfast.loadgen.report.LoadResult;
 import io.holdfast.loadgen.report.TimelineBucket;
 import io.holdfast.platform.NodeId;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -21,6 +22,11 @@ import java.util.stream.IntStream;
 
 /** Runs the steps of a scenario under load, one after another, and attributes each wait of a broker to its step. */
 final class Steps {
+    static final String NO_FAULT = "no_fault";
+
+    /** Keeps the requests that are in flight at a fault out of the preceding window without a fault. */
+    static final Duration GAP_TIME = Duration.ofMillis(100);
+
     /** A step's aftermath belongs to it, so the next one starts no earlier. */
     private static final Duration SETTLE_TIME = Duration.ofSeconds(2);
 
@@ -28,17 +34,24 @@ final class Steps {
     private final ActiveLoad load;
     private final List<Step> steps = new ArrayList<>();
     private final List<BiConsumer<Recording, CheckResult>> analyses = new ArrayList<>();
-    private long leaderTerm;
+    private Instant stepStartTime = Instant.EPOCH;
 
-    private record Step(String kind, long term, long actionNs, long totalNs) {}
+    private record Step(Instant startTime, Duration actionTime, Instant endTime, LatencyWindow window) {}
 
     /**
      * What one step cost.
      *
-     * @param term the term of the leader that was signalled last
      * @param worstWaitMs over the requests that were in flight at the step's start, or due before it had settled
+     * @param refusalCount see {@link LatencyWindow#countRefusals}
      */
-    record Impact(String kind, long term, double durationS, double worstWaitMs, FaultImpact fault) {}
+    record Impact(
+            String kind,
+            Instant startTime,
+            Instant endTime,
+            double durationS,
+            double worstWaitMs,
+            long refusalCount,
+            FaultImpact fault) {}
 
     Steps(TemporaryCluster cluster, ActiveLoad load) {
         this.cluster = cluster;
@@ -56,15 +69,47 @@ final class Steps {
 
     /** Times {@code action}, then lets the cluster settle. */
     void runStep(String kind, Runnable action) {
-        long startNs = System.nanoTime();
-        load.getRun().markFault(kind);
+        runStep(kind, SETTLE_TIME, action);
+    }
+
+    void runStep(String kind, Duration settleTime, Runnable action) {
+        beginStep(kind, Instant.now());
         action.run();
-        long actionNs = System.nanoTime() - startNs;
-        Polling.sleepFor(SETTLE_TIME);
-        steps.add(new Step(kind, leaderTerm, actionNs, System.nanoTime() - startNs));
+        endStep(settleTime);
+    }
+
+    /** Runs two steps: {@code window} without a fault, and the gap before the fault that follows. */
+    void runNoFaultSteps(Duration window) {
+        runStep(NO_FAULT, window, () -> {});
+        runStep("gap", GAP_TIME, () -> {});
+    }
+
+    /** Marks a step whose action began at {@code startTime}, which is the present or has just passed. */
+    void beginStep(String kind, Instant startTime) {
+        stepStartTime = startTime;
+        load.getRun().markFault(kind);
+    }
+
+    Instant getStepStartTime() {
+        return stepStartTime;
+    }
+
+    /** Returns the number of steps that have ended. */
+    int getStepCount() {
+        return steps.size();
+    }
+
+    /** Ends the current step's action, and the step after {@code settleTime}. */
+    void endStep(Duration settleTime) {
+        Duration actionTime = stepStartTime.until(Instant.now());
+        Polling.sleepFor(settleTime);
+        Instant endTime = Instant.now();
+        long endNs = load.getRun().getNowNs();
+        LatencyWindow window =
+                new LatencyWindow(endNs - stepStartTime.until(endTime).toNanos(), endNs);
+        steps.add(new Step(stepStartTime, actionTime, endTime, window));
         if (!load.isTimed()) {
-            throw new CommandException(
-                    "the load ended during step " + steps.size() + ", " + kind + "; raise --fault-time");
+            throw new CommandException("the load ended during step " + steps.size() + "; raise --fault-time");
         }
     }
 
@@ -87,21 +132,9 @@ final class Steps {
         analyses.forEach(analysis -> analysis.accept(load.getRun().getRecording(), check));
     }
 
-    /** Sends {@code signal} to the leader as one step, and returns that matcher. */
-    NodeId signalLeader(String kind, Signal signal) {
-        NodeId leader = cluster.getNodes().getClient().findLeader();
-        leaderTerm = cluster.getNodes().getClient().queryMatchers().getTerm();
-        ProcessHandle process = cluster.getProcess(leader);
-        // The first signal links a native call. CONT does that before the mark, and a running process ignores it.
-        Signal.CONT.sendTo(process);
-        runStep(kind, () -> signal.sendTo(process));
-        return leader;
-    }
-
-    /** Starts or resumes {@code matcher} as one step, which lasts until it has caught up. */
+    /** Starts {@code matcher} as one step, which lasts until it has caught up. */
     void recoverMatcher(String kind, NodeId matcher) {
         runStep(kind, () -> {
-            cluster.getNodes().resumeNode(matcher);
             cluster.startNode(matcher);
             cluster.waitUntilCaughtUp(matcher);
         });
@@ -119,18 +152,31 @@ final class Steps {
     List<Impact> listImpacts(LoadResult result) {
         return IntStream.range(0, steps.size())
                 .mapToObj(
-                        index -> createImpact(steps.get(index), result.faults().get(index), result.timeline()))
+                        index -> createImpact(steps.get(index), result.faults().get(index), result))
                 .toList();
     }
 
     /** The fault's own window is exact but short, so the timeline's whole buckets cover the rest of a long step. */
-    private static Impact createImpact(Step step, FaultImpact fault, List<TimelineBucket> timeline) {
-        long endMs = fault.offsetMs() + step.totalNs() / 1_000_000;
-        long worstWaitUs = timeline.stream()
+    private Impact createImpact(Step step, FaultImpact fault, LoadResult result) {
+        long endMs = fault.offsetMs() + step.startTime().until(step.endTime()).toMillis();
+        long worstWaitUs = result.timeline().stream()
                 .filter(bucket ->
                         bucket.offsetMs() >= fault.offsetMs() && bucket.offsetMs() + TimelineBucket.WIDTH_MS <= endMs)
                 .mapToLong(TimelineBucket::maxUs)
                 .reduce(fault.worstWaitUs(), Math::max);
-        return new Impact(step.kind(), step.term(), step.actionNs() / 1e9, worstWaitUs / 1e3, fault);
+        boolean hasRefusals = result.check().getCount(Counter.BUSINESS_REJECTS)
+                        + result.check().getCount(Counter.PENDING_NOTICES)
+                > 0;
+        long refusalCount = hasRefusals
+                ? step.window().countRefusals(load.getRun().getRecording().sessions())
+                : 0;
+        return new Impact(
+                fault.name(),
+                step.startTime(),
+                step.endTime(),
+                step.actionTime().toNanos() / 1e9,
+                worstWaitUs / 1e3,
+                refusalCount,
+                fault);
     }
 }

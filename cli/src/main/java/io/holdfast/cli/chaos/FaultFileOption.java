@@ -2,9 +2,11 @@ package io.holdfast.cli.chaos;
 
 import io.holdfast.cli.Polling;
 import io.holdfast.config.ClusterConfig;
+import io.holdfast.platform.Agent;
 import io.holdfast.platform.Environment;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
@@ -12,12 +14,18 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Option;
 
-/** The hidden option with which {@code holdfast chaos} starts its nodes. Without it, no fault code is in a node's path. */
+/**
+ * The hidden option with which {@code holdfast chaos} and {@code holdfast bench} start their nodes. Without it, no fault
+ * code is in a node's path.
+ */
 public final class FaultFileOption {
     static final String NAME = "--chaos-fault-file";
+    static final Duration POLL_INTERVAL = Duration.ofMillis(10);
 
     @Option(names = NAME, hidden = true)
     private @Nullable Path faultFile;
+
+    private @Nullable FaultyNetwork network;
 
     public ClusterConfig decorateConfig(ClusterConfig config) {
         return faultFile == null
@@ -26,7 +34,20 @@ public final class FaultFileOption {
     }
 
     public Environment decorateEnvironment(Environment environment) {
-        return faultFile == null ? environment : new FaultyEnvironment(environment, startPolling(faultFile));
+        if (faultFile == null) {
+            return environment;
+        }
+        Supplier<MachineFaults> faults = startPolling(faultFile);
+        network = new FaultyNetwork(environment, () -> faults.get().network());
+        return new FaultyEnvironment(environment, network, faults);
+    }
+
+    /** Adds the work of the network that {@link #decorateEnvironment} has created to {@code agent}. */
+    public Agent decorateAgent(Agent agent) {
+        FaultyNetwork faultyNetwork = network;
+        return faultyNetwork == null
+                ? agent
+                : nowNs -> agent.doWork(nowNs) + faultyNetwork.doWork(faultyNetwork.getNowNs());
     }
 
     private static Supplier<MachineFaults> startPolling(Path path) {
@@ -34,8 +55,10 @@ public final class FaultFileOption {
         AtomicReference<MachineFaults> faults = new AtomicReference<>(MachineFaults.readFile(path));
         Thread.ofPlatform().name("fault-file").daemon().start(() -> {
             while (true) {
-                Polling.sleepFor(Duration.ofMillis(10));
-                faults.set(MachineFaults.readFile(path));
+                Polling.sleepFor(POLL_INTERVAL);
+                MachineFaults nextFaults = MachineFaults.readFile(path);
+                Polling.sleepUntil(Instant.EPOCH.plusNanos(nextFaults.startEpochNs()));
+                faults.set(nextFaults);
             }
         });
         return () -> Objects.requireNonNull(faults.get());

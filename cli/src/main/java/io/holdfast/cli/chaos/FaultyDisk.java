@@ -11,7 +11,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.function.Supplier;
 
-/** Blocks or fails the operations of a real disk, as its current {@link DeviceState} says. */
+/** Delays, blocks or fails the operations of a real disk, as the current {@link MachineFaults} say. */
 final class FaultyDisk implements Disk {
     private final Disk target;
     private final Supplier<MachineFaults> faults;
@@ -76,6 +76,10 @@ final class FaultyDisk implements Disk {
 
     private void interceptSync(String path) {
         waitWhileState(DeviceState.HUNG_SYNC);
+        long delayNs = faults.get().syncDelayNs();
+        if (delayNs > 0) {
+            Polling.sleepFor(Duration.ofNanos(delayNs));
+        }
         interceptOperation(path, DeviceState.FAILING_SYNC);
     }
 

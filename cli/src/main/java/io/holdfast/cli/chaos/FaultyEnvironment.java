@@ -8,8 +8,9 @@ import io.holdfast.platform.Worker;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
-/** Applies the current {@code faults} to the disk and the wall clock of {@code target}. */
-record FaultyEnvironment(Environment target, Supplier<MachineFaults> faults) implements Environment, Clock {
+/** Applies the current {@code faults} to the network, the disk and the wall clock of {@code target}. */
+record FaultyEnvironment(Environment target, FaultyNetwork network, Supplier<MachineFaults> faults)
+        implements Environment, Clock {
     @Override
     public Clock getClock() {
         return this;
@@ -32,7 +33,7 @@ record FaultyEnvironment(Environment target, Supplier<MachineFaults> faults) imp
 
     @Override
     public Network getNetwork() {
-        return target.getNetwork();
+        return network;
     }
 
     @Override

@@ -7,17 +7,29 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
- * The faults of one node's machine, which {@code holdfast chaos} writes to a file that the node polls.
+ * The faults of one node's machine, which {@code holdfast chaos} and {@code holdfast bench} write to a file that the node
+ * polls.
  *
  * @param maxClusterVersion the release that the node stands for; it is read only at the start
+ * @param syncDelayNs added to each fsync
+ * @param startEpochNs when these faults replace the node's previous ones, so that several nodes can change at once
  */
-record MachineFaults(DeviceState deviceState, long clockOffsetNs, int maxClusterVersion) {
-    static final MachineFaults NONE = new MachineFaults(DeviceState.HEALTHY, 0, ClusterVersion.LATEST);
+public record MachineFaults(
+        DeviceState deviceState,
+        long clockOffsetNs,
+        int maxClusterVersion,
+        long syncDelayNs,
+        NetworkFaults network,
+        long startEpochNs) {
+    public static final MachineFaults NONE =
+            new MachineFaults(DeviceState.HEALTHY, 0, ClusterVersion.LATEST, 0, NetworkFaults.NONE, 0);
 
     /** What the disk does with an operation. */
-    enum DeviceState {
+    public enum DeviceState {
         HEALTHY,
         HUNG,
         HUNG_SYNC,
@@ -26,11 +38,29 @@ record MachineFaults(DeviceState deviceState, long clockOffsetNs, int maxCluster
         FAILING_SYNC
     }
 
+    public MachineFaults withSyncDelay(Duration delay) {
+        return new MachineFaults(deviceState, clockOffsetNs, maxClusterVersion, delay.toNanos(), network, startEpochNs);
+    }
+
+    public MachineFaults withNetwork(NetworkFaults faults) {
+        return new MachineFaults(deviceState, clockOffsetNs, maxClusterVersion, syncDelayNs, faults, startEpochNs);
+    }
+
     static MachineFaults readFile(Path path) {
         try {
             String[] fields = Files.readString(path).split(" ", -1);
             return new MachineFaults(
-                    DeviceState.valueOf(fields[0]), Long.parseLong(fields[1]), Integer.parseInt(fields[2]));
+                    DeviceState.valueOf(fields[0]),
+                    Long.parseLong(fields[1]),
+                    Integer.parseInt(fields[2]),
+                    Long.parseLong(fields[3]),
+                    new NetworkFaults(
+                            Integer.parseInt(fields[4]),
+                            Boolean.parseBoolean(fields[5]),
+                            Boolean.parseBoolean(fields[6]),
+                            Long.parseLong(fields[7]),
+                            Long.parseLong(fields[8])),
+                    Long.parseLong(fields[9]));
         } catch (IOException e) {
             throw new UncheckedIOException("cannot read " + path + ": " + e, e);
         }
@@ -39,8 +69,21 @@ record MachineFaults(DeviceState deviceState, long clockOffsetNs, int maxCluster
     /** Replaces {@code path} atomically. */
     void writeFile(Path path) {
         Path temporaryPath = path.resolveSibling(path.getFileName() + ".tmp");
+        String text = Stream.<Object>of(
+                        deviceState,
+                        clockOffsetNs,
+                        maxClusterVersion,
+                        syncDelayNs,
+                        network.dialedPort(),
+                        network.blocksSending(),
+                        network.blocksReceiving(),
+                        network.sendDelayNs(),
+                        network.sendBitsPerSecond(),
+                        startEpochNs)
+                .map(String::valueOf)
+                .collect(Collectors.joining(" "));
         try {
-            Files.writeString(temporaryPath, deviceState + " " + clockOffsetNs + " " + maxClusterVersion);
+            Files.writeString(temporaryPath, text);
             Files.move(temporaryPath, path, StandardCopyOption.ATOMIC_MOVE);
         } catch (IOException e) {
             throw new UncheckedIOException("cannot write " + path + ": " + e, e);
@@ -48,14 +91,18 @@ record MachineFaults(DeviceState deviceState, long clockOffsetNs, int maxCluster
     }
 
     MachineFaults withDeviceState(DeviceState state) {
-        return new MachineFaults(state, clockOffsetNs, maxClusterVersion);
+        return new MachineFaults(state, clockOffsetNs, maxClusterVersion, syncDelayNs, network, startEpochNs);
     }
 
     MachineFaults withClockOffset(Duration offset) {
-        return new MachineFaults(deviceState, offset.toNanos(), maxClusterVersion);
+        return new MachineFaults(deviceState, offset.toNanos(), maxClusterVersion, syncDelayNs, network, startEpochNs);
     }
 
     MachineFaults withMaxClusterVersion(int version) {
-        return new MachineFaults(deviceState, clockOffsetNs, version);
+        return new MachineFaults(deviceState, clockOffsetNs, version, syncDelayNs, network, startEpochNs);
+    }
+
+    MachineFaults withStartEpochNs(long epochNs) {
+        return new MachineFaults(deviceState, clockOffsetNs, maxClusterVersion, syncDelayNs, network, epochNs);
     }
 }

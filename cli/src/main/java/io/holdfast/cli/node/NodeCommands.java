@@ -85,7 +85,7 @@ public final class NodeCommands {
                 SoftHeapLimit.startAdjusting();
                 GatewayMetrics metrics = node.getMetrics();
                 WarmUpThread.startForGateway(config, () -> metrics.loggedOnSessions.getValue() > 0);
-                return new NodeRunner.Node(node, metrics.registry, node::requestShutdown);
+                return new NodeRunner.Node(faults.decorateAgent(node), metrics.registry, node::requestShutdown);
             });
         }
     }
@@ -112,7 +112,7 @@ public final class NodeCommands {
             return NodeRunner.runNode(config, nodeId, options.dataDirectory, environment -> {
                 MatcherNode node = new MatcherNode(config, index, faults.decorateEnvironment(environment));
                 WarmUpThread.startForMatcher(config);
-                return new NodeRunner.Node(node, node.getMetrics(), node::requestShutdown);
+                return new NodeRunner.Node(faults.decorateAgent(node), node.getMetrics(), node::requestShutdown);
             });
         }
     }

@@ -130,7 +130,7 @@ public final class Requests {
                 .limit());
     }
 
-    static NodeRequest createTransferLeadership(int targetIndex) {
+    public static NodeRequest createTransferLeadership(int targetIndex) {
         return commandId -> encodeMessage((buffer, header) -> new TransferLeadershipEncoder()
                 .wrapAndApplyHeader(buffer, 0, header)
                 .commandId(commandId)
