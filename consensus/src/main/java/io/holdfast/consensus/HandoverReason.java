@@ -3,6 +3,7 @@ package io.holdfast.consensus;
 /** Why a leader that still runs is replaced. */
 public enum HandoverReason {
     REQUEST("it was asked to"),
+    SNAPSHOT("its snapshot is due"),
     GATEWAY_REACH("another member reaches more gateways"),
     MEMBER_REACH("another member reaches more members"),
     GATEWAY_DELAY("its round trip to a gateway is long"),

@@ -72,6 +72,10 @@ final class Leader {
         return replica.isLeading() && applier.getAppliedIndex() >= termStartIndex;
     }
 
+    boolean isHandingOver() {
+        return replica.isLeading() && successor != null;
+    }
+
     /** Appends the term's first entry and starts to lead, unless the log has no room yet. */
     boolean tryStartTerm(long nowNs) {
         if (!appendEntry(EMPTY_PAYLOAD, 0, 0, nowNs)) {

@@ -112,7 +112,7 @@ public final class RaftLog implements ReplicatedLog {
         follower = new Follower(replica, gate, installer, environment::stopNode);
         election = new Election(replica, gate, leader, handoverPolicy, environment.getRandom(), nowNs);
         broadcaster = new StatusBroadcaster(replica, gate, election, applier, snapshots, logClock);
-        snapshotTurns = new SnapshotTurns(replica, snapshots);
+        snapshotTurns = new SnapshotTurns(replica, snapshots, leader);
         dispatcher = new MessageDispatcher(
                 replica, logClock, costMonitor, election, leader, follower, server, installer, repair);
         for (int member = 0; member < config.selfIndex(); member++) {

@@ -1,5 +1,7 @@
 package io.holdfast.consensus.raft;
 
+import io.holdfast.consensus.HandoverReason;
+import io.holdfast.consensus.ReplicatedLog;
 import io.holdfast.consensus.snapshot.SnapshotManager;
 
 /**
@@ -14,17 +16,26 @@ final class SnapshotTurns {
 
     private final Replica replica;
     private final SnapshotManager snapshots;
+    private final Leader leader;
     private long dueSinceNs = NEVER;
+    private long peersIdleNs;
+    /** The longest since this replica wrote its own. */
+    private long peerSnapshotDurationNs;
 
-    SnapshotTurns(Replica replica, SnapshotManager snapshots) {
+    private boolean hasRequestedHandover;
+
+    SnapshotTurns(Replica replica, SnapshotManager snapshots, Leader leader) {
+        this.leader = leader;
         this.replica = replica;
         this.snapshots = snapshots;
     }
 
     /** Tells whether a due snapshot may start. Members that became due together hear of each other first. */
     boolean checkTurn(long nowNs) {
+        timePeerSnapshots(nowNs);
         if (!snapshots.isSnapshotDue()) {
             dueSinceNs = NEVER;
+            hasRequestedHandover = false;
             return false;
         }
         if (dueSinceNs == NEVER) {
@@ -32,7 +43,34 @@ final class SnapshotTurns {
         }
         long waitNs = nowNs - dueSinceNs;
         return waitNs >= MAX_WAIT_NS
-                || (waitNs >= replica.config.timing().getBaseTimeoutNs() && !hasPrecedingPeer(nowNs));
+                || (waitNs >= replica.config.timing().getBaseTimeoutNs()
+                        && !hasPrecedingPeer(nowNs)
+                        && !awaitHandover(nowNs));
+    }
+
+    private void timePeerSnapshots(long nowNs) {
+        if (snapshots.isWritingSnapshot()) {
+            peerSnapshotDurationNs = 0;
+        }
+        for (Peer peer : replica.peers) {
+            if (peer.isHeard(nowNs) && peer.isWritingSnapshot) {
+                peerSnapshotDurationNs = Math.max(peerSnapshotDurationNs, nowNs - peersIdleNs);
+                return;
+            }
+        }
+        peersIdleNs = nowNs;
+    }
+
+    /** A long snapshot costs a busy leader's orders more than a handover does. Returns true while that runs. */
+    private boolean awaitHandover(long nowNs) {
+        if (replica.isLeading()
+                && replica.isBusy
+                && !hasRequestedHandover
+                && peerSnapshotDurationNs > replica.config.timing().getStallTimeoutNs()) {
+            hasRequestedHandover = true;
+            leader.requestHandover(ReplicatedLog.NO_NODE, HandoverReason.SNAPSHOT, nowNs);
+        }
+        return leader.isHandingOver();
     }
 
     private boolean hasPrecedingPeer(long nowNs) {
@@ -46,7 +84,7 @@ final class SnapshotTurns {
         return false;
     }
 
-    /** The leader is last. If its snapshot makes it hand over, its successor then has none due. */
+    /** The leader is last, so that its successor has none due. */
     private boolean precedesThisReplica(Peer peer) {
         return replica.isLeading() || (peer.leaderIndex != peer.index && peer.index < replica.config.selfIndex());
     }

@@ -80,9 +80,11 @@ final class SuccessorSelector {
         if (peer.reachedMemberCount != other.reachedMemberCount) {
             return peer.reachedMemberCount > other.reachedMemberCount;
         }
-        boolean hasSnapshot = peer.isWritingSnapshot || peer.isSnapshotDue;
-        if (hasSnapshot != (other.isWritingSnapshot || other.isSnapshotDue)) {
-            return !hasSnapshot;
+        if (peer.isWritingSnapshot != other.isWritingSnapshot) {
+            return other.isWritingSnapshot;
+        }
+        if (peer.isSnapshotDue != other.isSnapshotDue) {
+            return other.isSnapshotDue;
         }
         return getRankedCostNs(peer) < getRankedCostNs(other);
     }

@@ -3,6 +3,8 @@ package io.holdfast.consensus.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.holdfast.consensus.HandoverReason;
+import io.holdfast.platform.simulation.DiskFaults;
+import io.holdfast.platform.simulation.DiskOperation;
 import io.holdfast.platform.simulation.LinkConditions;
 import io.holdfast.platform.simulation.SimulatedNetwork;
 import java.util.stream.IntStream;
@@ -115,6 +117,24 @@ class HandoverRuleTest {
         }
 
         assertThat(getTerm()).isBetween(term + 1, term + 5);
+    }
+
+    @Test
+    void handsOverBeforeItsSnapshotOnlyIfSnapshotsTakeLong() {
+        cluster.getLog(leader).requestSnapshot();
+        cluster.runFor(100 * MS);
+        assertThat(getTerm()).isEqualTo(term);
+
+        DiskFaults faults = cluster.getNode(cluster.findFollower(1)).getDisk().getFaults();
+        faults.hangOperations("state/", DiskOperation.SYNC);
+        cluster.getLog(cluster.findFollower(1)).requestSnapshot();
+        cluster.runFor(300 * MS);
+        cluster.getLog(leader).requestSnapshot();
+        faults.releaseOperations();
+        cluster.waitForLeaderOtherThan(leader);
+
+        assertThat(cluster.getLog(leader).getHandoverCount(HandoverReason.SNAPSHOT))
+                .isOne();
     }
 
     private void makeDistant(int member) {

@@ -221,7 +221,7 @@ public final class ClusterClient implements LinkHandler, RecordStream.EntryConsu
         failoverLog.logIfSettled(inFlight.getCommittedNumber(), recipient.getChangedNs(), nowNs);
         witnessFile.createIfDue(
                 inFlight.isEmpty() ? getLeaderlessNs() : Math.max(getLeaderlessNs(), nowNs - lastProgressNs), nowNs);
-        matchers.sendStatusIfDue(listener.getDirectoryVersion(), !inFlight.isEmpty(), nowNs);
+        matchers.sendStatusIfDue(listener.getDirectoryVersion(), inFlight.isEmpty() ? nowNs - lastBatchNs : 0, nowNs);
         return transmitRequests();
     }
 

@@ -127,9 +127,10 @@ final class MatcherLinks {
         return leaderLink;
     }
 
-    void sendStatusIfDue(long directoryVersion, boolean isBusy, long nowNs) {
+    /** {@code idleNs} is the time since the last request, or 0 while one is in flight. */
+    void sendStatusIfDue(long directoryVersion, long idleNs, long nowNs) {
         if (isStatusDue || nowNs - statusSentNs >= statusIntervalNs) {
-            statusIntervalNs = isBusy ? BUSY_STATUS_INTERVAL_NS : IDLE_STATUS_INTERVAL_NS;
+            statusIntervalNs = idleNs < BUSY_STATUS_INTERVAL_NS ? BUSY_STATUS_INTERVAL_NS : IDLE_STATUS_INTERVAL_NS;
             isStatusDue = false;
             statusSentNs = nowNs;
             for (MatcherView matcher : matchers) {
