@@ -15,7 +15,7 @@ final class CopyForwarder {
     private static final long PROGRESS_TIMEOUT_NS = 150_000_000L;
 
     private static final long REPLY_TIMEOUT_NS = 100_000_000L;
-    private static final long FORWARD_INTERVAL_NS = 5_000_000L;
+    private static final long RETRY_DELAY_NS = 5_000_000L;
 
     final CopySpool spool;
 
@@ -64,7 +64,7 @@ final class CopyForwarder {
             head.position(head.position() + byteCount);
             committedByteCount += byteCount;
             forwardId++;
-            nextForwardNs = nowNs + FORWARD_INTERVAL_NS;
+            nextForwardNs = byteCount > 0 ? nowNs : nowNs + RETRY_DELAY_NS;
         }
     }
 

@@ -106,7 +106,7 @@ public final class GatewayNode implements Agent {
         logons = new LogonService(
                 clock,
                 client,
-                copyLinks.getPoller(),
+                copyLinks.getPoller()::pollNodes,
                 new RecordWriter(records),
                 directory,
                 inputScheduler,

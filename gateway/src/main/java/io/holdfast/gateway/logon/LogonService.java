@@ -10,7 +10,6 @@ import io.holdfast.fix.session.LogonRequest;
 import io.holdfast.fix.session.SessionRules;
 import io.holdfast.gateway.broker.BrokerSocket;
 import io.holdfast.gateway.broker.InputScheduler;
-import io.holdfast.gateway.cancel.CopyPoller;
 import io.holdfast.gateway.cluster.ClusterClient;
 import io.holdfast.gateway.metrics.GatewayMetrics;
 import io.holdfast.gateway.session.AcceptedLogon;
@@ -63,7 +62,7 @@ public final class LogonService {
 
     private final LoopClock clock;
     private final ClusterClient client;
-    private final CopyPoller copyPoller;
+    private final HeldRequestPoller heldRequests;
     private final RecordWriter recordWriter;
     private final SessionDirectory directory;
     private final InputScheduler inputScheduler;
@@ -90,7 +89,7 @@ public final class LogonService {
     public LogonService(
             LoopClock clock,
             ClusterClient client,
-            CopyPoller copyPoller,
+            HeldRequestPoller heldRequests,
             RecordWriter recordWriter,
             SessionDirectory directory,
             InputScheduler inputScheduler,
@@ -100,7 +99,7 @@ public final class LogonService {
             Function<SessionScheduler.LogonRestarter, SessionScheduler> createScheduler) {
         this.clock = clock;
         this.client = client;
-        this.copyPoller = copyPoller;
+        this.heldRequests = heldRequests;
         this.recordWriter = recordWriter;
         this.directory = directory;
         this.inputScheduler = inputScheduler;
@@ -281,7 +280,7 @@ public final class LogonService {
     private void continueHandover(PendingLogon pending, SessionStateDecoder state) {
         boolean isClosed = state.handoverRequired() != Flag.TRUE;
         if (pending.awaitsHeldRequests && state.mayHaveHeldRequests() == Flag.TRUE) {
-            if (!copyPoller.pollNodes(state.ownerClientId(), pending.receivedNs, clock.getNowNs())) {
+            if (!heldRequests.pollNodes(state.ownerClientId(), pending.receivedNs, clock.getNowNs())) {
                 return;
             }
             pending.awaitsHeldRequests = false;
