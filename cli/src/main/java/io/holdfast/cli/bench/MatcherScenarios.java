@@ -82,7 +82,7 @@ final class MatcherScenarios {
         figures.addFalseElections(measurement, 0);
     }
 
-    private static NodeId killFollower(TemporaryCluster cluster, Steps steps) {
+    static NodeId killFollower(TemporaryCluster cluster, Steps steps) {
         NodeId leader = cluster.getNodes().getClient().findLeader();
         NodeId follower =
                 NodeId.ofMatcher((leader.index() + 1) % cluster.listMatchers().size());
@@ -90,7 +90,7 @@ final class MatcherScenarios {
         return follower;
     }
 
-    private static void takeSnapshots(TemporaryCluster cluster) {
+    static void takeSnapshots(TemporaryCluster cluster) {
         Map<NodeId, Long> initialCounts = new HashMap<>();
         for (NodeId matcher : cluster.listMatchers()) {
             initialCounts.put(matcher, countSnapshots(cluster, matcher));

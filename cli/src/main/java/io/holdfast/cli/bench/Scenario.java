@@ -34,6 +34,8 @@ enum Scenario {
     GATEWAY_RESTART(GatewayScenarios::runGatewayRestart),
     GATEWAY_TAKEOVER(GatewayScenarios::runGatewayTakeover),
     CLUSTER_RESTART(GatewayScenarios::runClusterRestart),
+    RESTARTS(RestartScenarios::runRestarts),
+    LONG_DAY(RestartScenarios::runLongDay),
     MASS_OPERATIONS(PathScenarios::runMassOperations),
     PATHS(PathScenarios::runPaths),
     FOK_FLOOD(Flood.FOK_ORDERS),
