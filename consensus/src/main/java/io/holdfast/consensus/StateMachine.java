@@ -39,8 +39,17 @@ public interface StateMachine {
     void loadSnapshot(List<FileExtent> snapshot, Consumer<SnapshotCheck> onLoaded);
 
     /**
+     * Precedes the download of a peer's {@code snapshot}. {@code onPrepared} receives those of its extents that are durable
+     * at their paths already, and the download leaves them out.
+     */
+    default void prepareDownload(List<FileExtent> snapshot, Consumer<List<FileExtent>> onPrepared) {
+        onPrepared.accept(List.of());
+    }
+
+    /**
      * Checks a peer's {@code snapshot}, whose extents lie at {@code stagedPaths}, in the background. It leaves the
-     * current state and its files unchanged, and may repair the staged files from them.
+     * current state and its files unchanged, and may repair the staged files from them. An extent that was not
+     * downloaded has its own path in {@code stagedPaths}.
      */
     void verifySnapshot(List<FileExtent> snapshot, List<String> stagedPaths, Consumer<SnapshotCheck> onVerified);
 }

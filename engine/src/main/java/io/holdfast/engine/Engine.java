@@ -112,6 +112,11 @@ public final class Engine implements Agent {
         lifecycle.loadSnapshot(snapshot, onLoaded);
     }
 
+    /** Finds the extents of a peer's {@code snapshot} that need no download, and makes space for the others. */
+    public void prepareDownload(List<FileExtent> snapshot, Consumer<List<FileExtent>> onPrepared) {
+        lifecycle.prepareDownload(snapshot, onPrepared);
+    }
+
     /** Checks the files of a peer's {@code snapshot} at {@code stagedPaths}, and repairs them from the local ones. */
     public void verifySnapshot(
             List<FileExtent> snapshot, List<String> stagedPaths, Consumer<SnapshotCheck> onVerified) {

@@ -68,7 +68,7 @@ final class SnapshotLoader {
             for (int index = 0; index < snapshot.size(); index++) {
                 if (index == 0) {
                     new ImageFile(disk, config.snapshot()).repairImage(snapshot.get(index), stagedPaths.get(index));
-                } else {
+                } else if (!stagedPaths.get(index).equals(snapshot.get(index).path())) {
                     verifier.verifySegment(snapshot.get(index), stagedPaths.get(index));
                 }
             }

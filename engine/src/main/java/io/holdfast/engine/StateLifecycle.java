@@ -5,6 +5,7 @@ import io.holdfast.engine.memory.StateMemory;
 import io.holdfast.engine.session.RetainedReportScan;
 import io.holdfast.engine.snapshot.SnapshotFiles;
 import io.holdfast.engine.snapshot.SnapshotWriter;
+import io.holdfast.engine.store.DownloadPlanner;
 import io.holdfast.engine.store.RecordSource;
 import io.holdfast.engine.store.ReportStore;
 import io.holdfast.engine.store.RetainedRecords;
@@ -21,6 +22,7 @@ import io.holdfast.platform.SnapshotCheck;
 import io.holdfast.platform.Worker;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -219,6 +221,12 @@ final class StateLifecycle implements Agent {
             }
             onLoaded.accept(result.check());
         }));
+    }
+
+    void prepareDownload(List<FileExtent> snapshot, Consumer<List<FileExtent>> onPrepared) {
+        Set<FileExtent> scrubbedFiles = Set.copyOf(state.store.getWrittenExtents());
+        computeInBackground(
+                () -> new DownloadPlanner(disk, config.store()).planDownload(snapshot, scrubbedFiles), onPrepared);
     }
 
     void verifySnapshot(List<FileExtent> snapshot, List<String> stagedPaths, Consumer<SnapshotCheck> onVerified) {

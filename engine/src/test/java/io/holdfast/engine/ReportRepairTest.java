@@ -199,6 +199,34 @@ class ReportRepairTest {
     }
 
     @Test
+    void skipsOnlyIntactSegmentsFromAfterOwnSnapshotInADownload() {
+        List<FileExtent> oldSnapshot = damaged.fixture.takeSnapshot();
+        List.of(damaged, peer).forEach(member -> member.executeTrades(10));
+        damaged.fixture.scrubFiles();
+        List<FileExtent> snapshot = peer.fixture.takeSnapshot();
+        List<FileExtent> expected = new ArrayList<>(snapshot.subList(1, snapshot.size() - 1));
+        damaged.disk.flipBit(expected.remove(oldSnapshot.size()).path(), 100, 0);
+        assertThat(damaged.fixture.restoreSnapshot(oldSnapshot)).isTrue();
+
+        assertThat(damaged.prepareDownload(snapshot)).isEqualTo(expected);
+    }
+
+    @Test
+    void deletesReclaimedSegmentsOnlyIfADownloadNeedsTheirSpace() {
+        List<FileExtent> snapshot = new ArrayList<>(damaged.fixture.takeSnapshot());
+        String reclaimedPath = snapshot.remove(1).path();
+        damaged.prepareDownload(snapshot);
+        assertThat(damaged.disk.hasFile(reclaimedPath)).isTrue();
+
+        damaged.disk.setCapacityBytes(damaged.disk.getUsedBytes());
+        damaged.prepareDownload(snapshot);
+
+        assertThat(damaged.disk.listAllFiles())
+                .containsExactlyInAnyOrderElementsOf(
+                        snapshot.stream().map(FileExtent::path).toList());
+    }
+
+    @Test
     void refusesToInstallDamagedCompactedFile() {
         damaged.reclaimDay();
         List<FileExtent> snapshot = damaged.fixture.takeSnapshot();
@@ -288,6 +316,12 @@ class ReportRepairTest {
             CompletableFuture<RecordSource.Response> response = new CompletableFuture<>();
             fixture.engine.readRecords(missing.range(), missing.reclaimPass(), response::complete);
             return fixture.waitFor(response);
+        }
+
+        List<FileExtent> prepareDownload(List<FileExtent> snapshot) {
+            CompletableFuture<List<FileExtent>> heldFiles = new CompletableFuture<>();
+            fixture.engine.prepareDownload(snapshot, heldFiles::complete);
+            return fixture.waitFor(heldFiles);
         }
 
         SnapshotCheck installFrom(Member source, List<FileExtent> snapshot) {

@@ -76,6 +76,11 @@ final class ObservedStateMachine implements StateMachine {
     }
 
     @Override
+    public void prepareDownload(List<FileExtent> snapshot, Consumer<List<FileExtent>> onPrepared) {
+        target.prepareDownload(snapshot, onPrepared);
+    }
+
+    @Override
     public void verifySnapshot(
             List<FileExtent> snapshot, List<String> stagedPaths, Consumer<SnapshotCheck> onVerified) {
         target.verifySnapshot(snapshot, stagedPaths, onVerified);

@@ -6,10 +6,13 @@ import io.holdfast.consensus.storage.Snapshot;
 import io.holdfast.consensus.storage.StorageLimits;
 import io.holdfast.consensus.wire.Outbox;
 import io.holdfast.platform.DiskFile;
+import io.holdfast.platform.FileExtent;
 import io.holdfast.platform.Worker;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +26,7 @@ final class SnapshotDownload {
     private final int chunkBytes;
     private final ArrayDeque<WriteTask> freeTasks = new ArrayDeque<>();
     private final ArrayDeque<WriteTask> requestedTasks = new ArrayDeque<>();
+    private final Set<FileExtent> heldFiles;
     private int nextExtentIndex;
     private long nextPosition;
     private boolean hasFailed;
@@ -32,7 +36,13 @@ final class SnapshotDownload {
     private @Nullable DiskFile openFile;
 
     SnapshotDownload(
-            long transferId, Snapshot snapshot, StagingArea stagingArea, Worker worker, List<ByteBuffer> buffers) {
+            long transferId,
+            Snapshot snapshot,
+            Set<FileExtent> heldFiles,
+            StagingArea stagingArea,
+            Worker worker,
+            List<ByteBuffer> buffers) {
+        this.heldFiles = heldFiles;
         this.transferId = transferId;
         this.snapshot = snapshot;
         this.stagingArea = stagingArea;
@@ -41,6 +51,15 @@ final class SnapshotDownload {
         for (ByteBuffer bytes : buffers) {
             freeTasks.add(new WriteTask(bytes));
         }
+        skipHeldFiles();
+    }
+
+    /** Returns where each extent lies once the download is complete. */
+    List<String> listPaths() {
+        return IntStream.range(0, snapshot.extents().size())
+                .mapToObj(index ->
+                        isHeld(index) ? snapshot.extents().get(index).path() : StagingArea.getPath(transferId, index))
+                .toList();
     }
 
     Snapshot getSnapshot() {
@@ -76,6 +95,7 @@ final class SnapshotDownload {
         if (nextPosition == extentLength) {
             nextExtentIndex++;
             nextPosition = 0;
+            skipHeldFiles();
         }
         return task.length;
     }
@@ -100,6 +120,16 @@ final class SnapshotDownload {
             openFile.close();
             openFile = null;
         }
+    }
+
+    private void skipHeldFiles() {
+        while (nextExtentIndex < snapshot.extents().size() && isHeld(nextExtentIndex)) {
+            nextExtentIndex++;
+        }
+    }
+
+    private boolean isHeld(int extentIndex) {
+        return heldFiles.contains(snapshot.extents().get(extentIndex));
     }
 
     private final class WriteTask implements Worker.Task {

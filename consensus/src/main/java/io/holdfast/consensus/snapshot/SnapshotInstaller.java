@@ -16,6 +16,7 @@ import io.holdfast.platform.link.MalformedMessageException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.regex.Pattern;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +37,7 @@ public final class SnapshotInstaller {
     private enum Phase {
         IDLE,
         AWAITING_OFFER,
+        PREPARING,
         DOWNLOADING,
         SYNCING,
         VERIFYING,
@@ -58,6 +60,9 @@ public final class SnapshotInstaller {
     private long transferId;
     private long lastProgressNs;
     private boolean isRepair;
+
+    /** A cancelled transfer's preparation may still run, and the next transfer waits for it. */
+    private boolean isPreparing;
 
     public SnapshotInstaller(
             Environment environment,
@@ -115,7 +120,7 @@ public final class SnapshotInstaller {
     }
 
     private void requestSnapshot(int member, long minIndex, boolean isForRepair, long nowNs) {
-        if (outbox.isConnected(member)) {
+        if (outbox.isConnected(member) && !isPreparing) {
             phase = Phase.AWAITING_OFFER;
             source = member;
             isRepair = isForRepair;
@@ -131,6 +136,7 @@ public final class SnapshotInstaller {
             isRepair = false;
             return;
         }
+        manager.endDownload();
         SnapshotDownload cancelled = download;
         download = null;
         if (cancelled != null) {
@@ -142,7 +148,7 @@ public final class SnapshotInstaller {
                         stagingArea.clear();
                     },
                     () -> phase = Phase.IDLE));
-        } else if (phase == Phase.AWAITING_OFFER) {
+        } else if (phase == Phase.AWAITING_OFFER || phase == Phase.PREPARING) {
             phase = Phase.IDLE;
         }
     }
@@ -171,14 +177,26 @@ public final class SnapshotInstaller {
             return;
         }
         Snapshot snapshot = decodeManifest(buffer, manifestOffset);
-        LOG.info(
-                "Downloading the snapshot at entry {}, {} bytes, from matcher-{}",
-                snapshot.index(),
-                snapshot.getByteCount(),
-                source);
-        download = new SnapshotDownload(transferId, snapshot, stagingArea, worker, buffers);
-        phase = Phase.DOWNLOADING;
+        phase = Phase.PREPARING;
         lastProgressNs = nowNs;
+        isPreparing = true;
+        manager.startDownload(snapshot, heldFiles -> onPrepared(snapshot, heldFiles));
+    }
+
+    private void onPrepared(Snapshot snapshot, List<FileExtent> heldFiles) {
+        isPreparing = false;
+        if (phase != Phase.PREPARING) {
+            return;
+        }
+        LOG.info(
+                "Downloading the snapshot at entry {}, {} bytes, from matcher-{}; {} of its files are already here",
+                snapshot.index(),
+                snapshot.getByteCount()
+                        - heldFiles.stream().mapToLong(FileExtent::length).sum(),
+                source,
+                heldFiles.size());
+        download = new SnapshotDownload(transferId, snapshot, Set.copyOf(heldFiles), stagingArea, worker, buffers);
+        phase = Phase.DOWNLOADING;
     }
 
     public void onChunk(int member, ChunkDecoder chunk, DirectBuffer buffer, int offset, int length, long nowNs) {
@@ -190,7 +208,7 @@ public final class SnapshotInstaller {
 
     public void doWork(long nowNs) {
         SnapshotDownload current = download;
-        if (current != null && !current.isWaitingForSource()) {
+        if (phase == Phase.PREPARING || (current != null && !current.isWaitingForSource())) {
             lastProgressNs = nowNs;
         }
         if (phase != Phase.IDLE && nowNs - lastProgressNs > SnapshotServer.IDLE_TIMEOUT_NS) {
@@ -205,7 +223,8 @@ public final class SnapshotInstaller {
             cancelTransfer("a chunk is damaged or out of order");
         } else if (current.isComplete()) {
             phase = Phase.SYNCING;
-            worker.submit(new CallbackTask(stagingArea::sync, () -> onStaged(current.getSnapshot())));
+            worker.submit(
+                    new CallbackTask(stagingArea::sync, () -> onStaged(current.getSnapshot(), current.listPaths())));
         } else {
             while (current.canRequestChunk() && pacer.isDue(nowNs)) {
                 pacer.onTransferred(current.requestChunk(outbox, source), nowNs);
@@ -213,12 +232,12 @@ public final class SnapshotInstaller {
         }
     }
 
-    private void onStaged(Snapshot snapshot) {
+    private void onStaged(Snapshot snapshot, List<String> paths) {
         if (phase == Phase.SYNCING && manager.isLoading()) {
             cancelTransfer("the local state is being loaded");
         } else if (phase == Phase.SYNCING) {
             phase = Phase.VERIFYING;
-            manager.verifyDownload(snapshot, transferId, check -> onVerified(snapshot, check));
+            manager.verifyDownload(snapshot, paths, check -> onVerified(snapshot, check));
         }
     }
 
@@ -228,6 +247,7 @@ public final class SnapshotInstaller {
             case SnapshotCheck.Intact _
             when isNeeded(snapshot) -> {
                 download = null;
+                manager.endDownload();
                 manager.replaceState(snapshot, transferId);
             }
             case SnapshotCheck.Intact _ -> cancelTransfer("the log has caught up");

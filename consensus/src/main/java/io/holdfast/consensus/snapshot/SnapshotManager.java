@@ -8,6 +8,7 @@ import io.holdfast.platform.Environment;
 import io.holdfast.platform.FileExtent;
 import io.holdfast.platform.SnapshotCheck;
 import io.holdfast.platform.Worker;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -50,6 +51,7 @@ public final class SnapshotManager {
     private long thresholdBytes;
     private long retryNs;
     private boolean isSnapshotRequested;
+    private boolean isDownloading;
     private boolean isVerifying;
     private Snapshot written = Snapshot.EMPTY;
     private @Nullable Snapshot replacement;
@@ -103,10 +105,20 @@ public final class SnapshotManager {
         return phase != Phase.UNLOADED && phase != Phase.DAMAGED && !isLoading();
     }
 
-    /** Checks the staged files of {@code transferId}. No load starts meanwhile, since it would delete them. */
-    void verifyDownload(Snapshot snapshot, long transferId, Consumer<SnapshotCheck> onVerified) {
+    /** Finds the extents that need no download. No snapshot starts until {@link #endDownload}: it would be a third image. */
+    void startDownload(Snapshot snapshot, Consumer<List<FileExtent>> onPrepared) {
+        isDownloading = true;
+        stateMachine.prepareDownload(snapshot.extents(), onPrepared);
+    }
+
+    void endDownload() {
+        isDownloading = false;
+    }
+
+    /** Checks the staged files at {@code paths}. No load starts meanwhile, since it would delete them. */
+    void verifyDownload(Snapshot snapshot, List<String> paths, Consumer<SnapshotCheck> onVerified) {
         isVerifying = true;
-        stateMachine.verifySnapshot(snapshot.extents(), StagingArea.listPaths(transferId, snapshot), check -> {
+        stateMachine.verifySnapshot(snapshot.extents(), paths, check -> {
             isVerifying = false;
             onVerified.accept(check);
         });
@@ -169,6 +181,7 @@ public final class SnapshotManager {
         // Without any snapshot, every member would replay the whole log after a restart.
         long dueBytes = snapshotIndex == 0 ? thresholdBytes / 2 : thresholdBytes;
         return phase == Phase.IDLE
+                && !isDownloading
                 && applier.getAppliedIndex() > 0
                 && (isSnapshotRequested || log.getBytesBetween(snapshotIndex, applier.getAppliedIndex()) >= dueBytes)
                 && environment.getClock().getNanoTime() - retryNs >= 0;

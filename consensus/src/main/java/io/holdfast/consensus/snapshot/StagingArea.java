@@ -3,10 +3,8 @@ package io.holdfast.consensus.snapshot;
 import io.holdfast.consensus.storage.Snapshot;
 import io.holdfast.platform.Disk;
 import io.holdfast.platform.DiskFile;
-import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.stream.IntStream;
 
 /** The directory that holds a snapshot's files while they are downloaded. Every instance method blocks. */
 final class StagingArea {
@@ -16,13 +14,6 @@ final class StagingArea {
 
     StagingArea(Disk disk) {
         this.disk = disk;
-    }
-
-    /** Returns where the extents of {@code snapshot} lie until they are moved. */
-    static List<String> listPaths(long transferId, Snapshot snapshot) {
-        return IntStream.range(0, snapshot.extents().size())
-                .mapToObj(extentIndex -> getPath(transferId, extentIndex))
-                .toList();
     }
 
     DiskFile openFile(long transferId, int extentIndex) {
@@ -61,7 +52,7 @@ final class StagingArea {
         }
     }
 
-    private static String getPath(long transferId, int extentIndex) {
+    static String getPath(long transferId, int extentIndex) {
         return DIRECTORY + "/" + Long.toHexString(transferId) + "-" + extentIndex;
     }
 }

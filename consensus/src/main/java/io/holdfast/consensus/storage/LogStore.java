@@ -409,7 +409,7 @@ public final class LogStore {
         gaps.onEntriesRemoved();
         gaps.updateBaseGap(baseIndex);
         checkpointWorker.submit(new CallbackTask(() -> checkpointFile.write(written), () -> {
-            allocator.release(startPosition, 2 * cycleBytes);
+            allocator.release(startPosition, cycleBytes);
             onDurable.run();
         }));
     }

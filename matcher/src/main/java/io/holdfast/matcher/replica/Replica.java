@@ -122,6 +122,11 @@ public final class Replica implements StateMachine {
     }
 
     @Override
+    public void prepareDownload(List<FileExtent> snapshot, Consumer<List<FileExtent>> onPrepared) {
+        engine.prepareDownload(snapshot, onPrepared);
+    }
+
+    @Override
     public void verifySnapshot(
             List<FileExtent> snapshot, List<String> stagedPaths, Consumer<SnapshotCheck> onVerified) {
         engine.verifySnapshot(snapshot, stagedPaths, onVerified);
