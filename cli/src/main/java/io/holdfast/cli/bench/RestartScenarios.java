@@ -2,7 +2,7 @@ package io.holdfast.cli.bench;
 
 import io.holdfast.cli.CommandException;
 import io.holdfast.cli.Polling;
-import io.holdfast.cli.local.Signal;
+import io.holdfast.cli.local.LocalCluster;
 import io.holdfast.cli.operator.ClusterStatus;
 import io.holdfast.cli.operator.NodeStatus;
 import io.holdfast.cli.testbed.TemporaryCluster;
@@ -83,7 +83,10 @@ final class RestartScenarios {
                 long endNs = startNs + duration.toNanos() / (MAX_KILL_COUNT + 1) * part;
                 Polling.sleepFor(Duration.ofNanos(Math.max(0, endNs - System.nanoTime())));
                 if (part <= MAX_KILL_COUNT) {
-                    steps.recoverMatcher(RESTART, steps.signalLeader(KILL, Signal.KILL));
+                    LocalCluster nodes = bench.getCluster().getNodes();
+                    NodeId leader = nodes.getClient().findLeader();
+                    steps.runStep(KILL, () -> nodes.killNode(leader));
+                    steps.recoverMatcher(RESTART, leader);
                 }
             }
         });
