@@ -27,6 +27,7 @@ final class FaultInjector {
     private final FaultTimeline timeline;
     private final RandomGenerator random;
     private final NetworkFaults network;
+    private final Slowdowns slowdowns;
     private final DeviceFaults devices;
     private final DiskDamage damage;
     private final ClockFaults clocks;
@@ -39,6 +40,7 @@ final class FaultInjector {
         this.random = random;
         cluster = simulation.cluster;
         network = new NetworkFaults(simulation, timeline, random);
+        slowdowns = new Slowdowns(simulation, timeline, random);
         devices = new DeviceFaults(simulation.report, timeline, random);
         damage = new DiskDamage(simulation, timeline, random);
         clocks = new ClockFaults(simulation, minority, random);
@@ -117,6 +119,11 @@ final class FaultInjector {
             case GATEWAY_UNREACHABLE_UNTIL_TAKEOVER ->
                 network.forceTakeover(gateway, random.nextLong(3 * SECOND_NS, 7 * SECOND_NS));
             case BROKER_CONNECTION_RESET -> network.resetBrokerConnections(gateway);
+
+            case MATCHER_NETWORK_DELAY -> slowdowns.delayPackets(matcher, durationNs);
+            case MATCHER_BANDWIDTH_CAP -> slowdowns.capBandwidth(matcher, durationNs);
+            case MATCHER_PACKET_LOSS -> slowdowns.dropPackets(matcher, durationNs);
+            case MATCHER_CPU_SHORTAGE -> slowdowns.contendForCpu(matcher, durationNs);
 
             case CLOCK_JUMP -> clocks.shiftBySeconds(random.nextBoolean() ? matcher : gateway);
             case LARGE_CLOCK_JUMP -> clocks.shiftByDays(leader);

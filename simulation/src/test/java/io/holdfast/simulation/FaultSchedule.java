@@ -32,7 +32,7 @@ final class FaultSchedule {
         FaultTimeline timeline = new FaultTimeline(simulation, simulation.simulator.getNowNs() + loadNs);
         FaultInjector injector =
                 new FaultInjector(simulation, timeline, simulation.cluster.drawMinority(random), random);
-        List<FaultType> types = drawFaultTypes(random);
+        List<FaultType> types = new ArrayList<>(FaultType.addSlowdowns(drawFaultTypes(random), simulation.seed));
         if (simulation.plan.reclaimsReports()) {
             types.addAll(Collections.nCopies(1 + types.size() / 3, FaultType.DAY_CLOSE));
         }
@@ -49,7 +49,7 @@ final class FaultSchedule {
     }
 
     private static List<FaultType> drawFaultTypes(RandomGenerator random) {
-        List<FaultType> allTypes = new ArrayList<>(List.of(FaultType.values()));
+        List<FaultType> allTypes = new ArrayList<>(FaultType.listBaseTypes());
         allTypes.addAll(PREFERRED_FAULTS);
         List<FaultType> types =
                 Draws.drawSubset(random, allTypes, Draws.drawValue(random, List.of(2, 4, 8, allTypes.size())));

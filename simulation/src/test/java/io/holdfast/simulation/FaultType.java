@@ -1,5 +1,9 @@
 package io.holdfast.simulation;
 
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.Stream;
+
 /** What a {@link FaultInjector} can inject. */
 enum FaultType {
     MATCHER_KILL,
@@ -51,7 +55,31 @@ enum FaultType {
     GATEWAY_FAULT_IN_ELECTION,
     GATEWAY_FAULT_IN_OUTAGE,
     BROKER_CONNECTION_RESET,
-    ALL_NODES_POWER_LOSS;
+    ALL_NODES_POWER_LOSS,
+    MATCHER_NETWORK_DELAY,
+    MATCHER_BANDWIDTH_CAP,
+    MATCHER_PACKET_LOSS,
+    MATCHER_CPU_SHORTAGE;
+
+    /** Lower seeds draw none of {@link #SLOWDOWNS}, because another type to draw from would change each of their runs. */
+    static final long FIRST_SLOWDOWN_SEED = 10_000_000;
+
+    static final List<FaultType> SLOWDOWNS =
+            List.of(MATCHER_NETWORK_DELAY, MATCHER_BANDWIDTH_CAP, MATCHER_PACKET_LOSS, MATCHER_CPU_SHORTAGE);
+
+    /** Returns the types that every seed may draw. */
+    static List<FaultType> listBaseTypes() {
+        return Stream.of(values()).filter(type -> !SLOWDOWNS.contains(type)).toList();
+    }
+
+    /** Returns {@code types}, followed from {@link #FIRST_SLOWDOWN_SEED} on by about as many slowdowns. */
+    static List<FaultType> addSlowdowns(List<FaultType> types, long seed) {
+        int copyCount = seed < FIRST_SLOWDOWN_SEED ? 0 : Math.ceilDiv(types.size(), SLOWDOWNS.size());
+        return Stream.concat(
+                        types.stream(),
+                        Collections.nCopies(copyCount, SLOWDOWNS).stream().flatMap(List::stream))
+                .toList();
+    }
 
     boolean isGatewayFault() {
         return name().startsWith("GATEWAY_");

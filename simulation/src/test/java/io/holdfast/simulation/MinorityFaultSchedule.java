@@ -84,7 +84,7 @@ final class MinorityFaultSchedule {
     }
 
     private void failMinorityMember() {
-        FaultType type = Draws.drawValue(random, FAULT_TYPES);
+        FaultType type = Draws.drawValue(random, FaultType.addSlowdowns(FAULT_TYPES, simulation.seed));
         MatcherMember matcher = Draws.drawValue(random, minority);
         faultsByTime.put(simulation.getBrokerTimeNs(), type);
         injector.injectFault(type, matcher, PERMANENT_NS);

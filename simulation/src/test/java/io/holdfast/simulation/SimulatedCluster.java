@@ -3,6 +3,7 @@ package io.holdfast.simulation;
 import static io.holdfast.simulation.Durations.MILLISECOND_NS;
 import static io.holdfast.simulation.Durations.SECOND_NS;
 
+import io.holdfast.platform.simulation.LinkConditions;
 import io.holdfast.platform.simulation.Simulator;
 import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.sbe.NodeState;
@@ -64,6 +65,10 @@ final class SimulatedCluster {
     void repairAll() {
         simulator.getNetwork().healAll();
         for (ClusterMember member : members) {
+            simulator.getNetwork().setEgressConditions(member.node, LinkConditions.IDEAL);
+            simulator.getNetwork().setIngressConditions(member.node, LinkConditions.IDEAL);
+            members.forEach(other -> simulator.getNetwork().resetLinkConditions(member.node, other.node));
+            member.node.getCpu().clearContention();
             member.node.resume();
             member.node.getDisk().setExtraLatencyNs(0);
             member.node.getDisk().setFull(false);

@@ -21,6 +21,7 @@ final class Simulation {
     /** The load generator's own timeouts end each phase before this. */
     private static final long PHASE_TIMEOUT_NS = 1000 * SECOND_NS;
 
+    final long seed;
     final ClusterPlan plan;
     final LoadOptions load;
     final Simulator simulator;
@@ -33,6 +34,7 @@ final class Simulation {
     private Clock brokerClock;
 
     Simulation(long seed, ClusterPlan plan, LoadOptions load, boolean printsTrace) {
+        this.seed = seed;
         this.plan = plan;
         this.load = load;
         simulator = new Simulator(seed, plan.machines());

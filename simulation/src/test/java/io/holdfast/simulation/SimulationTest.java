@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class SimulationTest {
@@ -25,7 +24,7 @@ class SimulationTest {
                 .map(Map.Entry::getKey)
                 .toList();
         assertThat(reachedPaths)
-                .containsAll(Stream.of(FaultType.values())
+                .containsAll(FaultType.listBaseTypes().stream()
                         .map(FaultType::getCountName)
                         .toList())
                 .contains(

@@ -55,6 +55,11 @@ public final class SimulatedNetwork {
         getPath(source, target).setLinkConditions(conditions);
     }
 
+    /** Gives what {@code source} sends to {@code target} the conditions of the last {@link #setAllLinkConditions} again. */
+    public void resetLinkConditions(SimulatedNode source, SimulatedNode target) {
+        setLinkConditions(source, target, defaultLinkConditions);
+    }
+
     /** Replaces the conditions of all that {@code node} sends. Its links share the bandwidth. */
     public void setEgressConditions(SimulatedNode node, LinkConditions conditions) {
         node.getEgress().setConditions(conditions);
