@@ -81,7 +81,7 @@ final class Bench implements AutoCloseable {
 
     /** Runs {@code steps} in the timed phase, and invalidates {@code figures} unless every session was undisturbed. */
     Measurement measureLoad(Figures figures, LoadOptions.Builder plan, Consumer<Steps> steps) {
-        return runLoad(figures, plan, steps, result -> checkUndisturbed(figures, result));
+        return runLoad(figures, plan, steps, result -> checkUndisturbed(figures, result, DISRUPTIONS));
     }
 
     /** Runs {@code steps} in the timed phase, and invalidates {@code figures} only for a violation. */
@@ -134,8 +134,9 @@ final class Bench implements AutoCloseable {
         }
     }
 
-    private static void checkUndisturbed(Figures figures, LoadResult result) {
-        for (Counter counter : DISRUPTIONS) {
+    /** Invalidates {@code figures} if any of {@code disruptions} occurred, or if the load was not offered. */
+    static void checkUndisturbed(Figures figures, LoadResult result, List<Counter> disruptions) {
+        for (Counter counter : disruptions) {
             long count = result.check().getCount(counter);
             if (count > 0) {
                 figures.markInvalid(count + " " + counter.name().toLowerCase(Locale.ROOT));

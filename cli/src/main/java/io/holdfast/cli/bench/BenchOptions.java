@@ -1,6 +1,7 @@
 package io.holdfast.cli.bench;
 
 import io.holdfast.cli.CommandException;
+import io.holdfast.cli.load.MixOptions;
 import io.holdfast.cli.load.SecondsConverter;
 import io.holdfast.cli.testbed.TestbedOptions;
 import io.holdfast.loadgen.flood.Flood;
@@ -83,6 +84,16 @@ final class BenchOptions {
 
     @Option(names = "--book-depth", paramLabel = "N", description = "Resting orders of a flood's deep book.")
     int bookDepth = 500_000;
+
+    @Option(
+            names = "--outage-time",
+            paramLabel = "TIME",
+            converter = SecondsConverter.class,
+            description = "How long the outage scenario pauses all matchers. The next two options set its load.")
+    Duration outageTime = Duration.ofSeconds(4);
+
+    @Mixin
+    MixOptions outageMix = new MixOptions(OutageScenario.DEFAULT_MIX);
 
     void checkRanges() {
         checkPositive("--rate", testbed.getRate());

@@ -25,6 +25,7 @@ enum Scenario {
     HANDOVER(MatcherScenarios::runHandover),
     FOLLOWER(MatcherScenarios::runFollower),
     QUIET_FAILOVER(LeaderFaultScenarios::runQuietFailover),
+    OUTAGE(OutageScenario::runOutage),
     SOAK(LoadScenarios::runSoak),
     MAX_RATE(LoadScenarios::runMaxRate),
     IDLE(LoadScenarios::runIdle),

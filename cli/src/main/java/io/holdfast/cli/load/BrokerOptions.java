@@ -3,9 +3,11 @@ package io.holdfast.cli.load;
 import io.holdfast.loadgen.options.AuditSettings;
 import io.holdfast.loadgen.options.LoadOptions;
 import io.holdfast.loadgen.options.Misbehavior;
+import io.holdfast.loadgen.options.RequestMix;
 import io.holdfast.loadgen.options.SessionSettings;
 import io.holdfast.loadgen.options.TrafficShape;
 import java.time.Duration;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The options that say how the brokers behave. */
@@ -40,6 +42,9 @@ final class BrokerOptions {
 
     @Option(names = "--hot-symbol", paramLabel = "R", description = "Extra part of the flow for the busiest symbol.")
     private double hotSymbolShare;
+
+    @Mixin
+    private MixOptions mixOptions = new MixOptions(RequestMix.DEFAULT);
 
     @Option(names = "--slow-readers", paramLabel = "N", description = "Sessions that read about 25 KB/s.")
     private int slowReaderCount;
@@ -93,7 +98,7 @@ final class BrokerOptions {
     LoadOptions.Builder applyTo(LoadOptions.Builder builder) {
         return builder.setSessions(new SessionSettings(
                         heartbeatSeconds, !avoidsBackup, failBackDelay, nextExpectedRatio, gapFillRatio))
-                .setTraffic(new TrafficShape(burstFactor, hotSessionShare, hotSymbolShare))
+                .setTraffic(new TrafficShape(burstFactor, hotSessionShare, hotSymbolShare, mixOptions.toMix()))
                 .setMisbehavior(new Misbehavior(
                         slowReaderCount,
                         nonReaderCount,

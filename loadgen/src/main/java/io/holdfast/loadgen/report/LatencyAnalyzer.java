@@ -21,6 +21,7 @@ final class LatencyAnalyzer {
 
     private final long originEpochNs;
     private final LatencyTimeline timeline;
+    private final OutageAnalyzer outages;
     private final List<FaultWindow> faultWindows = new ArrayList<>();
     private final Histogram latenciesUs = createHistogram();
     private final LongAdder sentCount = new LongAdder();
@@ -32,10 +33,12 @@ final class LatencyAnalyzer {
                 .mapToLong(run -> run.timedStartNs() + run.epochOffsetNs())
                 .min()
                 .orElseThrow();
-        timeline = new LatencyTimeline(times.stream()
+        long durationNs = times.stream()
                 .mapToLong(run -> run.timedEndNs() + getShiftNs(run))
                 .max()
-                .orElseThrow());
+                .orElseThrow();
+        timeline = new LatencyTimeline(durationNs);
+        outages = new OutageAnalyzer(durationNs);
         createFaultWindows(recordings);
         recordings.forEach(this::analyzeRecording);
     }
@@ -55,6 +58,10 @@ final class LatencyAnalyzer {
 
     List<FaultImpact> getFaultImpacts() {
         return faultWindows.stream().map(FaultWindow::toImpact).toList();
+    }
+
+    List<OutageImpact> listOutages() {
+        return outages.listOutages();
     }
 
     private long getShiftNs(RunTimes times) {
@@ -95,6 +102,9 @@ final class LatencyAnalyzer {
             EventType type = session.getEvent(index, event).getType();
             long timeNs = event.getTimeNs();
             connectionEndNs = type == EventType.DISCONNECTED ? timeNs : connectionEndNs;
+            if (isMeasured && type.isReceivedApplicationMessage()) {
+                outages.addMessage(event, timeNs + shiftNs);
+            }
             if (!type.isOrderRequest()) {
                 continue;
             }

@@ -21,6 +21,7 @@ public record LoadResult(
         GeneratorStatistics generator,
         LatencySummary latency,
         List<FaultImpact> faults,
+        List<OutageImpact> outages,
         List<TimelineBucket> timeline) {
     /** Latency includes the lag, but a generator that is further behind than this no longer offers its schedule. */
     private static final long MAX_LAG_P99_NS = 10_000_000;
@@ -50,6 +51,7 @@ public record LoadResult(
                         .orElseThrow(),
                 analyzer.getSummary(),
                 analyzer.getFaultImpacts(),
+                analyzer.listOutages(),
                 analyzer.getTimeline());
     }
 

@@ -26,6 +26,7 @@ public final class ResultFormatter {
         addOrderCounts(lines, check);
         addSessionCounts(lines, check);
         result.faults().forEach(fault -> addFault(lines, fault));
+        result.outages().forEach(outage -> addOutage(lines, outage));
         return String.join("\n", lines) + "\n";
     }
 
@@ -46,6 +47,7 @@ public final class ResultFormatter {
         root.set("latency", mapper.valueToTree(result.latency()));
         root.set("generator", mapper.valueToTree(result.generator()));
         root.set("faults", mapper.valueToTree(result.faults()));
+        root.set("outages", mapper.valueToTree(result.outages()));
         root.set("counts", mapper.valueToTree(check.counts()));
         root.set("violationCounts", mapper.valueToTree(check.violationCounts()));
         root.set("violationExamples", mapper.valueToTree(check.examples()));
@@ -162,6 +164,19 @@ public final class ResultFormatter {
                 fault.rejectedCount(),
                 fault.businessRejectedCount(),
                 fault.unansweredCount());
+    }
+
+    private static void addOutage(List<String> lines, OutageImpact outage) {
+        addLine(
+                lines,
+                "outage",
+                "no answers from %.2f to %.2f s; %,d business rejects end %.2f s later, %,d pending notices %.2f s later",
+                outage.startMs() / 1e3,
+                outage.endMs() / 1e3,
+                outage.rejectCount(),
+                (outage.rejectsEndMs() - outage.endMs()) / 1e3,
+                outage.noticeCount(),
+                (outage.noticesEndMs() - outage.endMs()) / 1e3);
     }
 
     private static String formatCounts(CheckResult check, Counter... counters) {

@@ -7,6 +7,7 @@ import io.holdfast.loadgen.history.EventType;
 import io.holdfast.loadgen.history.Outcome;
 import io.holdfast.loadgen.options.LoadOptions;
 import io.holdfast.loadgen.options.Misbehavior;
+import io.holdfast.loadgen.options.RequestMix;
 import java.util.random.RandomGenerator;
 import org.agrona.collections.IntArrayList;
 
@@ -16,8 +17,6 @@ import org.agrona.collections.IntArrayList;
  */
 public final class OrderGenerator {
     private static final double AGGRESSIVE_SHARE = 0.06;
-    private static final double REPLACE_SHARE = 0.12;
-    private static final double PASSIVE_SHARE = 0.44;
     private static final double MAX_PASSIVE_CORRECTION = 0.2;
     private static final double CORRECTION_GAIN = 4;
     private static final double STATUS_RATIO = 0.01;
@@ -53,6 +52,7 @@ public final class OrderGenerator {
 
     private final RandomGenerator random;
     private final Misbehavior misbehavior;
+    private final RequestMix mix;
     private final Limits[] limits;
     private final WeightedSampler symbolSampler;
     private final long targetOrderCount;
@@ -62,6 +62,7 @@ public final class OrderGenerator {
     public OrderGenerator(LoadOptions options, long targetOrderCount, RandomGenerator random) {
         this.random = random;
         this.misbehavior = options.misbehavior();
+        this.mix = options.traffic().mix();
         this.limits = options.venue().instruments().stream().map(Limits::of).toArray(Limits[]::new);
         this.symbolSampler = new WeightedSampler(WeightedSampler.createZipfWeights(
                 limits.length, options.traffic().hotSymbolShare()));
@@ -74,15 +75,13 @@ public final class OrderGenerator {
 
     /** Queues one new order, cancel or replace, and sometimes a request of another kind after it. */
     public void generateRequest(Trader trader, long intendedNs) {
-        double deficit = 1 - (double) restingOrderCount / targetOrderCount;
-        double passiveShare =
-                PASSIVE_SHARE + Math.clamp(CORRECTION_GAIN * deficit, -MAX_PASSIVE_CORRECTION, MAX_PASSIVE_CORRECTION);
+        double passiveShare = computePassiveShare();
         double draw = random.nextDouble();
         if (draw < AGGRESSIVE_SHARE) {
             generateAggressiveOrder(trader, intendedNs);
         } else if (draw < AGGRESSIVE_SHARE + passiveShare || !takeOpenOrder(trader)) {
             generatePassiveOrder(trader, intendedNs);
-        } else if (draw < AGGRESSIVE_SHARE + passiveShare + REPLACE_SHARE) {
+        } else if (draw < AGGRESSIVE_SHARE + passiveShare + mix.replaceShare()) {
             generateReplace(trader, intendedNs);
         } else {
             appendRequestOn(order, trader, EventType.CANCEL, intendedNs).setOrigClOrdId(order.getIndex());
@@ -122,6 +121,16 @@ public final class OrderGenerator {
             order.addFlag(Event.CLOSED);
             restingOrderCount--;
         }
+    }
+
+    private double computePassiveShare() {
+        if (mix.cancelShare() > 0) {
+            return 1 - AGGRESSIVE_SHARE - mix.replaceShare() - mix.cancelShare();
+        }
+        // Each cancel and each aggressive order removes about one passive order.
+        double deficit = 1 - (double) restingOrderCount / targetOrderCount;
+        return (1 - mix.replaceShare()) / 2
+                + Math.clamp(CORRECTION_GAIN * deficit, -MAX_PASSIVE_CORRECTION, MAX_PASSIVE_CORRECTION);
     }
 
     private void generateAggressiveOrder(Trader trader, long intendedNs) {
