@@ -171,3 +171,6 @@ ever, behind a leader that stayed but committed nothing. So the 500 ms now count
 and only while entries wait or there is no leader. Two conditions keep a follower's false suspicion from starting a fence.
 A member that has evidence fences only if no log present reaches it. And it fences at once only if no peer hears a member
 that it does not.
+
+A member used to infer a fence from a term jump above 500, to elect without waiting. The status now says so. Beside a peer
+without that field, or when only a gateway still knows the fence, the election starts one timeout later.

@@ -86,6 +86,7 @@
     <field name="durableIndex" id="13" type="int64" sinceVersion="2" description="It has acknowledged no later entry"/>
     <field name="clockTimeNs" id="14" type="int64" sinceVersion="2" description="The sender's wall clock"/>
     <field name="agreedTimeNs" id="15" type="int64" sinceVersion="2" description="0 if the sender hears no majority"/>
+    <field name="isFenceTerm" id="16" type="uint8" sinceVersion="3" description="1 if a fence began the term, not an election"/>
   </sbe:message>
 
   <!-- Entries fill the rest of the message. Without any it is a heartbeat. -->

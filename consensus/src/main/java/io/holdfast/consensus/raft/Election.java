@@ -91,6 +91,9 @@ final class Election {
     }
 
     void onStatus(Peer peer, long nowNs) {
+        if (peer.isFenceTerm) {
+            replica.observeFence(peer.term);
+        }
         if (replica.observeTerm(peer.term, nowNs)
                 && peer.index == replica.getLeaderIndex()
                 && peer.leaderIndex != peer.index) {

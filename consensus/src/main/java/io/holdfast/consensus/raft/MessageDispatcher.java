@@ -175,7 +175,7 @@ final class MessageDispatcher {
     /** Returns the block length in {@link #MIN_VERSION}, which must not grow when a message gains a field. */
     private static int getBlockLength(int templateId) {
         return switch (templateId) {
-            case StatusDecoder.TEMPLATE_ID -> StatusDecoder.BLOCK_LENGTH;
+            case StatusDecoder.TEMPLATE_ID -> StatusDecoder.isFenceTermEncodingOffset();
             case ProbeDecoder.TEMPLATE_ID -> ProbeDecoder.BLOCK_LENGTH;
             case AppendDecoder.TEMPLATE_ID -> AppendDecoder.isBusyEncodingOffset();
             case AppendAcceptedDecoder.TEMPLATE_ID -> AppendAcceptedDecoder.BLOCK_LENGTH;

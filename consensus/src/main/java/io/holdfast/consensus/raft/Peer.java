@@ -25,6 +25,7 @@ final class Peer {
     int heardSet;
     int leaderIndex = ReplicatedLog.NO_NODE;
     boolean hearsThisReplica;
+    boolean isFenceTerm;
     boolean isGated;
     boolean isReplacement;
     boolean isDiskConfirmed;
@@ -64,6 +65,7 @@ final class Peer {
 
     void onStatus(StatusDecoder status, int selfIndex, long nowNs) {
         term = status.term();
+        isFenceTerm = status.isFenceTerm() == 1;
         last.set(status.lastTerm(), status.lastIndex());
         durable.set(status.durableTerm(), status.durableIndex());
         required.set(status.requiredTerm(), status.requiredIndex());

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class RecoveryEvidence {
     /** Exceeds the terms that absent members can have won, with forgotten votes, before any gateway saw a commit. */
-    static final int FENCE_TERM_STEP = 1000;
+    private static final int FENCE_TERM_STEP = 1000;
 
     /** What is known of this replica's own disk. */
     enum OwnDisk {
@@ -55,7 +55,7 @@ final class RecoveryEvidence {
         if (ownDisk == OwnDisk.FORCED) {
             // The disk of a member that is present as a replacement may still exist, as an absent member's does.
             if (!hasLeader) {
-                raiseFence(nowNs);
+                raiseFence();
             }
             return longestLog;
         }
@@ -70,7 +70,7 @@ final class RecoveryEvidence {
         if (membership.isQuorum(intactSet)
                 && witnesses.areAllRegistered()
                 && (hasTimedOut(blockedSinceNs, nowNs) || !(hasLeader(nowNs) || isLinkPending(nowNs)))) {
-            raiseFence(nowNs);
+            raiseFence();
         }
     }
 
@@ -100,10 +100,10 @@ final class RecoveryEvidence {
     }
 
     /** Moves, once, past the terms of the absent members, so that their logs can win no later election. */
-    private void raiseFence(long nowNs) {
+    private void raiseFence() {
         if (fenceTerm == 0) {
             fenceTerm = replica.getTerm() + FENCE_TERM_STEP;
-            replica.observeTerm(fenceTerm, nowNs);
+            replica.observeFence(fenceTerm);
         }
     }
 

@@ -51,6 +51,7 @@ final class Replica {
     private State state = State.SUSPECTING;
     private int leaderIndex = ReplicatedLog.NO_NODE;
     private int linkEpoch;
+    private long fenceTerm = -1;
 
     Replica(RaftConfig config, LogStore log, Outbox outbox, FailureDetector detector, long nowNs) {
         this.config = config;
@@ -141,16 +142,27 @@ final class Replica {
 
     /** Adopts {@code term} if it is higher. Returns whether it is the current term afterwards. */
     boolean observeTerm(long term, long nowNs) {
-        if (term > getTerm() && term - getTerm() > RecoveryEvidence.FENCE_TERM_STEP / 2) {
-            // A fence has raised the term, so there is no election whose outcome is worth a timeout.
-            log.advanceTerm(term);
-            suspectLeader("its term is fenced");
-        } else if (term > getTerm()) {
+        if (term > getTerm()) {
             log.advanceTerm(term);
             detector.startElectionTimer(cost.majorityDelayNs, nowNs);
             changeState(State.WAITING, ReplicatedLog.NO_NODE, "a member has a higher term");
         }
         return term == getTerm();
+    }
+
+    /** Adopts a term that a fence began. It has no election whose outcome would be worth a timeout. */
+    void observeFence(long term) {
+        if (term > getTerm()) {
+            log.advanceTerm(term);
+        } else if (term < getTerm() || state != State.WAITING) {
+            return;
+        }
+        fenceTerm = term;
+        suspectLeader("its term is fenced");
+    }
+
+    boolean isFenceTerm() {
+        return fenceTerm == getTerm();
     }
 
     void suspectLeader(String reason) {

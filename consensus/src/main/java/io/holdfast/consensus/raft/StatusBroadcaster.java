@@ -68,6 +68,7 @@ final class StatusBroadcaster {
         replica.outbox
                 .startStatus()
                 .term(replica.getTerm())
+                .isFenceTerm((short) (replica.isFenceTerm() ? 1 : 0))
                 .lastTerm(replica.log.getLastTerm())
                 .lastIndex(replica.log.getLastIndex())
                 .requiredTerm(required.getTerm())
