@@ -18,5 +18,9 @@
       <groupId>io.holdfast</groupId>
       <artifactId>holdfast-protocol</artifactId>
     </dependency>
+    <dependency>
+      <groupId>com.github.luben</groupId>
+      <artifactId>zstd-jni</artifactId>
+    </dependency>
   </dependencies>
 </project>

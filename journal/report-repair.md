@@ -79,7 +79,7 @@ cluster version has. A renamed region then fails a test instead of reading as ze
 | fault at fbf729a | cause | change |
 | --- | --- | --- |
 | One failed `stat` overwrote both checkpoints | `Files.isRegularFile` returns false after any error. | `FileStatus` throws, and `ArchitectureTest` forbids the JDK's methods. The direct I/O probe accepts only EINVAL and EOPNOTSUPP as "unsupported". |
-| EIO on all matchers for 3 s stopped them all | Unreadable bytes appeared as zeros, so each answered "I have no copy". A matcher that did get a copy stopped on its read-back. | An answer after a read error is not final, and a failed read-back repeats the repair. |
+| EIO on all matchers for 3 s stopped them all | Unreadable bytes appeared as zeros, so each answered "I have no copy". A matcher that did get a copy stopped on its read-back. | An answer after a read error is final only for a bad block: one that fails twice while its neighbor is read twice. A failed read-back repeats the repair. |
 | A failed read during a load erased up to 4 KiB of reports | The next append rewrites the last block from memory. | That block stays unwritten until its repair, or the next snapshot. |
 | 44 elections in 20 s for a report that no running matcher had | Any blocked delivery counted as a stalled disk. | It counts only while the repair waits for the local disk. |
 | 700 MB a day leaked | JDK 25 never frees the aligned buffer that it makes for a heap buffer on an O_DIRECT channel. | `ChannelFile` copies through its own. |

@@ -12,6 +12,7 @@ import io.holdfast.engine.session.SessionTable;
 import io.holdfast.engine.store.ReportStore;
 import io.holdfast.engine.version.ActiveVersion;
 import io.holdfast.protocol.ClusterVersion;
+import org.jspecify.annotations.Nullable;
 
 /** The components that own one {@link StateMemory}. A restore replaces all of them together. */
 final class EngineState {
@@ -29,6 +30,11 @@ final class EngineState {
     final HeldRequestTable heldRequests;
     final SessionNumbering numbering;
     final DayReclaimer reclaimer;
+
+    /** Local to this replica. */
+    @Nullable
+    ImageSize lastImageSize;
+
     final DayCloser dayCloser;
 
     EngineState(StateMemory memory, ReportStore store, EngineListener listener) {

@@ -8,19 +8,26 @@ import io.holdfast.engine.snapshot.SnapshotReader;
 import io.holdfast.engine.snapshot.StateLayout;
 import io.holdfast.engine.store.StagedSegmentVerifier;
 import io.holdfast.engine.version.ActiveVersion;
+import io.holdfast.platform.CallbackTask;
 import io.holdfast.platform.Disk;
 import io.holdfast.platform.FileExtent;
+import io.holdfast.platform.ResultTask;
 import io.holdfast.platform.SnapshotCheck;
 import io.holdfast.platform.UnsupportedVersionException;
+import io.holdfast.platform.Worker;
 import io.holdfast.protocol.ClusterVersion;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Turns a snapshot's files into a state, and checks those of a peer. It blocks, so it runs on the snapshot worker. */
+/** Turns a snapshot's files into a state, and checks those of a peer.  */
 final class SnapshotLoader {
     /** {@code state} is present if the snapshot is intact. */
     record Result(SnapshotCheck check, @Nullable EngineState state) {}
@@ -46,22 +53,21 @@ final class SnapshotLoader {
     }
 
     /** Changes no file unless the snapshot is intact. Without a snapshot, the files may be last copies, so they stay. */
-    Result loadState(List<FileExtent> snapshot) {
+    void startLoad(List<FileExtent> snapshot, Worker mainWorker, List<Worker> partWorkers, Consumer<Result> onLoaded) {
         StateMemory memory = new StateMemory(allocator);
-        Result result;
-        try {
-            result = snapshot.isEmpty()
-                    ? new Result(SnapshotCheck.INTACT, stateFactory.apply(memory))
-                    : readSnapshot(snapshot, memory);
-        } catch (IOException | UnsupportedVersionException e) {
-            result = new Result(describeFailure(e), null);
+        if (snapshot.isEmpty()) {
+            mainWorker.submit(new ResultTask<>(
+                    () -> {
+                        SnapshotReader.loadCompressionLibrary();
+                        return new Result(SnapshotCheck.INTACT, stateFactory.apply(memory));
+                    },
+                    onLoaded));
+        } else {
+            new Load(snapshot, memory).startSteps(mainWorker, partWorkers, onLoaded);
         }
-        if (result.state == null) {
-            memory.free();
-        }
-        return result;
     }
 
+    /** Blocks. */
     SnapshotCheck verifyStagedFiles(List<FileExtent> snapshot, List<String> stagedPaths) {
         StagedSegmentVerifier verifier = new StagedSegmentVerifier(disk, config.store());
         try {
@@ -78,9 +84,10 @@ final class SnapshotLoader {
         }
     }
 
-    private Result readSnapshot(List<FileExtent> snapshot, StateMemory memory) throws IOException {
+    private Result createState(List<FileExtent> snapshot, StateMemory memory, Map<String, Integer> layouts)
+            throws IOException {
         FileExtent image = snapshot.getFirst();
-        Map<String, Integer> layouts = new SnapshotReader(disk, allocator, config.snapshot(), memory).readImage(image);
+
         int clusterVersion = new ActiveVersion(memory).getVersion();
         if (clusterVersion > config.maxClusterVersion()) {
             throw new UnsupportedVersionException(
@@ -105,5 +112,68 @@ final class SnapshotLoader {
         return failure instanceof UnsupportedVersionException
                 ? new SnapshotCheck.UnknownVersion(description)
                 : new SnapshotCheck.Damaged(description);
+    }
+
+    private interface Step {
+        void runStep() throws IOException;
+    }
+
+    /** One load: the image's first group, then its parts in parallel, then the owners of the state. */
+    private final class Load {
+        private final List<FileExtent> snapshot;
+        private final StateMemory memory;
+        private final SnapshotReader reader;
+        private Map<String, Integer> layouts = Map.of();
+        private int finishedPartCount;
+
+        /** Set by the last step, or by one that fails. */
+        private volatile @Nullable Result result;
+
+        Load(List<FileExtent> snapshot, StateMemory memory) {
+            this.snapshot = snapshot;
+            this.memory = memory;
+            this.reader = new SnapshotReader(disk, config.snapshot(), memory, snapshot.getFirst());
+        }
+
+        void startSteps(Worker mainWorker, List<Worker> partWorkers, Consumer<Result> onLoaded) {
+            Runnable onPartLoaded = () -> {
+                if (++finishedPartCount == partWorkers.size()) {
+                    mainWorker.submit(new ResultTask<>(this::finishLoad, onLoaded));
+                }
+            };
+            IntConsumer startPart = index ->
+                    submitStep(partWorkers.get(index), () -> reader.readPart(index, partWorkers.size()), onPartLoaded);
+            Step readFirstGroup = () -> {
+                SnapshotReader.loadCompressionLibrary();
+                layouts = reader.readFirstGroup();
+            };
+            submitStep(
+                    mainWorker,
+                    readFirstGroup,
+                    () -> IntStream.range(0, partWorkers.size()).forEach(startPart));
+        }
+
+        private Result finishLoad() {
+            runUnlessFailed(() -> result = createState(snapshot, memory, layouts));
+            Result finalResult = Objects.requireNonNull(result);
+            if (finalResult.state == null) {
+                memory.free();
+            }
+            return finalResult;
+        }
+
+        private void submitStep(Worker worker, Step step, Runnable onComplete) {
+            worker.submit(new CallbackTask(() -> runUnlessFailed(step), onComplete));
+        }
+
+        private void runUnlessFailed(Step step) {
+            try {
+                if (result == null) {
+                    step.runStep();
+                }
+            } catch (IOException | UnsupportedVersionException e) {
+                result = new Result(describeFailure(e), null);
+            }
+        }
     }
 }

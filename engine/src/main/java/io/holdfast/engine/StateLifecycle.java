@@ -3,6 +3,7 @@ package io.holdfast.engine;
 import io.holdfast.engine.memory.ChunkAllocator;
 import io.holdfast.engine.memory.StateMemory;
 import io.holdfast.engine.session.RetainedReportScan;
+import io.holdfast.engine.snapshot.BlockPool;
 import io.holdfast.engine.snapshot.SnapshotFiles;
 import io.holdfast.engine.snapshot.SnapshotWriter;
 import io.holdfast.engine.store.DownloadPlanner;
@@ -52,6 +53,7 @@ final class StateLifecycle implements Agent {
     private final SnapshotLoader loader;
     private EngineState state;
     private EntryApplier applier;
+    private BlockPool blockPool;
     private @Nullable SnapshotWriter snapshotWriter;
     private @Nullable SegmentCompactor compactor;
     /** The newest durable snapshot of the current state's history, or empty. */
@@ -70,6 +72,7 @@ final class StateLifecycle implements Agent {
         this.config = config;
         this.listener = listener;
         this.allocator = allocator;
+        this.blockPool = new BlockPool(allocator, config.snapshot());
         this.writeWorker = workerFactory.apply("report-writer");
         this.readWorkers = IntStream.range(0, READ_WORKER_COUNT)
                 .mapToObj(index -> workerFactory.apply("report-reader-" + index))
@@ -117,6 +120,9 @@ final class StateLifecycle implements Agent {
 
     @Override
     public int doWork(long nowNs) {
+        if (snapshotWriter == null) {
+            blockPool.trimPool(nowNs);
+        }
         allocator.doWork();
         state.store.doWork();
         return (compactor == null ? 0 : compactor.doWork())
@@ -135,7 +141,9 @@ final class StateLifecycle implements Agent {
         }
         ReportStore store = state.store;
         List<FileExtent> extents = new ArrayList<>(store.getExtents());
+        long usedStateBytes = state.memory.getUsedBytes();
         Runnable finishSnapshot = () -> {
+            state.lastImageSize = new ImageSize(extents.getFirst().length(), usedStateBytes);
             snapshotWriter = null;
             compactor = null;
             lastSnapshot = store.applyCompaction(extents);
@@ -166,6 +174,7 @@ final class StateLifecycle implements Agent {
                 environment,
                 snapshotWorker,
                 allocator,
+                blockPool,
                 config.snapshot(),
                 state.memory,
                 index,
@@ -183,6 +192,8 @@ final class StateLifecycle implements Agent {
     void discardState(Runnable onDiscarded) {
         EngineState oldState = state;
         SnapshotWriter oldWriter = snapshotWriter;
+        BlockPool oldPool = blockPool;
+        blockPool = new BlockPool(allocator, config.snapshot());
         oldState.store.stopWriting();
         if (oldWriter != null) {
             oldWriter.abort();
@@ -198,11 +209,13 @@ final class StateLifecycle implements Agent {
         Runnable releaseOldState = () -> {
             if (oldWriter != null) {
                 oldWriter.closeFile();
-                oldWriter.free();
             }
             freeState(oldState);
         };
-        Runnable drainSnapshotWorker = () -> submitTask(snapshotWorker, releaseOldState, onDiscarded);
+        Runnable drainSnapshotWorker = () -> submitTask(snapshotWorker, releaseOldState, () -> {
+            oldPool.freeChunks();
+            onDiscarded.run();
+        });
         Runnable drainReadWorkers = () -> submitAfterReads(0, () -> {}, drainSnapshotWorker);
         submitTask(writeWorker, oldState.store::closeFile, drainReadWorkers);
     }
@@ -210,13 +223,16 @@ final class StateLifecycle implements Agent {
     /** The caller starts no other discard or load before {@code onLoaded}. */
     void loadSnapshot(List<FileExtent> snapshot, Consumer<SnapshotCheck> onLoaded) {
         List<FileExtent> extents = List.copyOf(snapshot);
-        discardState(() -> computeInBackground(() -> loader.loadState(extents), result -> {
+        discardState(() -> loader.startLoad(extents, snapshotWorker, readWorkers, result -> {
             EngineState restored = result.state();
             if (restored != null) {
                 freeState(state);
                 setState(restored);
                 lastSnapshot = extents;
                 lastSnapshotIndex = restored.venue.getAppliedIndex();
+                restored.lastImageSize = extents.isEmpty()
+                        ? null
+                        : new ImageSize(extents.getFirst().length(), restored.memory.getUsedBytes());
                 scrubber.setImage(extents.isEmpty() ? null : extents.getFirst());
             }
             onLoaded.accept(result.check());
@@ -235,6 +251,7 @@ final class StateLifecycle implements Agent {
 
     /** Frees the state. No task may be running, and nothing may be called afterwards. */
     void free() {
+        blockPool.freeChunks();
         freeState(state);
     }
 

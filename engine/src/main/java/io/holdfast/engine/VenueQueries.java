@@ -67,6 +67,14 @@ public final class VenueQueries {
         return getState().matching.getStorageQuota();
     }
 
+    /** Returns the expected length of a snapshot image of the present state. */
+    public long estimateImageBytes() {
+        EngineState state = getState();
+        return state.lastImageSize == null
+                ? state.memory.getAllocatedBytes()
+                : state.lastImageSize.estimateNextFileBytes(state.memory);
+    }
+
     public long getUsedStateBytes() {
         return getState().memory.getUsedBytes();
     }

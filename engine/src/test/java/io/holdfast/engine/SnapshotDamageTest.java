@@ -9,6 +9,7 @@ import io.holdfast.platform.SnapshotCheck;
 import io.holdfast.platform.simulation.DiskFaults;
 import io.holdfast.platform.simulation.DiskOperation;
 import io.holdfast.platform.simulation.SimulatedDisk;
+import io.holdfast.protocol.ClusterVersion;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.List;
@@ -20,14 +21,14 @@ import java.util.zip.CRC32C;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** Snapshot images that are damaged, and files that another release wrote. */
+/** Uncompressed snapshot images that are damaged, and files that another release wrote. */
 class SnapshotDamageTest {
     private static final int BLOCK_SIZE =
             EngineConfig.forSimulation().snapshot().blockSize();
     private static final int VERSION_OFFSET = 8;
     private static final int ENTRY_HEADER_SIZE = 16;
 
-    private final EngineFixture fixture = new EngineFixture(5);
+    private final EngineFixture fixture = new EngineFixture(5, EngineConfig.forSimulation(), ClusterVersion.V2);
     private final SimulatedDisk disk = fixture.node.getDisk();
     private final RandomWorkload workload = new RandomWorkload(fixture, 5);
     private List<FileExtent> snapshot;
@@ -118,9 +119,9 @@ class SnapshotDamageTest {
 
     @Test
     void refusesUnknownImageVersion() {
-        editFirstBlock(block -> block.putInt(VERSION_OFFSET, block.getInt(VERSION_OFFSET) + 1));
+        editFirstBlock(block -> block.putInt(VERSION_OFFSET, 4));
 
-        assertRefused(SnapshotCheck.UnknownVersion.class, image.path() + " has format version 3");
+        assertRefused(SnapshotCheck.UnknownVersion.class, image.path() + " has format version 4");
     }
 
     @Test

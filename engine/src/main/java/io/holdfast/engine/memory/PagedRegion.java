@@ -106,6 +106,15 @@ public final class PagedRegion {
         return (long) allocatedChunks.cardinality() << chunkShift;
     }
 
+    int getChunkIndex(long address) {
+        return Math.toIntExact(address >> chunkShift);
+    }
+
+    /** Returns the native address of address 0, or 0 if the region moves when it grows. */
+    long getFixedBaseAddress() {
+        return reservation == null ? 0 : base;
+    }
+
     void addView(RegionView view) {
         views.add(view);
         updateViews();

@@ -91,6 +91,14 @@ public final class ImageFile {
         return isDamaged;
     }
 
+    int getWriteId() {
+        return writeId;
+    }
+
+    boolean isCompressed() {
+        return version >= SnapshotBlock.COMPRESSED_VERSION;
+    }
+
     int getBlockCount() {
         return blockCount;
     }
@@ -124,7 +132,7 @@ public final class ImageFile {
         }
     }
 
-    private DiskFile openFile() throws IOException {
+    DiskFile openFile() throws IOException {
         try {
             return disk.openExistingDirectFile(path);
         } catch (UncheckedIOException e) {

@@ -14,9 +14,13 @@ import org.agrona.concurrent.UnsafeBuffer;
  */
 final class SnapshotBlock {
     static final int FIRST_VERSION = 1;
+    static final int PARITY_VERSION = 2;
+
+    /** From this version on, a block on disk holds a part of the {@link FrameWriter}'s stream instead of entries. */
+    static final int COMPRESSED_VERSION = 3;
 
     private static final int MAGIC = 0x4E53_4648;
-    private static final int VERSION = 2;
+
     private static final int CHECKSUM_OFFSET = 0;
     private static final int MAGIC_OFFSET = 4;
     private static final int VERSION_OFFSET = 8;
@@ -27,7 +31,7 @@ final class SnapshotBlock {
     private static final int WRITE_ID_OFFSET = 20;
 
     private static final int LOG_INDEX_OFFSET = 24;
-    private static final int HEADER_SIZE = 32;
+    static final int HEADER_SIZE = 32;
 
     private static final int ENTRY_ADDRESS_OFFSET = 0;
     private static final int ENTRY_REGION_OFFSET = 8;
@@ -83,10 +87,31 @@ final class SnapshotBlock {
         usedSize += ENTRY_HEADER_SIZE + length;
     }
 
+    /** Appends as much of {@code source} as fits. */
+    void addBytes(ByteBuffer source) {
+        int length = Math.min(source.remaining(), getFreeSize());
+        buffer.putBytes(usedSize, source, length);
+        usedSize += length;
+    }
+
+    int getFreeSize() {
+        return buffer.capacity() - usedSize;
+    }
+
+    /** Returns what has been added since {@link #clear}. */
+    ByteBuffer getAddedPayload() {
+        return bytes.clear().position(HEADER_SIZE).limit(usedSize);
+    }
+
+    /** Returns the payload of a block that was read. It must be intact. */
+    ByteBuffer getStoredPayload() {
+        return bytes.clear().position(HEADER_SIZE).limit(buffer.getInt(USED_SIZE_OFFSET));
+    }
+
     /** Writes the header and returns the whole block. */
-    ByteBuffer sealBlock(long logIndex, int writeId, int blockNumber, boolean isLast) {
+    ByteBuffer sealBlock(int version, long logIndex, int writeId, int blockNumber, boolean isLast) {
         buffer.putInt(MAGIC_OFFSET, MAGIC);
-        buffer.putInt(VERSION_OFFSET, VERSION);
+        buffer.putInt(VERSION_OFFSET, version);
         buffer.putInt(USED_SIZE_OFFSET, usedSize);
         buffer.putInt(BLOCK_NUMBER_OFFSET, blockNumber);
         setWriteId(writeId, isLast);
@@ -128,15 +153,15 @@ final class SnapshotBlock {
     /** Throws if this release cannot read the version. */
     int getSupportedVersion(String path) {
         int version = buffer.getInt(VERSION_OFFSET);
-        if (version != FIRST_VERSION && version != VERSION) {
-            throw new UnsupportedVersionException("the file " + path, version, FIRST_VERSION, VERSION);
+        if (version < FIRST_VERSION || version > COMPRESSED_VERSION) {
+            throw new UnsupportedVersionException("the file " + path, version, FIRST_VERSION, COMPRESSED_VERSION);
         }
         return version;
     }
 
-    /** The block must be intact. */
-    void readEntries(EntryHandler handler) {
-        for (int offset = HEADER_SIZE; offset < buffer.getInt(USED_SIZE_OFFSET); ) {
+    static void readEntries(ByteBuffer payload, EntryHandler handler) {
+        DirectBuffer buffer = new UnsafeBuffer(payload);
+        for (int offset = payload.position(); offset < payload.limit(); ) {
             int length = buffer.getInt(offset + ENTRY_LENGTH_OFFSET);
             handler.onEntry(
                     buffer.getInt(offset + ENTRY_REGION_OFFSET),

@@ -1,72 +1,83 @@
 package io.holdfast.engine.snapshot;
 
-import io.holdfast.engine.memory.Chunk;
-import io.holdfast.engine.memory.ChunkAllocator;
+import com.github.luben.zstd.util.Native;
 import io.holdfast.engine.memory.PagedRegion;
+import io.holdfast.engine.memory.RegionLoader;
 import io.holdfast.engine.memory.StateMemory;
 import io.holdfast.platform.Disk;
-import io.holdfast.platform.DiskFile;
 import io.holdfast.platform.FileExtent;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.foreign.Arena;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.agrona.DirectBuffer;
 
-/** Loads a snapshot image into an empty state memory, and changes no file. It blocks, so it runs on a worker. */
+/**
+ * Loads a snapshot image into an empty state memory, and changes no file. {@link #readFirstGroup} comes first, and the parts
+ * may then run on different threads. Methods block, and throw as {@link ImageFile} does.
+ */
 public final class SnapshotReader {
     private final Disk disk;
-    private final ChunkAllocator allocator;
-    private final int blockSize;
-    private final ImageFile imageFile;
+    private final SnapshotConfig config;
     private final StateMemory memory;
+    private final FileExtent image;
     private final List<PagedRegion> regions = new ArrayList<>();
-    private final Map<String, Integer> layoutVersions = new LinkedHashMap<>();
+    private int writeId;
 
-    public SnapshotReader(Disk disk, ChunkAllocator allocator, SnapshotConfig config, StateMemory memory) {
+    public SnapshotReader(Disk disk, SnapshotConfig config, StateMemory memory, FileExtent image) {
         this.disk = disk;
-        this.allocator = allocator;
-        this.blockSize = config.blockSize();
-        this.imageFile = new ImageFile(disk, config);
+        this.config = config;
         this.memory = memory;
+        this.image = image;
     }
 
-    /** Returns the layout version of each region by name. Throws as {@link ImageFile} does. */
-    public Map<String, Integer> readImage(FileExtent image) throws IOException {
-        imageFile.selectImage(image, image.path());
-        int blocksPerChunk = allocator.getChunkSize() / blockSize;
-        Chunk chunk = allocator.allocateChunk();
-        try (DiskFile file = allocator.openFile(disk, image.path())) {
-            for (int first = 0; first < imageFile.getBlockCount(); first += blocksPerChunk) {
-                loadBlocks(file, chunk, first, Math.min(blocksPerChunk, imageFile.getBlockCount() - first));
-            }
-        } finally {
-            allocator.freeChunk(chunk);
+    /** Makes a host that cannot run the compression library fail at start-up, and not at its first snapshot. */
+    public static void loadCompressionLibrary() {
+        try {
+            Native.load();
+        } catch (LinkageError e) {
+            throw new UncheckedIOException(new IOException(
+                    "cannot load the Zstandard library; add -DZstdTempFolder=DIRECTORY to HOLDFAST_JAVA_OPTS, with a"
+                            + " writable directory that is not mounted noexec: " + e.getMessage(),
+                    e));
+        }
+    }
+
+    /** Returns the layout version of each region by name. The names come first, in the order of their region indexes. */
+    public Map<String, Integer> readFirstGroup() throws IOException {
+        Map<String, Integer> layoutVersions = new LinkedHashMap<>();
+        try (Arena arena = Arena.ofConfined()) {
+            GroupReader reader = new GroupReader(disk, config, image, arena);
+            writeId = reader.getWriteId();
+            reader.readGroup(0, (regionIndex, address, buffer, offset, length) -> {
+                if (address < 0) {
+                    String name = buffer.getStringWithoutLengthUtf8(offset, length);
+                    layoutVersions.put(name, (int) -address);
+                    regions.add(memory.getRegion(name));
+                } else {
+                    regions.get(regionIndex).putBytes(address, buffer, offset, length);
+                }
+            });
         }
         return layoutVersions;
     }
 
-    private void loadBlocks(DiskFile file, Chunk chunk, int firstBlockNumber, int count) throws IOException {
-        boolean isRead = imageFile.tryRead(file, chunk.slice(0, count * blockSize), firstBlockNumber);
-        for (int index = 0; index < count; index++) {
-            int blockNumber = firstBlockNumber + index;
-            if (!imageFile.isParityBlock(blockNumber)) {
-                SnapshotBlock block = new SnapshotBlock(chunk.slice(index * blockSize, blockSize));
-                boolean isIntact = isRead && imageFile.isIntact(block, blockNumber);
-                (isIntact ? block : imageFile.recoverBlock(blockNumber)).readEntries(this::loadEntry);
+    /** Loads every {@code partCount}th of the other groups. */
+    public void readPart(int partIndex, int partCount) throws IOException {
+        RegionLoader[] loaders = regions.stream().map(RegionLoader::new).toArray(RegionLoader[]::new);
+        try (Arena arena = Arena.ofConfined()) {
+            GroupReader reader = new GroupReader(disk, config, image, arena);
+            if (reader.getWriteId() != writeId) {
+                throw new IOException(image.path() + " holds blocks of two writes");
             }
-        }
-    }
-
-    /** The names come first, in the order of their region indexes. */
-    private void loadEntry(int regionIndex, long address, DirectBuffer buffer, int offset, int length) {
-        if (address < 0) {
-            String name = buffer.getStringWithoutLengthUtf8(offset, length);
-            layoutVersions.put(name, (int) -address);
-            regions.add(memory.getRegion(name));
-        } else {
-            regions.get(regionIndex).putBytes(address, buffer, offset, length);
+            for (int groupIndex = 1 + partIndex; groupIndex < reader.getGroupCount(); groupIndex += partCount) {
+                reader.readGroup(
+                        groupIndex,
+                        (regionIndex, address, buffer, offset, _) ->
+                                loaders[regionIndex].putPage(address, buffer, offset));
+            }
         }
     }
 }

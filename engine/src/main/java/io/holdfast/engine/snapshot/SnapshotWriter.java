@@ -1,6 +1,5 @@
 package io.holdfast.engine.snapshot;
 
-import io.holdfast.engine.memory.Chunk;
 import io.holdfast.engine.memory.ChunkAllocator;
 import io.holdfast.engine.memory.MemoryCapture;
 import io.holdfast.engine.memory.PagedRegion;
@@ -8,17 +7,17 @@ import io.holdfast.engine.memory.StateMemory;
 import io.holdfast.engine.store.SegmentFormat;
 import io.holdfast.engine.version.ActiveVersion;
 import io.holdfast.platform.Agent;
-import io.holdfast.platform.DiskFile;
 import io.holdfast.platform.Environment;
 import io.holdfast.platform.FileExtent;
+import io.holdfast.platform.IoPacer;
 import io.holdfast.platform.Worker;
+import io.holdfast.protocol.ClusterVersion;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -27,32 +26,32 @@ import org.jspecify.annotations.Nullable;
 /** Writes one snapshot image. The event loop copies pages into blocks, so the worker never reads live state. */
 public final class SnapshotWriter implements Agent, Worker.Task {
     private static final int MAX_SCANNED_PAGES_PER_STEP = 256;
-    /** The scan stays this far ahead of the disk, and a task catches up on at most this many delayed writes. */
-    private static final int MAX_BLOCKS_PER_TASK = 4;
+    /** The scan stays this far ahead of the disk. The worker idles between two tasks, so each takes some milliseconds. */
+    private static final int MAX_BLOCKS_PER_TASK = 16;
 
     private final Environment environment;
     private final Worker worker;
-    private final ChunkAllocator allocator;
+    private final BlockPool pool;
     private final SnapshotConfig config;
     private final long logIndex;
-    private final int writeId;
+    private final boolean isCompressed;
+    private final int blocksPerTask;
     private final Consumer<FileExtent> onDurable;
     private final Consumer<String> onDamaged;
-    private final long writeIntervalNs;
+    private final IoPacer pacer;
     private final MemoryCapture capture;
-    private final List<Chunk> chunks = new ArrayList<>();
-    private final Queue<SnapshotBlock> freeBlocks = new ArrayDeque<>();
+
     private final Queue<SnapshotBlock> fullBlocks = new ArrayDeque<>();
     private final List<SnapshotBlock> taskBlocks = new ArrayList<>();
     private SnapshotBlock currentBlock;
-    private long nextWriteNs;
+    private long taskStartNs;
+    private long pacedSize;
     private boolean isLastTask;
     private boolean isAborted;
 
     // Only the worker thread changes these.
-    private @Nullable DiskFile file;
-    private int writtenBlockCount;
-    private final SnapshotBlock parityBlock;
+    private final BlockWriter blockWriter;
+    private @Nullable FrameWriter frameWriter;
     private @Nullable String damage;
 
     /** Captures {@code memory} as it is now. {@code onDamaged} is called if the device does not return what was written. */
@@ -60,6 +59,7 @@ public final class SnapshotWriter implements Agent, Worker.Task {
             Environment environment,
             Worker worker,
             ChunkAllocator allocator,
+            BlockPool pool,
             SnapshotConfig config,
             StateMemory memory,
             long logIndex,
@@ -68,16 +68,23 @@ public final class SnapshotWriter implements Agent, Worker.Task {
         this.onDamaged = onDamaged;
         this.environment = environment;
         this.worker = worker;
-        this.allocator = allocator;
+        this.pool = pool;
         this.config = config;
         this.logIndex = logIndex;
-        this.writeId = Long.hashCode(environment.getClock().getEpochNanos()) & Integer.MAX_VALUE;
+        int writeId = Long.hashCode(environment.getClock().getEpochNanos()) & Integer.MAX_VALUE;
         this.onDurable = onDurable;
-        this.writeIntervalNs = TimeUnit.SECONDS.toNanos(config.blockSize()) / config.bytesPerSecond();
-        this.nextWriteNs = environment.getClock().getNanoTime();
-        this.parityBlock = takeFreeBlock();
-        this.currentBlock = takeFreeBlock();
+        this.pacer = new IoPacer(environment, config.bytesPerSecond());
+        this.blocksPerTask = Math.clamp(config.maxBacklogSize() / config.blockSize() / 4, 1, MAX_BLOCKS_PER_TASK);
         int clusterVersion = new ActiveVersion(memory).getVersion();
+        // Until then a matcher that reads no compressed image may download this one.
+        this.isCompressed = clusterVersion >= ClusterVersion.V3;
+        this.blockWriter = new BlockWriter(
+                () -> allocator.openFile(environment.getDisk(), SnapshotFiles.getPath(logIndex)),
+                pool.takeBlock(),
+                isCompressed ? SnapshotBlock.COMPRESSED_VERSION : SnapshotBlock.PARITY_VERSION,
+                logIndex,
+                writeId);
+        this.currentBlock = pool.takeBlock();
         List<String> names = memory.getRegionNames().stream()
                 .filter(name -> StateLayout.isInImage(name, clusterVersion))
                 .toList();
@@ -103,9 +110,7 @@ public final class SnapshotWriter implements Agent, Worker.Task {
     @Override
     public int doWork(long nowNs) {
         int pageCount = 0;
-        while (pageCount < MAX_SCANNED_PAGES_PER_STEP
-                && fullBlocks.size() < MAX_BLOCKS_PER_TASK
-                && !capture.isComplete()) {
+        while (pageCount < MAX_SCANNED_PAGES_PER_STEP && fullBlocks.size() < blocksPerTask && !capture.isComplete()) {
             capture.scanPage();
             pageCount++;
         }
@@ -117,25 +122,15 @@ public final class SnapshotWriter implements Agent, Worker.Task {
 
     @Override
     public void run() {
-        if (file == null) {
-            file = allocator.openFile(environment.getDisk(), SnapshotFiles.getPath(logIndex));
-        }
-        for (int i = 0; i < taskBlocks.size(); i++) {
-            boolean isLast = isLastTask && i == taskBlocks.size() - 1;
-            file.write(taskBlocks.get(i).sealBlock(logIndex, writeId, writtenBlockCount, isLast), getWrittenSize());
-            writtenBlockCount++;
-            parityBlock.xorBlock(taskBlocks.get(i));
-            if (isLast || (writtenBlockCount + 1) % ImageFile.GROUP_BLOCK_COUNT == 0) {
-                parityBlock.setWriteId(writeId, isLast);
-                parityBlock.writeChecksum();
-                file.write(parityBlock.getBytes(), getWrittenSize());
-                writtenBlockCount++;
-                parityBlock.fillWithZeros();
+        if (isCompressed) {
+            frameWriter = frameWriter != null ? frameWriter : new FrameWriter(blockWriter, config.blockSize());
+            frameWriter.writeFrames(taskBlocks, isLastTask);
+        } else {
+            for (int index = 0; index < taskBlocks.size(); index++) {
+                blockWriter.writeBlock(taskBlocks.get(index), isLastTask && index == taskBlocks.size() - 1);
             }
         }
         if (isLastTask) {
-            file.sync();
-            closeFile();
             environment.getDisk().syncDirectory(SegmentFormat.DIRECTORY);
             environment.getDisk().syncDirectory("");
             verifyImage();
@@ -144,10 +139,14 @@ public final class SnapshotWriter implements Agent, Worker.Task {
 
     @Override
     public void onComplete() {
-        freeBlocks.addAll(taskBlocks);
+        if (isPaced()) {
+            pacer.onTransferred(blockWriter.getWrittenSize() - pacedSize, taskStartNs);
+        }
+        pacedSize = blockWriter.getWrittenSize();
+        pool.releaseBlocks(taskBlocks);
         taskBlocks.clear();
         if (isLastTask && !isAborted) {
-            free();
+            pool.releaseAllBlocks();
             if (damage == null) {
                 onDurable.accept(getImage());
             } else {
@@ -156,7 +155,7 @@ public final class SnapshotWriter implements Agent, Worker.Task {
         }
     }
 
-    /** Ends the capture and suppresses the callback. {@link #closeFile} and then {@link #free} must follow. */
+    /** Ends the capture and suppresses the callback. {@link #closeFile} must follow, and then the pool must be freed. */
     public void abort() {
         isAborted = true;
         capture.abort();
@@ -164,16 +163,7 @@ public final class SnapshotWriter implements Agent, Worker.Task {
 
     /** Runs on the worker thread. */
     public void closeFile() {
-        if (file != null) {
-            file.close();
-            file = null;
-        }
-    }
-
-    /** Frees the blocks, once no task is running. */
-    public void free() {
-        chunks.forEach(allocator::freeChunk);
-        chunks.clear();
+        blockWriter.closeFile();
     }
 
     /** The previous snapshot and the log are deleted next, and no peer has these bytes. */
@@ -187,15 +177,17 @@ public final class SnapshotWriter implements Agent, Worker.Task {
     }
 
     private FileExtent getImage() {
-        return new FileExtent(SnapshotFiles.getPath(logIndex), getWrittenSize());
+        return new FileExtent(SnapshotFiles.getPath(logIndex), blockWriter.getWrittenSize());
     }
 
     private void submitDueBlocks(long nowNs) {
-        boolean isPaced = getBacklogSize() < config.maxBacklogSize() / 2;
-        nextWriteNs = Math.max(nextWriteNs, nowNs - (MAX_BLOCKS_PER_TASK - 1) * writeIntervalNs);
-        while (taskBlocks.size() < MAX_BLOCKS_PER_TASK && !fullBlocks.isEmpty() && (!isPaced || nextWriteNs <= nowNs)) {
+
+        if (isPaced() && !pacer.isDue(nowNs)) {
+            return;
+        }
+        taskStartNs = nowNs;
+        while (taskBlocks.size() < blocksPerTask && !fullBlocks.isEmpty()) {
             taskBlocks.add(fullBlocks.remove());
-            nextWriteNs = Math.min(nextWriteNs, nowNs) + writeIntervalNs;
         }
         if (fullBlocks.isEmpty() && capture.isComplete()) {
             taskBlocks.add(currentBlock);
@@ -203,37 +195,22 @@ public final class SnapshotWriter implements Agent, Worker.Task {
         }
         if (!taskBlocks.isEmpty()) {
             worker.submit(this);
-        } else if (!fullBlocks.isEmpty()) {
-            environment.requestWakeUp(nextWriteNs);
         }
     }
 
     private void addEntry(int regionIndex, long address, DirectBuffer buffer, int offset, int length) {
         if (!currentBlock.hasSpaceFor(length)) {
             fullBlocks.add(currentBlock);
-            currentBlock = takeFreeBlock();
+            currentBlock = pool.takeBlock();
         }
         currentBlock.addEntry(regionIndex, address, buffer, offset, length);
     }
 
-    private SnapshotBlock takeFreeBlock() {
-        if (freeBlocks.isEmpty()) {
-            Chunk chunk = allocator.allocateChunk();
-            chunks.add(chunk);
-            for (int offset = 0; offset < allocator.getChunkSize(); offset += config.blockSize()) {
-                freeBlocks.add(new SnapshotBlock(chunk.slice(offset, config.blockSize())));
-            }
-        }
-        SnapshotBlock block = freeBlocks.remove();
-        block.clear();
-        return block;
+    private boolean isPaced() {
+        return getBacklogSize() < config.maxBacklogSize() / 2;
     }
 
     private long getBacklogSize() {
         return (long) fullBlocks.size() * config.blockSize();
-    }
-
-    private long getWrittenSize() {
-        return (long) writtenBlockCount * config.blockSize();
     }
 }

@@ -7,6 +7,7 @@ import io.holdfast.platform.DiskFile;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import org.agrona.BufferUtil;
+import org.agrona.collections.IntArrayList;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
@@ -22,6 +23,7 @@ final class FileWindow {
     private long endOffset;
     private long fileSize;
     private long unreadableBlockCount;
+    private long badBlockCount;
 
     /** One read holds {@code size} bytes and the records that cross their ends. */
     FileWindow(Disk disk, int size) {
@@ -45,9 +47,14 @@ final class FileWindow {
         return fileSize;
     }
 
-    /** Returns how many blocks have ever appeared as zeros because of an I/O error, which may be transient. */
+    /** Returns how many blocks have ever appeared as zeros because of an I/O error. */
     long getUnreadableBlockCount() {
         return unreadableBlockCount;
+    }
+
+    /** Returns how many of those failed repeatedly while a neighbor was readable, and so were not transient. */
+    long getBadBlockCount() {
+        return badBlockCount;
     }
 
     /** Makes the buffer hold the size of a largest record from {@code offset} on, and returns its index there. */
@@ -57,12 +64,28 @@ final class FileWindow {
             endOffset = startOffset + buffer.capacity();
             buffer.setMemory(0, buffer.capacity(), (byte) 0);
             if (!tryRead(0, buffer.capacity())) {
-                for (int index = 0; index < buffer.capacity(); index += BLOCK_SIZE) {
-                    unreadableBlockCount += tryRead(index, BLOCK_SIZE) ? 0 : 1;
-                }
+                readEachBlock();
             }
         }
         return (int) (offset - startOffset);
+    }
+
+    private void readEachBlock() {
+        IntArrayList failedIndexes = new IntArrayList();
+        int readableIndex = -1;
+        for (int index = 0; index < buffer.capacity(); index += BLOCK_SIZE) {
+            if (!tryRead(index, BLOCK_SIZE)) {
+                failedIndexes.addInt(index);
+            } else if (startOffset + index < fileSize) {
+                readableIndex = index;
+            }
+        }
+        for (int index : failedIndexes) {
+            if (!tryRead(index, BLOCK_SIZE)) {
+                unreadableBlockCount++;
+                badBlockCount += readableIndex >= 0 && tryRead(readableIndex, BLOCK_SIZE) ? 1 : 0;
+            }
+        }
     }
 
     private boolean tryRead(int index, int length) {

@@ -45,9 +45,13 @@ public final class SegmentScanner {
         return (gapOffset >= endOffset || isPadding(gapOffset)) && records.getFileSize() >= endOffset;
     }
 
-    /** Returns a count that rises with each I/O error. What such an error hides is not known to be damaged. */
+    /** Returns a count that rises with each I/O error other than a bad block. What such an error hides is not known to be damaged. */
     long getReadFailureCount() {
-        return listFailureCount + records.getUnreadableBlockCount() + index.getUnreadableBlockCount();
+        return listFailureCount
+                + records.getUnreadableBlockCount()
+                - records.getBadBlockCount()
+                + index.getUnreadableBlockCount()
+                - index.getBadBlockCount();
     }
 
     /** Passes on the intact records that overlap {@code range}, from every local file of its segment. */

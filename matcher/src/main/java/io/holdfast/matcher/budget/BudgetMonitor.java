@@ -108,7 +108,10 @@ public final class BudgetMonitor {
         EngineCounters counters = engine.getVenue().getCounters();
         long excessBytes = Math.max(0, counters.stateBytes() - maxAllocatedBytes);
         usage = StorageSize.estimateUsage(
-                counters, engine.getVenue().getUsedStateBytes() + EXCESS_MEMORY_WEIGHT * excessBytes, logSizes);
+                counters,
+                engine.getVenue().getUsedStateBytes() + EXCESS_MEMORY_WEIGHT * excessBytes,
+                engine.getVenue().estimateImageBytes(),
+                logSizes);
         double usedFraction = members.computeUsedFraction(usage);
         updateRestrictedSessions(usedFraction);
         metrics.setValues(usage, members.getOwnBudget(), restrictedSessions.cardinality());

@@ -15,9 +15,10 @@ record StorageSize(long memoryBytes, long diskBytes) {
     private static final long EXTRA_LOG_SEGMENT_COUNT = 5;
 
     /** Returns what a matcher needs at the peak of a snapshot, once every resting order has been cancelled. */
-    static StorageSize estimateUsage(EngineCounters counters, long usedStateBytes, RaftConfig.Sizes logSizes) {
+    static StorageSize estimateUsage(
+            EngineCounters counters, long usedStateBytes, long currentImageBytes, RaftConfig.Sizes logSizes) {
         long cancelMemoryBytes = counters.restingOrderCount() * CANCEL_MEMORY_BYTES;
-        long imageBytes = counters.stateBytes() + cancelMemoryBytes;
+        long imageBytes = currentImageBytes + cancelMemoryBytes;
         long reportBytes = counters.storeBytes() + counters.restingOrderCount() * CANCEL_REPORT_BYTES;
         // The log is smaller than its results, and a quarter of it outlasts each snapshot.
         long logBytes =

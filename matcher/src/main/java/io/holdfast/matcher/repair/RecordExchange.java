@@ -36,7 +36,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Asks every peer for the record that the engine's repair is missing, and answers the peers' requests. It needs neither a
  * leader nor a majority. A record is lost only if every other member says, in one round, that it has lost it too.
- * A copy behind an I/O error is never lost, because the error may end.
+ * A copy behind an I/O error other than a bad block is never lost, because the error may end.
  */
 public final class RecordExchange implements LinkHandler {
     private static final Logger LOG = LoggerFactory.getLogger(RecordExchange.class);

@@ -38,6 +38,7 @@ class QuotaPolicyTest {
         StorageSize usage = StorageSize.estimateUsage(
                 new EngineCounters(0, 0, 0, 2_000_000, 0, stateBytes, 5 * 1250 * MIB),
                 stateBytes,
+                stateBytes,
                 MatcherOptions.createForProduction(MatcherSettings.DEFAULT).logSizes());
         StorageSize budget = new StorageSize(
                 new HostShare(1, 0, StorageSettings.DEFAULT).computeMemoryBudget(4096 * MIB), 20_000_000_000L);
