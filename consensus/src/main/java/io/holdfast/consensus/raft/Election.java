@@ -223,7 +223,9 @@ final class Election {
 
     /** Covers a leader that cannot hand over, because it receives nothing or its messages are late. */
     private void watchLeaderCost(Peer leaderPeer, long nowNs) {
-        isLeaderTooCostly = policy.isLeaderTooCostly(leaderPeer, nowNs);
+        // A restarted replica that lacks entries is no alternative, however cheap it looks.
+        isLeaderTooCostly = policy.isLeaderTooCostly(leaderPeer, nowNs)
+                && replica.getLastPosition().covers(gate.getRequiredPosition());
         if (offersVote() && replica.membership.isQuorum(getOfferingSet(nowNs) | replica.selfSet)) {
             HandoverReason reason = policy.recordReplacement(leaderPeer, nowNs);
             policy.countHandover(reason);

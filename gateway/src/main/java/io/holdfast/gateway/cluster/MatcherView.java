@@ -2,6 +2,7 @@ package io.holdfast.gateway.cluster;
 
 import io.holdfast.platform.DelayEstimator;
 import io.holdfast.platform.link.Link;
+import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.sbe.MatcherStatusDecoder;
 import io.holdfast.protocol.sbe.NodeState;
 import org.jspecify.annotations.Nullable;
@@ -71,8 +72,13 @@ final class MatcherView {
         return state == NodeState.LEADER && windowBytes > 0 && isHeard(nowNs);
     }
 
+    /** Tells whether it campaigns and keeps requests meanwhile, which a release before cluster version 3 does not. */
     boolean isCandidate(long nowNs) {
-        return state == NodeState.CANDIDATE && windowBytes > 0 && isHeard(nowNs);
+        return state == NodeState.CANDIDATE
+                && windowBytes > 0
+                && isHeard(nowNs)
+                && link != null
+                && link.getPeerMaxVersion() >= ClusterVersion.V3;
     }
 
     boolean canServeReads(long nowNs) {
