@@ -33,6 +33,10 @@ number that may have been resent before version 3 was activated.
 The aim of less code was missed. The rules for a late copy became simpler, but the old ones stay for replays, and the wait
 at a Logon and the lookup by OrderID are new: about 600 lines more in all.
 
+A copy that is applied before the Logon reply is answered before the broker resends it. If the majority is lost again at that
+moment, the resend must get no notice, because no outcome would follow. The gateway notes the inbound numbers that the reports
+from before the Logon have answered. It does not do so for an overtaken copy, whose report has no number.
+
 ## Which order, and what came later
 
 | question | answer | rejected |
@@ -63,10 +67,11 @@ disk cannot lock a session out.
 | --- | --- |
 | Matchers only | No copy exists when all matchers are down, or the gateway is cut off from them. |
 | Every node, as in version 2 | 16 fsyncs for each batch at the venue's size, and 12 GB on each gateway for ten minutes of cancels. |
-| The matchers and the next gateway | Chosen: 6 fsyncs, and 1 GB. |
+| The matchers and the next gateway | A session that has moved to its backup has no copy at its other address. |
+| The matchers and both neighbouring gateways | Chosen: 7 fsyncs, and 2 GB. |
 
-Copies leave every 50 ms, because each batch is an fsync on every holder. `HeldCostScenarioTest` holds 12,000 cancels on six
-nodes and kills their gateway. The times are simulated, from the end of the partition, on one seed:
+Copies leave every 50 ms, because each batch is an fsync on every holder. `HeldCostScenarioTest` holds 12,000 cancels and
+kills their gateway. These runs had six holders. The times are simulated, from the end of the partition, on one seed:
 
 | version | cancels in the log | ms until all are applied |
 | --- | --- | --- |

@@ -16,7 +16,7 @@ import java.util.regex.Pattern;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Five matchers that cannot reach each other, and the backup gateway, have a copy of each held cancel. */
+/** Five matchers that cannot reach each other, and two gateways, have a copy of each held cancel. */
 class HeldCostScenarioTest {
     private static final int CANCEL_COUNT = 12_000;
 

@@ -179,6 +179,21 @@ class HeldOutcomeScenarioTest {
         assertThat(broker.listMessages("11=C2")).singleElement().asString().contains("|35=9|", "|37=1|", "|39=4|");
     }
 
+    @Test
+    void sendsNoNoticeForAResendWhoseCopyWasAnswered() {
+        listOtherNodes().getLast().start();
+        holdRequest("F", "11=C|41=1" + INSTRUMENT, "150=6");
+        failOver();
+        logOnAtBackup(false);
+        simulator.runFor(SECOND_NS);
+        cluster.matchers.forEach(matcher -> matcher.node.kill());
+
+        broker.resendMessage(5, "F", "11=C|41=1" + INSTRUMENT);
+        simulator.runFor(2 * SECOND_NS);
+
+        assertThat(broker.listMessages("11=C")).singleElement().asString().contains("|150=4|");
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {0, 1, 2, 3})
     void appliesTheCopiesOfAReachableNodeBeforeTheLogonReply(int holderIndex) {

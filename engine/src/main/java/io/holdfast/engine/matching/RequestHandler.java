@@ -131,7 +131,7 @@ final class RequestHandler {
     private void handleDuplicate(Request request, int firstOrder) {
         if (request.isPossResend && firstOrder != 0 && request.type != RequestType.MASS_CANCEL) {
             reportStatus(request, firstOrder);
-        } else if (request.noticeOrderId != 0) {
+        } else if (request.isAmendment() && state.isVersion3Active()) {
             refuseUpdate(request, findAmendedOrder(request), Reason.DUPLICATE_CL_ORD_ID);
         } else {
             int order = request.type == RequestType.NEW_ORDER ? firstOrder : findOrder(request, request.origClOrdId);

@@ -17,6 +17,7 @@ import io.holdfast.protocol.sbe.HeldCopiesDecoder;
 import io.holdfast.protocol.sbe.HeldCopiesStoredDecoder;
 import io.holdfast.protocol.sbe.HeldProgressDecoder;
 import io.holdfast.protocol.sbe.QueryHeldProgressDecoder;
+import java.util.List;
 import java.util.Objects;
 import org.agrona.DirectBuffer;
 
@@ -26,7 +27,9 @@ public final class CopyLinks implements LinkHandler, LeaderChannel {
     private final CopySender sender;
     private final CopyStore store;
     private final CopyPoller poller;
-    private final NodeId backupGateway;
+
+    /** The next gateway is the backup of this one's sessions, and the previous one the primary of those that moved here. */
+    private final List<NodeId> holderGateways;
 
     public CopyLinks(
             Environment environment, int matcherCount, int gatewayCount, ClusterClient client, CopySender sender) {
@@ -34,7 +37,9 @@ public final class CopyLinks implements LinkHandler, LeaderChannel {
         this.sender = sender;
         store = new CopyStore(environment, gatewayCount, this);
         poller = new CopyPoller(NodeId.ofGateway(client.getClientId()), matcherCount, store);
-        backupGateway = NodeId.ofGateway((client.getClientId() + 1) % gatewayCount);
+        holderGateways = List.of(
+                NodeId.ofGateway((client.getClientId() + 1) % gatewayCount),
+                NodeId.ofGateway(Math.floorMod(client.getClientId() - 1, gatewayCount)));
     }
 
     public CopyPoller getPoller() {
@@ -49,7 +54,7 @@ public final class CopyLinks implements LinkHandler, LeaderChannel {
     @Override
     public void onLinkOpened(Link link) {
         poller.addLink(link);
-        if (link.getPeer().kind() == NodeId.Kind.MATCHER || link.getPeer().equals(backupGateway)) {
+        if (link.getPeer().kind() == NodeId.Kind.MATCHER || holderGateways.contains(link.getPeer())) {
             sender.addLink(link);
         }
     }

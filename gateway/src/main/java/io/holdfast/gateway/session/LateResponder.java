@@ -83,7 +83,7 @@ final class LateResponder {
                         rejects.getBuffer(),
                         rejects.encodeUnavailableReject(request, clock.getEpochNs()));
             } else {
-                int noticeLength = encodeNotice(orders, outbound);
+                int noticeLength = flow.isHeadAnswered() ? 0 : encodeNotice(orders, outbound);
                 // Even a committed cancel was ignored if a Logon elsewhere came before it.
                 if (isCancel() || !flow.isHeadCommitted()) {
                     holdRequest(queue.getHeadRequestNumber(), noticeLength, outbound, isConnected);

@@ -13,6 +13,7 @@ import io.holdfast.gateway.order.RequestSubmitter;
 import io.holdfast.protocol.sbe.Reason;
 import io.holdfast.protocol.sbe.ReportDecoder;
 import io.holdfast.protocol.sbe.RequestType;
+import java.util.BitSet;
 
 /** One session's requests from arrival to first response: queued, transmitted, then answered by a report or late. */
 final class OrderFlow {
@@ -20,6 +21,7 @@ final class OrderFlow {
     private static final long RESPONSE_DEADLINE_NS = 1_100_000_000L;
 
     private static final int WAIT_DECAY_DIVISOR = 8;
+    private static final int MAX_GAP_INDEX = 1 << 22;
     private static final int MAX_QUEUED_BYTES = 2 * 1024 * 1024;
 
     private final LoopClock clock;
@@ -33,6 +35,10 @@ final class OrderFlow {
     private final SessionAdmission admission;
     private final LogonGrant grant;
     private final RequestQueue queue;
+    private final long logonSeqNum;
+
+    /** The numbers in the Logon's gap, counted from its start, whose held copies were answered. */
+    private final BitSet answeredGapIndexes = new BitSet();
 
     OrderFlow(
             LoopClock clock,
@@ -49,6 +55,7 @@ final class OrderFlow {
         entry = logon.entry();
         admission = entry.getAdmission();
         grant = logon.grant();
+        logonSeqNum = logon.request().seqNum();
         bufferBudget = logon.socket().getBudget();
         queue = new RequestQueue(bufferBudget);
     }
@@ -107,6 +114,10 @@ final class OrderFlow {
         }
         // A report from before the Logon may name an inbound number that a reset has given out again.
         if (reportIndex <= grant.lastReportIndex()) {
+            int gapIndex = findGapIndex(report.inboundSeqNum());
+            if (gapIndex >= 0) {
+                answeredGapIndexes.set(gapIndex);
+            }
             return;
         }
         admission.onReport(report, clock.getNowNs());
@@ -176,10 +187,21 @@ final class OrderFlow {
         return queue.getHeadRequestNumber() != 0 && client.isCommitted(queue.getHeadRequestNumber());
     }
 
+    /** Tells whether the oldest request is a resend whose outcome the broker already has. */
+    boolean isHeadAnswered() {
+        int gapIndex = findGapIndex(queue.getHeadSeqNum());
+        return gapIndex >= 0 && answeredGapIndexes.get(gapIndex);
+    }
+
     /** Removes the oldest request without having seen its report. */
     void removeHead() {
         admission.onUnseenAnswer(clock.getNowNs());
         dropHead();
+    }
+
+    private int findGapIndex(long seqNum) {
+        long gapIndex = seqNum - grant.nextInboundSeqNum();
+        return seqNum < logonSeqNum && gapIndex >= 0 && gapIndex < MAX_GAP_INDEX ? (int) gapIndex : -1;
     }
 
     private void dropHead() {
