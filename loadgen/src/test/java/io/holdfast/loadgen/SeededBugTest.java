@@ -67,6 +67,14 @@ class SeededBugTest {
     }
 
     @Test
+    void checkerReportsWrongTransactTimeOfFill() {
+        SimulatedRun run = startRun(0);
+        run.venue.bug = changeField(FILL, 60, "20270104-09:01:00.000");
+
+        assertThat(run.finishRun().check().violationCounts()).containsOnlyKeys(ViolationKind.WRONG_TRANSACT_TIME);
+    }
+
+    @Test
     void checkerPassesSameRunWithoutBug() {
         assertThat(startRun(0).finishRun().check().examples()).isEmpty();
         assertThat(startRun(0.02).finishRun().check().examples()).isEmpty();

@@ -27,6 +27,11 @@ abstract sealed class ClusterMember permits MatcherMember, GatewayMember {
     final NodeId id;
     final SimulatedNode node;
     final ClusterPlan plan;
+    final FaultHistory faults;
+    final Simulator simulator;
+
+    /** When a process last completed an iteration. */
+    long lastIterationNs;
 
     private final RunReport report;
     private final SplittableRandom formatRandom;
@@ -40,6 +45,8 @@ abstract sealed class ClusterMember permits MatcherMember, GatewayMember {
         this.id = id;
         this.plan = plan;
         this.report = report;
+        this.simulator = simulator;
+        faults = new FaultHistory(simulator);
         node = simulator.addNode(id.toString(), this::startProcess);
         formatRandom = new SplittableRandom(id.index());
         formatDisk();
@@ -174,11 +181,13 @@ abstract sealed class ClusterMember permits MatcherMember, GatewayMember {
     }
 
     private Agent startProcess(Environment environment) {
+        faults.recordRestart(lastIterationNs);
         Agent agent = createAgent(environment);
         return nowNs -> {
             report.setNodeName(node.getName());
             int workCount = agent.doWork(nowNs);
             onIteration();
+            lastIterationNs = simulator.getNowNs();
             // Socket and worker callbacks run before doWork, outside this wrapper.
             report.setNodeName("-");
             return workCount;

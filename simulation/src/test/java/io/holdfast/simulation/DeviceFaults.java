@@ -26,6 +26,7 @@ final class DeviceFaults {
     void slowDownDisk(ClusterMember member, long durationNs) {
         long latencyNs = random.nextLong(random.nextBoolean() ? 20 * MILLISECOND_NS : 500 * MILLISECOND_NS);
         timeline.markFault(member, durationNs + latencyNs);
+        member.faults.recordNodeFault(durationNs + latencyNs);
         member.node.getDisk().setExtraLatencyNs(latencyNs);
         timeline.scheduleRepair(durationNs, () -> member.node.getDisk().setExtraLatencyNs(0));
     }
@@ -38,6 +39,7 @@ final class DeviceFaults {
 
     void hangDisk(ClusterMember member, long durationNs) {
         markFailure(member, durationNs);
+        member.faults.recordNodeFault(durationNs);
         DiskFaults faults = member.node.getDisk().getFaults();
         DiskOperation[] operations = switch (random.nextInt(4)) {
             case 0 -> new DiskOperation[] {DiskOperation.SYNC};
@@ -67,6 +69,7 @@ final class DeviceFaults {
 
     private void scheduleRepair(ClusterMember member, long durationNs, Runnable repair) {
         markFailure(member, 0);
+        member.faults.recordNodeFault(durationNs);
         timeline.scheduleRepair(durationNs, () -> {
             repair.run();
             member.startIfStopped();

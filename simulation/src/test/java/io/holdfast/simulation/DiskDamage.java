@@ -113,9 +113,9 @@ final class DiskDamage {
     /** Counts {@code member} as having lost data from now on. */
     void recordDamage(FaultType type, ClusterMember member) {
         backups.remove(member);
-        switch (member) {
-            case MatcherMember matcher -> damages.put(matcher, new Damage(type, matcher));
-            case GatewayMember gateway -> gateway.recordDiskLoss();
+        member.faults.recordDiskLoss();
+        if (member instanceof MatcherMember matcher) {
+            damages.put(matcher, new Damage(type, matcher));
         }
     }
 

@@ -60,6 +60,7 @@ final class FaultTimeline {
     /** SIGTERM. A process that is still stopping when the faults end is restarted at once. */
     void shutDownMember(ClusterMember member, long durationNs) {
         markFault(member, 0);
+        member.faults.recordNodeFault(durationNs);
         member.node.execute(() -> member.requestShutdown(() -> simulator.schedule(0, () -> {
             member.node.kill();
             scheduleRepair(durationNs, member::startIfStopped);
@@ -68,6 +69,7 @@ final class FaultTimeline {
 
     void pauseMember(ClusterMember member, long durationNs) {
         markFault(member, durationNs);
+        member.faults.recordNodeFault(durationNs);
         member.node.pause();
         scheduleRepair(durationNs, member.node::resume);
     }

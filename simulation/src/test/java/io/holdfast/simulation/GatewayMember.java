@@ -11,26 +11,18 @@ import io.holdfast.platform.simulation.SimulatedDisk;
 import io.holdfast.platform.simulation.Simulator;
 import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.NodeState;
-import java.util.ArrayList;
-import java.util.List;
 
 /** A machine that runs a {@link GatewayNode}. */
 final class GatewayMember extends ClusterMember {
     /** With a leader and a working disk, a gateway must have its journal back after this time. */
     private static final long JOURNAL_RECOVERY_NS = 2 * SECOND_NS;
 
-    /** When its disk was replaced or damaged, in the simulator's time. */
-    final List<Long> diskLossTimesNs = new ArrayList<>();
-
-    private final Simulator simulator;
     private GatewayNode gateway;
     private boolean hasRunWithoutDisk;
     private long lastImpairedNs;
-    private long lastIterationNs;
 
     GatewayMember(int index, ClusterPlan plan, Simulator simulator, RunReport report) {
         super(NodeId.ofGateway(index), plan, simulator, report);
-        this.simulator = simulator;
     }
 
     GatewayNode getGateway() {
@@ -54,7 +46,6 @@ final class GatewayMember extends ClusterMember {
         if (wasPaused || !hasState(NodeState.READY) || disk.getFaults().isAnyActive() || disk.getUsableBytes() == 0) {
             lastImpairedNs = nowNs;
         }
-        lastIterationNs = nowNs;
         hasRunWithoutDisk = nowNs - lastImpairedNs < JOURNAL_RECOVERY_NS;
     }
 
@@ -62,14 +53,10 @@ final class GatewayMember extends ClusterMember {
         return hasRunWithoutDisk;
     }
 
-    void recordDiskLoss() {
-        diskLossTimesNs.add(simulator.getNowNs());
-    }
-
     @Override
     Agent createAgent(Environment environment) {
         if (hasRunWithoutDisk) {
-            recordDiskLoss();
+            faults.recordDiskLoss();
         }
         hasRunWithoutDisk = node.getDisk().getFaults().isAnyActive();
         int maxBatchLength = Math.min(

@@ -13,6 +13,9 @@ final class NetworkFaults {
     /** How long a packet may still take after its partition has healed. */
     private static final long RETRANSMISSION_NS = 250 * MILLISECOND_NS;
 
+    /** A node must have closed a link that is silent, or that waits for the rest of a corrupt frame, after this time. */
+    private static final long SILENT_LINK_TIMEOUT_NS = 2 * SECOND_NS;
+
     private final Simulation simulation;
     private final SimulatedCluster cluster;
     private final SimulatedNetwork network;
@@ -33,6 +36,7 @@ final class NetworkFaults {
                 + others.stream().map(other -> other.id).toList());
         for (ClusterMember other : others) {
             network.partition(member.node, other.node);
+            member.faults.recordLinkFault(other.faults, durationNs);
             scheduleHealing(member, other.node, durationNs);
         }
     }
@@ -44,6 +48,7 @@ final class NetworkFaults {
             simulation.report.printTrace(
                     () -> member.id + (isOutbound ? " cannot send to " : " cannot hear ") + other.id);
             network.blockDirection((isOutbound ? member : other).node, (isOutbound ? other : member).node);
+            member.faults.recordLinkFault(other.faults, durationNs);
             scheduleHealing(member, other.node, durationNs);
         }
     }
@@ -51,9 +56,11 @@ final class NetworkFaults {
     void resetLink(ClusterMember member) {
         ClusterMember other = Draws.drawValue(random, cluster.members);
         if (random.nextInt(4) > 0) {
+            member.faults.recordLinkFault(other.faults, 0);
             network.resetConnections(member.node, other.node);
         } else {
             simulation.markGatewayLoss("silent link");
+            member.faults.recordLinkFault(other.faults, SILENT_LINK_TIMEOUT_NS);
             network.silenceConnections(member.node, other.node);
         }
     }
@@ -61,6 +68,7 @@ final class NetworkFaults {
     /** Flips bits on links of {@code member}, some of which hit the handshakes that follow the earlier ones. */
     void corruptFrames(ClusterMember member) {
         for (ClusterMember other : drawOneOrAllMembers()) {
+            member.faults.recordLinkFault(other.faults, SILENT_LINK_TIMEOUT_NS);
             for (int count = random.nextInt(1, 4); count > 0; count--) {
                 boolean isOutbound = random.nextBoolean();
                 simulation.simulator.schedule(

@@ -8,13 +8,18 @@ import java.lang.constant.ConstantDescs;
 import java.lang.constant.MethodTypeDesc;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /** Shows that the simulation finds bugs, by running it on production classes with one call removed or replaced. */
 class PlantedBugTest {
-    private static final int MAX_SEED = 1000;
+    private static final int MAX_SEED = 2000;
     private static final String BATCH_APPLIER = "io.holdfast.engine.BatchApplier";
+    private static final String MATCHING_PACKAGE = "io.holdfast.engine.matching";
+    private static final String REQUEST_HANDLER = MATCHING_PACKAGE + ".RequestHandler";
 
     private static final MutatingClassLoader.Mutation BLIND_RESUBMISSION = new MutatingClassLoader.Mutation(
             "io.holdfast.gateway.cluster.ClusterClient",
@@ -31,22 +36,20 @@ class PlantedBugTest {
             "SessionNumbering.admitRequest",
             code -> code.pop2().pop2().pop2().iconst_1());
 
-    /** Returns the failures of the first seed that has any, after checking that it fails in the same way again. */
+    /** Searches all seeds. */
     public static final class SeedSearch implements Supplier<List<String>> {
         @Override
         public List<String> get() {
-            for (long seed = 1; seed <= MAX_SEED; seed++) {
-                Simulation simulation = Simulation.runSeed(seed, false);
-                List<String> failures = simulation.report.getFailures();
-                if (!failures.isEmpty()) {
-                    Simulation replay = Simulation.runSeed(seed, false);
-                    assertThat(replay.simulator.getTraceHash()).isEqualTo(simulation.simulator.getTraceHash());
-                    assertThat(replay.report.getFailures()).isEqualTo(failures);
-                    System.out.println("seed " + seed + " finds the planted bug: " + failures.getFirst());
-                    return failures;
-                }
-            }
-            return List.of();
+            return findFirstFailures(LongStream.rangeClosed(1, MAX_SEED), "");
+        }
+    }
+
+    /** Searches the seeds that delay the copies of held requests, for failures that match a regular expression. */
+    public static final class LateCopySeedSearch implements Supplier<Function<String, List<String>>> {
+        @Override
+        public Function<String, List<String>> get() {
+            return regex ->
+                    findFirstFailures(LongStream.rangeClosed(1, MAX_SEED).filter(LateCopySchedule::isUsedBy), regex);
         }
     }
 
@@ -90,12 +93,83 @@ class PlantedBugTest {
         assertThat(runMutated(SeedSearch.class, noLease)).isNotEmpty();
     }
 
+    @Test
+    void findsCopiesThatAreNeverForwarded() throws ReflectiveOperationException {
+        MutatingClassLoader.Mutation noForwarding = new MutatingClassLoader.Mutation(
+                "io.holdfast.cancel.CopyForwarder",
+                "LeaderChannel.sendToLeader",
+                code -> code.pop2().pop());
+
+        assertThat(runMutated(LateCopySeedSearch.class, noForwarding).apply("^HELD_CANCEL_LOST"))
+                .isNotEmpty();
+    }
+
+    /** The copy has no OrderID, and every order and ClOrdID counts as older than the copy. */
+    @Test
+    void findsLateCopyThatCancelsLaterOrder() throws ReflectiveOperationException {
+        MutatingClassLoader.Mutation noNoticeOrderId = new MutatingClassLoader.Mutation(
+                BATCH_APPLIER, "HeldRequestDecoder.orderId", code -> code.pop().lconst_0());
+        MutatingClassLoader.Mutation noOrderAgeCheck = new MutatingClassLoader.Mutation(
+                REQUEST_HANDLER, "Orders.getOrderId", code -> code.pop2().lconst_0());
+
+        assertThat(runMutated(
+                                LateCopySeedSearch.class,
+                                noNoticeOrderId,
+                                noOrderAgeCheck,
+                                skipClOrdIdAgeCheck(REQUEST_HANDLER),
+                                skipClOrdIdAgeCheck(MATCHING_PACKAGE + ".HeldCancelTargets"))
+                        .apply("^REPORT_OUT_OF_ORDER.* 150=4 "))
+                .isNotEmpty();
+    }
+
+    @Test
+    void findsLateCopyThatIsNeverRejected() throws ReflectiveOperationException {
+        MutatingClassLoader.Mutation noReject = new MutatingClassLoader.Mutation(
+                REQUEST_HANDLER,
+                "ReportWriter.reportAnswer",
+                code -> code.invokestatic(
+                        ClassDesc.of(MATCHING_PACKAGE, "DroppedLateReject"),
+                        "reportAnswer",
+                        MethodTypeDesc.of(
+                                ConstantDescs.CD_void,
+                                ClassDesc.of(MATCHING_PACKAGE, "ReportWriter"),
+                                ClassDesc.of(MATCHING_PACKAGE, "Request"),
+                                ConstantDescs.CD_int,
+                                ConstantDescs.CD_byte,
+                                ClassDesc.of("io.holdfast.protocol.sbe.Reason"))));
+
+        assertThat(runMutated(LateCopySeedSearch.class, noReject).apply("^HELD_CANCEL_LOST.* CANCEL "))
+                .isNotEmpty();
+    }
+
+    /** Returns the failures of the first seed with one that contains {@code regex}, after checking that it fails in the same way again. */
+    private static List<String> findFirstFailures(LongStream seeds, String regex) {
+        for (long seed : seeds.toArray()) {
+            Simulation simulation = Simulation.runSeed(seed, false);
+            List<String> failures = simulation.report.getFailures();
+            if (failures.stream().anyMatch(Pattern.compile(regex).asPredicate())) {
+                Simulation replay = Simulation.runSeed(seed, false);
+                assertThat(replay.simulator.getTraceHash()).isEqualTo(simulation.simulator.getTraceHash());
+                assertThat(replay.report.getFailures()).isEqualTo(failures);
+                System.out.println("seed " + seed + " finds the planted bug: " + failures.getFirst());
+                return failures;
+            }
+        }
+        return List.of();
+    }
+
+    private static MutatingClassLoader.Mutation skipClOrdIdAgeCheck(String className) {
+        return new MutatingClassLoader.Mutation(
+                className,
+                "HeldCancelTargets.isStoredAfter",
+                code -> code.pop2().pop2().iconst_0());
+    }
+
     private static MutatingClassLoader.Mutation skipFsync(String className) {
         return new MutatingClassLoader.Mutation(className, "DiskFile.sync", CodeBuilder::pop);
     }
 
-    private static List<String> runMutated(
-            Class<? extends Supplier<List<String>>> taskClass, MutatingClassLoader.Mutation... mutations)
+    private static <T> T runMutated(Class<? extends Supplier<T>> taskClass, MutatingClassLoader.Mutation... mutations)
             throws ReflectiveOperationException {
         return new MutatingClassLoader(List.of(mutations)).runTask(taskClass);
     }

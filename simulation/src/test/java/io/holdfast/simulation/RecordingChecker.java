@@ -4,22 +4,27 @@ import static io.holdfast.simulation.Durations.MILLISECOND_NS;
 
 import io.holdfast.loadgen.check.CheckOptions;
 import io.holdfast.loadgen.check.CheckResult;
-import io.holdfast.loadgen.check.Counter;
+import io.holdfast.loadgen.check.GatewayFaults;
 import io.holdfast.loadgen.check.HistoryChecker;
 import io.holdfast.loadgen.check.ViolationKind;
+import io.holdfast.loadgen.history.DisconnectReason;
 import io.holdfast.loadgen.history.Event;
+import io.holdfast.loadgen.history.EventType;
 import io.holdfast.loadgen.history.Recording;
 import io.holdfast.loadgen.history.SessionHistory;
+import io.holdfast.loadgen.history.SessionProfile;
+import io.holdfast.platform.simulation.SimulatedNode;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 
 /** Checks what the brokers of one run recorded, and excuses only what the declared faults explain. */
 final class RecordingChecker {
     /** A leader may use its own clock while that is close to the majority's. */
     private static final long MAX_LOG_TIME_ERROR_NS = 500 * MILLISECOND_NS;
 
-    /** A gateway logs a session out after this many requests beyond its rate limit. */
-    private static final int FLOOD_REQUEST_COUNT = 10_000;
+    private static final Set<DisconnectReason> LOSS_REASONS = Set.of(
+            DisconnectReason.LOGOUT_BY_VENUE, DisconnectReason.CLOSED_BY_VENUE, DisconnectReason.SILENCE_TIMEOUT);
 
     private final Simulation simulation;
     private final ClusterPlan plan;
@@ -39,8 +44,10 @@ final class RecordingChecker {
         recording.sessions().forEach(history -> report.printTrace(() -> formatHistory(history, originNs)));
         CheckOptions options = new CheckOptions(
                 mayExhaustLease() ? Duration.ofNanos(nowNs) : CheckOptions.DEFAULT.responseTimeout(),
-                simulation.cluster.gateways.stream().anyMatch(gateway -> !gateway.diskLossTimesNs.isEmpty()),
+                this::getGatewayFaults,
+                /* allowOperatorCancels= */ false,
                 faults.operatorCloseCount > 0 || plan.getScheduledCloseNs() <= nowNs + faults.maxClockErrorNs,
+                getCloseEpochNs(),
                 Duration.ofNanos(faults.maxClockErrorNs + MAX_LOG_TIME_ERROR_NS));
         CheckResult result = HistoryChecker.checkRecordings(List.of(recording), options);
         // A reclaimed range is gap-filled, as a lost report or a skipped lease is.
@@ -52,16 +59,41 @@ final class RecordingChecker {
         if (!mayHaveReclaimed) {
             recording.sessions().forEach(history -> checkNumbering(history, originNs));
         }
-        long lostSessionCount = result.getCount(Counter.LOGOUTS) + result.getCount(Counter.DISCONNECTS);
-        if (lostSessionCount > 0 && !mayLoseSessions()) {
-            report.addFailure("sessions lost without a gateway fault: " + lostSessionCount);
+        recording.sessions().forEach(this::checkConnections);
+    }
+
+    private GatewayFaults getGatewayFaults(String sessionName, int addressIndex) {
+        return new InjectedGatewayFaults(
+                getGateway(sessionName, addressIndex),
+                getGateway(sessionName, 1 - addressIndex),
+                simulation.cluster.matchers,
+                simulation.getBrokerOriginNs());
+    }
+
+    private GatewayMember getGateway(String sessionName, int addressIndex) {
+        List<GatewayMember> gateways = simulation.cluster.gateways;
+        return gateways.get((plan.getPrimaryGatewayIndex(sessionName) + addressIndex) % gateways.size());
+    }
+
+    private long getCloseEpochNs() {
+        long closeNs = plan.getScheduledCloseNs();
+        return closeNs == Long.MAX_VALUE ? CheckOptions.NO_CLOSE : SimulatedNode.START_EPOCH_NS + closeNs;
+    }
+
+    private void checkConnections(SessionHistory history) {
+        Event event = new Event();
+        for (int index = 0; index < history.getEventCount(); index++) {
+            if (history.getEvent(index, event).getType() == EventType.DISCONNECTED
+                    && LOSS_REASONS.contains(event.getDisconnectReason())
+                    && !mayLoseSession(history.getProfile())) {
+                report.addFailure("session lost without a gateway fault: "
+                        + history.getProfile().name() + " " + event);
+            }
         }
     }
 
     private void checkNumbering(SessionHistory history, long originNs) {
-        GatewayMember primary = simulation.cluster.gateways.get(
-                plan.getPrimaryGatewayIndex(history.getProfile().name()));
-        List<Long> diskLossTimesNs = primary.diskLossTimesNs.stream()
+        List<Long> diskLossTimesNs = getGateway(history.getProfile().name(), 0).faults.diskLossTimesNs.stream()
                 .map(timeNs -> originNs + timeNs)
                 .toList();
         new ExactNumberingChecker(history, diskLossTimesNs, plan.getSequenceLease(), report).checkLogons();
@@ -73,11 +105,8 @@ final class RecordingChecker {
                 >= plan.getSequenceLease() / 2;
     }
 
-    private boolean mayLoseSessions() {
-        return faults.hasGatewayFault
-                || mayExhaustLease()
-                || simulation.hasSlowReaders()
-                || report.getCount("metric gateway_throttled_requests") >= FLOOD_REQUEST_COUNT;
+    private boolean mayLoseSession(SessionProfile profile) {
+        return faults.hasGatewayFault || mayExhaustLease() || (simulation.hasSlowReaders() && profile.delaysItself());
     }
 
     private static String formatHistory(SessionHistory history, long originNs) {
@@ -85,7 +114,7 @@ final class RecordingChecker {
         Event event = new Event();
         for (int index = 1; index < history.getEventCount(); index++) {
             history.getEvent(index, event);
-            text.append("%n%11.6f %s %s link=#%d code=%d range=%d-%d%s%s%s"
+            text.append("%n%11.6f %s %s link=#%d code=%d range=%d-%d%s%s%s%s"
                     .formatted(
                             (event.getTimeNs() - originNs) / 1e9,
                             history.getProfile().name(),
@@ -96,6 +125,7 @@ final class RecordingChecker {
                             event.getRangeEnd(),
                             event.hasFlag(Event.POSS_DUP) ? " 43=Y" : "",
                             event.hasFlag(Event.POSS_RESEND) ? " 97=Y" : "",
+                            event.hasFlag(Event.GAP_FILLED) ? " gap-filled" : "",
                             event.hasFlag(Event.RESET) ? " 141=Y" : ""));
         }
         return text.toString();

@@ -42,10 +42,14 @@ final class SeedPlanner {
     private final Duration loadDuration;
     private final boolean closesDay;
     private final boolean reclaimsReports;
+    private final boolean delaysCopies;
 
-    SeedPlanner(RandomGenerator random) {
+    /** {@code delaysCopies} selects what {@link LateCopySchedule} needs: time, a backup gateway and many gap fills. */
+    SeedPlanner(RandomGenerator random, boolean delaysCopies) {
+        this.delaysCopies = delaysCopies;
         this.random = random;
-        loadDuration = Duration.ofMillis(random.nextInt(1500, random.nextInt(3) == 0 ? 20_000 : 8000));
+        loadDuration =
+                Duration.ofMillis(random.nextInt(delaysCopies ? 7000 : 1500, random.nextInt(3) == 0 ? 20_000 : 8000));
         closesDay = random.nextInt(8) == 0;
         reclaimsReports = !closesDay && random.nextInt(8) == 0;
     }
@@ -60,7 +64,7 @@ final class SeedPlanner {
                 Draws.drawValue(random, List.of(Duration.ofSeconds(1), defaults.slowReaderTimeout())));
         ClusterConfig config = ClusterPlan.createConfig(
                         Draws.drawValue(random, MATCHER_COUNTS),
-                        Draws.drawValue(random, List.of(1, 2, 2, 3)),
+                        Draws.drawValue(random, delaysCopies ? List.of(2, 2, 3) : List.of(1, 2, 2, 3)),
                         createMatcherSettings(),
                         gatewaySettings)
                 .withDefinitions(
@@ -74,30 +78,38 @@ final class SeedPlanner {
     LoadOptions createLoad(ClusterPlan plan) {
         SessionSettings sessions = new SessionSettings(
                 Draws.drawValue(random, List.of(1, 1, 2, 5, 30)),
-                /* useBackup= */ random.nextInt(3) > 0,
+                /* useBackup= */ delaysCopies || random.nextInt(3) > 0,
                 Duration.ofMillis(Draws.drawValue(random, List.of(0, 300, 1500))),
                 /* nextExpectedRatio= */ 0.4,
-                /* gapFillRatio= */ 0.25);
-        // The close of the day frees ClOrdIDs, so a duplicate would be a new order.
+                /* gapFillRatio= */ delaysCopies ? 0.7 : 0.25);
         Misbehavior misbehavior = new Misbehavior(
                 /* slowReaderCount= */ drawOneIn(6),
                 /* nonReaderCount= */ drawOneIn(10),
                 /* resendRequesterCount= */ drawOneIn(6),
                 /* disconnectsPerSecond= */ drawOneIn(3) * random.nextDouble(2),
                 /* resetsPerSecond= */ drawOneIn(4) * random.nextDouble(4),
-                /* duplicateRatio= */ closesDay || reclaimsReports || random.nextInt(4) == 0 ? 0 : 0.03,
+                drawDuplicateRatio(),
                 /* massRequestRatio= */ drawOneIn(2) * 0.03);
         return LoadOptions.builder(plan.createVenue())
                 .setSeed(random.nextLong())
-                .setRate(Draws.drawValue(random, List.of(10, 30, 30, 60, 60, 60, 150, 500)))
+                .setRate(Draws.drawValue(
+                        random, delaysCopies ? List.of(60, 150, 300) : List.of(10, 30, 30, 60, 60, 60, 150, 500)))
                 .setWarmUp(Duration.ZERO)
                 .setDuration(loadDuration)
-                .setRestingOrderCount(Draws.drawValue(random, List.of(0, 0, 20, 300)))
+                .setRestingOrderCount(
+                        Draws.drawValue(random, delaysCopies ? List.of(20, 300, 300) : List.of(0, 0, 20, 300)))
                 .setTraffic(new TrafficShape(Draws.drawValue(random, List.of(1, 4, 30)), 0, 0))
                 .setSessions(sessions)
                 .setMisbehavior(misbehavior)
                 .setAudit(new AuditSettings(1, Integer.MAX_VALUE, PROGRESS_TIMEOUT))
                 .build();
+    }
+
+    private double drawDuplicateRatio() {
+        if (delaysCopies) {
+            return 0.3;
+        }
+        return closesDay || reclaimsReports || random.nextInt(4) > 0 ? 0.06 : 0;
     }
 
     private MatcherSettings createMatcherSettings() {

@@ -22,6 +22,9 @@ final class Simulation {
     private static final long PHASE_TIMEOUT_NS = 1000 * SECOND_NS;
 
     final long seed;
+    /** Once every node is live, all copies of held requests must have their outcomes within this time. */
+    private static final long LATE_COPY_TIMEOUT_NS = SECOND_NS;
+
     final ClusterPlan plan;
     final LoadOptions load;
     final Simulator simulator;
@@ -50,11 +53,13 @@ final class Simulation {
     /** Runs a cluster, a workload and a fault schedule that {@code seed} alone determines. */
     static Simulation runSeed(long seed, boolean printsTrace) {
         RandomGenerator random = new SplittableRandom(seed).split();
-        SeedPlanner planner = new SeedPlanner(random);
+        SeedPlanner planner = new SeedPlanner(random, LateCopySchedule.isUsedBy(seed));
         ClusterPlan plan = planner.createClusterPlan();
         Simulation simulation = new Simulation(seed, plan, planner.createLoad(plan), printsTrace);
         simulation.runWithFaults(() -> {
-            if (plan.config().matchers().size() > 1 && random.nextInt(6) == 0) {
+            if (LateCopySchedule.isUsedBy(seed)) {
+                new LateCopySchedule(simulation, random).injectFaults();
+            } else if (plan.config().matchers().size() > 1 && random.nextInt(6) == 0) {
                 new MinorityFaultSchedule(simulation, random).injectFaults();
             } else {
                 FaultSchedule.injectFaults(simulation, random);
@@ -115,13 +120,13 @@ final class Simulation {
         declaredFaults.maxClockErrorNs = Math.max(declaredFaults.maxClockErrorNs, offsetNs);
     }
 
-    /** Does nothing if a close would turn a reused ClOrdID into a new order, or may reclaim reports that are unread. */
+    /** Does nothing if a close may reclaim reports that are unread. */
     void closeDay(MatcherMember leader) {
         boolean hasReadEveryReport = !declaredFaults.hasGatewayFault
                 && !hasSlowReaders()
                 && fleet.getProgress().synchronizedCount()
                         == plan.config().sessions().size();
-        if (load.misbehavior().duplicateRatio() == 0 && (hasReadEveryReport || !plan.reclaimsReports())) {
+        if (hasReadEveryReport || !plan.reclaimsReports()) {
             declaredFaults.operatorCloseCount++;
             SimulatedOperator.closeDay(simulator, leader);
         }
@@ -142,10 +147,15 @@ final class Simulation {
         brokerNode.start();
         waitUntilPhase(Phase.TIMED);
         long loadStartNs = simulator.getNowNs();
+        fleet.setLogoutDeferred(true);
         injectFaults.run();
         report.printTrace(() -> "all faults end");
         cluster.repairAll();
         cluster.waitUntilLive();
+        if (cluster.gateways.size() > 1 || declaredFaults.hasGatewayFault) {
+            // A broker does not wait for the outcome of a request that it has gap-filled.
+            simulator.runFor(LATE_COPY_TIMEOUT_NS);
+        }
         waitUntilPhase(Phase.DONE);
         cluster.waitUntilLive();
         waitForScheduledClose(loadStartNs);
@@ -161,6 +171,7 @@ final class Simulation {
     }
 
     void waitUntilPhase(Phase phase) {
+        fleet.setLogoutDeferred(false);
         cluster.waitUntil("phase " + phase, () -> fleet.getPhase().hasReached(phase), PHASE_TIMEOUT_NS);
     }
 

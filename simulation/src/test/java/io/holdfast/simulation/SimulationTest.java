@@ -32,6 +32,8 @@ class SimulationTest {
                         "brokers PENDING_NOTICES",
                         "brokers BUSINESS_REJECTS",
                         "brokers REPEATED_REPORTS",
+                        "brokers ACCEPTED_REUSES",
+                        "brokers OVERTAKEN_CANCELS",
                         "metric gateway_in_doubt_orders",
                         "metric gateway_throttled_requests",
                         "reconnects checked for exact numbering",

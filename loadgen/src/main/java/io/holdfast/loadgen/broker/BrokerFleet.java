@@ -46,6 +46,11 @@ public final class BrokerFleet {
         this.barrier = new PhaseBarrier(groupCount);
     }
 
+    /** While deferred, the sessions stay logged on after their audit, for at most the progress timeout. */
+    public void setLogoutDeferred(boolean isDeferred) {
+        barrier.setLogoutDeferred(isDeferred);
+    }
+
     /** Returns the memory that the record takes before the audit. */
     public long estimateRecordBytes() {
         return plans.stream().mapToLong(GroupPlan::estimateEventCount).sum() * Event.LENGTH;

@@ -125,7 +125,7 @@ final class BrokerGroup implements Agent {
         boolean isComplete = phase == Phase.PRELOAD
                 ? loadDriver.isPreloadComplete() || barrier.isStopRequested()
                 : advanceSessions(hasTimedOut, nowNs);
-        if (isComplete || hasTimedOut) {
+        if ((isComplete && !(phase == Phase.AUDIT && barrier.isLogoutDeferred())) || hasTimedOut) {
             finishPhase(nowNs);
         }
         return workCount;

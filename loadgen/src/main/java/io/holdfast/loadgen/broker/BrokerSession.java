@@ -64,7 +64,7 @@ final class BrokerSession implements SessionSocket.Listener, Trader.RequestQueue
         this.context = context;
         this.settings = context.options.sessions();
         int expectedOrderCount = (int) (plan.flowShare() * context.options.restingOrderCount() * 2) + 64;
-        this.trader = new Trader(history, new IntArrayList(expectedOrderCount, -1), this);
+        this.trader = new Trader(history, new IntArrayList(expectedOrderCount, -1), new IntArrayList(), this);
         this.socket = new SessionSocket(context, this);
         this.outbound = new OutboundStream(plan, history, context);
         this.reports = new ReportHandler(plan.profile(), trader, outbound, context);

@@ -118,6 +118,10 @@ final class MessageEncoder {
         if (request.hasFlag(Event.POSS_RESEND)) {
             writer.putFlag(Tags.POSS_RESEND, true);
         }
+        if (request.reusesClOrdId()) {
+            // The answer returns it in TargetSubID(57), which tells the two requests with this ClOrdID apart.
+            clOrdIdFormat.putId(writer, Tags.SENDER_SUB_ID, request.getIndex());
+        }
         clOrdIdFormat.putId(
                 writer, type == EventType.MASS_STATUS ? Tags.MASS_STATUS_REQ_ID : Tags.CL_ORD_ID, request.getClOrdId());
         if (request.getOrigClOrdId() != 0) {

@@ -19,6 +19,7 @@ final class MessageRecorder {
     private static final int[] HEADER_TAGS = {
         Tags.SENDER_COMP_ID,
         Tags.TARGET_COMP_ID,
+        Tags.TARGET_SUB_ID,
         Tags.MSG_SEQ_NUM,
         Tags.SENDING_TIME,
         Tags.POSS_DUP_FLAG,
@@ -99,7 +100,7 @@ final class MessageRecorder {
         event.setOrigClOrdId(clOrdIdFormat.parseId(message, Tags.ORIG_CL_ORD_ID));
         event.setOrdStatus((byte) message.getChar(Tags.ORD_STATUS));
         event.setOrderIdHash((int) hashField(message, Tags.ORDER_ID));
-        event.setLink(Math.max(0, event.getClOrdId()));
+        event.setLink(findRequestWithClOrdId(message, history));
         switch (type) {
             case EXECUTION_REPORT -> {
                 recordExecutionFields(message);
@@ -131,12 +132,21 @@ final class MessageRecorder {
             event.setPriceTicks(price % tickSize == 0 ? toInt(price / tickSize) : 0);
             event.setLastQuantity(parseQuantity(message, Tags.LAST_QTY));
             event.setTradeId(parseIdentifier(message, Tags.SECONDARY_EXEC_ID));
+            event.setFillEpochNs(message.getTimestampNs(Tags.TRANSACT_TIME));
             return;
         }
         event.setTransactEpochNs(message.getTimestampNs(Tags.TRANSACT_TIME));
         if (execType == Codes.REJECTED) {
             event.setCode((byte) message.getLong(Tags.ORD_REJ_REASON));
         }
+    }
+
+    /** Returns the request that introduced the ClOrdID of {@link #event}, or the one that reused it; 0 if none. */
+    private int findRequestWithClOrdId(FixMessage message, SessionHistory history) {
+        int reuseIndex = parseRequestIndex(message, Tags.TARGET_SUB_ID, history);
+        return reuseIndex > 0 && history.getEvent(reuseIndex, request).getClOrdId() == event.getClOrdId()
+                ? reuseIndex
+                : Math.max(0, event.getClOrdId());
     }
 
     /** Returns the request that the ExecutionReport in {@link #event} responds to, or 0 if it is unsolicited. */
@@ -148,15 +158,14 @@ final class MessageRecorder {
         if (event.getClOrdId() <= 0) {
             return 0;
         }
-        EventType requestType = history.getEvent(event.getClOrdId(), request).getType();
-        int duplicateIndex = request.getLink();
+        EventType requestType = history.getEvent(event.getLink(), request).getType();
         return switch (event.getExecType()) {
             case Codes.TRADE, Codes.EXPIRED -> 0;
-            case Codes.NEW -> requestType == EventType.NEW_ORDER ? request.getIndex() : 0;
+            case Codes.NEW -> requestType.isNewOrder() ? request.getIndex() : 0;
             case Codes.CANCELED -> requestType == EventType.CANCEL ? request.getIndex() : 0;
             case Codes.REPLACED -> requestType == EventType.REPLACE ? request.getIndex() : 0;
-            case Codes.ORDER_STATUS -> duplicateIndex;
-            default -> duplicateIndex != 0 ? duplicateIndex : event.getClOrdId();
+            case Codes.ORDER_STATUS -> request.reusesClOrdId() ? request.getIndex() : 0;
+            default -> request.getIndex();
         };
     }
 

@@ -13,6 +13,7 @@ final class PhaseBarrier {
             new AtomicLongArray(EnumSet.allOf(Phase.class).size());
     private volatile Phase phase = Phase.LOGON;
     private volatile boolean isStopRequested;
+    private volatile boolean isLogoutDeferred;
 
     PhaseBarrier(int threadCount) {
         this.threadCount = threadCount;
@@ -38,6 +39,14 @@ final class PhaseBarrier {
     /** Ends the preload and the load now. The later phases still run. */
     void requestStop() {
         isStopRequested = true;
+    }
+
+    void setLogoutDeferred(boolean isDeferred) {
+        isLogoutDeferred = isDeferred;
+    }
+
+    boolean isLogoutDeferred() {
+        return isLogoutDeferred;
     }
 
     boolean isStopRequested() {

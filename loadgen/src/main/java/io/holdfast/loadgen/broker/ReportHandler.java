@@ -26,6 +26,9 @@ final class ReportHandler {
         if (report.getLink() != 0 && outcome != Outcome.UNANSWERED && request.getOutcome() == Outcome.UNANSWERED) {
             recordOutcome(request, outcome, nowNs);
         }
+        if (report.getLink() != 0 && (outcome == Outcome.UNANSWERED || outcome == Outcome.BUSINESS_REJECTED)) {
+            context.generator.onLateResponse(trader, request);
+        }
         if (report.getType() == EventType.EXECUTION_REPORT && report.getClOrdId() > 0 && !profile.dropCopy()) {
             context.generator.onExecutionReport(trader, report);
         }

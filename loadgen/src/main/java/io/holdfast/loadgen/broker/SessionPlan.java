@@ -67,7 +67,8 @@ record SessionPlan(
                     isDropCopy,
                     definition != null && definition.cancelOnDisconnect(),
                     selfTradePreventionFirms.contains(entry.firm()),
-                    role != Role.NORMAL);
+                    role != Role.NORMAL,
+                    definition != null && definition.limits().maxCancelsPerSecond() > 0);
             boolean sendsNextExpected = random.nextDouble() < options.sessions().nextExpectedRatio();
             FixVersion version = definition == null ? FixVersion.FIX_4_4 : definition.fixVersion();
             plans.add(new SessionPlan(

@@ -7,7 +7,12 @@ import io.holdfast.loadgen.history.EventType;
 import io.holdfast.loadgen.history.Fault;
 import io.holdfast.loadgen.history.SessionHistory;
 import io.holdfast.loadgen.history.SessionProfile;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 import org.agrona.collections.Int2IntHashMap;
 
 /** Checks that a resting order is cancelled without a request of its own exactly when a rule of the venue says so. */
@@ -17,8 +22,10 @@ final class CancelChecker {
     private final Findings findings;
     private final boolean hasGatewayOutage;
 
-    // The event index of the last mass cancel, by symbol.
-    private final Int2IntHashMap sentMassCancels = new Int2IntHashMap(0);
+    /** The event indexes of the mass cancels, by symbol. */
+    private final Map<Short, NavigableSet<Integer>> sentMassCancels = new HashMap<>();
+
+    /** The event index of the last accepted mass cancel, by symbol. */
     private final Int2IntHashMap acceptedMassCancels = new Int2IntHashMap(0);
 
     private int firstDisconnectIndex = Integer.MAX_VALUE;
@@ -36,7 +43,9 @@ final class CancelChecker {
         for (int index = 0; index < history.getEventCount(); index++) {
             EventType type = history.getEvent(index, event).getType();
             if (type == EventType.MASS_CANCEL) {
-                sentMassCancels.put(event.getSymbol(), index);
+                sentMassCancels
+                        .computeIfAbsent(event.getSymbol(), _ -> new TreeSet<>())
+                        .add(index);
             } else if (type == EventType.LOGON) {
                 lastRecoveredDisconnectIndex = lastDisconnectIndex;
             } else if (type == EventType.DISCONNECTED && event.getDisconnectReason() != DisconnectReason.LOGON_FAILED) {
@@ -47,16 +56,20 @@ final class CancelChecker {
     }
 
     void addAcceptedMassCancel(Event request) {
-        acceptedMassCancels.put(request.getSymbol(), request.getIndex());
+        acceptedMassCancels.put(
+                request.getSymbol(), Math.max(request.getIndex(), acceptedMassCancels.get(request.getSymbol())));
     }
 
     void checkUnsolicitedCancel(OrderState order, Event report) {
         findings.incrementCounter(Counter.UNSOLICITED_CANCELS);
         boolean mayHaveDisconnected = report.getIndex() > firstDisconnectIndex || hasGatewayOutage;
-        boolean hasCause = profile.selfTradePrevention()
-                || sentMassCancels.get(order.symbol) > order.requestIndex
-                || (isCancelledOnDisconnect(order) && mayHaveDisconnected);
-        if (!options.allowOperatorActions() && !(hasCause && report.getExecType() == Codes.CANCELED)) {
+        boolean hasCause = report.getExecType() == Codes.EXPIRED
+                ? options.allowDayClose() && order.timeInForce == Codes.DAY
+                : options.allowOperatorCancels()
+                        || profile.selfTradePrevention()
+                        || hasMassCancelBetween(order, report)
+                        || (isCancelledOnDisconnect(order) && mayHaveDisconnected);
+        if (!hasCause) {
             findings.addViolation(ViolationKind.UNEXPECTED_CANCEL, report, "no request or disconnect explains it");
         }
     }
@@ -68,6 +81,13 @@ final class CancelChecker {
         } else if (isCancelledOnDisconnect(order) && order.acknowledgementIndex < lastRecoveredDisconnectIndex) {
             findings.addViolation(ViolationKind.MISSING_CANCEL, () -> order + " after a disconnect");
         }
+    }
+
+    private boolean hasMassCancelBetween(OrderState order, Event report) {
+        Integer index = sentMassCancels
+                .getOrDefault(order.symbol, Collections.emptyNavigableSet())
+                .higher(order.requestIndex);
+        return index != null && index < report.getIndex();
     }
 
     private boolean isCancelledOnDisconnect(OrderState order) {

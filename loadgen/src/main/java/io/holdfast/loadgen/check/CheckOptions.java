@@ -6,17 +6,32 @@ import java.time.Duration;
  * What the checker tolerates, because the brokers cannot observe its cause.
  *
  * @param responseTimeout the limit on the first response to a request while its connection lasts
- * @param allowDiskLoss a gateway may have lost its disk, so reports may repeat after any reconnect
- * @param allowOperatorActions an operator or the end of the day may have cancelled or expired orders
+ * @param allowOperatorCancels an operator may have cancelled orders
+ * @param allowDayClose the day may have closed, which expires day orders and frees the ClOrdIDs of finished orders
+ * @param closeEpochNs the scheduled close of the day, or {@link #NO_CLOSE}
  * @param maxClockError the limit on the difference between the venue's time and the brokers' clock
  */
 public record CheckOptions(
-        Duration responseTimeout, boolean allowDiskLoss, boolean allowOperatorActions, Duration maxClockError) {
+        Duration responseTimeout,
+        GatewayFaults.Lookup gateways,
+        boolean allowOperatorCancels,
+        boolean allowDayClose,
+        long closeEpochNs,
+        Duration maxClockError) {
+    public static final long NO_CLOSE = Long.MAX_VALUE;
+
     private static final Duration DEFAULT_MAX_CLOCK_ERROR = Duration.ofSeconds(2);
 
     public static final CheckOptions DEFAULT = new CheckOptions(Duration.ofSeconds(2), false, false);
 
+    /** For a run in which the times and targets of the faults are unknown. */
     public CheckOptions(Duration responseTimeout, boolean allowDiskLoss, boolean allowOperatorActions) {
-        this(responseTimeout, allowDiskLoss, allowOperatorActions, DEFAULT_MAX_CLOCK_ERROR);
+        this(
+                responseTimeout,
+                new GatewayFaults.Unknown(allowDiskLoss),
+                allowOperatorActions,
+                allowOperatorActions,
+                NO_CLOSE,
+                DEFAULT_MAX_CLOCK_ERROR);
     }
 }

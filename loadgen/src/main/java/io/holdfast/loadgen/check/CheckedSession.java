@@ -8,7 +8,6 @@ import io.holdfast.loadgen.history.SessionHistory;
 import io.holdfast.loadgen.history.SessionProfile;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.function.IntPredicate;
 
 /** One session after the checks that need no other session, with its distinct reports for those that do. */
 final class CheckedSession {
@@ -19,18 +18,16 @@ final class CheckedSession {
     private final Findings findings;
     private final int[] messages;
     private final long epochOffsetNs;
-    private final Event request = new Event();
 
     CheckedSession(SessionHistory history, Recording recording, CheckOptions options) {
         this.history = history;
         this.findings = new Findings(history.getProfile().name());
         this.epochOffsetNs = recording.times().epochOffsetNs();
-        SequenceChecker sequenceChecker = new SequenceChecker(history, options, findings);
-        this.messages = sequenceChecker.checkSequence();
+        this.messages = new SequenceChecker(history, options, findings).checkSequence();
         if (!history.getProfile().dropCopy()) {
-            checkOrders(recording, options, sequenceChecker::isAfterTakeover);
+            checkOrders(recording, options);
         }
-        if (recording.isVersion1()) {
+        if (recording.formatVersion() == 1) {
             findings.removeViolations(KINDS_SINCE_VERSION_2);
         }
     }
@@ -61,39 +58,36 @@ final class CheckedSession {
         }
     }
 
-    private void checkOrders(Recording recording, CheckOptions options, IntPredicate isAfterTakeover) {
-        RequestChecker requestChecker = new RequestChecker(history, recording.faults(), options, findings);
-        CancelChecker cancelChecker = new CancelChecker(history, recording.faults(), options, findings);
-        OrderChecker orderChecker = new OrderChecker(history, options, recording.isVersion1(), cancelChecker, findings);
+    private void checkOrders(Recording recording, CheckOptions options) {
+        GatewayRecords records = new GatewayRecords(history, options.gateways());
+        ClOrdIdChains chains = new ClOrdIdChains(history, records, options.allowDayClose());
+        RequestChecker requestChecker = new RequestChecker(history, recording.faults(), records, options, findings);
+        OrderChecker orderChecker = new OrderChecker(
+                history,
+                recording.formatVersion() == 1,
+                chains,
+                new PendingRequests(history, records, chains),
+                new CancelChecker(history, recording.faults(), options, findings),
+                findings);
+        TransactTimeChecker timeChecker = new TransactTimeChecker(history, recording, chains, options, findings);
         Event report = new Event();
         for (int index : messages) {
             history.getEvent(index, report);
             findings.incrementCounter(Counter.REPORTS);
             if (report.getLink() != 0) {
-                requestChecker.checkResponse(report, isAfterTakeover.test(index));
+                requestChecker.checkResponse(report);
             }
             if (isForeign(report)) {
                 findings.incrementCounter(Counter.FOREIGN_REPORTS);
             } else {
                 orderChecker.checkReport(report);
-                checkTransactTime(report, options.maxClockError().toNanos());
+                if (report.getType() == EventType.EXECUTION_REPORT) {
+                    timeChecker.checkReport(report);
+                }
             }
         }
-        requestChecker.checkCompleteness(orderChecker::mayBeForgotten);
+        requestChecker.checkCompleteness();
         orderChecker.checkOpenOrders();
-    }
-
-    private void checkTransactTime(Event report, long maxClockErrorNs) {
-        if (report.getType() != EventType.EXECUTION_REPORT || report.getExecType() == Codes.TRADE) {
-            return;
-        }
-        long timeNs = report.getTransactEpochNs() - epochOffsetNs;
-        long sentNs = history.getEvent(Math.max(report.getLink(), report.getClOrdId()), request)
-                .getTimeNs();
-        long errorNs = timeNs < sentNs ? timeNs - sentNs : Math.max(0, timeNs - report.getTimeNs());
-        if (Math.abs(errorNs) > maxClockErrorNs) {
-            findings.addViolation(ViolationKind.WRONG_TRANSACT_TIME, report, "off by " + errorNs / 1_000_000 + " ms");
-        }
     }
 
     private static boolean isForeign(Event report) {

@@ -26,6 +26,10 @@ public enum Counter {
     ORDER_REJECTS,
     /** Refusals of a ClOrdID that was reused on purpose. */
     DUPLICATE_REJECTS,
+    /** Requests that were accepted with a ClOrdID that a close of the day had freed. */
+    ACCEPTED_REUSES,
+    /** Held cancels whose outcome followed that of a later request, because their copies were unreachable. */
+    OVERTAKEN_CANCELS,
     /** Refused cancels and replaces of an order that was not open, which are normal in any run. */
     TOO_LATE_CANCEL_REJECTS,
     OTHER_CANCEL_REJECTS,

@@ -4,7 +4,6 @@ import io.holdfast.loadgen.history.Codes;
 import io.holdfast.loadgen.history.Event;
 import io.holdfast.loadgen.history.EventType;
 import io.holdfast.loadgen.history.SessionHistory;
-import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,39 +12,40 @@ import org.jspecify.annotations.Nullable;
  */
 final class OrderChecker {
     private final SessionHistory history;
-    private final CheckOptions options;
     private final boolean isVersion1;
-    private final CancelChecker cancelChecker;
+    private final ClOrdIdChains chains;
     private final PendingRequests pendingRequests;
+    private final CancelChecker cancelChecker;
     private final Findings findings;
     private final Event request = new Event();
-    private final Event target = new Event();
 
-    /** By each ClOrdID of the order's chain, accepted or refused. */
-    private final @Nullable OrderState[] orders;
+    /** The order whose OrderID the pending notice of {@link #request} had. */
+    private @Nullable OrderState noticeOrder;
 
-    /** The cancels and replaces that got a BusinessMessageReject. */
-    private final BitSet businessRejects = new BitSet();
+    private boolean isHeldCancel;
 
     OrderChecker(
             SessionHistory history,
-            CheckOptions options,
             boolean isVersion1,
+            ClOrdIdChains chains,
+            PendingRequests pendingRequests,
             CancelChecker cancelChecker,
             Findings findings) {
         this.history = history;
-        this.options = options;
         this.isVersion1 = isVersion1;
+        this.chains = chains;
+        this.pendingRequests = pendingRequests;
         this.cancelChecker = cancelChecker;
-        this.pendingRequests = new PendingRequests(history);
         this.findings = findings;
-        this.orders = new OrderState[history.getEventCount()];
     }
 
     /** Takes the next application message on this run's orders. */
     void checkReport(Event report) {
         history.getEvent(report.getLink(), request);
-        if (isChangeRequest() && !report.isPendingNotice()) {
+        chains.addResponse(report);
+        noticeOrder = pendingRequests.findIdentifiedOrder(request.getIndex());
+        isHeldCancel = request.getType() == EventType.CANCEL && pendingRequests.isPending(request.getIndex());
+        if (!report.isPendingNotice()) {
             pendingRequests.removeRequest(request.getIndex());
         }
         switch (report.getType()) {
@@ -59,8 +59,6 @@ final class OrderChecker {
             default -> {
                 if (report.getLink() == 0) {
                     findings.addViolation(ViolationKind.REPORT_MISMATCH, report, "refers to no request");
-                } else if (isChangeRequest() && !isVersion1) {
-                    businessRejects.set(request.getIndex());
                 }
             }
         }
@@ -68,28 +66,21 @@ final class OrderChecker {
 
     /** Checks the orders that are open once all reports are in. */
     void checkOpenOrders() {
-        for (int index = 0; index < orders.length; index++) {
-            OrderState order = orders[index];
-            if (order != null && order.requestIndex == index && order.isOpen()) {
+        chains.forEachOrder(order -> {
+            if (order.isOpen()) {
                 findings.incrementCounter(Counter.OPEN_ORDERS);
                 cancelChecker.checkSurvivor(order);
                 if (order.isImmediate()) {
                     findings.addViolation(ViolationKind.TIME_IN_FORCE_IGNORED, () -> order + " and must not rest");
                 }
             }
-        }
-    }
-
-    /** The close of the day forgets the finished orders. */
-    boolean mayBeForgotten(int clOrdId) {
-        OrderState order = findOrder(clOrdId);
-        return options.allowOperatorActions() && (order == null || !order.isOpen());
+        });
     }
 
     private void checkExecutionReport(Event report) {
         if (report.isPendingNotice()) {
             checkPendingNotice(report);
-        } else if (request.getType() == EventType.DUPLICATE_ORDER) {
+        } else if (request.getType() == EventType.DUPLICATE_ORDER && report.getExecType() != Codes.NEW) {
             checkDuplicateAnswer(report);
         } else {
             switch (report.getExecType()) {
@@ -105,10 +96,11 @@ final class OrderChecker {
     }
 
     private void checkAcknowledgement(Event report) {
-        if (isAnswerTo(report, EventType.NEW_ORDER) && orders[request.getIndex()] == null) {
+        if ((request.getType() == EventType.DUPLICATE_ORDER || isAnswerTo(report, EventType.NEW_ORDER))
+                && chains.getOrder(request.getIndex()) == null) {
             findings.incrementCounter(Counter.ACCEPTED_ORDERS);
             OrderState order = new OrderState(request, report);
-            orders[request.getIndex()] = order;
+            addAcceptedRequest(report, order);
             compareWithModel(report, order, ViolationKind.WRONG_ARITHMETIC);
         }
     }
@@ -147,6 +139,9 @@ final class OrderChecker {
         }
         if (isRequested) {
             addToChain(report, order);
+            if (order.termsRequestIndex > request.getIndex()) {
+                findings.addViolation(ViolationKind.REQUEST_OUT_OF_ORDER, report, "follows a later replace, " + order);
+            }
         } else if (!order.isImmediate()) {
             cancelChecker.checkUnsolicitedCancel(order, report);
         } else if (order.timeInForce == Codes.FILL_OR_KILL && order.cumulativeQuantity > 0) {
@@ -167,12 +162,26 @@ final class OrderChecker {
         compareWithModel(report, order, ViolationKind.WRONG_ARITHMETIC);
     }
 
+    private void addAcceptedRequest(Event report, OrderState order) {
+        if (request.reusesClOrdId()) {
+            findings.incrementCounter(Counter.ACCEPTED_REUSES);
+            if (isClOrdIdInUse()) {
+                findings.addViolation(ViolationKind.WRONG_DUPLICATE_HANDLING, report, "the ClOrdID is in use");
+            }
+        }
+        chains.addAcceptedRequest(request, report, order);
+    }
+
+    private boolean isClOrdIdInUse() {
+        return request.reusesClOrdId() && !chains.mayBeForgotten(chains.getOrder(request.getClOrdId()));
+    }
+
     private void addToChain(Event report, OrderState order) {
-        orders[request.getIndex()] = order;
+        addAcceptedRequest(report, order);
         if (report.getOrigClOrdId() != request.getOrigClOrdId() && report.getOrigClOrdId() != order.currentClOrdId) {
             findings.addViolation(ViolationKind.REPORT_MISMATCH, report, "wrong OrigClOrdID for " + request);
         }
-        order.currentClOrdId = request.getIndex();
+        order.currentClOrdId = request.getClOrdId();
     }
 
     private void checkReject(Event report) {
@@ -191,30 +200,48 @@ final class OrderChecker {
         if (request.getType() != EventType.CANCEL && !isAnswerTo(report, EventType.REPLACE)) {
             return;
         }
-        OrderState order = findOrder(request.getOrigClOrdId());
+        OrderState order = findOrder(report, request.getOrigClOrdId());
         boolean isOpen = order != null && order.isOpen();
-        findings.incrementCounter(isOpen ? Counter.OTHER_CANCEL_REJECTS : Counter.TOO_LATE_CANCEL_REJECTS);
-        if (report.getCode() == Codes.DUPLICATE_CL_ORD_ID) {
-            findings.addViolation(ViolationKind.WRONG_DUPLICATE_HANDLING, report, "the ClOrdID was sent once");
+        boolean isDuplicate = report.getCode() == Codes.DUPLICATE_CL_ORD_ID;
+        if (isDuplicate) {
+            findings.incrementCounter(Counter.DUPLICATE_REJECTS);
+        } else {
+            findings.incrementCounter(isOpen ? Counter.OTHER_CANCEL_REJECTS : Counter.TOO_LATE_CANCEL_REJECTS);
+        }
+        if (isDuplicate ? !request.reusesClOrdId() : isClOrdIdInUse()) {
+            findings.addViolation(ViolationKind.WRONG_DUPLICATE_HANDLING, report, "wrong CxlRejReason for " + request);
         } else if (report.getOrdStatus() == Codes.REJECTED || report.getCode() == Codes.CANCEL_UNKNOWN_ORDER) {
             checkUnknownOrder(report, request.getOrigClOrdId());
         } else if (order == null) {
             findings.addViolation(ViolationKind.STATUS_MISMATCH, report, "the order was never acknowledged");
         } else if (!isVersion1) {
-            orders[request.getIndex()] = order;
-            if (report.getOrderIdHash() != order.orderIdHash || report.getOrigClOrdId() != order.currentClOrdId) {
-                findings.addViolation(ViolationKind.REPORT_MISMATCH, report, "wrong OrderID or OrigClOrdID, " + order);
-            } else if (!pendingRequests.hasValidStatus(report, order)
-                    || (isOpen && report.getCode() == Codes.CANCEL_TOO_LATE)) {
-                findings.addViolation(ViolationKind.STATUS_MISMATCH, report, order);
-            }
+            checkRejectForOrder(report, order, isDuplicate);
+        }
+    }
+
+    private void checkRejectForOrder(Event report, OrderState order, boolean isDuplicate) {
+        chains.addRefusedRequest(request, order);
+        if (!order.hasOrderIdOf(report) || report.getOrigClOrdId() != order.currentClOrdId) {
+            findings.addViolation(ViolationKind.REPORT_MISMATCH, report, "wrong OrderID or OrigClOrdID, " + order);
+        } else if (!pendingRequests.hasValidStatus(report, order)
+                || (order.isOpen() && report.getCode() == Codes.CANCEL_TOO_LATE)) {
+            findings.addViolation(ViolationKind.STATUS_MISMATCH, report, order);
+        } else if (isHeldCancel
+                && !isDuplicate
+                && !history.getProfile().hasCancelRateLimit()
+                && order.isOpen()
+                && order.hasSymbolAndSideOf(request)
+                && order.termsRequestIndex < request.getIndex()) {
+            findings.addViolation(ViolationKind.HELD_CANCEL_LOST, report, "rejected although " + order);
         }
     }
 
     /** Takes an answer that finds no order by {@code clOrdId}. */
     private void checkUnknownOrder(Event report, int clOrdId) {
-        OrderState order = findOrder(clOrdId);
-        if (order != null && mustLeadToOrder(clOrdId) && !mayBeForgotten(clOrdId)) {
+        OrderState order = isHeldCancel && noticeOrder != null ? noticeOrder : findRequiredOrder(report, clOrdId);
+        if (order != null
+                && !chains.mayBeForgotten(order)
+                && (order.isOpen() || !chains.mayNameUnacknowledgedOrder(clOrdId, request.getIndex()))) {
             findings.addViolation(ViolationKind.ORDER_LOST, report, order);
         }
     }
@@ -225,7 +252,7 @@ final class OrderChecker {
             return;
         }
         int clOrdId = request.getType() == EventType.STATUS ? request.getClOrdId() : Math.max(0, report.getClOrdId());
-        OrderState order = findOrder(clOrdId);
+        OrderState order = findOrder(report, clOrdId);
         if (report.getOrdStatus() == Codes.REJECTED) {
             checkUnknownOrder(report, clOrdId);
         } else if (order != null) {
@@ -237,10 +264,15 @@ final class OrderChecker {
 
     private void checkDuplicateAnswer(Event report) {
         findings.incrementCounter(Counter.DUPLICATE_REJECTS);
-        OrderState order = orders[request.getClOrdId()];
+        OrderState order = chains.getOrder(request.getClOrdId());
         boolean hasExpectedType = request.hasFlag(Event.POSS_RESEND)
                 ? report.getExecType() == Codes.ORDER_STATUS
                 : report.getExecType() == Codes.REJECTED && report.getCode() == Codes.DUPLICATE_CL_ORD_ID;
+        if (report.getExecType() == Codes.REJECTED
+                && report.getCode() != Codes.DUPLICATE_CL_ORD_ID
+                && !isClOrdIdInUse()) {
+            return;
+        }
         if (order != null && !(hasExpectedType && pendingRequests.hasValidStatus(report, order))) {
             findings.addViolation(ViolationKind.WRONG_DUPLICATE_HANDLING, report, order);
         } else if (order != null && report.getExecType() == Codes.ORDER_STATUS) {
@@ -251,31 +283,30 @@ final class OrderChecker {
     private void checkPendingNotice(Event notice) {
         EventType type = request.getType();
         boolean hasExpectedType = switch (notice.getExecType()) {
-            case Codes.PENDING_NEW -> type == EventType.NEW_ORDER || type == EventType.DUPLICATE_ORDER;
+            case Codes.PENDING_NEW -> type.isNewOrder();
             case Codes.PENDING_CANCEL -> type == EventType.CANCEL || type == EventType.MASS_CANCEL;
             default -> type == EventType.REPLACE;
         };
-        OrderState order = findOrder(request.getOrigClOrdId());
-        if (isChangeRequest()) {
-            pendingRequests.addNotice(notice);
+        OrderState order = findOrder(notice, request.getOrigClOrdId());
+        if (type == EventType.CANCEL || type == EventType.REPLACE) {
+            pendingRequests.addNotice(request, notice, order);
         }
         if (!hasExpectedType) {
             findings.addViolation(ViolationKind.WRONG_PENDING_NOTICE, notice, "does not fit " + request);
-        } else if (order != null
-                && order.isOpen()
-                && !(!mustLeadToOrder(request.getOrigClOrdId()) && notice.getLeavesQuantity() == 0)
-                && !hasQuantitiesOf(notice, order)) {
+        } else if (order != null && !isTrueNotice(notice, order)) {
             findings.addViolation(ViolationKind.WRONG_PENDING_NOTICE, notice, order);
         }
     }
 
-    private static boolean hasQuantitiesOf(Event notice, OrderState order) {
-        return notice.getCumulativeQuantity() == order.cumulativeQuantity
-                && notice.getLeavesQuantity() == order.getLeavesQuantity();
-    }
-
-    private boolean isChangeRequest() {
-        return request.getType() == EventType.CANCEL || request.getType() == EventType.REPLACE;
+    private boolean isTrueNotice(Event notice, OrderState order) {
+        if (order.hasOrderIdOf(notice)) {
+            return notice.getCumulativeQuantity() == order.cumulativeQuantity
+                    && notice.getLeavesQuantity() == order.getLeavesQuantity();
+        }
+        return notice.getCumulativeQuantity() == 0
+                && (notice.getLeavesQuantity() == 0
+                        || chains.mayNameUnacknowledgedOrder(request.getOrigClOrdId(), request.getIndex()))
+                && (!order.isOpen() || findRequiredOrder(notice, request.getOrigClOrdId()) == null);
     }
 
     private boolean isAnswerTo(Event report, EventType expectedType) {
@@ -285,31 +316,21 @@ final class OrderChecker {
         return request.getType() == expectedType;
     }
 
-    /** Follows OrigClOrdID through the requests that no matcher has answered. */
-    private @Nullable OrderState findOrder(int clOrdId) {
-        int index = clOrdId;
-        while (orders[index] == null && index > 0) {
-            index = history.getEvent(index, target).getOrigClOrdId();
-        }
-        return orders[index];
+    private @Nullable OrderState findOrder(Event report, int clOrdId) {
+        boolean isNamedByRequest = report.getLink() != 0 && request.getType() != EventType.MASS_STATUS;
+        return chains.findOrder(clOrdId, isNamedByRequest ? report.getLink() : ClOrdIdChains.UNSOLICITED, report);
     }
 
-    /** Only its connection knows a ClOrdID with a BusinessMessageReject, for the requests that are already on their way. */
-    private boolean mustLeadToOrder(int clOrdId) {
-        int index = clOrdId;
-        int firstRejectedIndex = request.getIndex();
-        while (orders[index] == null
-                && businessRejects.get(index)
-                && isChangeRequest()
-                && !request.hasFlag(Event.POSS_DUP)) {
-            firstRejectedIndex = index;
-            index = history.getEvent(index, target).getOrigClOrdId();
+    /** Returns the order of {@code clOrdId} if the venue had to find it. Cluster version 1 kept no refused ClOrdID. */
+    private @Nullable OrderState findRequiredOrder(Event report, int clOrdId) {
+        if (isVersion1) {
+            return chains.getOrder(clOrdId);
         }
-        return orders[index] != null && pendingRequests.isOneConnection(firstRejectedIndex, request.getIndex());
+        return chains.mustLeadToOrder(clOrdId, request.getIndex(), report) ? findOrder(report, clOrdId) : null;
     }
 
     private @Nullable OrderState findOpenOrder(Event report, int clOrdId) {
-        OrderState order = clOrdId > 0 ? findOrder(clOrdId) : null;
+        OrderState order = findOrder(report, clOrdId);
         if (order != null && order.isOpen()) {
             return order;
         }
@@ -319,7 +340,7 @@ final class OrderChecker {
     }
 
     private void compareWithModel(Event report, OrderState order, ViolationKind kind) {
-        if (!order.isNamedBy(report)) {
+        if (!order.hasOrderIdOf(report) || !order.hasSymbolAndSideOf(report)) {
             findings.addViolation(ViolationKind.REPORT_MISMATCH, report, "wrong OrderID, symbol or side, " + order);
         } else if (!order.isDescribedBy(report) || !pendingRequests.hasValidStatus(report, order)) {
             findings.addViolation(kind, report, order);

@@ -15,6 +15,9 @@ final class OrderState {
     final byte timeInForce;
     final boolean isMarket;
 
+    /** The new order or the last accepted replace. */
+    int termsRequestIndex;
+
     int currentClOrdId;
     int quantity;
     int priceTicks;
@@ -35,7 +38,8 @@ final class OrderState {
 
     /** Takes the ClOrdID, quantity and price of a new order or a replace, which ends the order at CumQty or less. */
     void applyTerms(Event request) {
-        currentClOrdId = request.getIndex();
+        termsRequestIndex = request.getIndex();
+        currentClOrdId = request.getClOrdId();
         quantity = Math.max(request.getOrderQuantity(), cumulativeQuantity);
         priceTicks = request.getPriceTicks();
         if (quantity == cumulativeQuantity) {
@@ -66,8 +70,12 @@ final class OrderState {
         return isOpen() ? quantity - cumulativeQuantity : 0;
     }
 
-    boolean isNamedBy(Event report) {
-        return report.getOrderIdHash() == orderIdHash && report.getSymbol() == symbol && report.getSide() == side;
+    boolean hasOrderIdOf(Event report) {
+        return report.getOrderIdHash() == orderIdHash;
+    }
+
+    boolean hasSymbolAndSideOf(Event event) {
+        return event.getSymbol() == symbol && event.getSide() == side;
     }
 
     /** Returns true if the quantities and the average price of {@code report} are this order's. */

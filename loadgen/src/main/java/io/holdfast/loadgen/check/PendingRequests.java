@@ -1,88 +1,113 @@
 package io.holdfast.loadgen.check;
 
-import io.holdfast.loadgen.history.Codes;
 import io.holdfast.loadgen.history.Event;
-import io.holdfast.loadgen.history.EventType;
 import io.holdfast.loadgen.history.SessionHistory;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
+import org.agrona.collections.IntHashSet;
+import org.jspecify.annotations.Nullable;
 
 /** The cancels and replaces of one session that have a pending notice and no outcome yet. They decide OrdStatus(39). */
 final class PendingRequests {
-    private record Notice(int requestIndex, int noticeIndex, byte ordStatus) {}
+    private record Notice(int requestIndex, int origClOrdId, int noticeIndex, byte ordStatus, boolean isResent) {}
 
     private final SessionHistory history;
+    private final GatewayRecords records;
+    private final ClOrdIdChains chains;
     private final Event event = new Event();
+    private final IntHashSet requestIndexes = new IntHashSet();
 
     /** By the event index of the new order. */
     private final Map<Integer, List<Notice>> noticesByOrder = new HashMap<>();
 
-    PendingRequests(SessionHistory history) {
+    /** By the event index of the request: the order whose OrderID its notice has. */
+    private final Map<Integer, OrderState> identifiedOrders = new HashMap<>();
+
+    PendingRequests(SessionHistory history, GatewayRecords records, ClOrdIdChains chains) {
         this.history = history;
+        this.records = records;
+        this.chains = chains;
     }
 
-    void addNotice(Event notice) {
-        noticesByOrder
-                .computeIfAbsent(findOrderIndex(notice.getLink()), _ -> new ArrayList<>())
-                .add(new Notice(notice.getLink(), notice.getIndex(), notice.getExecType()));
+    /** {@code order} is null if it is not acknowledged yet. */
+    void addNotice(Event request, Event notice, @Nullable OrderState order) {
+        requestIndexes.add(request.getIndex());
+        Notice entry = new Notice(
+                request.getIndex(),
+                request.getOrigClOrdId(),
+                notice.getIndex(),
+                notice.getExecType(),
+                notice.hasFlag(Event.POSS_DUP));
+        addToCandidates(entry, request.getIndex());
+        if (order != null && order.hasOrderIdOf(notice)) {
+            identifiedOrders.put(request.getIndex(), order);
+        }
     }
 
     void removeRequest(int requestIndex) {
-        if (!noticesByOrder.isEmpty()) {
-            noticesByOrder.computeIfPresent(findOrderIndex(requestIndex), (_, notices) -> {
-                notices.removeIf(notice -> notice.requestIndex() == requestIndex);
-                return notices.isEmpty() ? null : notices;
-            });
+        if (requestIndexes.remove(requestIndex)) {
+            identifiedOrders.remove(requestIndex);
         }
+    }
+
+    boolean isPending(int requestIndex) {
+        return requestIndexes.contains(requestIndex);
+    }
+
+    /** Returns the order whose OrderID the notice of a pending request has. */
+    @Nullable
+    OrderState findIdentifiedOrder(int requestIndex) {
+        return isPending(requestIndex) ? identifiedOrders.get(requestIndex) : null;
     }
 
     /** Returns whether {@code report} has the status of {@code order}, or that of a pending request while it is open. */
     boolean hasValidStatus(Event report, OrderState order) {
         return report.getOrdStatus() == order.status
                 || (order.isOpen()
-                        && listNotices(order).stream().anyMatch(notice -> notice.ordStatus() == report.getOrdStatus()));
+                        && listNotices(order, report).stream()
+                                .anyMatch(notice -> notice.ordStatus() == report.getOrdStatus()));
     }
 
     /** Returns whether {@code report} was first sent after a pending notice for {@code order}, on its connection. */
     boolean followsNotice(Event report, OrderState order) {
         return !report.hasFlag(Event.POSS_DUP | Event.POSS_RESEND)
-                && listNotices(order).stream()
-                        .anyMatch(notice ->
-                                isOriginalOnConnectionOf(notice.noticeIndex(), report) && !isRejectedAsUnknown(notice));
+                && listNotices(order, report).stream()
+                        .anyMatch(notice -> !notice.isResent()
+                                && notice.noticeIndex() < report.getIndex()
+                                && records.isOneConnection(notice.noticeIndex(), report.getIndex())
+                                && isNoticeFor(order, notice, report));
     }
 
-    boolean isOneConnection(int firstIndex, int lastIndex) {
-        return IntStream.range(firstIndex, lastIndex)
-                .noneMatch(index -> history.getEvent(index, event).getType() == EventType.DISCONNECTED);
+    private boolean isNoticeFor(OrderState order, Notice notice, Event report) {
+        OrderState identifiedOrder = identifiedOrders.get(notice.requestIndex());
+        return identifiedOrder != null
+                ? identifiedOrder.equals(order)
+                : chains.mustLeadToOrder(notice.origClOrdId(), notice.requestIndex(), report);
     }
 
-    private boolean isOriginalOnConnectionOf(int noticeIndex, Event report) {
-        return noticeIndex < report.getIndex()
-                && !history.getEvent(noticeIndex, event).hasFlag(Event.POSS_DUP)
-                && isOneConnection(noticeIndex, report.getIndex());
+    private List<Notice> listNotices(OrderState order, Event report) {
+        return noticesByOrder.getOrDefault(order.requestIndex, List.of()).stream()
+                .filter(notice -> isPending(notice.requestIndex())
+                        && order.equals(chains.findOrder(notice.origClOrdId(), notice.requestIndex(), report)))
+                .toList();
     }
 
-    /** A request that names a replace which no matcher ever saw has no order. ORDER_LOST checks each such reject. */
-    private boolean isRejectedAsUnknown(Notice notice) {
-        return IntStream.range(notice.noticeIndex(), history.getEventCount())
-                .anyMatch(index -> history.getEvent(index, event).getType() == EventType.CANCEL_REJECT
-                        && event.getLink() == notice.requestIndex()
-                        && event.getOrdStatus() == Codes.REJECTED);
-    }
-
-    private List<Notice> listNotices(OrderState order) {
-        return noticesByOrder.getOrDefault(order.requestIndex, List.of());
-    }
-
-    /** Follows OrigClOrdID back to the new order, which may not be acknowledged yet. */
-    private int findOrderIndex(int requestIndex) {
-        history.getEvent(requestIndex, event);
-        while (event.getOrigClOrdId() > 0) {
-            history.getEvent(event.getOrigClOrdId(), event);
+    /** Follows OrigClOrdID back to each new order that it may name. A reused ClOrdID has two requests. */
+    private void addToCandidates(Notice notice, int requestIndex) {
+        OrderState order = chains.getOrder(requestIndex);
+        int origClOrdId = history.getEvent(requestIndex, event).getOrigClOrdId();
+        if (order != null || origClOrdId == 0) {
+            noticesByOrder
+                    .computeIfAbsent(order != null ? order.requestIndex : requestIndex, _ -> new ArrayList<>())
+                    .add(notice);
+            return;
         }
-        return event.getIndex();
+        int reuseIndex = history.getEvent(origClOrdId, event).getLink();
+        addToCandidates(notice, origClOrdId);
+        if (reuseIndex != 0 && reuseIndex < requestIndex) {
+            addToCandidates(notice, reuseIndex);
+        }
     }
 }

@@ -1,14 +1,14 @@
 package io.holdfast.loadgen.check;
 
+import io.holdfast.loadgen.history.Codes;
 import io.holdfast.loadgen.history.Event;
 import io.holdfast.loadgen.history.EventType;
 import io.holdfast.loadgen.history.Fault;
 import io.holdfast.loadgen.history.Outcome;
 import io.holdfast.loadgen.history.SessionHistory;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
-import java.util.function.IntPredicate;
+import org.agrona.collections.IntHashSet;
 
 /** Checks that each request of one session has exactly one outcome, in order, and a first response in time. */
 final class RequestChecker {
@@ -18,24 +18,29 @@ final class RequestChecker {
     private final SessionHistory history;
     private final List<Fault> faults;
     private final long responseTimeoutNs;
-    private final boolean allowsDiskLoss;
+    private final GatewayRecords records;
     private final Findings findings;
     private final Event request = new Event();
 
     // By the event index of the request.
     private final Outcome[] outcomes;
     private final long[] firstResponseNs;
-    private final BitSet hasPendingNotice = new BitSet();
+    private final IntHashSet pendingIndexes = new IntHashSet();
 
     private int lastAnsweredIndex;
-    private int lastUnheldIndex;
+    private int lastExecutedIndex;
     private int lastUnrecoveredIndex;
 
-    RequestChecker(SessionHistory history, List<Fault> faults, CheckOptions options, Findings findings) {
+    RequestChecker(
+            SessionHistory history,
+            List<Fault> faults,
+            GatewayRecords records,
+            CheckOptions options,
+            Findings findings) {
         this.history = history;
         this.faults = faults;
         this.responseTimeoutNs = options.responseTimeout().toNanos();
-        this.allowsDiskLoss = options.allowDiskLoss();
+        this.records = records;
         this.findings = findings;
         this.outcomes = new Outcome[history.getEventCount()];
         this.firstResponseNs = new long[history.getEventCount()];
@@ -44,26 +49,27 @@ final class RequestChecker {
     }
 
     /** Takes the next application message that responds to a request. */
-    void checkResponse(Event response, boolean isAfterTakeover) {
+    void checkResponse(Event response) {
         int index = response.getLink();
         history.getEvent(index, request);
         firstResponseNs[index] = Math.min(firstResponseNs[index], response.getTimeNs());
         Outcome outcome = response.getReportedOutcome();
         if (outcome == Outcome.UNANSWERED) {
+            pendingIndexes.add(index);
             checkPendingNotice(response);
-        } else if (outcomes[index] != Outcome.UNANSWERED) {
+            return;
+        }
+        pendingIndexes.remove(index);
+        if (outcomes[index] != Outcome.UNANSWERED) {
             checkSecondOutcome(response, outcome);
         } else {
             outcomes[index] = outcome;
-            checkFirstOutcome(response, outcome, isAfterTakeover);
+            checkFirstOutcome(response, outcome);
         }
     }
 
-    /** Checks the requests that got no outcome or a late response, once all responses are in.
-     *
-     * @param mayBeForgotten tests a ClOrdID; a held cancel that arrives after its order is forgotten gets no reject
-     */
-    void checkCompleteness(IntPredicate mayBeForgotten) {
+    /** Checks the requests that got no outcome or a late response, once all responses are in. */
+    void checkCompleteness() {
         // Both describe the rest of the connection of the event at index.
         long lastReceivedNs = NO_MESSAGE;
         boolean hasResendRequest = false;
@@ -77,7 +83,7 @@ final class RequestChecker {
                 hasResendRequest |= type == EventType.RESEND_REQUEST;
             } else if (type.isRequest()) {
                 findings.incrementCounter(Counter.REQUESTS);
-                checkOutcomeExists(mayBeForgotten);
+                checkOutcomeExists();
                 checkResponseTime(lastReceivedNs, hasResendRequest);
             }
         }
@@ -85,13 +91,14 @@ final class RequestChecker {
 
     private void checkPendingNotice(Event notice) {
         findings.incrementCounter(Counter.PENDING_NOTICES);
-        hasPendingNotice.set(request.getIndex());
-        if (outcomes[request.getIndex()] != Outcome.UNANSWERED && !request.hasFlag(Event.POSS_DUP)) {
+        Outcome outcome = outcomes[request.getIndex()];
+        boolean isResendOfRefusal = outcome == Outcome.BUSINESS_REJECTED && request.hasFlag(Event.POSS_DUP);
+        if (outcome != Outcome.UNANSWERED && !isResendOfRefusal) {
             findings.addViolation(ViolationKind.WRONG_PENDING_NOTICE, notice, "follows the outcome of " + request);
         }
     }
 
-    private void checkFirstOutcome(Event response, Outcome outcome, boolean isAfterTakeover) {
+    private void checkFirstOutcome(Event response, Outcome outcome) {
         EventType type = request.getType();
         if (outcome == Outcome.BUSINESS_REJECTED) {
             findings.incrementCounter(Counter.BUSINESS_REJECTS);
@@ -100,35 +107,40 @@ final class RequestChecker {
             }
         } else if (type != EventType.MASS_CANCEL && type != EventType.MASS_STATUS) {
             // A mass request runs in steps, so later requests may overtake its answer.
-            checkOrderOfOutcome(response, outcome, isAfterTakeover);
+            checkOrderOfOutcome(response, outcome);
         }
     }
 
-    /**
-     * After a move, reset or lost disk, a held cancel or expiry reaches the log from whichever node has a copy, before or
-     * after its neighbours are resent. It never lets an earlier order or replace execute late.
-     */
-    private void checkOrderOfOutcome(Event response, Outcome outcome, boolean isAfterTakeover) {
-        EventType type = request.getType();
-        boolean isExecution = (type == EventType.NEW_ORDER || type == EventType.REPLACE) && outcome == Outcome.ACCEPTED;
-        boolean isRecovered = request.hasFlag(Event.GAP_FILLED | Event.POSS_DUP);
-        boolean mayBeHeld = isAfterTakeover && isRecovered && !isExecution && type != EventType.STATUS;
-        if (!mayBeHeld) {
-            int previousIndex = isExecution ? lastAnsweredIndex : lastUnheldIndex;
-            if (isRecovered && !isExecution && type != EventType.CANCEL) {
-                // It may replace a BusinessMessageReject that a crash lost, while a later cancel's copy survived.
-                previousIndex = lastUnrecoveredIndex;
-            }
-            if (request.getIndex() < previousIndex) {
+    private void checkOrderOfOutcome(Event response, Outcome outcome) {
+        int index = request.getIndex();
+        boolean isExecution = outcome == Outcome.ACCEPTED
+                && (response.getExecType() == Codes.NEW || response.getExecType() == Codes.REPLACED);
+        if (index < lastAnsweredIndex) {
+            if (isExecution || !mayFollowLaterOutcomes(response)) {
                 findings.addViolation(
-                        ViolationKind.REQUEST_OUT_OF_ORDER, response, "follows the answer to #" + previousIndex);
+                        ViolationKind.REQUEST_OUT_OF_ORDER, response, "follows the answer to #" + lastAnsweredIndex);
+            } else if (request.getType() == EventType.CANCEL) {
+                findings.incrementCounter(Counter.OVERTAKEN_CANCELS);
             }
-            lastUnheldIndex = Math.max(lastUnheldIndex, request.getIndex());
         }
-        if (!isRecovered) {
-            lastUnrecoveredIndex = Math.max(lastUnrecoveredIndex, request.getIndex());
+        if (isExecution) {
+            lastExecutedIndex = Math.max(lastExecutedIndex, index);
         }
-        lastAnsweredIndex = Math.max(lastAnsweredIndex, request.getIndex());
+        if (!request.hasFlag(Event.GAP_FILLED | Event.POSS_DUP)) {
+            lastUnrecoveredIndex = Math.max(lastUnrecoveredIndex, index);
+        }
+        lastAnsweredIndex = Math.max(lastAnsweredIndex, index);
+    }
+
+    /** Takes the outcome of a cancel, or one that has no effect: a refusal or a status answer. */
+    private boolean mayFollowLaterOutcomes(Event response) {
+        int index = request.getIndex();
+        // The copies of later held requests are applied before the Logon reply, and so before the broker's resend.
+        boolean followsOnlyCopies = request.getType() != EventType.CANCEL
+                && request.hasFlag(Event.POSS_DUP)
+                && index > Math.max(lastExecutedIndex, lastUnrecoveredIndex);
+        return followsOnlyCopies
+                || (request.getType() != EventType.STATUS && records.mayMissCopiesAtLogon(index, response.getIndex()));
     }
 
     private void checkSecondOutcome(Event response, Outcome outcome) {
@@ -152,19 +164,14 @@ final class RequestChecker {
         }
     }
 
-    private void checkOutcomeExists(IntPredicate mayBeForgotten) {
-        if (outcomes[request.getIndex()] != Outcome.UNANSWERED) {
-            return;
-        }
-        if (!request.hasFlag(Event.GAP_FILLED)) {
+    private void checkOutcomeExists() {
+        int index = request.getIndex();
+        boolean isUnanswered = outcomes[index] == Outcome.UNANSWERED;
+        if (isUnanswered && !request.hasFlag(Event.GAP_FILLED)) {
             findings.addViolation(ViolationKind.REQUEST_LOST, request, "has no outcome");
-        } else if (request.getType() == EventType.CANCEL
-                && hasPendingNotice.get(request.getIndex())
-                && !allowsDiskLoss
-                && !mayBeForgotten.test(request.getOrigClOrdId())) {
-            // A gateway that reaches no other node has the only copy on its own disk.
+        } else if (pendingIndexes.contains(index) && !records.mayLoseAllCopies(index)) {
             findings.addViolation(ViolationKind.HELD_CANCEL_LOST, request, "has a pending notice and no outcome");
-        } else {
+        } else if (isUnanswered) {
             findings.incrementCounter(Counter.ABANDONED_REQUESTS);
         }
     }

@@ -61,14 +61,14 @@ final class SequenceChecker {
     }
 
     /** Returns true if a move, a lost disk or a reset came before the event at {@code index}. */
-    boolean isAfterTakeover(int index) {
+    private boolean isAfterTakeover(int index) {
         return index > firstRepeatableIndex;
     }
 
     private void countSessionEvent() {
         switch (event.getType()) {
             case CONNECTED -> {
-                if (address >= 0 && (address != event.getCode() || options.allowDiskLoss())) {
+                if (address >= 0 && (address != event.getCode() || mayHaveLostDisk())) {
                     allowRepeats();
                 }
                 address = event.getCode();
@@ -88,6 +88,12 @@ final class SequenceChecker {
             }
             default -> {}
         }
+    }
+
+    private boolean mayHaveLostDisk() {
+        return options.gateways()
+                .getFaults(history.getProfile().name(), address)
+                .mayLoseDisk(new GatewayFaults.Interval(Long.MIN_VALUE, event.getTimeNs()));
     }
 
     private String describeLastExchange() {

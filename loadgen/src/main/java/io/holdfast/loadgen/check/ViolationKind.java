@@ -2,7 +2,7 @@ package io.holdfast.loadgen.check;
 
 /** The ways in which a venue can break a promise, each with the promise that it breaks. */
 public enum ViolationKind {
-    /** A status answer does not know an accepted order. */
+    /** An answer does not know an accepted order by a ClOrdID of its chain. */
     ORDER_LOST("P1"),
     /** A request has two definitive outcomes. */
     DUPLICATE_OUTCOME("P2"),
@@ -13,7 +13,7 @@ public enum ViolationKind {
     ILLEGAL_REPEAT("P2"),
     /** A request that reached the venue has no outcome. */
     REQUEST_LOST("P3"),
-    /** A cancel got a pending notice and no outcome, after its broker gap-filled it or reset the session. */
+    /** No outcome follows a pending notice, or a held cancel of an open order is rejected without a cause. */
     HELD_CANCEL_LOST("P3"),
     RESPONSE_TIMEOUT("P3"),
     /** A request executed in spite of its BusinessMessageReject, or a cancel got one. */
@@ -39,7 +39,7 @@ public enum ViolationKind {
     /** A session could not log on, drain or complete a resend. */
     SESSION_TIMED_OUT("P5"),
     LIMIT_PRICE_EXCEEDED("matching"),
-    /** An immediate order rested, or a fill-or-kill order was filled in part. */
+    /** An immediate order rested, a fill-or-kill order was filled in part, or a day order was filled after its close. */
     TIME_IN_FORCE_IGNORED("matching"),
     /** A trade does not have one buyer and one seller at the same symbol, price and quantity. */
     TRADE_MISMATCH("matching"),

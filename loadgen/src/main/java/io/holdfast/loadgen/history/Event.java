@@ -58,8 +58,12 @@ public final class Event {
     private static final int LAST_QUANTITY = 72;
     private static final int AVERAGE_PRICE = 76;
 
-    /** A fill has no space for it, and shares its time with the report of the request that caused it. */
     private static final int TRANSACT_TIME = TRADE_ID;
+
+    /** A fill has space only for the low 32 bits of its TransactTime in milliseconds. */
+    private static final int FILL_TIME = ORIG_CL_ORD_ID;
+
+    private static final long MILLISECOND_NS = 1_000_000;
 
     // Requests and session messages reuse the space of fields that only reports have.
     private static final int OUTCOME = CODE;
@@ -115,6 +119,11 @@ public final class Event {
 
     public void addFlag(int flag) {
         buffer.putByte(offset + FLAGS, (byte) (buffer.getByte(offset + FLAGS) | flag));
+    }
+
+    /** Returns whether this request has the ClOrdID of an earlier one as its own. */
+    public boolean reusesClOrdId() {
+        return getType() != EventType.STATUS && getClOrdId() != index;
     }
 
     public boolean isPendingNotice() {
@@ -229,7 +238,7 @@ public final class Event {
         buffer.putInt(offset + PRICE, value);
     }
 
-    /** Returns the request that a received message responds to, or the duplicate of a new order; 0 if none. */
+    /** Returns the request that a received message responds to, or that reuses the ClOrdID of a request; 0 if none. */
     public int getLink() {
         return buffer.getInt(offset + LINK);
     }
@@ -261,6 +270,17 @@ public final class Event {
 
     public void setTransactEpochNs(long value) {
         buffer.putLong(offset + TRANSACT_TIME, value);
+    }
+
+    /** Returns the TransactTime(60) of a fill, which must be within 24 days of {@code referenceEpochNs}. */
+    public long getFillEpochNs(long referenceEpochNs) {
+        long referenceMs = referenceEpochNs / MILLISECOND_NS;
+        int differenceMs = buffer.getInt(offset + FILL_TIME) - (int) referenceMs;
+        return (referenceMs + differenceMs) * MILLISECOND_NS;
+    }
+
+    public void setFillEpochNs(long value) {
+        buffer.putInt(offset + FILL_TIME, (int) (value / MILLISECOND_NS));
     }
 
     public int getOrderIdHash() {

@@ -65,6 +65,10 @@ public enum EventType {
         return this == NEW_ORDER || this == CANCEL || this == REPLACE;
     }
 
+    public boolean isNewOrder() {
+        return this == NEW_ORDER || this == DUPLICATE_ORDER;
+    }
+
     public boolean isSent() {
         return category == Category.REQUEST || category == Category.SENT_SESSION;
     }

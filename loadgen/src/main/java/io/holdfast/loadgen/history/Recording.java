@@ -7,7 +7,7 @@ import java.util.List;
  * All that one load generator process recorded.
  *
  * @param venueSessionCount how many sessions the venue has; both sides of a trade are expected only if all are recorded
- * @param isVersion1 the file has format version 1: it lacks some fields, and its venue had cluster version 1's rules
+ * @param formatVersion that of the file; an earlier one lacks some fields, and its venue had that cluster version's rules
  */
 public record Recording(
         int venueSessionCount,
@@ -15,14 +15,16 @@ public record Recording(
         GeneratorStatistics generator,
         List<Fault> faults,
         List<SessionHistory> sessions,
-        boolean isVersion1) {
+        int formatVersion) {
+    public static final int FORMAT_VERSION = 3;
+
     public Recording(
             int venueSessionCount,
             RunTimes times,
             GeneratorStatistics generator,
             List<Fault> faults,
             List<SessionHistory> sessions) {
-        this(venueSessionCount, times, generator, faults, sessions, /* isVersion1= */ false);
+        this(venueSessionCount, times, generator, faults, sessions, FORMAT_VERSION);
     }
 
     /** Returns the sessions, the one with the most events first. */

@@ -20,7 +20,6 @@ import java.util.zip.CheckedOutputStream;
 /** The file format of a {@link Recording}: magic, version, run data, sessions with their raw events, CRC-32C. */
 public final class RecordingFile {
     private static final int MAGIC = 0x48464C52; // "HFLR"
-    private static final int VERSION = 2;
     private static final int BUFFER_LENGTH = 1 << 20;
 
     private RecordingFile() {}
@@ -30,7 +29,7 @@ public final class RecordingFile {
         try (DataOutputStream output = new DataOutputStream(new CheckedOutputStream(
                 new BufferedOutputStream(Files.newOutputStream(path), BUFFER_LENGTH), checksum))) {
             output.writeInt(MAGIC);
-            output.writeInt(recording.isVersion1() ? 1 : VERSION);
+            output.writeInt(recording.formatVersion());
             output.writeInt(recording.venueSessionCount());
             writeTimes(recording.times(), output);
             writeStatistics(recording.generator(), output);
@@ -58,8 +57,9 @@ public final class RecordingFile {
                 throw new IOException(path + ": not a load recording");
             }
             int version = input.readInt();
-            if (version < 1 || version > VERSION) {
-                throw new IOException(path + ": format version " + version + ", expected 1 to " + VERSION);
+            if (version < 1 || version > Recording.FORMAT_VERSION) {
+                throw new IOException(
+                        path + ": format version " + version + ", expected 1 to " + Recording.FORMAT_VERSION);
             }
             Recording recording = readContent(input, pool, version);
             if ((int) checksum.getValue() != input.readInt()) {
@@ -82,11 +82,11 @@ public final class RecordingFile {
         }
         List<SessionHistory> sessions = new ArrayList<>();
         for (int remaining = input.readInt(); remaining > 0; remaining--) {
-            SessionHistory session = new SessionHistory(readProfile(input), pool, 0);
+            SessionHistory session = new SessionHistory(readProfile(input, version), pool, 0);
             session.readEvents(input);
             sessions.add(session);
         }
-        return new Recording(venueSessionCount, times, generator, faults, sessions, version == 1);
+        return new Recording(venueSessionCount, times, generator, faults, sessions, version);
     }
 
     private static void writeTimes(RunTimes times, DataOutput output) throws IOException {
@@ -111,15 +111,17 @@ public final class RecordingFile {
         output.writeBoolean(profile.cancelOnDisconnect());
         output.writeBoolean(profile.selfTradePrevention());
         output.writeBoolean(profile.delaysItself());
+        output.writeBoolean(profile.hasCancelRateLimit());
     }
 
-    private static SessionProfile readProfile(DataInput input) throws IOException {
+    private static SessionProfile readProfile(DataInput input, int version) throws IOException {
         return new SessionProfile(
                 input.readUTF(),
                 input.readUTF(),
                 input.readBoolean(),
                 input.readBoolean(),
                 input.readBoolean(),
-                input.readBoolean());
+                input.readBoolean(),
+                version < 3 || input.readBoolean());
     }
 }

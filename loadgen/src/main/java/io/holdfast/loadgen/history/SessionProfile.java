@@ -5,6 +5,7 @@ package io.holdfast.loadgen.history;
  *
  * @param selfTradePrevention the venue may cancel this session's orders to prevent a self-trade
  * @param delaysItself the broker reads slowly or asks for large resends, so no time limit applies to its responses
+ * @param hasCancelRateLimit the venue may refuse a cancel for its rate
  */
 public record SessionProfile(
         String name,
@@ -12,4 +13,5 @@ public record SessionProfile(
         boolean dropCopy,
         boolean cancelOnDisconnect,
         boolean selfTradePrevention,
-        boolean delaysItself) {}
+        boolean delaysItself,
+        boolean hasCancelRateLimit) {}

@@ -9,7 +9,8 @@ package io.holdfast.loadgen.options;
  * @param resendRequesterCount sessions that ask for the whole day (1 to 0), again a second after each resend ends
  * @param disconnectsPerSecond how often a random session closes its socket without a Logout
  * @param resetsPerSecond how often a random idle session logs out, and logs on with ResetSeqNumFlag(141)
- * @param duplicateRatio reused ClOrdIDs per order request; half of them carry PossResend(97)=Y
+ * @param duplicateRatio how often, per order request, a request reuses an earlier ClOrdID, and how often one names an
+ *     earlier ClOrdID, which may be superseded, refused or pending
  * @param massRequestRatio mass cancels and mass status requests, each on one symbol, per order request
  */
 public record Misbehavior(

@@ -55,6 +55,7 @@ public final class OrderGenerator {
     private final RequestMix mix;
     private final Limits[] limits;
     private final WeightedSampler symbolSampler;
+    private final EarlierRequestSampler earlierRequests;
     private final long targetOrderCount;
     private final Event order = new Event();
     private long restingOrderCount;
@@ -66,6 +67,7 @@ public final class OrderGenerator {
         this.limits = options.venue().instruments().stream().map(Limits::of).toArray(Limits[]::new);
         this.symbolSampler = new WeightedSampler(WeightedSampler.createZipfWeights(
                 limits.length, options.traffic().hotSymbolShare()));
+        this.earlierRequests = new EarlierRequestSampler(random);
         this.targetOrderCount = targetOrderCount;
     }
 
@@ -82,9 +84,9 @@ public final class OrderGenerator {
         } else if (draw < AGGRESSIVE_SHARE + passiveShare || !takeOpenOrder(trader)) {
             generatePassiveOrder(trader, intendedNs);
         } else if (draw < AGGRESSIVE_SHARE + passiveShare + mix.replaceShare()) {
-            generateReplace(trader, intendedNs);
+            trader.openOrders().addInt(appendReplace(trader, intendedNs).getIndex());
         } else {
-            appendRequestOn(order, trader, EventType.CANCEL, intendedNs).setOrigClOrdId(order.getIndex());
+            appendCancel(trader, intendedNs);
         }
         generateExtraRequests(trader, intendedNs);
     }
@@ -98,7 +100,7 @@ public final class OrderGenerator {
 
     /** Queues a status request for the ClOrdID of {@code target}. */
     public static void generateStatusRequest(Trader trader, Event target, long intendedNs) {
-        appendRequestOn(target, trader, EventType.STATUS, intendedNs).setClOrdId(target.getIndex());
+        appendRequestOn(target, trader, EventType.STATUS, intendedNs).setClOrdId(target.getClOrdId());
     }
 
     /** Takes note of the first outcome of {@code request}. */
@@ -107,6 +109,13 @@ public final class OrderGenerator {
             request.addFlag(Event.CLOSED);
         } else if (request.getType() == EventType.NEW_ORDER) {
             restingOrderCount++;
+        }
+    }
+
+    /** Takes note of a pending notice or a BusinessMessageReject for {@code request}. */
+    public void onLateResponse(Trader trader, Event request) {
+        if (misbehavior.duplicateRatio() > 0) {
+            trader.lateRequests().addInt(request.getIndex());
         }
     }
 
@@ -148,22 +157,29 @@ public final class OrderGenerator {
         }
     }
 
-    private void generateReplace(Trader trader, long intendedNs) {
+    private Event appendCancel(Trader trader, long intendedNs) {
+        Event request = appendRequestOn(order, trader, EventType.CANCEL, intendedNs);
+        request.setOrigClOrdId(order.getClOrdId());
+        return request;
+    }
+
+    private Event appendReplace(Trader trader, long intendedNs) {
         Event request = appendRequestOn(order, trader, EventType.REPLACE, intendedNs);
-        request.setOrigClOrdId(order.getIndex());
+        request.setOrigClOrdId(order.getClOrdId());
         setQuantity(request);
         if (random.nextBoolean()) {
             setPassivePrice(request);
         }
-        trader.openOrders().addInt(request.getIndex());
+        return request;
     }
 
     private void generateExtraRequests(Trader trader, long intendedNs) {
         if (random.nextDouble() < STATUS_RATIO && findOpenOrder(trader) != NOT_FOUND) {
             generateStatusRequest(trader, order, intendedNs);
         }
-        if (random.nextDouble() < misbehavior.duplicateRatio() && findOpenOrder(trader) != NOT_FOUND) {
-            generateDuplicate(trader, intendedNs);
+        if (random.nextDouble() < misbehavior.duplicateRatio()) {
+            reuseEarlierClOrdId(trader, intendedNs);
+            nameEarlierClOrdId(trader, intendedNs);
         }
         if (random.nextDouble() < misbehavior.massRequestRatio()) {
             EventType type = random.nextBoolean() ? EventType.MASS_CANCEL : EventType.MASS_STATUS;
@@ -171,15 +187,33 @@ public final class OrderGenerator {
         }
     }
 
-    /** Only an acknowledged order is duplicated, and only once, so that each answer belongs to one request. */
-    private void generateDuplicate(Trader trader, long intendedNs) {
-        if (order.getType() == EventType.NEW_ORDER && order.getOutcome() == Outcome.ACCEPTED && order.getLink() == 0) {
-            Event request = appendRequestOn(order, trader, EventType.DUPLICATE_ORDER, intendedNs);
-            request.setClOrdId(order.getIndex());
-            order.setLink(request.getIndex());
-            if (random.nextBoolean()) {
-                request.addFlag(Event.POSS_RESEND);
-            }
+    private void reuseEarlierClOrdId(Trader trader, long intendedNs) {
+        int clOrdId = earlierRequests.drawReusableRequest(trader);
+        if (clOrdId == 0) {
+            return;
+        }
+        Event request;
+        if (random.nextBoolean() && findOpenOrder(trader) != NOT_FOUND) {
+            request = random.nextBoolean() ? appendCancel(trader, intendedNs) : appendReplace(trader, intendedNs);
+        } else {
+            trader.history().getEvent(clOrdId, order);
+            request = appendRequestOn(order, trader, EventType.DUPLICATE_ORDER, intendedNs);
+            request.addFlag(random.nextBoolean() ? Event.POSS_RESEND : 0);
+        }
+        request.setClOrdId(clOrdId);
+        trader.history().getEvent(clOrdId, order).setLink(request.getIndex());
+    }
+
+    private void nameEarlierClOrdId(Trader trader, long intendedNs) {
+        int requestIndex = earlierRequests.drawRequest(trader);
+        if (requestIndex == 0) {
+            return;
+        }
+        trader.history().getEvent(requestIndex, order);
+        switch (random.nextInt(3)) {
+            case 0 -> appendCancel(trader, intendedNs);
+            case 1 -> appendReplace(trader, intendedNs);
+            default -> generateStatusRequest(trader, order, intendedNs);
         }
     }
 

@@ -9,8 +9,9 @@ import org.agrona.collections.IntArrayList;
  * One session, as the workload sees it.
  *
  * @param openOrders the latest ClOrdID of each order that may be open; closed ones are removed when they are drawn
+ * @param lateRequests the requests with a pending notice or a BusinessMessageReject, if ClOrdIDs are reused
  */
-public record Trader(SessionHistory history, IntArrayList openOrders, RequestQueue queue) {
+public record Trader(SessionHistory history, IntArrayList openOrders, IntArrayList lateRequests, RequestQueue queue) {
     /** Where a session's requests go. */
     public interface RequestQueue {
         /** Queues a request with a fresh ClOrdID. The caller fills in the returned event before the next flush. */

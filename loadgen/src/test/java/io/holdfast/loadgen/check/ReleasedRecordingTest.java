@@ -10,15 +10,18 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.zip.GZIPInputStream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** The fixture is what {@code holdfast load --record} of commit e4be452 wrote against a cluster of that commit. */
+/** Version 1 is from {@code holdfast load --record} on a cluster of commit e4be452, version 2 from a simulation of fbf729a. */
 class ReleasedRecordingTest {
-    @Test
-    void checksRecordingOfFormatVersion1(@TempDir Path directory) throws IOException {
-        Path path = directory.resolve("version-1.rec");
-        try (InputStream input = new GZIPInputStream(getClass().getResourceAsStream("/version-1.rec.gz"))) {
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void checksRecordingOfReleasedFormat(int version, @TempDir Path directory) throws IOException {
+        Path path = directory.resolve("released.rec");
+        try (InputStream input =
+                new GZIPInputStream(getClass().getResourceAsStream("/version-" + version + ".rec.gz"))) {
             Files.copy(input, path);
         }
 
@@ -26,6 +29,7 @@ class ReleasedRecordingTest {
                 List.of(RecordingFile.readRecording(path, ChunkPool.createOnHeap())), CheckOptions.DEFAULT);
 
         assertThat(result.examples()).isEmpty();
-        assertThat(result.getCount(Counter.TOO_LATE_CANCEL_REJECTS)).isPositive();
+        assertThat(result.getCount(version == 1 ? Counter.TOO_LATE_CANCEL_REJECTS : Counter.FILLS))
+                .isPositive();
     }
 }

@@ -15,8 +15,8 @@ import org.junit.jupiter.api.Test;
 
 /** A request is written at 1,000 ms, and its connection closes without a response. */
 class ResponseTimeoutTest {
-    private final SessionHistory history =
-            new SessionHistory(new SessionProfile("S", "F", false, false, false, false), ChunkPool.createOnHeap(), 0);
+    private final SessionHistory history = new SessionHistory(
+            new SessionProfile("S", "F", false, false, false, false, false), ChunkPool.createOnHeap(), 0);
     private Event request;
 
     @BeforeEach
@@ -69,7 +69,8 @@ class ResponseTimeoutTest {
         appendEvent(EventType.LOGON, 9100);
         appendEvent(EventType.RESEND_REQUEST, 9100);
         Findings findings = new Findings("S");
-        new RequestChecker(history, faults, CheckOptions.DEFAULT, findings).checkCompleteness(_ -> false);
+        GatewayRecords records = new GatewayRecords(history, CheckOptions.DEFAULT.gateways());
+        new RequestChecker(history, faults, records, CheckOptions.DEFAULT, findings).checkCompleteness();
         return findings.toResult(true).violationCounts().getOrDefault(ViolationKind.RESPONSE_TIMEOUT, 0L);
     }
 

@@ -48,7 +48,10 @@ public final class Message {
 
     String encodeText(String targetCompId, int seqNum, boolean isPossDup) {
         Message ordered = ofType(get(35)).set(49, "VENUE").set(56, targetCompId).set(34, seqNum);
-        ordered.set(52, "20270101-00:00:00.000").set(43, isPossDup ? "Y" : null).set(97, get(97));
+        ordered.set(52, "20270101-00:00:00.000")
+                .set(43, isPossDup ? "Y" : null)
+                .set(97, get(97))
+                .set(57, get(57));
         ordered.fields.putAll(fields);
         StringBuilder body = new StringBuilder();
         ordered.fields.forEach(

@@ -84,7 +84,7 @@ final class MockExchange {
             Message answer = request.has(97, "Y")
                     ? createReport(first, "I")
                     : createReport(first, "8").set(103, 6);
-            reportSink.accept(session, answer.set(11, request.get(11)));
+            reportSink.accept(session, answer.set(11, request.get(11)).set(57, request.get(50)));
             return;
         }
         Order order = new Order();
@@ -102,18 +102,21 @@ final class MockExchange {
 
     private void executeChange(MockSession session, Message request, Order order) {
         boolean isCancel = request.has(35, "F");
-        Message reject = Message.ofType("9").set(11, request.get(11));
+        Message reject = Message.ofType("9").set(11, request.get(11)).set(57, request.get(50));
+        boolean isDuplicate = ordersByClOrdId.containsKey(session.name + request.get(11));
         if (order == null) {
             reportSink.accept(
                     session,
-                    reject.set(37, "NONE").set(41, request.get(41)).set(39, "8").set(102, 1));
+                    reject.set(37, "NONE").set(41, request.get(41)).set(39, "8").set(102, isDuplicate ? 6 : 1));
             return;
         }
-        ordersByClOrdId.put(session.name + request.get(11), order);
-        boolean isRefused = !isCancel && ++replaceCount % REFUSED_REPLACE_PERIOD == 0;
-        if (order.getLeavesQuantity() == 0 || isRefused) {
+        ordersByClOrdId.putIfAbsent(session.name + request.get(11), order);
+        boolean isRefused = (!isCancel && ++replaceCount % REFUSED_REPLACE_PERIOD == 0)
+                || !order.terms.has(55, request.get(55))
+                || !order.terms.has(54, request.get(54));
+        if (order.getLeavesQuantity() == 0 || isRefused || isDuplicate) {
             reject.set(37, order.orderId).set(41, order.terms.get(11)).set(39, order.status);
-            reportSink.accept(session, reject.set(102, isRefused ? 99 : 0));
+            reportSink.accept(session, reject.set(102, isDuplicate ? 6 : isRefused ? 99 : 0));
             return;
         }
         order.terms = isCancel ? order.terms.set(11, request.get(11)) : request;

@@ -1,0 +1,153 @@
+package io.holdfast.loadgen.check;
+
+import io.holdfast.loadgen.history.Event;
+import io.holdfast.loadgen.history.EventType;
+import io.holdfast.loadgen.history.SessionHistory;
+import java.util.BitSet;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.agrona.collections.Int2IntHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** Maps the ClOrdIDs of one session to its orders, as of the reports so far. A ClOrdID is reused at most once. */
+final class ClOrdIdChains {
+    /** In place of the index of a request: the report answers none. */
+    static final int UNSOLICITED = Integer.MAX_VALUE;
+
+    private final SessionHistory history;
+    private final GatewayRecords records;
+    private final boolean allowsDayClose;
+    private final Event event = new Event();
+
+    /** By the index of each request that a matcher has accepted or refused for the order. */
+    private final @Nullable OrderState[] orders;
+
+    // By the index of the request.
+    private final BitSet hasResponse = new BitSet();
+    private final BitSet hasGatewayResponse = new BitSet();
+    private final BitSet hasCancelReject = new BitSet();
+    private final Int2IntHashMap reuseAcceptanceIndexes = new Int2IntHashMap(0);
+
+    ClOrdIdChains(SessionHistory history, GatewayRecords records, boolean allowsDayClose) {
+        this.history = history;
+        this.records = records;
+        this.allowsDayClose = allowsDayClose;
+        this.orders = new OrderState[history.getEventCount()];
+    }
+
+    void addResponse(Event response) {
+        hasResponse.set(response.getLink());
+        if (response.getType() == EventType.CANCEL_REJECT) {
+            hasCancelReject.set(response.getLink());
+        } else if (response.isPendingNotice() || response.getType() == EventType.BUSINESS_REJECT) {
+            hasGatewayResponse.set(response.getLink());
+        }
+    }
+
+    void addAcceptedRequest(Event request, Event report, OrderState order) {
+        orders[request.getIndex()] = order;
+        if (request.reusesClOrdId()) {
+            reuseAcceptanceIndexes.put(request.getIndex(), report.getIndex());
+        }
+    }
+
+    void addRefusedRequest(Event request, OrderState order) {
+        orders[request.getIndex()] = order;
+    }
+
+    @Nullable
+    OrderState getOrder(int requestIndex) {
+        return orders[requestIndex];
+    }
+
+    void forEachOrder(Consumer<OrderState> consumer) {
+        for (int index = 0; index < orders.length; index++) {
+            OrderState order = orders[index];
+            if (order != null && order.requestIndex == index) {
+                consumer.accept(order);
+            }
+        }
+    }
+
+    /** The close of the day forgets the finished orders, and frees their ClOrdIDs. */
+    boolean mayBeForgotten(@Nullable OrderState order) {
+        return order == null || (allowsDayClose && !order.isOpen());
+    }
+
+    /**
+     * Returns the order that {@code clOrdId} named in the request at {@code requestIndex}. Where that depends on a close or
+     * on a reuse that was in doubt, the OrderID of {@code report} selects one of the two candidates. An open order always
+     * keeps its ClOrdIDs.
+     */
+    @Nullable
+    OrderState findOrder(int clOrdId, int requestIndex, Event report) {
+        if (clOrdId <= 0) {
+            return null;
+        }
+        OrderState first = findOrderOfRequest(clOrdId, report);
+        int reuseIndex = allowsDayClose || mayBeResolvedByGateway(clOrdId, requestIndex)
+                ? findReuseIndex(clOrdId, requestIndex)
+                : 0;
+        if (reuseIndex == 0 || (first != null && first.isOpen())) {
+            return first;
+        }
+        OrderState second = findOrderOfRequest(reuseIndex, report);
+        if (!reuseAcceptanceIndexes.containsKey(reuseIndex)) {
+            return second != null && second.hasOrderIdOf(report) ? second : first;
+        }
+        return !isAcceptedBefore(reuseIndex, requestIndex) && first != null && first.hasOrderIdOf(report)
+                ? first
+                : second;
+    }
+
+    /** Returns whether the venue had to know every request between {@code clOrdId} and its order at {@code report}. */
+    boolean mustLeadToOrder(int clOrdId, int requestIndex, Event report) {
+        if (clOrdId <= 0) {
+            return false;
+        }
+        int reuseIndex = findReuseIndex(clOrdId, requestIndex);
+        if (reuseAcceptanceIndexes.containsKey(reuseIndex) || orders[clOrdId] != null) {
+            return true;
+        }
+        boolean mayBeUnseen = history.getEvent(clOrdId, event).hasFlag(Event.GAP_FILLED) && !hasResponse.get(clOrdId);
+        return !mayBeUnseen
+                && !hasCancelReject.get(clOrdId)
+                && !records.mayMissJournal(clOrdId, report.getIndex())
+                && mustLeadToOrder(event.getOrigClOrdId(), clOrdId, report);
+    }
+
+    /** Returns whether a gateway may have followed a reuse from {@code clOrdId} to an order without an acknowledgement. */
+    boolean mayNameUnacknowledgedOrder(int clOrdId, int requestIndex) {
+        int reuseIndex = mayBeResolvedByGateway(clOrdId, requestIndex) ? findReuseIndex(clOrdId, requestIndex) : 0;
+        return IntStream.of(clOrdId, reuseIndex)
+                .anyMatch(index -> index != 0
+                        && orders[index] == null
+                        && (history.getEvent(index, event).getType().isNewOrder()
+                                || mayNameUnacknowledgedOrder(event.getOrigClOrdId(), index)));
+    }
+
+    /** A gateway does not keep the ClOrdIDs of finished orders, so without a majority it takes a reused one as new. */
+    private boolean mayBeResolvedByGateway(int clOrdId, int requestIndex) {
+        return requestIndex != UNSOLICITED
+                && (hasGatewayResponse.get(requestIndex)
+                        || hasGatewayResponse.get(findReuseIndex(clOrdId, requestIndex))
+                        || history.getEvent(requestIndex, event).hasFlag(Event.GAP_FILLED | Event.POSS_DUP));
+    }
+
+    private boolean isAcceptedBefore(int reuseIndex, int eventIndex) {
+        return reuseAcceptanceIndexes.get(reuseIndex) < eventIndex;
+    }
+
+    private @Nullable OrderState findOrderOfRequest(int requestIndex, Event report) {
+        OrderState order = orders[requestIndex];
+        return order != null
+                ? order
+                : findOrder(history.getEvent(requestIndex, event).getOrigClOrdId(), requestIndex, report);
+    }
+
+    /** Returns the request before {@code limitIndex} that reuses {@code clOrdId}, or 0. */
+    private int findReuseIndex(int clOrdId, int limitIndex) {
+        int reuseIndex = history.getEvent(clOrdId, event).getLink();
+        return reuseIndex < limitIndex ? reuseIndex : 0;
+    }
+}

@@ -1,0 +1,119 @@
+package io.holdfast.loadgen.check;
+
+import io.holdfast.loadgen.check.GatewayFaults.Interval;
+import io.holdfast.loadgen.history.Event;
+import io.holdfast.loadgen.history.EventType;
+import io.holdfast.loadgen.history.SessionHistory;
+import java.util.Collection;
+import java.util.NavigableMap;
+import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.agrona.collections.Int2IntHashMap;
+
+/**
+ * Decides whether the matchers may lack what a gateway recorded for one session without a majority: a refusal, or a request
+ * with a pending notice. All indexes are those of the session's events.
+ */
+final class GatewayRecords {
+    private static final Interval END_OF_RUN = new Interval(Long.MAX_VALUE, Long.MAX_VALUE);
+
+    private final SessionHistory history;
+    private final GatewayFaults.Lookup gateways;
+    private final Event event = new Event();
+    private final NavigableMap<Integer, Integer> addressesByConnectIndex = new TreeMap<>();
+    private final NavigableSet<Integer> logonIndexes = new TreeSet<>();
+
+    /** The first pending notice of each request, unless it arrived in a resend. */
+    private final Int2IntHashMap noticeIndexes = new Int2IntHashMap(0);
+
+    GatewayRecords(SessionHistory history, GatewayFaults.Lookup gateways) {
+        this.history = history;
+        this.gateways = gateways;
+        addressesByConnectIndex.put(0, 0);
+        for (int index = 0; index < history.getEventCount(); index++) {
+            EventType type = history.getEvent(index, event).getType();
+            if (type == EventType.CONNECTED) {
+                addressesByConnectIndex.put(index, (int) event.getCode());
+            } else if (type == EventType.LOGON) {
+                logonIndexes.add(index);
+            } else if (event.isPendingNotice() && !event.hasFlag(Event.POSS_DUP)) {
+                noticeIndexes.putIfAbsent(event.getLink(), index);
+            }
+        }
+    }
+
+    boolean isOneConnection(int firstIndex, int lastIndex) {
+        return getConnectIndex(firstIndex) == getConnectIndex(lastIndex);
+    }
+
+    /** Returns whether a journal that has the request may have been lost, down or cut off before {@code reportIndex}. */
+    boolean mayMissJournal(int requestIndex, int reportIndex) {
+        Interval interval = getInterval(requestIndex, reportIndex);
+        Collection<Integer> addresses = listAddresses(requestIndex, reportIndex);
+        return !isOneConnection(requestIndex, reportIndex)
+                && addresses.stream()
+                        .map(this::getFaults)
+                        .anyMatch(faults -> faults.mayLoseDisk(interval)
+                                || (addresses.size() > 1 && faults.mayBeUnreachable(interval)));
+    }
+
+    /** Returns whether all copies of the request may have been unreachable at the session's next Logon. */
+    boolean mayMissCopiesAtLogon(int requestIndex, int outcomeIndex) {
+        int noticeIndex = noticeIndexes.get(requestIndex);
+        if (noticeIndex == 0) {
+            // The gateway may have failed after its journal write, and before it sent any copy.
+            return mayMissJournal(requestIndex, outcomeIndex);
+        }
+        // The venue may have accepted a Logon whose reply never arrived, so each attempt counts.
+        Integer connectIndex = addressesByConnectIndex.higherKey(noticeIndex);
+        Integer logonIndex = logonIndexes.higher(noticeIndex);
+        return connectIndex != null
+                && logonIndex != null
+                && logonIndex < outcomeIndex
+                && mayMissJournal(requestIndex, logonIndex)
+                && mayMissCopies(requestIndex, noticeIndex, getInterval(connectIndex, logonIndex));
+    }
+
+    /** Returns whether every disk with a copy of the request may have been lost. */
+    boolean mayLoseAllCopies(int requestIndex) {
+        int lastIndex = history.getEventCount() - 1;
+        int noticeIndex = noticeIndexes.get(requestIndex);
+        Interval interval = getInterval(requestIndex, lastIndex);
+        if (noticeIndex == 0) {
+            return listAddresses(requestIndex, lastIndex).stream()
+                    .anyMatch(address -> getFaults(address).mayLoseDisk(interval));
+        }
+        return getFaultsAt(noticeIndex).mayLoseDisk(interval) && mayMissCopies(requestIndex, noticeIndex, END_OF_RUN);
+    }
+
+    private boolean mayMissCopies(int requestIndex, int noticeIndex, Interval readInterval) {
+        return getFaultsAt(noticeIndex).mayMissCopies(getInterval(requestIndex, noticeIndex), readInterval);
+    }
+
+    private Collection<Integer> listAddresses(int firstIndex, int lastIndex) {
+        return Set.copyOf(addressesByConnectIndex
+                .subMap(getConnectIndex(firstIndex), lastIndex)
+                .values());
+    }
+
+    private int getConnectIndex(int index) {
+        return Objects.requireNonNull(addressesByConnectIndex.floorKey(index));
+    }
+
+    private GatewayFaults getFaultsAt(int index) {
+        return getFaults(Objects.requireNonNull(addressesByConnectIndex.get(getConnectIndex(index))));
+    }
+
+    private GatewayFaults getFaults(int addressIndex) {
+        return gateways.getFaults(history.getProfile().name(), addressIndex);
+    }
+
+    private Interval getInterval(int firstIndex, int lastIndex) {
+        return new Interval(
+                history.getEvent(firstIndex, event).getTimeNs(),
+                history.getEvent(lastIndex, event).getTimeNs());
+    }
+}

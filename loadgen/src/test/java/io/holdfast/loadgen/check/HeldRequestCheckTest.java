@@ -1,0 +1,205 @@
+package io.holdfast.loadgen.check;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.holdfast.loadgen.history.ChunkPool;
+import io.holdfast.loadgen.history.Codes;
+import io.holdfast.loadgen.history.Event;
+import io.holdfast.loadgen.history.EventType;
+import io.holdfast.loadgen.history.GeneratorStatistics;
+import io.holdfast.loadgen.history.Recording;
+import io.holdfast.loadgen.history.RunTimes;
+import io.holdfast.loadgen.history.SessionHistory;
+import io.holdfast.loadgen.history.SessionProfile;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Scripted histories of one session with one resting order, in which the day may close. Events are 1 ms apart. */
+class HeldRequestCheckTest {
+    private static final long MILLISECOND_NS = 1_000_000;
+    private static final int PRIMARY = 0;
+    private static final int BACKUP = 1;
+    private static final int QUANTITY = 100;
+    private static final int OTHER_REASON = 99;
+
+    private final SessionHistory history = new SessionHistory(
+            new SessionProfile("S", "F", false, false, false, false, false), ChunkPool.createOnHeap(), 0);
+    private int nextSeqNum = 1;
+    private long closeEpochNs = CheckOptions.NO_CLOSE;
+    private Event order;
+
+    @BeforeEach
+    void placeOrder() {
+        logOn(PRIMARY);
+        order = sendRequest(EventType.NEW_ORDER, 0);
+        receiveReport(order, Codes.NEW);
+    }
+
+    @Test
+    void acceptsOvertakenCancelAfterMove() {
+        overtakeCancel(BACKUP);
+
+        assertThat(findViolations()).isEmpty();
+    }
+
+    @Test
+    void reportsOvertakenCancelAtSameGateway() {
+        logOn(BACKUP);
+        overtakeCancel(BACKUP);
+
+        assertThat(findViolations()).containsExactly(ViolationKind.REQUEST_OUT_OF_ORDER);
+    }
+
+    @Test
+    void reportsCancelThatTakesEffectAfterLaterReplace() {
+        Event cancel = holdCancel();
+        logOn(BACKUP);
+        receiveReport(sendRequest(EventType.REPLACE, order.getIndex()), Codes.REPLACED)
+                .setOrdStatus(Codes.NEW);
+        receiveReport(cancel, Codes.CANCELED);
+
+        assertThat(findViolations()).containsExactly(ViolationKind.REQUEST_OUT_OF_ORDER);
+    }
+
+    @Test
+    void reportsMissingRejectAfterClose() {
+        holdCancel();
+        logOn(BACKUP);
+        receiveReport(order, Codes.EXPIRED).setLink(0);
+
+        assertThat(findViolations()).containsExactly(ViolationKind.HELD_CANCEL_LOST);
+    }
+
+    @Test
+    void reportsRejectOfHeldCancelOfOpenOrder() {
+        receiveCancelReject(holdCancel(), Codes.NEW, OTHER_REASON);
+
+        assertThat(findViolations()).containsExactly(ViolationKind.HELD_CANCEL_LOST);
+    }
+
+    @Test
+    void reportsRefusedClOrdIdThatLeadsNowhereAtSameGateway() {
+        rejectCancelOfRefusedReplace(PRIMARY);
+
+        assertThat(findViolations()).containsExactly(ViolationKind.ORDER_LOST);
+    }
+
+    @Test
+    void acceptsRefusedClOrdIdThatLeadsNowhereAfterMove() {
+        rejectCancelOfRefusedReplace(BACKUP);
+
+        assertThat(findViolations()).isEmpty();
+    }
+
+    @Test
+    void reportsNoticeWithoutOrderId() {
+        Event cancel = sendRequest(EventType.CANCEL, order.getIndex());
+        receiveReport(cancel, Codes.PENDING_CANCEL).setOrderIdHash(0);
+        receiveReport(cancel, Codes.CANCELED);
+
+        assertThat(findViolations()).containsExactly(ViolationKind.WRONG_PENDING_NOTICE);
+    }
+
+    @Test
+    void reportsFillOfDayOrderOnlyFromItsClose() {
+        Event fill = receiveReport(order, Codes.TRADE);
+        fill.setLink(0);
+        fill.setOrdStatus(Codes.FILLED);
+        fill.setLastQuantity(QUANTITY);
+        fill.setCumulativeQuantity(QUANTITY);
+        fill.setLeavesQuantity(0);
+        fill.setPriceTicks(1);
+        fill.setAveragePriceCentiticks(100);
+        fill.setFillEpochNs(fill.getTimeNs());
+
+        closeEpochNs = fill.getTimeNs() + 1;
+        assertThat(findViolations()).isEmpty();
+        closeEpochNs = fill.getTimeNs();
+        assertThat(findViolations()).containsExactly(ViolationKind.TIME_IN_FORCE_IGNORED);
+    }
+
+    private void overtakeCancel(int addressIndex) {
+        Event cancel = holdCancel();
+        logOn(addressIndex);
+        receiveReport(sendRequest(EventType.NEW_ORDER, 0), Codes.NEW).setOrderIdHash(2);
+        receiveReport(cancel, Codes.CANCELED);
+    }
+
+    private void rejectCancelOfRefusedReplace(int addressIndex) {
+        receiveResponse(EventType.BUSINESS_REJECT, sendRequest(EventType.REPLACE, order.getIndex()));
+        int replaceIndex = history.getEventCount() - 2;
+        logOn(addressIndex);
+        receiveCancelReject(sendRequest(EventType.CANCEL, replaceIndex), Codes.REJECTED, Codes.CANCEL_UNKNOWN_ORDER);
+    }
+
+    private Event holdCancel() {
+        Event cancel = sendRequest(EventType.CANCEL, order.getIndex());
+        cancel.addFlag(Event.GAP_FILLED);
+        receiveReport(cancel, Codes.PENDING_CANCEL);
+        return cancel;
+    }
+
+    private void logOn(int addressIndex) {
+        appendEvent(EventType.CONNECTED).setCode((byte) addressIndex);
+        appendEvent(EventType.LOGON).setSeqNum(nextSeqNum++);
+    }
+
+    private Event sendRequest(EventType type, int origClOrdId) {
+        Event request = appendEvent(type);
+        request.setClOrdId(request.getIndex());
+        request.setOrigClOrdId(origClOrdId);
+        request.setOrderQuantity(QUANTITY);
+        request.setTimeInForce(Codes.DAY);
+        return request;
+    }
+
+    private Event receiveReport(Event request, byte execType) {
+        Event report = receiveResponse(EventType.EXECUTION_REPORT, request);
+        report.setExecType(execType);
+        report.setOrdStatus(execType);
+        report.setOrderQuantity(QUANTITY);
+        report.setLeavesQuantity(execType == Codes.CANCELED || execType == Codes.EXPIRED ? 0 : QUANTITY);
+        report.setTransactEpochNs(report.getTimeNs());
+        return report;
+    }
+
+    private void receiveCancelReject(Event request, byte ordStatus, int reason) {
+        Event reject = receiveResponse(EventType.CANCEL_REJECT, request);
+        reject.setOrdStatus(ordStatus);
+        reject.setCode((byte) reason);
+    }
+
+    private Event receiveResponse(EventType type, Event request) {
+        Event response = appendEvent(type);
+        response.setSeqNum(nextSeqNum++);
+        response.setLink(request.getIndex());
+        response.setClOrdId(request.getClOrdId());
+        response.setOrigClOrdId(request.getOrigClOrdId());
+        response.setOrderIdHash(1);
+        return response;
+    }
+
+    private Event appendEvent(EventType type) {
+        return history.appendEvent(type, history.getEventCount() * MILLISECOND_NS, new Event());
+    }
+
+    private Set<ViolationKind> findViolations() {
+        CheckOptions defaults = CheckOptions.DEFAULT;
+        CheckOptions options = new CheckOptions(
+                defaults.responseTimeout(),
+                defaults.gateways(),
+                /* allowOperatorCancels= */ false,
+                /* allowDayClose= */ true,
+                closeEpochNs,
+                defaults.maxClockError());
+        Recording recording = new Recording(
+                1, new RunTimes(0, 0, 0, 0), new GeneratorStatistics(0, 0, 0, 0, 0), List.of(), List.of(history));
+        return new CheckedSession(history, recording, options)
+                .getFindings()
+                .toResult(true)
+                .violationCounts()
+                .keySet();
+    }
+}
