@@ -99,6 +99,11 @@ public final class LoadRun implements AutoCloseable {
         fleet.addFault(new Fault(name, getNowNs(), gatewayOutage.toNanos()));
     }
 
+    /** See {@link BrokerFleet#setLoadSuspended}. */
+    public void setLoadSuspended(boolean isSuspended) {
+        fleet.setLoadSuspended(isSuspended);
+    }
+
     /** Ends the load before its duration is over. The drain and the audit still run. */
     public void requestStop() {
         fleet.requestStop();

@@ -38,6 +38,18 @@ class BrokerTest {
                 .isEqualTo(result.latency().count());
     }
 
+    @Test
+    void resumesASuspendedLoadWithoutABurst() {
+        SimulatedRun run =
+                new SimulatedRun(1).startBrokers(SimulatedRun.createOptions().setRate(2000));
+        run.suspendLoad(Duration.ofSeconds(1));
+        LoadResult result = run.finishRun();
+
+        assertThat(result.timeline()).noneMatch(bucket -> bucket.offsetMs() < 990 && bucket.count() > 0);
+        assertThat(result.sentRate()).isBetween(900.0, 1100.0);
+        assertThat(result.isValidMeasurement()).isTrue();
+    }
+
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3, 4, 5, 6})
     void recoversFromOwnMisbehavior(long seed) {

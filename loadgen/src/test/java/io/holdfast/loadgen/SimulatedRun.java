@@ -67,6 +67,12 @@ final class SimulatedRun {
         fleet.addFault(new Fault(name, brokerEnvironment.getClock().getNanoTime(), gatewayOutage.toNanos()));
     }
 
+    void suspendLoad(Duration duration) {
+        fleet.setLoadSuspended(true);
+        simulator.runFor(duration.toNanos());
+        fleet.setLoadSuspended(false);
+    }
+
     Recording finishRecording() {
         runUntilPhase(Phase.DONE);
         return fleet.getRecording();

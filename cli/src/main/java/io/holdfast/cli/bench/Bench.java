@@ -119,7 +119,7 @@ final class Bench implements AutoCloseable {
             load.waitUntilTimed();
             hasRestingOrders |= loadOptions.restingOrderCount() > 0;
             long startTerm = getTerm();
-            Steps recorder = new Steps(getCluster(), load);
+            Steps recorder = new Steps(getCluster(), load, options.restartsWithoutLoad);
             steps.accept(recorder);
             long endTerm = getTerm();
             LoadResult result = load.finish();

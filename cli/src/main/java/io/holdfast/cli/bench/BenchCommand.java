@@ -30,7 +30,8 @@ public final class BenchCommand implements Callable<Integer> {
     @Override
     public Integer call() {
         options.checkRanges();
-        System.err.println("# " + options.testbed.describeSize());
+        System.err.println(
+                "# " + options.testbed.describeSize() + (options.restartsWithoutLoad ? ", restarts without load" : ""));
         Report report = new Report(output);
         try (Bench bench = new Bench(options, scenarios.stream().anyMatch(Scenario::needsFaultFiles))) {
             scenarios.stream()

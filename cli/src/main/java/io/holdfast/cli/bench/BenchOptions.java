@@ -49,6 +49,13 @@ final class BenchOptions {
             description = "Load after a faulty leader has caught up, which counts as part of its recovery.")
     Duration settleTime = Duration.ofMillis(500);
 
+    /**
+     * Shortens a run with many restarts. It is off because it hides what a restart costs the brokers; turn it on to
+     * compare failovers alone. See journal/bench-and-chaos.md.
+     */
+    @Option(names = "--idle-restart", description = "Suspend the load while a restarted matcher catches up.")
+    boolean restartsWithoutLoad;
+
     @Option(names = "--failure-timeout", paramLabel = "MS", description = "Sets [replication] min_failure_timeout_ms.")
     private @Nullable Integer failureTimeoutMs;
 

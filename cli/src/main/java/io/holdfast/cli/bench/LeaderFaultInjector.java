@@ -45,7 +45,7 @@ final class LeaderFaultInjector {
     }
 
     /**
-     * Starts {@code fault}, and returns the action that ends it.
+     * Starts {@code fault}, and returns the action that ends it. After a kill, that action only waits for the exit.
      *
      * @param matcher the leader, or for {@link LeaderFault#DISTANT_LEADER} the matcher that is to lead
      * @param onStart runs when the fault starts, and takes that time
@@ -59,10 +59,7 @@ final class LeaderFaultInjector {
             case KILL -> {
                 onStart.accept(Instant.now());
                 Signal.KILL.sendTo(process);
-                yield () -> {
-                    cluster.getNodes().killNode(matcher);
-                    cluster.startNode(matcher);
-                };
+                yield () -> cluster.getNodes().killNode(matcher);
             }
             case PAUSE -> {
                 onStart.accept(Instant.now());

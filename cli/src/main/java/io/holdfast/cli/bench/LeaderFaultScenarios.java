@@ -44,7 +44,12 @@ final class LeaderFaultScenarios {
                 .toList();
         LeaderFaultScenarios scenario = new LeaderFaultScenarios(bench);
         Runnable repair = kinds.contains(LeaderFault.DISTANT_LEADER) ? scenario.makeFollowerDistant() : () -> {};
-        scenario.measureFaults(figures, bench.planLoadForFaults(faults.size()), faults);
+        scenario.measureFaults(
+                figures,
+                bench.planLoad(faults.stream()
+                        .map(scenario::estimateLoadTime)
+                        .reduce(bench.options.faultTime, Duration::plus)),
+                faults);
         repair.run();
     }
 
@@ -60,6 +65,13 @@ final class LeaderFaultScenarios {
                                         .minus(LeaderFault.KILL.getWindow())
                                         .minus(Steps.GAP_TIME)),
                         List.of(LeaderFault.KILL));
+    }
+
+    /** The record of the planned load is prefaulted, so only a restart reserves a long time. */
+    private Duration estimateLoadTime(LeaderFault fault) {
+        Duration faultTime = bench.options.faultTime;
+        Duration catchUpTime = fault == LeaderFault.KILL ? faultTime.multipliedBy(2) : faultTime.dividedBy(5);
+        return fault.getWindow().multipliedBy(2).plus(bench.options.settleTime).plus(catchUpTime);
     }
 
     private Runnable makeFollowerDistant() {
@@ -98,7 +110,11 @@ final class LeaderFaultScenarios {
         steps.endStep(Duration.ZERO);
         steps.runStep("recovery", bench.options.settleTime, () -> {
             repair.run();
-            cluster.waitUntilCaughtUp(matcher);
+            if (fault == LeaderFault.KILL) {
+                steps.restartMatcher(matcher);
+            } else {
+                cluster.waitUntilCaughtUp(matcher);
+            }
         });
         return trial;
     }

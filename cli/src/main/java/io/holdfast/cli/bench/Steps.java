@@ -32,6 +32,7 @@ final class Steps {
 
     private final TemporaryCluster cluster;
     private final ActiveLoad load;
+    private final boolean restartsWithoutLoad;
     private final List<Step> steps = new ArrayList<>();
     private final List<BiConsumer<Recording, CheckResult>> analyses = new ArrayList<>();
     private Instant stepStartTime = Instant.EPOCH;
@@ -53,7 +54,8 @@ final class Steps {
             long refusalCount,
             FaultImpact fault) {}
 
-    Steps(TemporaryCluster cluster, ActiveLoad load) {
+    Steps(TemporaryCluster cluster, ActiveLoad load, boolean restartsWithoutLoad) {
+        this.restartsWithoutLoad = restartsWithoutLoad;
         this.cluster = cluster;
         this.load = load;
     }
@@ -134,10 +136,15 @@ final class Steps {
 
     /** Starts {@code matcher} as one step, which lasts until it has caught up. */
     void recoverMatcher(String kind, NodeId matcher) {
-        runStep(kind, () -> {
-            cluster.startNode(matcher);
-            cluster.waitUntilCaughtUp(matcher);
-        });
+        runStep(kind, () -> restartMatcher(matcher));
+    }
+
+    /** Starts {@code matcher}, and waits until it has caught up. */
+    void restartMatcher(NodeId matcher) {
+        load.getRun().setLoadSuspended(restartsWithoutLoad);
+        cluster.startNode(matcher);
+        cluster.waitUntilCaughtUp(matcher);
+        load.getRun().setLoadSuspended(false);
     }
 
     /** Kills {@code gateway}, and waits until the brokers have noticed. */

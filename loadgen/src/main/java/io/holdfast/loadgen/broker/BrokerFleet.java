@@ -78,6 +78,11 @@ public final class BrokerFleet {
         barrier.requestStop();
     }
 
+    /** While {@code isSuspended}, the sessions stay logged on and send no order request. */
+    public void setLoadSuspended(boolean isSuspended) {
+        barrier.setLoadSuspended(isSuspended);
+    }
+
     public void addFault(Fault fault) {
         faults.add(fault);
     }

@@ -104,6 +104,10 @@ final class BrokerGroup implements Agent {
             finishPhase(nowNs);
         }
         misbehaviorDriver.runStep(nowNs);
+        if (barrier.isLoadSuspended()) {
+            loadDriver.discardDueArrivals(nowNs);
+            return 0;
+        }
         return loadDriver.generateLoad(nowNs);
     }
 

@@ -26,6 +26,7 @@ final class LoadDriver {
     private final Histogram lagsUs = GroupMetrics.createLatencyHistogram();
     private long remainingPreloadCount;
     private long skippedCount;
+    private long discardedCount;
     private long stallCount;
     private boolean isStalled;
 
@@ -70,6 +71,7 @@ final class LoadDriver {
     void resetStatistics() {
         lagsUs.reset();
         skippedCount = 0;
+        discardedCount = 0;
         stallCount = 0;
     }
 
@@ -93,9 +95,22 @@ final class LoadDriver {
         return count;
     }
 
+    /** Advances the schedule of a suspended load, so that it resumes without a burst. */
+    void discardDueArrivals(long nowNs) {
+        for (; arrivals.getNextArrivalNs() <= nowNs; discardedCount++) {
+            arrivals.takeArrival();
+        }
+        context.environment.requestWakeUp(arrivals.getNextArrivalNs());
+    }
+
     GeneratorStatistics getStatistics() {
+        double suspendedShare = (double) discardedCount / Math.max(1, discardedCount + lagsUs.getTotalCount());
         return new GeneratorStatistics(
-                rate, skippedCount, lagsUs.getValueAtPercentile(99) * 1000, lagsUs.getMaxValue() * 1000, stallCount);
+                rate * (1 - suspendedShare),
+                skippedCount,
+                lagsUs.getValueAtPercentile(99) * 1000,
+                lagsUs.getMaxValue() * 1000,
+                stallCount);
     }
 
     private BrokerSession drawSession() {

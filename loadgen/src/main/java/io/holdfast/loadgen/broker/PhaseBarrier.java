@@ -14,6 +14,7 @@ final class PhaseBarrier {
     private volatile Phase phase = Phase.LOGON;
     private volatile boolean isStopRequested;
     private volatile boolean isLogoutDeferred;
+    private volatile boolean isLoadSuspended;
 
     PhaseBarrier(int threadCount) {
         this.threadCount = threadCount;
@@ -47,6 +48,14 @@ final class PhaseBarrier {
 
     boolean isLogoutDeferred() {
         return isLogoutDeferred;
+    }
+
+    void setLoadSuspended(boolean isSuspended) {
+        isLoadSuspended = isSuspended;
+    }
+
+    boolean isLoadSuspended() {
+        return isLoadSuspended;
     }
 
     boolean isStopRequested() {

@@ -3,7 +3,7 @@ package io.holdfast.loadgen.history;
 /**
  * How well the generator kept its schedule in the timed phase.
  *
- * @param targetRate the configured order requests per second
+ * @param targetRate the configured order requests per second, less the share of a suspended load
  * @param skippedCount scheduled requests that were dropped because their session was not logged on
  * @param lagP99Ns delay from the intended send time to the creation of a request
  * @param stallCount how often a thread fell more than 1 ms behind
