@@ -5,7 +5,7 @@ package io.holdfast.consensus.raft;
  * election, which shows that the previous change gained nothing, and then decays. All members share it.
  */
 final class HandoverMargin {
-    private static final long HALF_LIFE_NS = 10_000_000_000L;
+    private static final long HALF_LIFE_NS = 5_000_000_000L;
     private static final long MIN_USEFUL_TERM_NS = 2_000_000_000L;
 
     /** A Probe's delay lengthens the back-off that it carries, so a small difference is not adopted. */

@@ -217,6 +217,7 @@ public final class ClusterClient implements LinkHandler, RecordStream.EntryConsu
     /** Follows the leader and transmits to it. */
     public int doWork(long nowNs) {
         this.nowNs = nowNs;
+        matchers.endIteration();
         followLeader();
         failoverLog.logIfSettled(inFlight.getCommittedNumber(), recipient.getChangedNs(), nowNs);
         witnessFile.createIfDue(
@@ -268,6 +269,7 @@ public final class ClusterClient implements LinkHandler, RecordStream.EntryConsu
     @Override
     public boolean onMessage(Link link, DirectBuffer buffer, int offset, int length) {
         MatcherView matcher = matchers.getMatcher(link);
+        matcher.countInput(length);
         int templateId = Messages.getTemplateId(buffer, offset);
         if (templateId == CommitPositionDecoder.TEMPLATE_ID) {
             positionDecoder.wrapAndApplyHeader(buffer, offset, headerDecoder);

@@ -139,6 +139,12 @@ final class MatcherLinks {
         }
     }
 
+    void endIteration() {
+        for (MatcherView matcher : matchers) {
+            matcher.endIteration();
+        }
+    }
+
     void sendStatus(MatcherView matcher, long directoryVersion, long nowNs) {
         Link link = matcher.link;
         if (link != null) {

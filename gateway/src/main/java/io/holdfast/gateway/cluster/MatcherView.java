@@ -12,6 +12,9 @@ final class MatcherView {
     /** Three missed status intervals. Failover does not depend on it: a new leader announces itself. */
     private static final long SILENCE_TIMEOUT_NS = 250_000_000L;
 
+    /** More in one iteration has waited for this gateway, and would have done so under any leader. */
+    private static final int MAX_PROMPT_INPUT_BYTES = 48 * 1024;
+
     final int index;
     final DelayEstimator roundTrip = new DelayEstimator();
 
@@ -31,6 +34,8 @@ final class MatcherView {
 
     /** Rises whenever the matcher may have dropped the requests and subscriptions that it has received. */
     int inputEpoch;
+
+    private int iterationBytes;
 
     MatcherView(int index) {
         this.index = index;
@@ -62,6 +67,17 @@ final class MatcherView {
         } else {
             roundTrip.onCompletedThrough(status.echoedTimeNs(), heardNs);
         }
+    }
+
+    void countInput(int length) {
+        iterationBytes += length;
+        if (iterationBytes > MAX_PROMPT_INPUT_BYTES) {
+            roundTrip.reset();
+        }
+    }
+
+    void endIteration() {
+        iterationBytes = 0;
     }
 
     boolean isHeard(long nowNs) {
