@@ -34,20 +34,24 @@ The aim of less code was missed. The rules for a late copy became simpler, but t
 at a Logon and the lookup by OrderID are new: about 600 lines more in all.
 
 A copy that is applied before the Logon reply is answered before the broker resends it. If the majority is lost again at that
-moment, the resend must get no notice, because no outcome would follow. The gateway notes the inbound numbers that the reports
-from before the Logon have answered. It does not do so for an overtaken copy, whose report has no number.
+moment, the resend must get no notice, because no outcome would follow. So the gateway must know the answered numbers of the
+Logon's gap.
+
+| source | verdict |
+| --- | --- |
+| The reports that follow the Logon reply | Kept. Alone they missed an overtaken copy, whose report had no number. |
+| That report names the request's number | The gateway would take all lower numbers as answered too. |
+| It names the negated number | Chosen. The stored report keeps its layout. |
+| The `SessionState` has the session's bitmap | Chosen too, for answers that an earlier connection has delivered. It covers the gap's first 262,144 numbers. |
 
 ## Which order, and what came later
 
 | question | answer | rejected |
 | --- | --- | --- |
 | Which order does the cancel name? | The OrderID of its notice. | Only checking the OrderID of the order that 41 leads to. 41 may be a replace whose refusal is on the dead gateway. |
-| How is an order found by OrderID? | An array of 4 bytes for each of today's orders. For older ones, a sorted cache of the session's open orders. | A hash index costs every order a cache miss. Open orders alone gave 37=NONE for a finished order in 17 of 2,000 seeds. |
+| How is an order found by OrderID? | An array of 4 bytes for each of today's orders. For older ones, a cache of the session's orders that are open or have finished today. | A hash index costs every order a cache miss. Open orders alone gave 37=NONE for a finished order in 17 of 2,000 seeds. |
 | Did a replace overtake it? Was its ClOrdID in use when it was sent? | The overtaking Logon allocates an OrderID as a barrier, and each later ClOrdID of an older order stores it. | One barrier for each order. It cannot date a superseded ClOrdID, so a duplicate was accepted after a close. |
 | Is it from an earlier day? | Yes, if the day closed after the last committed message of its connection. Its ClOrdID then stays free. | Comparing the close with the Logon, which misses the usual case: a crash, the close, and a Logon next morning. |
-
-One case remains inexact. A GTC order of an earlier day has ended today, and the cancel's 41 is a replace whose refusal has
-not reached the matchers. The reject then says "unknown order".
 
 ## Before the Logon reply
 

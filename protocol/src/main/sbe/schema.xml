@@ -403,7 +403,7 @@
     <field name="sessionId" id="1" type="int32"
            description="The session that owns the order, also in a drop copy"/>
     <field name="inboundSeqNum" id="2" type="int64"
-           description="Of the request that this report answers first, else 0"/>
+           description="Of the request that this report answers first, else 0. Negated if an earlier connection held it"/>
     <field name="kind" id="3" type="ReportKind"/>
     <field name="requestType" id="4" type="RequestType"/>
     <field name="reason" id="5" type="Reason"/>
@@ -581,6 +581,8 @@
            description="Reports of the day's close are still to come, so a required Logout must wait"/>
     <field name="mayHaveHeldRequests" id="18" type="Flag" sinceVersion="3"
            description="The last connection may have held requests that are not committed"/>
+    <data name="appliedSeqNums" id="19" type="Payload" sinceVersion="3"
+           description="A bitmap from nextInboundSeqNum on, of the requests whose resend will get no report"/>
   </sbe:message>
 
   <!-- One report of a subscription. -->

@@ -99,7 +99,8 @@ public final class SessionQueries {
 
     /** Writes the SessionState for {@code clientId}. An unknown session has epoch 0. */
     public int encodeSessionState(int sessionId, int clientId, MutableDirectBuffer buffer, int offset) {
-        return getState().sessions.encodeState(sessionId, clientId, buffer, offset);
+        int length = getState().sessions.encodeState(sessionId, clientId, buffer, offset);
+        return length + getState().heldRequests.encodeAppliedSeqNums(sessionId, buffer, offset + length);
     }
 
     /** Writes a SessionDefinition of less than 2 KiB. */

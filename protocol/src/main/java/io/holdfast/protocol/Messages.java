@@ -23,6 +23,7 @@ public final class Messages {
     public static final int MAX_SYMBOL_LENGTH = 32;
     public static final int MAX_ACCOUNT_LENGTH = 32;
     public static final int MAX_ATTRIBUTES_LENGTH = 240;
+    public static final int MAX_APPLIED_SEQ_NUMS_LENGTH = 32 * 1024;
 
     /** Upper bound on an encoded request or stored message. */
     public static final int MAX_REQUEST_LENGTH = 504;

@@ -195,6 +195,41 @@ class HeldOutcomeScenarioTest {
     }
 
     @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void sendsNoNoticeForAResendWhoseOvertakenCopyWasAnswered(boolean isResentOnLaterConnection) {
+        holdRequest("F", "11=C|41=1" + INSTRUMENT, "150=6");
+        origin.pause();
+        broker.sendMessage("F", "11=D|41=P" + INSTRUMENT);
+        simulator.runFor(SECOND_NS);
+        failOver();
+        logOnAtBackup(false);
+        restartOrigin();
+        assertThat(broker.listMessages("11=C")).singleElement().asString().contains("|150=4|");
+        if (isResentOnLaterConnection) {
+            broker.disconnect();
+            simulator.runFor(SECOND_NS);
+            logOnAtBackup(false);
+        }
+        cluster.matchers.forEach(matcher -> matcher.node.kill());
+
+        broker.resendMessage(5, "F", "11=C|41=1" + INSTRUMENT);
+        broker.resendMessage(6, "F", "11=D|41=P" + INSTRUMENT);
+        simulator.runFor(2 * SECOND_NS);
+
+        assertThat(broker.listMessages("150=6")).singleElement().asString().contains("|11=D|");
+    }
+
+    @Test
+    void rejectsWithTheStateOfAnEarlierDaysOrderThatHasFinishedToday() {
+        listOtherNodes().forEach(SimulatedNode::start);
+        cluster.waitUntilLive();
+        closeDay();
+        stopOtherNodes();
+
+        rejectsWithTheStateOfAFinishedOrderAlthoughTheRecordOfARefusedReplaceIsLost();
+    }
+
+    @ParameterizedTest
     @ValueSource(ints = {0, 1, 2, 3})
     void appliesTheCopiesOfAReachableNodeBeforeTheLogonReply(int holderIndex) {
         listOtherNodes().get(holderIndex).start();

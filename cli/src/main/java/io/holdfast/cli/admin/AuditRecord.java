@@ -110,7 +110,7 @@ record AuditRecord(SessionDefinition session, StoredMessage message) {
     private static Row addReportValues(Row row, ReportDecoder decoder) {
         return row.addValue("kind", formatEnum(decoder.kind()))
                 .addValue("request_type", formatEnum(decoder.requestType()))
-                .addValue("inbound_seq_num", decoder.inboundSeqNum())
+                .addValue("inbound_seq_num", Math.abs(decoder.inboundSeqNum()))
                 .addValue("exec_type", formatCode(decoder.execType()))
                 .addValue("ord_status", formatCode(decoder.ordStatus()))
                 .addValue("reason", formatEnum(decoder.reason()))

@@ -3,8 +3,8 @@ package io.holdfast.engine.matching;
 import io.holdfast.engine.memory.LongTable;
 import io.holdfast.engine.memory.RegionView;
 import io.holdfast.engine.memory.StateMemory;
-import java.util.Arrays;
 import org.agrona.collections.Int2ObjectHashMap;
+import org.agrona.collections.Long2LongHashMap;
 
 /** Finds the order of a held cancel by its OrderID, and tells which ClOrdIDs belong to requests that overtook it. */
 final class HeldCancelTargets {
@@ -27,20 +27,27 @@ final class HeldCancelTargets {
     /** A cache by session, built at the first lookup. No result depends on when that was. */
     private final Int2ObjectHashMap<OrderIndex> orderIndexes = new Int2ObjectHashMap<>();
 
-    /** The orders of one session that rested at {@code lastOrderId}, in OrderID order. */
+    /** The orders of one session that are open or have finished today, except those in {@link #todaysOrders}. */
     private final class OrderIndex {
-        private final long lastOrderId = counters.getLastOrderId();
-        private final long[] orderIds;
-        private final int[] handles;
+        private final Long2LongHashMap handles = new Long2LongHashMap(0);
 
         OrderIndex(int sessionId) {
-            handles = new int[sessionOrders.getOrderCount(sessionId)];
-            orderIds = new long[handles.length];
-            int order = sessionOrders.getFirstOrder(sessionId);
-            for (int position = 0; position < handles.length; position++) {
-                orderIds[position] = orders.getOrderId(order);
-                handles[position] = order;
-                order = sessionOrders.getNextOrder(order);
+            for (int order = sessionOrders.getFirstOrder(sessionId);
+                    order != 0;
+                    order = sessionOrders.getNextOrder(order)) {
+                addOrder(order);
+            }
+            for (int order = sessionOrders.getLastFinishedOrder(sessionId);
+                    order != 0;
+                    order = sessionOrders.getPreviousFinishedOrder(order)) {
+                addOrder(order);
+            }
+        }
+
+        private void addOrder(int order) {
+            long orderId = orders.getOrderId(order);
+            if (findTodaysOrder(orderId) == 0) {
+                handles.put(orderId, order);
             }
         }
     }
@@ -83,28 +90,28 @@ final class HeldCancelTargets {
         return request.maxOrderId != Long.MAX_VALUE && isStoredAfter(request, orders.getClOrdId(openOrder), openOrder);
     }
 
-    /** Returns the session's order with {@code orderId} if it is open or was entered today, else 0. */
+    /** Returns the session's order with {@code orderId} if it is open or has finished today, else 0. */
     int findOrder(int sessionId, long orderId) {
-        long index = Math.clamp(orderId - counters.getEndOfDayBarrier(), 0, Integer.MAX_VALUE);
-        int order = index == 0 ? 0 : todaysOrders.getInt(index * Integer.BYTES);
-        return hasOrderId(order, orderId) && orders.getSessionId(order) == sessionId
-                ? order
-                : findRestingOrder(sessionId, orderId);
+        int order = findTodaysOrder(orderId);
+        return order != 0 && orders.getSessionId(order) == sessionId ? order : findEarlierOrder(sessionId, orderId);
     }
 
     void dropIndexes() {
         orderIndexes.clear();
     }
 
-    private int findRestingOrder(int sessionId, long orderId) {
-        OrderIndex index = orderIndexes.get(sessionId);
-        if (index == null || index.lastOrderId < Math.min(orderId, counters.getLastOrderId())) {
-            index = new OrderIndex(sessionId);
-            orderIndexes.put(sessionId, index);
-        }
-        int position = Arrays.binarySearch(index.orderIds, orderId);
-        int order = position < 0 ? 0 : index.handles[position];
-        return hasOrderId(order, orderId) && orders.isOpen(order) ? order : 0;
+    private int findTodaysOrder(long orderId) {
+        long index = Math.clamp(orderId - counters.getEndOfDayBarrier(), 0, Integer.MAX_VALUE);
+        int order = index == 0 ? 0 : todaysOrders.getInt(index * Integer.BYTES);
+        return hasOrderId(order, orderId) ? order : 0;
+    }
+
+    private int findEarlierOrder(int sessionId, long orderId) {
+        int order = (int) orderIndexes
+                .computeIfAbsent(sessionId, (int _) -> new OrderIndex(sessionId))
+                .handles
+                .get(orderId);
+        return hasOrderId(order, orderId) && !orders.wasClosedBefore(order, counters.getDay()) ? order : 0;
     }
 
     private boolean hasOrderId(int order, long orderId) {

@@ -3,6 +3,7 @@ package io.holdfast.engine.session;
 import io.holdfast.engine.memory.LongListPool;
 import io.holdfast.engine.memory.LongTable;
 import io.holdfast.engine.memory.StateMemory;
+import org.agrona.MutableDirectBuffer;
 
 /** Numbered bitmaps of the inbound MsgSeqNums of applied requests that may yet arrive on another way. */
 final class AppliedSeqNums {
@@ -47,6 +48,21 @@ final class AppliedSeqNums {
         return bitIndex >= 0
                 && seqNum < rows.getValue(bitmapId, END_SEQ_NUM)
                 && (words.getElement(bitmapId, getWordIndex(bitmapId, bitIndex)) & (1L << bitIndex)) != 0;
+    }
+
+    /** Writes the bits from {@code startSeqNum} on, in up to {@code maxLength} bytes, and returns the byte count. */
+    int encodeBitmap(int bitmapId, long startSeqNum, MutableDirectBuffer buffer, int offset, int maxLength) {
+        int length =
+                Math.clamp(Math.ceilDiv(rows.getValue(bitmapId, END_SEQ_NUM) - startSeqNum, Byte.SIZE), 0, maxLength);
+        long seqNum = startSeqNum;
+        for (int byteIndex = 0; byteIndex < length; byteIndex++) {
+            int bits = 0;
+            for (int bitIndex = 0; bitIndex < Byte.SIZE; bitIndex++) {
+                bits |= containsSeqNum(bitmapId, seqNum++) ? 1 << bitIndex : 0;
+            }
+            buffer.putByte(offset + byteIndex, (byte) bits);
+        }
+        return length;
     }
 
     /** Frees the bitmap if all of its numbers are below {@code seqNum}. */

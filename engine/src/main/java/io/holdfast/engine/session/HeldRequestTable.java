@@ -19,6 +19,7 @@ import java.util.BitSet;
 import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 import org.agrona.DirectBuffer;
+import org.agrona.MutableDirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
@@ -142,7 +143,8 @@ public final class HeldRequestTable {
             }
         }
         markApplied(request, held.logonId(), numbering);
-        if (request.sessionEpoch() > rows.getValue(sessionId, RESET_EPOCH)) {
+        boolean isCurrentNumbering = request.sessionEpoch() > rows.getValue(sessionId, RESET_EPOCH);
+        if (isCurrentNumbering) {
             if (isAppliedResend(request)) {
                 return SETTLED;
             }
@@ -150,8 +152,10 @@ public final class HeldRequestTable {
             appliedSeqNums.addSeqNum(sessionId, seqNum, getUnraisedSeqNum(sessionId));
         }
         if (request.sessionEpoch() != sessions.getEpoch(sessionId)) {
-            // After a reset, the number belongs to another request, which this one's report must not answer.
-            requestEditor.wrap(requestBuffer, HEADER_LENGTH).inboundSeqNum(0);
+            // The report answers no lower number of the current connection, and after a reset none at all.
+            requestEditor
+                    .wrap(requestBuffer, HEADER_LENGTH)
+                    .inboundSeqNum(isCurrentNumbering && isVersion3Active() ? -seqNum : 0);
         }
         return maxOrderId;
     }
@@ -169,6 +173,20 @@ public final class HeldRequestTable {
             appliedSeqNums.addSeqNum(sessionId, order.inboundSeqNum(), rows.getValue(sessionId, UNRAISED_SEQ_NUM));
         }
         return !isRepeat;
+    }
+
+    /** Writes the data field {@code appliedSeqNums} of a SessionState, and returns its length with the prefix. */
+    public int encodeAppliedSeqNums(int sessionId, MutableDirectBuffer buffer, int offset) {
+        int length = sessions.getEpoch(sessionId) == 0
+                ? 0
+                : appliedSeqNums.encodeBitmap(
+                        sessionId,
+                        sessions.rows.getValue(sessionId, NEXT_INBOUND_SEQ_NUM),
+                        buffer,
+                        offset + Messages.LENGTH_PREFIX_SIZE,
+                        Messages.MAX_APPLIED_SEQ_NUMS_LENGTH);
+        buffer.putInt(offset, length);
+        return Messages.LENGTH_PREFIX_SIZE + length;
     }
 
     public void onDayClosed() {

@@ -96,7 +96,7 @@ public final class SessionTable {
                 getDeliveredReportIndex(sessionId));
     }
 
-    /** Writes the SessionState message for {@code clientId} and returns its length. */
+    /** Writes the fixed part of the SessionState for {@code clientId} and returns its length. */
     public int encodeState(int sessionId, int clientId, MutableDirectBuffer buffer, int offset) {
         int length = Messages.HEADER_LENGTH + SessionStateEncoder.BLOCK_LENGTH;
         buffer.setMemory(offset, length, (byte) 0);

@@ -114,7 +114,7 @@ public final class SessionAdmission {
      * A bulk cancel is free, because each of its orders was charged when it was placed.
      */
     public void onReport(ReportDecoder report, long nowNs) {
-        if (report.inboundSeqNum() != 0) {
+        if (report.inboundSeqNum() > 0) {
             takerOrderId = report.orderId();
             onFirstAnswer(report, nowNs);
         } else if (report.execType() == EXEC_TYPE_TRADE) {

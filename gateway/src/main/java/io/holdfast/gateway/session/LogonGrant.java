@@ -2,6 +2,7 @@ package io.holdfast.gateway.session;
 
 import io.holdfast.protocol.sbe.Flag;
 import io.holdfast.protocol.sbe.SessionStateDecoder;
+import java.util.BitSet;
 
 /** Where a committed Logon lets the numbering continue. The components are those of the SessionState message. */
 public record LogonGrant(
@@ -13,8 +14,11 @@ public record LogonGrant(
         long possResendReportIndex,
         long deliveredReportIndex,
         boolean deliveryUncertain,
-        long nextInboundSeqNum) {
+        long nextInboundSeqNum,
+        BitSet appliedSeqNums) {
     public static LogonGrant decodeGrant(SessionStateDecoder state) {
+        byte[] appliedSeqNums = new byte[state.sbeRewind().appliedSeqNumsLength()];
+        state.getAppliedSeqNums(appliedSeqNums, 0, appliedSeqNums.length);
         return new LogonGrant(
                 state.sessionEpoch(),
                 state.logonId(),
@@ -24,6 +28,7 @@ public record LogonGrant(
                 state.possResendReportIndex(),
                 state.deliveredReportIndex(),
                 state.deliveryUncertain() == Flag.TRUE,
-                state.nextInboundSeqNum());
+                state.nextInboundSeqNum(),
+                BitSet.valueOf(appliedSeqNums));
     }
 }

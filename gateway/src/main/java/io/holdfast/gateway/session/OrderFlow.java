@@ -38,7 +38,7 @@ final class OrderFlow {
     private final long logonSeqNum;
 
     /** The numbers in the Logon's gap, counted from its start, whose held copies were answered. */
-    private final BitSet answeredGapIndexes = new BitSet();
+    private final BitSet answeredGapIndexes;
 
     OrderFlow(
             LoopClock clock,
@@ -56,6 +56,7 @@ final class OrderFlow {
         admission = entry.getAdmission();
         grant = logon.grant();
         logonSeqNum = logon.request().seqNum();
+        answeredGapIndexes = grant.appliedSeqNums();
         bufferBudget = logon.socket().getBudget();
         queue = new RequestQueue(bufferBudget);
     }
@@ -112,9 +113,9 @@ final class OrderFlow {
         if (report.sessionId() != entry.getSessionId() && report.requestType() != RequestType.MASS_STATUS) {
             return;
         }
-        // A report from before the Logon may name an inbound number that a reset has given out again.
-        if (reportIndex <= grant.lastReportIndex()) {
-            int gapIndex = findGapIndex(report.inboundSeqNum());
+        // The answer to an earlier connection's request says nothing about the lower numbers of this one.
+        if (reportIndex <= grant.lastReportIndex() || report.inboundSeqNum() < 0) {
+            int gapIndex = findGapIndex(Math.abs(report.inboundSeqNum()));
             if (gapIndex >= 0) {
                 answeredGapIndexes.set(gapIndex);
             }

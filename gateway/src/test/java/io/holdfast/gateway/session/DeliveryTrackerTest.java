@@ -2,12 +2,13 @@ package io.holdfast.gateway.session;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.BitSet;
 import org.junit.jupiter.api.Test;
 
 class DeliveryTrackerTest {
     @Test
     void countsReportsAsDeliveredOnlyAfterBrokerHasResponded() {
-        DeliveryTracker tracker = new DeliveryTracker(new LogonGrant(1, 1, 1, 5, 9, 0, 5, false, 1), 0);
+        DeliveryTracker tracker = new DeliveryTracker(new LogonGrant(1, 1, 1, 5, 9, 0, 5, false, 1, new BitSet()), 0);
         tracker.onWritten(9);
         assertThat(tracker.getDeliveredReportIndex()).isEqualTo(5);
 

@@ -16,7 +16,7 @@ final class StateSender {
 
     private static final int MAX_SESSION_STATES_PER_STEP = 64;
     private static final int MAX_DEFINITIONS_PER_STEP = 32;
-    private static final int MAX_MESSAGE_LENGTH = 2048;
+    private static final int MAX_MESSAGE_LENGTH = 2048 + Messages.MAX_APPLIED_SEQ_NUMS_LENGTH;
 
     private final UnsafeBuffer message = new UnsafeBuffer(new byte[MAX_MESSAGE_LENGTH]);
     private final MessageHeaderEncoder header = new MessageHeaderEncoder();
