@@ -258,7 +258,7 @@
     <field name="sessionId" id="1" type="int32"/>
     <field name="sessionEpoch" id="2" type="int32"/>
     <field name="orderId" id="3" type="int64"
-           description="0 if no report has shown the order to the gateway"/>
+           description="0 if the order may still be pending, -1 if the gateway knows all open and pending orders and origClOrdId names none"/>
     <field name="transactTimeNs" id="4" type="int64"/>
     <data name="clOrdId" id="5" type="Text"/>
     <data name="origClOrdId" id="6" type="Text"/>

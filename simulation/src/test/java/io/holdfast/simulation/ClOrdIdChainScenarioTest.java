@@ -178,6 +178,24 @@ class ClOrdIdChainScenarioTest {
     }
 
     @Test
+    void ignoresALateRefusalOfADuplicateThatACloseHasFreed() {
+        startVenue(ClusterVersion.LATEST);
+        assertResponse("D", "11=DAY" + TERMS.replace("59=1", "59=0"), "150=0");
+        startOutage();
+        refuseReplace("DAY", "X");
+        broker.disconnect();
+        primary.powerOff();
+        cluster.matchers.forEach(matcher -> matcher.node.start());
+        simulator.runFor(20 * SECOND_NS);
+        closeDay();
+
+        endOutage();
+        logOn(false, false);
+
+        assertResponse("H", "11=DAY" + BUY, "150=I|37=NONE|103=5");
+    }
+
+    @Test
     void keepsTheClOrdIdsFromBeforeAnUpgrade() {
         startVenue(ClusterVersion.V2);
         extendChain(600);

@@ -21,6 +21,9 @@ final class ClOrdIdChains extends RegionView {
     /** A text takes at least two words, so half of its handle is unique. */
     private static final int HANDLES_PER_LINK = 2;
 
+    /** In a link: the ClOrdID is that of a held request. */
+    private static final int HELD_BIT = 1 << 31;
+
     private final TextPool texts;
     private final Orders orders;
 
@@ -66,26 +69,38 @@ final class ClOrdIdChains extends RegionView {
     void linkClOrdId(int clOrdId, int order) {
         int accepted = orders.getClOrdId(order);
         if (accepted != 0 && accepted != clOrdId && isLinking()) {
-            putInt(toAddress(clOrdId), getNextClOrdId(accepted));
-            putInt(toAddress(accepted), clOrdId);
+            setNextClOrdId(clOrdId, getNextClOrdId(accepted));
+            setNextClOrdId(accepted, clOrdId);
         }
     }
 
     /** Returns {@code clOrdId} if its order has no other. */
     int getNextClOrdId(int clOrdId) {
-        int next = getInt(toAddress(clOrdId));
+        int next = getInt(toAddress(clOrdId)) & ~HELD_BIT;
         return next == 0 ? clOrdId : next;
     }
 
     /** The ClOrdIDs of an order are released together, so the rest of the list needs no repair. */
     void clearLink(int clOrdId) {
-        if (getNextClOrdId(clOrdId) != clOrdId) {
+        if (getInt(toAddress(clOrdId)) != 0) {
             putInt(toAddress(clOrdId), 0);
         }
     }
 
+    void markHeld(int clOrdId) {
+        putInt(toAddress(clOrdId), getInt(toAddress(clOrdId)) | HELD_BIT);
+    }
+
+    boolean isHeld(int clOrdId) {
+        return (getInt(toAddress(clOrdId)) & HELD_BIT) != 0;
+    }
+
     void prefetchLink(int order, PrefetchQueue queue) {
         prefetchLine(toAddress(orders.getClOrdId(order)), queue);
+    }
+
+    private void setNextClOrdId(int clOrdId, int next) {
+        putInt(toAddress(clOrdId), (getInt(toAddress(clOrdId)) & HELD_BIT) | next);
     }
 
     private static long toAddress(int clOrdId) {

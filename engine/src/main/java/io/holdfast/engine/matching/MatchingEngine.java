@@ -65,6 +65,7 @@ public final class MatchingEngine {
         scanner = new OpenOrderScanner(state, reclaimer, reports);
         prefetcher = new RequestPrefetcher(state, sink);
         Arrays.setAll(group, _ -> new Request());
+        heldRequest.isHeld = true;
         request = group[0];
     }
 
@@ -188,8 +189,8 @@ public final class MatchingEngine {
             RefusedReplaceDecoder decoder, boolean isLate, boolean precedesClose, long timestampNs) {
         requireFinishedRequest();
         refusedReplace.decodeRefusedReplace(decoder);
-        refusedReplace.orderId = isLate ? decoder.orderId() : 0;
-        refusedReplace.maxOrderId = isLate && precedesClose && decoder.orderId() == 0
+        refusedReplace.orderId = decoder.orderId();
+        refusedReplace.maxOrderId = isLate && precedesClose && decoder.orderId() <= 0
                 ? state.counters.getEndOfDayBarrier()
                 : Long.MAX_VALUE;
         state.clOrdIds.hashRequest(refusedReplace);

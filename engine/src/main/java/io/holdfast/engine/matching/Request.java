@@ -42,6 +42,9 @@ final class Request {
     /** A request that was held while its session went on knows only the orders up to this ID. */
     long maxOrderId = Long.MAX_VALUE;
 
+    /** It got a pending notice, so a copy of it may have overtaken its gateway's records. */
+    boolean isHeld;
+
     /** The OrderID of a held request's pending notice, or 0. */
     long noticeOrderId;
 
@@ -105,8 +108,9 @@ final class Request {
         }
     }
 
-    /** Sets only the session and the two ClOrdIDs. */
+    /** Sets only the type, the session and the two ClOrdIDs. */
     void decodeRefusedReplace(RefusedReplaceDecoder decoder) {
+        type = RequestType.REPLACE;
         sessionId = decoder.sessionId();
         isTruncated = false;
         int offset = decodeText(clOrdId, decoder.buffer(), decoder.limit(), Messages.MAX_CL_ORD_ID_LENGTH);

@@ -45,10 +45,15 @@ final class RequestHandler {
 
     /** Makes the ClOrdID of a replace that a gateway refused lead to its order. The latest such refusal decides. */
     void handleRefusedReplace(Request request, boolean isLate) {
-        int order = findOrder(request, request.origClOrdId);
+        int origClOrdId = findOrderClOrdId(request.sessionId, request.origClOrdId, request.origClOrdIdHash);
+        int order = request.isTruncated ? 0 : clOrdIds.getOrder(origClOrdId);
+        // A held request whose ClOrdID the gateway did not know was sent after the replace.
+        boolean wasUnknown = request.orderId < 0;
         if (order == 0
                 || orders.getOrderId(order) > request.maxOrderId
-                || request.namesOtherOrderId(orders.getOrderId(order))
+                || (wasUnknown
+                        ? state.clOrdIdChains.isHeld(origClOrdId)
+                        : request.namesOtherOrderId(orders.getOrderId(order)))
                 || clOrdIds.isFull()
                 || clOrdIds.getOrder(findClOrdId(request.sessionId, request.clOrdId, request.clOrdIdHash)) != 0) {
             return;
@@ -194,6 +199,9 @@ final class RequestHandler {
         int clOrdId = clOrdIds.addClOrdId(request.sessionId, request.clOrdId, storedHash, order);
         if (isHidden) {
             clOrdIds.removeFromIndex(clOrdId);
+        }
+        if (request.isHeld) {
+            state.clOrdIdChains.markHeld(clOrdId);
         }
         state.heldCancelTargets.onClOrdIdStored(request, clOrdId, order);
         return clOrdId;

@@ -249,7 +249,7 @@ class BulkOperationsTest {
         long cursor = fixture.scanPage(0, 0, 2, orders);
         fixture.submitRequests(createCancel(0, "c3", "3"), createCancel(0, "c4", "4"));
         assertThat(fixture.scanPage(0, cursor, 10, orders)).isZero();
-        assertReports(orders, "1 I/0", "2 I/0", "5 I/0");
+        assertReports(orders, "1 I/0", "2 I/0", "5 I/0", "c4 I/4", "c4 I/4", "c3 I/4", "c3 I/4");
     }
 
     @Test

@@ -68,8 +68,8 @@ final class MatchingFixture {
 
     MatchingFixture(WorkLimits limits, int clusterVersion) {
         this.limits = limits;
-        activateVersion(clusterVersion);
         engine = createEngine();
+        activateVersion(clusterVersion);
         for (int sessionId = 0; sessionId < SESSION_COUNT; sessionId++) {
             defineSession(sessionId, TestPolicy.createUnlimited(sessionId, SelfTradePolicy.ALLOW));
         }
@@ -79,6 +79,9 @@ final class MatchingFixture {
 
     void activateVersion(int clusterVersion) {
         new ActiveVersion(memory).raiseVersion(clusterVersion);
+        if (clusterVersion >= ClusterVersion.V3) {
+            engine.startLinkingClOrdIds();
+        }
     }
 
     void defineSession(int sessionId, TestPolicy policy) {
@@ -173,11 +176,13 @@ final class MatchingFixture {
         } while (cursor != 0);
         List<TestReport> orders =
                 items.stream().filter(item -> item.origClOrdId().isEmpty()).toList();
-        // The item of a refused ClOrdID must repeat a listed order.
+        // The item of another ClOrdID must repeat a listed order.
         assertThat(items)
                 .map(TestReport::order)
                 .isSubsetOf(orders.stream().map(TestReport::order).toList());
-        return orders;
+        return orders.stream()
+                .takeWhile(item -> item.order().leavesQuantity() > 0)
+                .toList();
     }
 
     /** Replaces the engine with one over a copy of its memory. */

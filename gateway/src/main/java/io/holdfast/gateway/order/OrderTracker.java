@@ -17,6 +17,8 @@ import org.agrona.concurrent.UnsafeBuffer;
 
 /** Keeps an {@link OrderCache} in step with the reports sent, and writes pending notices from it. */
 public final class OrderTracker {
+    public static final long UNKNOWN_ORDER_ID = -1;
+
     private static final byte EXEC_TYPE_CANCELED = '4';
     private static final byte EXEC_TYPE_REPLACED = '5';
     private static final byte EXEC_TYPE_REJECTED = '8';
@@ -77,16 +79,23 @@ public final class OrderTracker {
         return report.leavesQuantity() == 0;
     }
 
-    /** Takes note of a replace that gets a BusinessMessageReject. Returns the OrderID of its order, or 0. */
-    public long trackRefusedReplace(OrderCache cache, OrderRequestDecoder request, long nowNs) {
+    /** Takes note of a replace that gets a BusinessMessageReject. Returns false if its ClOrdID is a duplicate. */
+    public boolean trackRefusedReplace(OrderCache cache, OrderRequestDecoder request, long nowNs) {
         request.sbeRewind().wrapClOrdId(clOrdId);
         request.wrapOrigClOrdId(origClOrdId);
         long key = computeKey(cache, clOrdId);
-        long origKey = computeKey(cache, origClOrdId);
-        if (!isInUse(cache, key)) {
-            cache.addAlias(key, AliasType.REUSABLE, origKey, nowNs);
+        if (isInUse(cache, key)) {
+            return false;
         }
-        return cache.findOrder(origKey, state) ? state.orderId : 0;
+        cache.addAlias(key, AliasType.REUSABLE, computeKey(cache, origClOrdId), nowNs);
+        return true;
+    }
+
+    /** Returns the OrderID that the OrigClOrdID leads to: 0 for a pending order, and {@link #UNKNOWN_ORDER_ID} for none. */
+    public long findOrderId(OrderCache cache, OrderRequestDecoder request) {
+        request.sbeRewind().skipClOrdId();
+        request.wrapOrigClOrdId(origClOrdId);
+        return cache.findOrder(computeKey(cache, origClOrdId), state) ? state.orderId : UNKNOWN_ORDER_ID;
     }
 
     /** Tells whether {@code request} is a cancel or replace of an order that {@code cache} lacks. */

@@ -3,11 +3,12 @@ package io.holdfast.gateway.order;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.holdfast.gateway.buffer.ByteBudget;
-import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.MessageHeaderDecoder;
 import io.holdfast.protocol.sbe.OrderRequestDecoder;
 import io.holdfast.protocol.sbe.RequestType;
+import java.util.LinkedHashMap;
 import java.util.Objects;
+import java.util.SequencedMap;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -25,12 +26,16 @@ public final class RefusedReplaces {
     /** The same limit while the budget of all sessions is exhausted. */
     private static final int MIN_COUNT_PER_GENERATION = 64;
 
+    /** An unknown order is finished at best, so only the fields of an OrderCancelReject depend on these. */
+    private static final int MAX_UNKNOWN_ORDER_COUNT = 256;
+
     private static final long BYTES_PER_REPLACE = 80;
 
     private final OrderCache cache;
     private final ByteBudget budget;
     private final OrderRequestDecoder request = new OrderRequestDecoder();
     private final MessageHeaderDecoder header = new MessageHeaderDecoder();
+    private final SequencedMap<Long, byte[]> unknownTargets = new LinkedHashMap<>();
     private Long2ObjectHashMap<byte[]> recentTargets = new Long2ObjectHashMap<>();
     private Long2ObjectHashMap<byte[]> olderTargets = new Long2ObjectHashMap<>();
     private long recentCount;
@@ -43,10 +48,6 @@ public final class RefusedReplaces {
 
     public void addReplace(String clOrdId, String origClOrdId) {
         long key = computeKey(clOrdId.getBytes(ISO_8859_1));
-        if ((cache.containsOrder(key) && cache.getAliasType(key) != AliasType.REUSABLE)
-                || origClOrdId.length() > Messages.MAX_CL_ORD_ID_LENGTH) {
-            return;
-        }
         if (recentCount >= (budget.isExhausted() ? MIN_COUNT_PER_GENERATION : MAX_COUNT_PER_GENERATION)) {
             budget.addBytes(-olderCount * BYTES_PER_REPLACE);
             olderCount = recentCount;
@@ -57,6 +58,13 @@ public final class RefusedReplaces {
         recentTargets.put(key, followChain(origClOrdId.getBytes(ISO_8859_1)));
         recentCount++;
         budget.addBytes(BYTES_PER_REPLACE);
+    }
+
+    public void addReplaceOfUnknownOrder(String clOrdId, String origClOrdId) {
+        unknownTargets.putLast(computeKey(clOrdId.getBytes(ISO_8859_1)), followChain(origClOrdId.getBytes(ISO_8859_1)));
+        if (unknownTargets.size() > MAX_UNKNOWN_ORDER_COUNT) {
+            unknownTargets.pollFirstEntry();
+        }
     }
 
     /** Ends the use of this instance. */
@@ -73,6 +81,7 @@ public final class RefusedReplaces {
             // The broker uses the ClOrdID again, as it may after a BusinessMessageReject.
             recentTargets.remove(key);
             olderTargets.remove(key);
+            unknownTargets.remove(key);
         }
         int prefixLength = request.limit() - offset;
         byte[] firstTarget = findTarget(readKey(request));
@@ -94,7 +103,8 @@ public final class RefusedReplaces {
     }
 
     private byte @Nullable [] findTarget(long key) {
-        return recentTargets.containsKey(key) ? recentTargets.get(key) : olderTargets.get(key);
+        byte[] target = recentTargets.containsKey(key) ? recentTargets.get(key) : olderTargets.get(key);
+        return target != null ? target : unknownTargets.get(key);
     }
 
     private long computeKey(byte[] clOrdId) {

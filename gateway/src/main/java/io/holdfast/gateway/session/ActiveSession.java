@@ -476,7 +476,7 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
 
     /** The closing record must follow every request of the epoch, so that cancel-on-disconnect covers them all. */
     private boolean continueSettling() {
-        flow.removeCommitted();
+        lateResponder.removeCommitted(flow, orders);
         if (!flow.isEmpty()) {
             return true;
         }

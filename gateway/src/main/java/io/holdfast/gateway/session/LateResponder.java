@@ -68,10 +68,7 @@ final class LateResponder {
         for (int count = 0; count < MAX_RESPONSES_PER_STEP && flow.isResponseDue() && !records.isFull(); count++) {
             wrapHead(queue, orders);
             if (flow.isHeadCommitted() && client.getLeaderLink() != null && !isReportOverdue(output)) {
-                if (request.possDup() != Flag.TRUE) {
-                    orderTracker.trackUnreportedRequest(orders.getCache(), request, clock.getNowNs());
-                }
-                flow.removeHead();
+                removeUnreportedHead(flow, orders);
             } else if (canRefuse(queue.getHeadRequestNumber() != 0)) {
                 metrics.unavailableRejects.increment();
                 if (request.requestType() == RequestType.REPLACE) {
@@ -91,6 +88,22 @@ final class LateResponder {
                 sendResponse(flow, outbound, notice, noticeLength);
             }
         }
+    }
+
+    /** Drops committed requests. For a session whose connection is gone, since no report will answer them here. */
+    void removeCommitted(OrderFlow flow, ReportedOrders orders) {
+        while (!flow.isEmpty() && flow.isHeadCommitted()) {
+            wrapHead(flow.getQueue(), orders);
+            removeUnreportedHead(flow, orders);
+        }
+    }
+
+    /** The notice of a later request may need the order that this one's ClOrdID leads to. */
+    private void removeUnreportedHead(OrderFlow flow, ReportedOrders orders) {
+        if (request.possDup() != Flag.TRUE) {
+            orderTracker.trackUnreportedRequest(orders.getCache(), request, clock.getNowNs());
+        }
+        flow.removeHead();
     }
 
     private void wrapHead(RequestQueue queue, ReportedOrders orders) {

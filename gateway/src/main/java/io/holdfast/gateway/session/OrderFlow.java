@@ -146,13 +146,6 @@ final class OrderFlow {
                 RESPONSE_DEADLINE_NS);
     }
 
-    /** Drops committed requests. For a session whose connection is gone, since no report will answer them here. */
-    void removeCommitted() {
-        while (!queue.isEmpty() && isHeadCommitted()) {
-            removeHead();
-        }
-    }
-
     /** Drops every request. For a fenced epoch, whose requests the cluster ignores. */
     void removeAll() {
         while (!queue.isEmpty()) {

@@ -27,7 +27,13 @@ final class RefusedReplaceWriter {
 
     /** Must precede the reject's sequence record, so that the refusal is durable before the broker sees it. */
     void recordRefusal(OrderRequestDecoder replace, ReportedOrders orders, int clusterVersion) {
-        long orderId = orderTracker.trackRefusedReplace(orders.getCache(), replace, clock.getNowNs());
+        if (!orderTracker.trackRefusedReplace(orders.getCache(), replace, clock.getNowNs())) {
+            return;
+        }
+        long orderId = orderTracker.findOrderId(orders.getCache(), replace);
+        if (!orders.isComplete() || orders.getCache().hasDroppedOrders()) {
+            orderId = Math.max(0, orderId);
+        }
         boolean hasRecord = clusterVersion >= ClusterVersion.V3;
         if (hasRecord) {
             record.wrapAndApplyHeader(buffer, 0, header)
@@ -41,9 +47,10 @@ final class RefusedReplaceWriter {
             record.putOrigClOrdId(text, 0, text.capacity());
             records.append(buffer, 0, record.limit());
         }
-        boolean mayHaveOrder = !orders.isComplete() || !orderTracker.namesUnknownOrder(orders.getCache(), replace);
-        if (!hasRecord || (orderId == 0 && mayHaveOrder)) {
+        if (!hasRecord || orderId == 0) {
             orders.addRefusedReplace(replace.sbeRewind().clOrdId(), replace.origClOrdId(), hasRecord);
+        } else if (orderId == OrderTracker.UNKNOWN_ORDER_ID) {
+            orders.addRefusedReplaceOfUnknownOrder(replace.sbeRewind().clOrdId(), replace.origClOrdId());
         }
     }
 }

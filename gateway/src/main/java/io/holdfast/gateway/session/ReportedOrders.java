@@ -87,11 +87,12 @@ final class ReportedOrders implements Fetch {
 
     /** Makes later requests that name {@code clOrdId} name {@code origClOrdId}: until the commit if {@code hasRecord}. */
     void addRefusedReplace(String clOrdId, String origClOrdId, boolean hasRecord) {
-        if (refusedReplaces == null) {
-            refusedReplaces = new RefusedReplaces(cache, refusalBudget);
-        }
-        refusedReplaces.addReplace(clOrdId, origClOrdId);
+        getOrCreateRefusedReplaces().addReplace(clOrdId, origClOrdId);
         hasUnrecordedRefusals |= !hasRecord;
+    }
+
+    void addRefusedReplaceOfUnknownOrder(String clOrdId, String origClOrdId) {
+        getOrCreateRefusedReplaces().addReplaceOfUnknownOrder(clOrdId, origClOrdId);
     }
 
     /** Called when every BusinessMessageReject of the connection is committed. */
@@ -160,6 +161,13 @@ final class ReportedOrders implements Fetch {
         }
         session.onOpenOrdersLoaded();
         return true;
+    }
+
+    private RefusedReplaces getOrCreateRefusedReplaces() {
+        if (refusedReplaces == null) {
+            refusedReplaces = new RefusedReplaces(cache, refusalBudget);
+        }
+        return refusedReplaces;
     }
 
     private void dropRefusedReplaces() {

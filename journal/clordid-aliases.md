@@ -1,0 +1,68 @@
+# Every ClOrdID of an order leads to it
+
+## Problem
+
+Two wrong answers on fbf729a had one cause: the knowledge that a ClOrdID belongs to an order expired.
+
+- Replace Y of order X got 380=4. Only its connection knew that, for 30 to 60 s. A cancel of Y that came later, or after a
+  reconnect, got "Unknown order", and X filled. A status request on Y never worked.
+- A gateway kept a superseded ClOrdID for 2 s, followed at most 256 of them, and loaded none at a Logon. The pending notice
+  of a cancel that named one had 37=NONE and 151=0.
+
+## Telling the matchers about a refusal
+
+The options were compared by reasoning, not by measurement.
+
+| option | verdict |
+| --- | --- |
+| Keep the gateway's table longer, and across connections | Lost by a restart or a move. |
+| Submit the replace as an expired request | It would get a second answer and use up its ClOrdID, and cost as much as serving it. |
+| Add OrigClOrdID to the reject's sequence record | The matchers ignore the records of an ended epoch, which are those that a move leaves behind. |
+| A `RefusedReplace` record | Chosen. It takes 38 bytes and two ClOrdIDs in the journal and the log, and causes no report. |
+
+The broker may use the ClOrdID again, so the matchers index it under its hash with the top bit inverted. The duplicate
+check does not find it, and a lookup of OrigClOrdID reads it from the same bucket, only after a miss.
+
+The record can arrive after later requests: after a move, or after another node's copy of a held cancel. Its OrigClOrdID may
+name another order by then. So it carries the OrderID that the gateway knew, and applies to no other. If the gateway knew no
+such order, it does not apply through the ClOrdID of a held request (seed 1007).
+
+The gateway still rewrites OrigClOrdID where the record cannot help: before cluster version 3, and for a cancel without an
+OrderID, whose copy may overtake the record. That table has no timer, and is dropped when the records are committed.
+
+## Listing an order's ClOrdIDs
+
+| option | verdict |
+| --- | --- |
+| A larger ring for each session | Any size is wrong for some session. |
+| A list outside the replicated state, rebuilt after a restart | Its order would differ between replicas, and a gateway's pages come from any of them. |
+| A circular list through the ClOrdID texts | Chosen. It needs no head and no allocation, and adds a quarter to the texts' memory. A background scan links what was stored before version 3. |
+
+A finished order's backward link was unused, and now chains the day's finished orders. A Logon stops after the page with
+the 128th of their ClOrdIDs. A whole day's would be several times the open orders, and would delay a takeover by as much.
+What the longer listing adds to a takeover has not been measured.
+
+## The gateway's table
+
+A superseded ClOrdID pointed to the next one, so a lookup took one step for each replace. Now it points to an entry for the
+OrderID, which points to the last accepted ClOrdID. An alias has no lifetime of its own: a rebuild keeps it while it leads
+to an order. It holds its target's serial number, which changes when that ClOrdID passes to another order after a close.
+That matters because a held cancel takes effect on the OrderID of its notice.
+
+`OrderAliasTest` adds ten minutes of a gateway's peak replaces, 937,500, and as many pending cancels to 170,000 open orders.
+The table then takes 103 MB, against 50 MB reserved for 512 sessions.
+
+## Wrong guesses
+
+- **The record alone replaces the rewriting.** In 4 of 80 seeds a held cancel found no order. In the two that were traced, its
+  notice was right and its outcome was not. The OrderID in the copy cured all four.
+- **Only a known order needs the rewriting.** In seed 1606 the order had finished two connections earlier. Keeping every
+  replace of an unknown order grew the heap by 136 KB in `MajorityLossScenarioTest`, which allows 100 KB, so a
+  connection keeps the last 256.
+- **The matchers can tell whether the refused ClOrdID was a duplicate.** In seed 1719 a close freed it before the record
+  arrived. The gateway now writes no record for the ClOrdID of an open order.
+- **A closed connection needs no aliases.** Its notices are resent later. In seed 2577 a committed replace left the queue
+  untracked, and the notice of the cancel behind it had 151=0.
+
+A gateway does not learn of a close. So a pending or refused request takes over the ClOrdID of a finished order, which is
+right after a close, and is what the broker meant before one.
