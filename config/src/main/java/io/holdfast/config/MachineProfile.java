@@ -16,6 +16,9 @@ public record MachineProfile(int coreCount, int nodesPerHost) {
     /** The event loop and the log writer spin, and the other threads and the kernel need cores too. */
     private static final int SPINNING_CORES_PER_NODE = 4;
 
+    /** Under a backlog: the match thread, and the others together. */
+    private static final int BUSY_THREADS_PER_MATCHER = 2;
+
     private static final Duration DEDICATED_SPIN_TIME = Duration.ofMillis(1);
     private static final Duration SHARED_FAILURE_TIMEOUT_PER_NODE = Duration.ofMillis(40);
     private static final Duration MAX_SHARED_FAILURE_TIMEOUT = Duration.ofMillis(250);
@@ -46,6 +49,12 @@ public record MachineProfile(int coreCount, int nodesPerHost) {
         int requiredCount =
                 kind == NodeId.Kind.MATCHER ? nodesPerHost * 3 / 2 + 2 : SPINNING_CORES_PER_NODE * nodesPerHost;
         return coreCount >= requiredCount ? DEDICATED_SPIN_TIME : Duration.ZERO;
+    }
+
+    /** Returns how many of an engine's helper threads, which run only under a backlog, fit beside the nodes' own. */
+    public int getEngineHelperCount(int matchersPerHost) {
+        int spareCount = coreCount - nodesPerHost - matchersPerHost * (BUSY_THREADS_PER_MATCHER - 1);
+        return Math.max(0, spareCount / matchersPerHost);
     }
 
     /** On shared cores a healthy leader is silent for as long as the scheduler runs the other nodes. */

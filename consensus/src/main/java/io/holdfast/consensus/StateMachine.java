@@ -17,6 +17,14 @@ public interface StateMachine {
      */
     boolean applyEntry(long index, long term, long timestampNs, DirectBuffer buffer, int offset, int length);
 
+    /**
+     * Shows a committed entry before it is applied, so that work on it can start. The calls are in index order from the next
+     * entry to apply, and may repeat. Returns false to end them for now. The bytes are valid only during the call.
+     */
+    default boolean previewEntry(long index, DirectBuffer buffer, int offset, int length) {
+        return false;
+    }
+
     void onRoleChanged(Role role, long term);
 
     /**

@@ -27,7 +27,7 @@ final class BatchApplier {
     private final EngineState state;
     private final StepBudget budget;
     private final EngineListener listener;
-    private final OrderLookahead lookahead;
+    private final Pipeline pipeline;
     private final MessageHeaderDecoder header = new MessageHeaderDecoder();
     private final RequestBatchDecoder batch = new RequestBatchDecoder();
     private final OrderRequestDecoder order = new OrderRequestDecoder();
@@ -43,16 +43,15 @@ final class BatchApplier {
     private int orderSessionId;
     private boolean isOrderUnfinished;
 
-    BatchApplier(EngineState state, StepBudget budget, EngineListener listener) {
+    BatchApplier(EngineState state, Pipeline pipeline, StepBudget budget, EngineListener listener) {
         this.state = state;
         this.budget = budget;
         this.listener = listener;
-        this.lookahead = new OrderLookahead(state, listener);
+        this.pipeline = pipeline;
     }
 
     /** Returns false if the well-formed batch at {@code offset} is unfinished and must be passed again. */
-    boolean applyBatch(long timestampNs, DirectBuffer buffer, int offset, int length, int entryEnd) {
-        lookahead.startBatch(offset + length, entryEnd);
+    boolean applyBatch(long timestampNs, DirectBuffer buffer, int offset, int length) {
         batch.wrapAndApplyHeader(buffer, offset, header);
         int clientId = batch.clientId();
         if ((clientId == SessionListener.NO_CLIENT && state.version.isAtLeast(ClusterVersion.V2))
@@ -69,10 +68,6 @@ final class BatchApplier {
             listener.onBatchApplied(clientId);
         }
         return true;
-    }
-
-    void finishEntry() {
-        lookahead.clear();
     }
 
     private boolean applyRequests(int clientId, long timestampNs, DirectBuffer buffer, int start, int end) {
@@ -97,8 +92,8 @@ final class BatchApplier {
             if (clientId == SessionListener.NO_CLIENT) {
                 applyForwardedCopy(timestampNs, buffer, offset, length);
             } else if (state.clients.admitRequest(clientId, batch.firstRequestNumber() + appliedCount)) {
-                int groupIndex = lookahead.findOrder(buffer, position, end);
-                if (groupIndex != OrderLookahead.NOT_FOUND) {
+                int groupIndex = pipeline.findOrder(offset);
+                if (groupIndex != Pipeline.NOT_FOUND) {
                     applyOrder(
                             clientId,
                             timestampNs,
@@ -141,7 +136,7 @@ final class BatchApplier {
         if (state.numbering.admitRequest(clientId, orderSessionId, request.sessionEpoch(), request.inboundSeqNum())
                 && state.heldRequests.admitOriginal(request)) {
             state.venue.recordOrderRequest();
-            onOrderProgress(state.matching.applyRequest(groupIndex, timestampNs));
+            onOrderProgress(state.matching.applyRequest(pipeline.getGroup(), groupIndex, timestampNs));
         }
     }
 

@@ -157,7 +157,7 @@ final class CommandApplier {
     }
 
     private void verifyChecksum(VerifyChecksumDecoder command) {
-        long actual = state.venue.findChecksum(command.logIndex()).orElse(command.checksum());
+        long actual = state.checksums.findChecksum(command.logIndex()).orElse(command.checksum());
         if (actual != command.checksum()) {
             listener.onChecksumMismatch(command.logIndex(), command.checksum(), actual);
         }

@@ -75,6 +75,14 @@ public final class Engine implements Agent {
         }
     }
 
+    /**
+     * Lets the stages before matching start on a committed entry. Returns false if they have enough, or if it does not follow
+     * the last applied or previewed one. It changes no replicated state.
+     */
+    public boolean previewEntry(long index, DirectBuffer buffer, int offset, int length) {
+        return lifecycle.getPipeline().previewEntry(index, buffer, offset, length);
+    }
+
     /** Returns the time that all calls of {@link #applyEntry} have taken. */
     public long getApplyTimeNs() {
         return applyTimeNs;
@@ -148,7 +156,7 @@ public final class Engine implements Agent {
 
     /** Returns the running checksum of the reports through {@link #getAppliedIndex}. */
     public long getChecksum() {
-        return getState().venue.findChecksum(getAppliedIndex()).orElseThrow();
+        return getState().checksums.findChecksum(getAppliedIndex()).orElseThrow();
     }
 
     private EngineState getState() {

@@ -3,6 +3,7 @@ package io.holdfast.engine;
 import io.holdfast.engine.memory.ChunkAllocator;
 import io.holdfast.engine.memory.HugePageAllocator;
 import io.holdfast.engine.memory.SmallPageAllocator;
+import io.holdfast.engine.pipeline.PipelineConfig;
 import io.holdfast.engine.snapshot.SnapshotConfig;
 import io.holdfast.engine.store.StoreConfig;
 import io.holdfast.platform.DiskFile;
@@ -25,11 +26,13 @@ public record EngineConfig(
         int operationsPerStep,
         int maxMessagesPerRead,
         boolean runsWarmUp,
-        int maxClusterVersion) {
+        int maxClusterVersion,
+        PipelineConfig pipeline) {
     private static final int KIB = 1024;
     private static final int MIB = 1024 * KIB;
     private static final int READY_CHUNK_COUNT = 32;
 
+    /** Has the latest cluster version and the simulation's pipeline. */
     public EngineConfig(
             Function<Environment, ChunkAllocator> allocatorFactory,
             StoreConfig store,
@@ -44,34 +47,60 @@ public record EngineConfig(
                 operationsPerStep,
                 maxMessagesPerRead,
                 runsWarmUp,
-                ClusterVersion.LATEST);
+                ClusterVersion.LATEST,
+                PipelineConfig.SIMULATION);
     }
 
     public EngineConfig withMaxClusterVersion(int version) {
         return new EngineConfig(
-                allocatorFactory, store, snapshot, operationsPerStep, maxMessagesPerRead, runsWarmUp, version);
+                allocatorFactory,
+                store,
+                snapshot,
+                operationsPerStep,
+                maxMessagesPerRead,
+                runsWarmUp,
+                version,
+                pipeline);
+    }
+
+    public EngineConfig withPipeline(PipelineConfig newPipeline) {
+        return new EngineConfig(
+                allocatorFactory,
+                store,
+                snapshot,
+                operationsPerStep,
+                maxMessagesPerRead,
+                runsWarmUp,
+                maxClusterVersion,
+                newPipeline);
+    }
+
+    public EngineConfig withThreadCount(int threadCount) {
+        return withPipeline(pipeline.withThreadCount(threadCount));
     }
 
     public static EngineConfig forProduction() {
         return new EngineConfig(
-                environment -> new HugePageAllocator(environment.createWorker("memory"), READY_CHUNK_COUNT),
-                new StoreConfig(64 * MIB, 512 * MIB, 64 * MIB, 128 * KIB),
-                new SnapshotConfig(128 * KIB, 180 * MIB, 512 * MIB),
-                600,
-                180,
-                /* runsWarmUp= */ true);
+                        environment -> new HugePageAllocator(environment.createWorker("memory"), READY_CHUNK_COUNT),
+                        new StoreConfig(64 * MIB, 512 * MIB, 64 * MIB, 128 * KIB),
+                        new SnapshotConfig(128 * KIB, 180 * MIB, 512 * MIB),
+                        600,
+                        180,
+                        /* runsWarmUp= */ true)
+                .withPipeline(PipelineConfig.SINGLE_THREAD);
     }
 
     /** Returns little memory, on which orders take the same branches as in production. */
     public static EngineConfig forWarmUp() {
         EngineConfig production = forProduction();
         return new EngineConfig(
-                _ -> new SmallPageAllocator(),
-                new StoreConfig(MIB, 256 * KIB, MIB, SmallPageAllocator.CHUNK_SIZE),
-                new SnapshotConfig(SmallPageAllocator.CHUNK_SIZE, 180 * MIB, MIB),
-                production.operationsPerStep,
-                production.maxMessagesPerRead,
-                /* runsWarmUp= */ false);
+                        _ -> new SmallPageAllocator(),
+                        new StoreConfig(MIB, 256 * KIB, MIB, SmallPageAllocator.CHUNK_SIZE),
+                        new SnapshotConfig(SmallPageAllocator.CHUNK_SIZE, 180 * MIB, MIB),
+                        production.operationsPerStep,
+                        production.maxMessagesPerRead,
+                        /* runsWarmUp= */ false)
+                .withPipeline(production.pipeline);
     }
 
     /** Returns heap memory and sizes so small that a short run reaches the disk and every limit. */

@@ -2,6 +2,7 @@ package io.holdfast.engine;
 
 import io.holdfast.engine.matching.MatchingEngine;
 import io.holdfast.engine.memory.StateMemory;
+import io.holdfast.engine.pipeline.PipelineConfig;
 import io.holdfast.engine.session.DayReclaimer;
 import io.holdfast.engine.session.HeldRequestTable;
 import io.holdfast.engine.session.ReportStreams;
@@ -20,6 +21,7 @@ final class EngineState {
     final ReportStore store;
     final ActiveVersion version;
     final VenueState venue;
+    final ReportChecksums checksums;
     final ClientTable clients;
     final SessionDirectory directory;
     final StagedDefinitions stagedDefinitions;
@@ -37,18 +39,21 @@ final class EngineState {
 
     final DayCloser dayCloser;
 
-    EngineState(StateMemory memory, ReportStore store, EngineListener listener) {
+    EngineState(StateMemory memory, ReportStore store, EngineListener listener, PipelineConfig pipeline) {
         this.memory = memory;
         this.store = store;
         this.version = new ActiveVersion(memory);
         this.venue = new VenueState(memory);
+        this.checksums = new ReportChecksums(venue, store);
+        store.setChecksumListener(checksums);
         this.clients = new ClientTable(memory);
         this.directory = new SessionDirectory(memory);
         this.stagedDefinitions = new StagedDefinitions(memory);
         this.streams = new ReportStreams(memory);
         this.runs = new SequenceRuns(memory, streams, store.getSegments());
 
-        this.matching = new MatchingEngine(memory, new ReportRouter(store, streams, directory, venue, listener));
+        this.matching =
+                new MatchingEngine(memory, new ReportRouter(store, streams, directory, venue, listener), pipeline);
         this.sessions = new SessionTable(memory, directory, streams, matching::hasUnreportedExpiries);
         this.heldRequests = new HeldRequestTable(
                 memory,
@@ -60,6 +65,12 @@ final class EngineState {
                 directory, sessions, streams, runs, store, heldRequests, matching::cancelOnDisconnect, listener);
         this.reclaimer = new DayReclaimer(memory, directory, sessions, streams, runs, store.getSegments());
         this.dayCloser = new DayCloser(venue, version, this::closeDay);
+    }
+
+    /** Completes the stages behind matching, and keeps the helpers out of the state memory until the next step. */
+    void flushStages() {
+        store.flushChecksums();
+        matching.getStages().lockIndex();
     }
 
     boolean hasBackgroundWork() {

@@ -17,23 +17,30 @@ final class EntryApplier {
     private final int maxClusterVersion;
     private final VenueState venue;
     private final MatchingEngine matching;
+    private final ReportChecksums checksums;
+    private final Pipeline pipeline;
     private final StepBudget budget;
     private final BatchApplier batches;
     private final CommandApplier commands;
     private int appliedLength;
     private boolean isEntryStarted;
 
-    EntryApplier(EngineState state, StepBudget budget, EngineListener listener, int maxClusterVersion) {
+    EntryApplier(
+            EngineState state, Pipeline pipeline, StepBudget budget, EngineListener listener, int maxClusterVersion) {
+        this.pipeline = pipeline;
+        this.checksums = state.checksums;
         this.version = state.version;
         this.maxClusterVersion = maxClusterVersion;
         this.venue = state.venue;
         this.matching = state.matching;
         this.budget = budget;
-        this.batches = new BatchApplier(state, budget, listener);
+        this.batches = new BatchApplier(state, pipeline, budget, listener);
         this.commands = new CommandApplier(state, budget, listener);
     }
 
-    boolean applyEntry(long index, long timestampNs, DirectBuffer buffer, int offset, int length) {
+    boolean applyEntry(long index, long timestampNs, DirectBuffer source, int sourceOffset, int length) {
+        int offset = pipeline.startEntry(index, source, sourceOffset, length);
+        DirectBuffer buffer = pipeline.getBuffer();
         budget.startStep();
         if (!isEntryStarted) {
             commands.startEntry(timestampNs, length > 0);
@@ -56,15 +63,16 @@ final class EntryApplier {
                 if (!commands.applyCommand(templateId, timestampNs, buffer, commandOffset, commandLength)) {
                     return false;
                 }
-            } else if (!batches.applyBatch(timestampNs, buffer, commandOffset, commandLength, offset + length)) {
+            } else if (!batches.applyBatch(timestampNs, buffer, commandOffset, commandLength)) {
                 return false;
             }
             appliedLength += LENGTH_PREFIX_SIZE + commandLength;
         }
         appliedLength = 0;
         isEntryStarted = false;
-        batches.finishEntry();
-        venue.recordAppliedEntry(index);
+        pipeline.finishEntry();
+        venue.setAppliedIndex(index);
+        checksums.finishEntry(index);
         return true;
     }
 

@@ -140,7 +140,7 @@ public final class MessageValidator {
     }
 
     /** Returns the offset of the length prefix of a message's only data field. */
-    private static int getPayloadOffset(DirectBuffer buffer, int offset) {
+    static int getPayloadOffset(DirectBuffer buffer, int offset) {
         return offset + HEADER_LENGTH + buffer.getChar(offset + MessageHeaderDecoder.blockLengthEncodingOffset());
     }
 

@@ -37,8 +37,8 @@ final class ReportRouter implements ReportSink {
 
     @Override
     public void onReport(int sessionId, DirectBuffer buffer, int offset, int length) {
-        long locator = store.appendMessage(buffer, offset, length);
-        venue.recordReport(sessionId, store.getLastRecordChecksum());
+        long locator = store.appendMessage(buffer, offset, length, sessionId);
+        venue.recordReport();
         listener.onReportAppended(sessionId, streams.appendReport(sessionId, locator), buffer, offset, length);
         if (directory.mayHaveDropCopy(sessionId)
                 && !directory.isDropCopy(sessionId)

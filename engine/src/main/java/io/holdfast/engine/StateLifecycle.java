@@ -43,6 +43,7 @@ final class StateLifecycle implements Agent {
     private final EngineConfig config;
     private final EngineListener listener;
     private final ChunkAllocator allocator;
+    private final List<Worker> stageWorkers;
     private final Worker writeWorker;
     private final List<Worker> readWorkers;
     private final Worker snapshotWorker;
@@ -52,6 +53,7 @@ final class StateLifecycle implements Agent {
     private final StorageScrubber scrubber;
     private final SnapshotLoader loader;
     private EngineState state;
+    private Pipeline pipeline;
     private EntryApplier applier;
     private BlockPool blockPool;
     private @Nullable SnapshotWriter snapshotWriter;
@@ -73,6 +75,9 @@ final class StateLifecycle implements Agent {
         this.listener = listener;
         this.allocator = allocator;
         this.blockPool = new BlockPool(allocator, config.snapshot());
+        this.stageWorkers = IntStream.range(1, config.pipeline().threadCount())
+                .mapToObj(index -> workerFactory.apply("engine-stage-" + index))
+                .toList();
         this.writeWorker = workerFactory.apply("report-writer");
         this.readWorkers = IntStream.range(0, READ_WORKER_COUNT)
                 .mapToObj(index -> workerFactory.apply("report-reader-" + index))
@@ -114,6 +119,10 @@ final class StateLifecycle implements Agent {
         return readWorkers;
     }
 
+    Pipeline getPipeline() {
+        return pipeline;
+    }
+
     EntryApplier getApplier() {
         return applier;
     }
@@ -124,7 +133,8 @@ final class StateLifecycle implements Agent {
             blockPool.trimPool(nowNs);
         }
         allocator.doWork();
-        state.store.doWork();
+        pipeline.doWork();
+        state.store.doWork(pipeline.hasBacklog());
         return (compactor == null ? 0 : compactor.doWork())
                 + (snapshotWriter == null ? 0 : snapshotWriter.doWork(nowNs));
     }
@@ -139,6 +149,7 @@ final class StateLifecycle implements Agent {
             submitTask(snapshotWorker, () -> {}, () -> onDurable.accept(existing));
             return;
         }
+        pipeline.prepareCapture();
         ReportStore store = state.store;
         List<FileExtent> extents = new ArrayList<>(store.getExtents());
         long usedStateBytes = state.memory.getUsedBytes();
@@ -194,6 +205,7 @@ final class StateLifecycle implements Agent {
         SnapshotWriter oldWriter = snapshotWriter;
         BlockPool oldPool = blockPool;
         blockPool = new BlockPool(allocator, config.snapshot());
+        pipeline.stopHelpers();
         oldState.store.stopWriting();
         if (oldWriter != null) {
             oldWriter.abort();
@@ -264,14 +276,20 @@ final class StateLifecycle implements Agent {
     }
 
     private EngineState createState(StateMemory memory) {
-        return new EngineState(memory, new ReportStore(memory, allocator, disk, writeWorker, config.store()), listener);
+        return new EngineState(
+                memory,
+                new ReportStore(memory, allocator, disk, writeWorker, config.store()),
+                listener,
+                config.pipeline());
     }
 
     private void setState(EngineState newState) {
         state = newState;
         repairer.setStore(newState.store, createScanFactory(newState));
+        pipeline = new Pipeline(newState, listener, config.pipeline(), stageWorkers);
         applier = new EntryApplier(
                 newState,
+                pipeline,
                 new StepBudget(newState.venue, config.operationsPerStep(), this::isBackPressured),
                 listener,
                 config.maxClusterVersion());

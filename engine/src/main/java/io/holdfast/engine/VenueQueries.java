@@ -76,11 +76,13 @@ public final class VenueQueries {
     }
 
     public long getUsedStateBytes() {
+        getState().flushStages();
         return getState().memory.getUsedBytes();
     }
 
     public EngineCounters getCounters() {
         EngineState state = getState();
+        state.flushStages();
         return new EngineCounters(
                 state.venue.getOrderRequestCount(),
                 state.venue.getReportCount(),

@@ -36,10 +36,13 @@ final class VenueState {
         this.history = new LongTable(memory, "checksum-history", HISTORY_COLUMN_COUNT);
     }
 
-    void recordReport(int sessionId, int recordChecksum) {
+    void addToChecksum(int sessionId, int recordChecksum) {
         long input = (long) sessionId << Integer.SIZE | Integer.toUnsignedLong(recordChecksum);
         long checksum = Long.rotateLeft(values.getValue(0, CHECKSUM), Integer.SIZE - 1) ^ input;
         values.setValue(0, CHECKSUM, checksum * CHECKSUM_MULTIPLIER);
+    }
+
+    void recordReport() {
         values.addValue(0, REPORT_COUNT, 1);
     }
 
@@ -55,13 +58,16 @@ final class VenueState {
         values.addValue(0, MALFORMED_MESSAGE_COUNT, 1);
     }
 
-    void recordAppliedEntry(long logIndex) {
+    void setAppliedIndex(long logIndex) {
         values.setValue(0, APPLIED_INDEX, logIndex);
+    }
+
+    void recordChecksum(long logIndex) {
         history.setValue(logIndex % HISTORY_LENGTH, HISTORY_LOG_INDEX, logIndex);
         history.setValue(logIndex % HISTORY_LENGTH, HISTORY_CHECKSUM, values.getValue(0, CHECKSUM));
     }
 
-    /** Returns the checksum after the entry at {@code logIndex}, unless the history no longer has it. */
+    /** The history lags; use {@link ReportChecksums#findChecksum}. */
     OptionalLong findChecksum(long logIndex) {
         int row = Math.floorMod(logIndex, HISTORY_LENGTH);
         return history.getValue(row, HISTORY_LOG_INDEX) == logIndex

@@ -8,7 +8,7 @@ import static io.holdfast.engine.TestMessages.encodeLogon;
 import static io.holdfast.engine.TestMessages.encodeOrder;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.holdfast.engine.matching.MatchingEngine;
+import io.holdfast.engine.pipeline.PipelineConfig;
 import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.DefineInstrumentEncoder;
 import io.holdfast.protocol.sbe.Flag;
@@ -55,7 +55,7 @@ class OrderLookaheadTest {
 
     @Test
     void appliesEntryOfSeveralGroupsAndSteps() {
-        int orderCount = 3 * MatchingEngine.MAX_GROUP_SIZE + 1;
+        int orderCount = 3 * PipelineConfig.SINGLE_THREAD.groupSize() + 1;
 
         fixture.applyCommands(IntStream.range(2, 2 + orderCount)
                 .mapToObj(number -> encodeBatch(PRIMARY, EPOCH, number, encodeBuy(number)))

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.holdfast.engine.memory.ChunkAllocator;
 import io.holdfast.engine.memory.StateMemory;
+import io.holdfast.engine.pipeline.PipelineConfig;
 import io.holdfast.engine.snapshot.StateLayout;
 import io.holdfast.engine.store.ReportStore;
 import io.holdfast.platform.DiskFile;
@@ -78,7 +79,8 @@ class StateLayoutTest {
                 new EngineFixture(1).node.getDisk(),
                 _ -> {},
                 EngineConfig.forSimulation().store());
-        return new EngineState(memory, store, new EngineListener() {}).memory.getRegionNames();
+        return new EngineState(memory, store, new EngineListener() {}, PipelineConfig.SIMULATION)
+                .memory.getRegionNames();
     }
 
     private static List<Layout> readCurrentLayouts() throws IOException {

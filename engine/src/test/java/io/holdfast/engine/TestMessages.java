@@ -68,6 +68,10 @@ final class TestMessages {
     }
 
     static byte[] encodeInstrument() {
+        return encodeInstrument(SYMBOL);
+    }
+
+    static byte[] encodeInstrument(String symbol) {
         return encodeMessage(buffer -> new DefineInstrumentEncoder()
                 .wrapAndApplyHeader(buffer, 0, new MessageHeaderEncoder())
                 .tickSize(Messages.PRICE_SCALE)
@@ -75,7 +79,7 @@ final class TestMessages {
                 .minPrice(Messages.PRICE_SCALE)
                 .maxPrice(1000 * Messages.PRICE_SCALE)
                 .maxQuantity(1000)
-                .symbol(SYMBOL)
+                .symbol(symbol)
                 .limit());
     }
 
@@ -243,7 +247,7 @@ final class TestMessages {
     }
 
     /** {@code writer} returns the message's length. */
-    private static byte[] encodeMessage(ToIntFunction<MutableDirectBuffer> writer) {
+    static byte[] encodeMessage(ToIntFunction<MutableDirectBuffer> writer) {
         MutableDirectBuffer buffer = new ExpandableArrayBuffer(Messages.MAX_REQUEST_LENGTH);
         return copyBytes(buffer, 0, writer.applyAsInt(buffer)).array();
     }

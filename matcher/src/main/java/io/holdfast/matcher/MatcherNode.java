@@ -74,8 +74,7 @@ public final class MatcherNode implements Agent {
                 config,
                 index,
                 environment,
-                MatcherOptions.createForProduction(HostShare.ofMatcher(config, index)
-                        .limitSnapshotThreshold(config.matcherSettings(), environment.getDisk())),
+                MatcherOptions.createForMachine(config, index, environment.getDisk()),
                 RaftLog::new,
                 HostShare.detectMemoryBytes());
     }

@@ -1,9 +1,14 @@
 package io.holdfast.matcher;
 
+import io.holdfast.config.ClusterConfig;
+import io.holdfast.config.HostShare;
+import io.holdfast.config.MachineProfile;
 import io.holdfast.config.MatcherSettings;
 import io.holdfast.consensus.raft.RaftConfig;
 import io.holdfast.engine.EngineConfig;
+import io.holdfast.engine.pipeline.PipelineConfig;
 import io.holdfast.matcher.delivery.DeliveryLimits;
+import io.holdfast.platform.Disk;
 import io.holdfast.platform.link.LinkTransport;
 
 /** The sizes of a matcher's buffers and files, which cluster.toml does not set. */
@@ -36,6 +41,19 @@ public record MatcherOptions(
                 new LinkTransport.Options(
                         PRODUCTION_LINK_BUFFER_BYTES, links.maxSendBufferBytes(), links.livenessTimeoutNs()),
                 DeliveryLimits.DEFAULT);
+    }
+
+    /** Sizes a production matcher for its share of this machine. */
+    static MatcherOptions createForMachine(ClusterConfig config, int matcherIndex, Disk disk) {
+        HostShare share = HostShare.ofMatcher(config, matcherIndex);
+        MatcherOptions options = createForProduction(share.limitSnapshotThreshold(config.matcherSettings(), disk));
+        int helperCount = MachineProfile.detectProfile(config.matchers(), config.gateways())
+                .getEngineHelperCount(share.matcherCount());
+        return new MatcherOptions(
+                options.engineConfig.withThreadCount(Math.min(1 + helperCount, PipelineConfig.MAX_THREAD_COUNT)),
+                options.logSizes,
+                options.linkOptions,
+                options.deliveryLimits);
     }
 
     /** Small buffers, and limits that a warm-up's traffic reaches as rarely as production's does. */

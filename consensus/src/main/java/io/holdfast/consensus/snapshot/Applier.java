@@ -1,5 +1,6 @@
 package io.holdfast.consensus.snapshot;
 
+import io.holdfast.consensus.ReplicatedLog;
 import io.holdfast.consensus.StateMachine;
 import io.holdfast.consensus.storage.Entries;
 import io.holdfast.consensus.storage.EntryRange;
@@ -22,12 +23,15 @@ public final class Applier {
     /** Applying waits for each load, so a replay needs few and large ones. */
     private static final int CHUNKS_PER_LOAD = 8;
 
+    private static final int MAX_PREVIEW_BYTES = 3 * ReplicatedLog.MAX_ENTRY_LENGTH;
+
     private final LogStore log;
     private final LogReader reader;
     private final StateMachine stateMachine;
     private final Clock clock;
     private final EntryRange range = new EntryRange();
     private long appliedIndex;
+    private long nextPreviewIndex;
     private long appliedTerm;
     private long appliedTimestampNs;
     private boolean isRunning;
@@ -52,13 +56,36 @@ public final class Applier {
         long startNs = clock.getNanoTime();
         long maxStepNs = log.getCommitIndex() - appliedIndex >= MIN_BACKLOG_ENTRIES ? MAX_BACKLOG_STEP_NS : MAX_STEP_NS;
         int stepCount = 0;
-        while (appliedIndex < log.getCommitIndex() && reader.read(appliedIndex + 1, 0, range)) {
+        while (appliedIndex < log.getCommitIndex()
+                && reader.read(appliedIndex + 1, isPreviewDue() ? MAX_PREVIEW_BYTES : 0, range)) {
+            if (isPreviewDue()) {
+                previewEntries();
+            }
             applyEntry(range.getBuffer(), range.getOffset());
             if (++stepCount == MAX_ENTRIES_PER_STEP || clock.getNanoTime() - startNs > maxStepNs) {
                 break;
             }
         }
         return stepCount;
+    }
+
+    private boolean isPreviewDue() {
+        return appliedIndex >= nextPreviewIndex && log.getCommitIndex() - appliedIndex > 1;
+    }
+
+    /** The next preview is due when half of this one has been applied. */
+    private void previewEntries() {
+        DirectBuffer buffer = range.getBuffer();
+        long lastIndex = Math.min(range.getLastIndex(), log.getCommitIndex());
+        long index = appliedIndex;
+        int offset = range.getOffset();
+        while (index < lastIndex
+                && stateMachine.previewEntry(
+                        index + 1, buffer, offset + Entries.HEADER_LENGTH, Entries.getPayloadLength(buffer, offset))) {
+            offset += Entries.getEncodedLength(buffer, offset);
+            index++;
+        }
+        nextPreviewIndex = (appliedIndex + index) / 2;
     }
 
     private void applyEntry(DirectBuffer buffer, int offset) {
@@ -76,6 +103,7 @@ public final class Applier {
 
     void start(Snapshot restored) {
         appliedIndex = restored.index();
+        nextPreviewIndex = 0;
         appliedTerm = restored.term();
         appliedTimestampNs = restored.timestampNs();
         isEntryUnfinished = false;

@@ -1,6 +1,5 @@
 package io.holdfast.engine.matching;
 
-import io.holdfast.engine.matching.table.HashIndex;
 import io.holdfast.engine.matching.table.Text;
 import io.holdfast.engine.matching.table.TextPool;
 import io.holdfast.engine.memory.PrefetchQueue;
@@ -21,7 +20,7 @@ final class ClOrdIds {
 
     private final RegionView seed;
     private final TextPool texts;
-    private final HashIndex index;
+    private final ClOrdIdIndex index;
     private final ClOrdIdChains chains;
     private final Orders orders;
     private final Counters counters;
@@ -31,10 +30,16 @@ final class ClOrdIds {
     private Text lookupText = storedText;
     private int lookupSessionId;
 
-    ClOrdIds(StateMemory memory, TextPool texts, ClOrdIdChains chains, Orders orders, Counters counters) {
+    ClOrdIds(
+            StateMemory memory,
+            ClOrdIdIndex index,
+            TextPool texts,
+            ClOrdIdChains chains,
+            Orders orders,
+            Counters counters) {
         this.seed = new RegionView(memory, "matching.clOrdIds.seed");
         this.texts = texts;
-        this.index = new HashIndex(memory, "matching.clOrdIds");
+        this.index = index;
         this.chains = chains;
         this.orders = orders;
         this.counters = counters;
@@ -48,7 +53,7 @@ final class ClOrdIds {
     }
 
     int getCount() {
-        return index.getEntryCount();
+        return index.lockIndex().getEntryCount();
     }
 
     boolean isFull() {
@@ -65,9 +70,19 @@ final class ClOrdIds {
 
     void hashRequest(Request request) {
         request.hasFinalHashes = !texts.isUnused();
-        request.clOrdIdHash = computeHash(request.sessionId, request.clOrdId);
-        if (request.isAmendment()) {
-            request.origClOrdIdHash = computeHash(request.sessionId, request.origClOrdId);
+        hashRequest(request, seed.getLong(0));
+    }
+
+    static void hashRequest(Request request, long hashSeed) {
+        request.clOrdIdHash = request.clOrdId.computeHash(hashSeed, request.sessionId);
+        request.origClOrdIdHash = request.isAmendment()
+                ? request.origClOrdId.computeHash(hashSeed, request.sessionId)
+                : request.clOrdIdHash;
+    }
+
+    void shareHashSeed(RequestDecoder decoder) {
+        if (!texts.isUnused()) {
+            decoder.offerHashSeed(seed.getLong(0));
         }
     }
 
@@ -123,29 +138,12 @@ final class ClOrdIds {
         return clOrdId;
     }
 
-    /** Queues what the next {@code count} new ClOrdIDs write besides their own buckets. */
-    void prefetchGrowth(int count, PrefetchQueue queue) {
-        index.prefetchSplits(count, queue);
+    void prefetchNewTexts(int count, PrefetchQueue queue) {
         texts.prefetchNewTexts(count, queue);
     }
 
-    void prefetchSplitOverflows(int count, PrefetchQueue queue) {
-        index.prefetchSplitOverflows(count, queue);
-    }
-
-    void prefetchHomeBucket(int hash, PrefetchQueue queue) {
-        index.prefetchHomeBucket(hash, queue);
-    }
-
-    void prefetchOverflowBucket(int hash, PrefetchQueue queue) {
-        index.prefetchOverflowBucket(hash, queue);
-    }
-
-    /** Returns the first ClOrdID with {@code hash}, whose text it queues but does not compare, or 0. */
-    int prefetchText(int hash, PrefetchQueue queue) {
-        int clOrdId = index.findHandle(hash, _ -> true);
+    void prefetchText(int clOrdId, PrefetchQueue queue) {
         texts.prefetchText(clOrdId, queue);
-        return clOrdId;
     }
 
     private boolean hasLookupKey(int clOrdId) {

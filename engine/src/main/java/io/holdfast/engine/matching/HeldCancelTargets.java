@@ -1,6 +1,7 @@
 package io.holdfast.engine.matching;
 
 import io.holdfast.engine.memory.LongTable;
+import io.holdfast.engine.memory.PrefetchQueue;
 import io.holdfast.engine.memory.RegionView;
 import io.holdfast.engine.memory.StateMemory;
 import org.agrona.collections.Int2ObjectHashMap;
@@ -94,6 +95,10 @@ final class HeldCancelTargets {
     int findOrder(int sessionId, long orderId) {
         int order = findTodaysOrder(orderId);
         return order != 0 && orders.getSessionId(order) == sessionId ? order : findEarlierOrder(sessionId, orderId);
+    }
+
+    void prefetchSession(int sessionId, PrefetchQueue queue) {
+        sessionBarriers.prefetchRow(sessionId, queue);
     }
 
     void dropIndexes() {

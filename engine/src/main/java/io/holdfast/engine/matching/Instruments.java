@@ -10,6 +10,7 @@ import io.holdfast.protocol.sbe.DefineInstrumentDecoder;
 import io.holdfast.protocol.sbe.DefineInstrumentEncoder;
 import io.holdfast.protocol.sbe.DefinitionConflict;
 import io.holdfast.protocol.sbe.Flag;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The instrument definitions: replicated records, and a heap copy of them for lookups. */
@@ -29,9 +30,11 @@ final class Instruments {
     private final RecordPool records;
     private final TextPool texts;
     private final PriceLevels levels;
+    private final Consumer<Instrument> listener;
     private final SymbolTable symbols = new SymbolTable();
 
-    Instruments(StateMemory memory, TextPool texts, PriceLevels levels) {
+    Instruments(StateMemory memory, TextPool texts, PriceLevels levels, Consumer<Instrument> listener) {
+        this.listener = listener;
         this.records = new RecordPool(memory, "matching.instruments", RECORD_SIZE);
         this.texts = texts;
         this.levels = levels;
@@ -53,8 +56,8 @@ final class Instruments {
         return symbols.findInstrument(symbol);
     }
 
-    void resolveSymbols(Request[] requests, int requestCount) {
-        symbols.resolveSymbols(requests, requestCount);
+    long readInstruments(RequestGroup group) {
+        return symbols.readInstruments(group);
     }
 
     boolean hasInstrument(DefineInstrumentDecoder definition) {
@@ -112,7 +115,10 @@ final class Instruments {
 
     private static Text decodeSymbol(DefineInstrumentDecoder definition) {
         Text symbol = new Text();
-        symbol.decodeField(definition.buffer(), definition.sbeRewind().limit(), Messages.MAX_SYMBOL_LENGTH);
+        byte[] field = new byte[1 + Text.MAX_LENGTH];
+        int length = Math.min(definition.sbeRewind().symbolLength(), Messages.MAX_SYMBOL_LENGTH);
+        definition.buffer().getBytes(definition.limit(), field, 0, 1 + length);
+        symbol.decodeField(field, 0, Messages.MAX_SYMBOL_LENGTH);
         return symbol;
     }
 
@@ -169,5 +175,6 @@ final class Instruments {
                 records.getInt(index, BID_BOOK),
                 records.getInt(index, ASK_BOOK));
         symbols.putInstrument(instrument);
+        listener.accept(instrument);
     }
 }

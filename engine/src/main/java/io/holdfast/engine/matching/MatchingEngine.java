@@ -3,6 +3,7 @@ package io.holdfast.engine.matching;
 import io.holdfast.engine.budget.StorageQuota;
 import io.holdfast.engine.memory.PrefetchQueue;
 import io.holdfast.engine.memory.StateMemory;
+import io.holdfast.engine.pipeline.PipelineConfig;
 import io.holdfast.protocol.sbe.CommandOutcome;
 import io.holdfast.protocol.sbe.DefineInstrumentDecoder;
 import io.holdfast.protocol.sbe.DefineInstrumentEncoder;
@@ -11,19 +12,14 @@ import io.holdfast.protocol.sbe.DefinitionConflict;
 import io.holdfast.protocol.sbe.OrderRequestDecoder;
 import io.holdfast.protocol.sbe.Reason;
 import io.holdfast.protocol.sbe.RefusedReplaceDecoder;
-import java.util.Arrays;
-import java.util.Objects;
 
 /**
  * The deterministic matching state machine: the same calls on the same {@link StateMemory} give the same reports.
  * Bulk cancels take effect at once, and their reports follow from {@link #runBackgroundStep}.
  */
 public final class MatchingEngine {
-    /** How many requests are decoded and prefetched together. */
-    public static final int MAX_GROUP_SIZE = 64;
-
-    /** The capacity that the queue of {@link #finishGroup} needs. */
-    public static final int MAX_PREFETCH_LINE_COUNT = 16 * MAX_GROUP_SIZE;
+    /** The capacity that the queue of {@link #startGroup} needs. */
+    public static final int MAX_PREFETCH_LINE_COUNT = 16 * RequestGroup.MAX_SIZE;
 
     /** Freeing a record writes no report, so a step can free more records than it can cancel orders. */
     private static final int RECLAIMED_RECORDS_PER_ORDER = 4;
@@ -37,25 +33,26 @@ public final class MatchingEngine {
     private final MemoryReclaimer reclaimer;
     private final OpenOrderScanner scanner;
     private final RequestPrefetcher prefetcher;
-    private final Request[] group = new Request[MAX_GROUP_SIZE];
+    private final RequestStages stages;
+    private final Request groupRequest = new Request();
     private final Request heldRequest = new Request();
     private final Request version2HeldRequest = new Request();
     private final Request refusedReplace = new Request();
     private final int quantum;
 
-    private int groupSize;
-    private Request request;
+    private Request request = groupRequest;
     private boolean isRequestUnanswered;
 
     /** {@code memory} is new or restored from a snapshot. */
-    public MatchingEngine(StateMemory memory, ReportSink sink) {
-        this(memory, sink, WorkLimits.PRODUCTION);
+    public MatchingEngine(StateMemory memory, ReportSink sink, PipelineConfig pipeline) {
+        this(memory, sink, pipeline, WorkLimits.PRODUCTION);
     }
 
-    MatchingEngine(StateMemory memory, ReportSink sink, WorkLimits limits) {
+    MatchingEngine(StateMemory memory, ReportSink sink, PipelineConfig pipeline, WorkLimits limits) {
+        stages = new RequestStages(memory, pipeline);
         quota = new StorageQuota(memory, sink::countRetainedReports);
         quantum = limits.quantum();
-        state = new MatchingState(memory, limits.minDeepOrderCount());
+        state = new MatchingState(memory, limits.minDeepOrderCount(), stages);
         reports = new ReportWriter(state, sink);
         OrderCloser closer = new OrderCloser(state, reports);
         sweeps = new SweepScheduler(memory, state, closer, reports, quantum);
@@ -64,9 +61,7 @@ public final class MatchingEngine {
         reclaimer = new MemoryReclaimer(memory, state);
         scanner = new OpenOrderScanner(state, reclaimer, reports);
         prefetcher = new RequestPrefetcher(state, sink);
-        Arrays.setAll(group, _ -> new Request());
         heldRequest.isHeld = true;
-        request = group[0];
     }
 
     /** Adds or updates a session. IDs are dense from 0. Only the fixed-size fields of {@code definition} are read. */
@@ -103,35 +98,39 @@ public final class MatchingEngine {
         state.instruments.encodeInstrument(index + 1, encoder);
     }
 
-    /** Starts a new group of requests. No instrument may be defined until the last of them is applied. */
-    public void clearGroup() {
+    public RequestStages getStages() {
+        return stages;
+    }
+
+    /** Loads what {@code group} will need into the CPU cache, together with the lines in {@code queue}. */
+    public void startGroup(RequestGroup group, PrefetchQueue queue) {
         requireFinishedRequest();
-        groupSize = 0;
-    }
-
-    /** Copies a request to the next index of the group, which must not be full. It changes no replicated state. */
-    public void addToGroup(OrderRequestDecoder decoder) {
-        Request added = group[groupSize++];
-        added.decodeRequest(decoder);
-
-        state.clOrdIds.hashRequest(added);
-    }
-
-    /** Ends the group, and loads what it will need into the CPU cache, together with the lines in {@code queue}. */
-    public void finishGroup(PrefetchQueue queue) {
-        state.instruments.resolveSymbols(group, groupSize);
-        prefetcher.prefetchGroup(group, groupSize, queue);
+        if (!group.hasFinalHashes) {
+            state.clOrdIds.shareHashSeed(stages.getDecoder());
+        }
+        stages.clOrdIdIndex.startGroup(group);
+        prefetcher.prefetchGroup(group, queue);
     }
 
     /**
-     * Applies a request of the finished group, or ignores it if its session is undefined.
+     * Applies a request of the started group, or ignores it if its session is undefined.
      *
      * @return false if it is unfinished: the caller must then call {@link #resumeRequest} until that returns true, and
      *     neither change state nor start a snapshot in between
      */
-    public boolean applyRequest(int groupIndex, long timestampNs) {
+    public boolean applyRequest(RequestGroup group, int index, long timestampNs) {
         requireFinishedRequest();
-        return startRequest(group[Objects.checkIndex(groupIndex, groupSize)], timestampNs);
+        Request next = groupRequest;
+        next.decodeRequest(group.bytes, group.getOffset(index));
+        int instrumentIndex = group.getInstrumentIndex(index);
+        next.instrument = instrumentIndex != 0
+                ? state.instruments.getInstrument(instrumentIndex)
+                : state.instruments.findInstrument(next.symbol);
+        next.hasFinalHashes = group.hasFinalHashes;
+        next.clOrdIdHash = group.getClOrdIdHash(index);
+        next.origClOrdIdHash = group.getOrigClOrdIdHash(index);
+        stages.clOrdIdIndex.startRequest(group, index);
+        return startRequest(next, timestampNs);
     }
 
     /**

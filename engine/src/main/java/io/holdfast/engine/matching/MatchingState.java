@@ -33,19 +33,20 @@ final class MatchingState {
     /** The version never falls, so the order path need not read it again. */
     private int seenVersion;
 
-    MatchingState(StateMemory memory, int minDeepOrderCount) {
+    MatchingState(StateMemory memory, int minDeepOrderCount, RequestStages stages) {
         TextPool clOrdIdTexts = new TextPool(memory, "matching.clOrdIds.texts");
         RecordTable sessionRecords = new RecordTable(memory, "matching.sessions", SessionRecord.SIZE);
-        levels = new PriceLevels(memory);
+        levels = new PriceLevels(
+                memory, new LevelCache(memory.getCacheMemory(), "matching.levelCache", memory.getChunkSize() / 2));
         counters = new Counters(memory);
         texts = new TextPool(memory, "matching.texts");
         policies = new SessionPolicies(sessionRecords);
-        instruments = new Instruments(memory, texts, levels);
+        instruments = new Instruments(memory, texts, levels, stages.getDecoder()::onInstrumentDefined);
         version = new ActiveVersion(memory);
         attributes = new AttributePool(memory, "matching.attributes");
         orders = new Orders(memory, clOrdIdTexts, texts, attributes);
         clOrdIdChains = new ClOrdIdChains(memory, clOrdIdTexts, orders);
-        clOrdIds = new ClOrdIds(memory, clOrdIdTexts, clOrdIdChains, orders, counters);
+        clOrdIds = new ClOrdIds(memory, stages.clOrdIdIndex, clOrdIdTexts, clOrdIdChains, orders, counters);
         refusedClOrdIds = new RefusedClOrdIds(memory);
         sessionOrders = new SessionOrders(sessionRecords, orders, counters);
         barriers = new CancelBarriers(memory, sessionRecords, orders, counters);

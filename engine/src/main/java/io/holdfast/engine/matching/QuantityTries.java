@@ -10,6 +10,7 @@ import org.agrona.collections.IntArrayList;
  */
 final class QuantityTries {
     private static final int NODE_SUM = PriceLevels.UNUSED_NODE_OFFSET;
+    private static final int CACHED_ENTRY_COUNT = 128;
     private static final int ENTRY_QUANTITY = 8;
     private static final int ENTRY_NESTED_TRIE = 16;
 
@@ -22,7 +23,7 @@ final class QuantityTries {
     private final IntArrayList discardedTries = new IntArrayList();
 
     QuantityTries(StateMemory memory) {
-        tries = new PriceLevels(memory);
+        tries = new PriceLevels(memory, new LevelCache(memory, "matching.depth.levelCache", CACHED_ENTRY_COUNT));
         entries = tries.getLevelRecords();
         nodes = tries.getNodeRecords();
     }

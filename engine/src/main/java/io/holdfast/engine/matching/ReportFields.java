@@ -80,8 +80,8 @@ final class ReportFields {
         ByteArrays.putInt(bytes, HEADER_LENGTH + ReportEncoder.sessionIdEncodingOffset(), ownerSessionId);
         int offset = clOrdId.encodeField(bytes, HEADER_LENGTH + ReportEncoder.BLOCK_LENGTH);
         offset = origClOrdId.encodeField(bytes, offset);
-        offset = symbol.encodeField(bytes, offset);
-        textsEnd = account.encodeField(bytes, offset);
+        offset = symbol.encodeShortField(bytes, offset);
+        textsEnd = account.encodeShortField(bytes, offset);
     }
 
     /** Completes the report and passes it to {@code sink}. A report of version 1 has no {@code attributes} field. */

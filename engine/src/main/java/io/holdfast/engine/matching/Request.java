@@ -1,9 +1,11 @@
 package io.holdfast.engine.matching;
 
 import io.holdfast.engine.matching.table.Attributes;
+import io.holdfast.engine.matching.table.ByteArrays;
 import io.holdfast.engine.matching.table.Text;
 import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.Flag;
+import io.holdfast.protocol.sbe.MessageHeaderDecoder;
 import io.holdfast.protocol.sbe.OrderRequestDecoder;
 import io.holdfast.protocol.sbe.OrderType;
 import io.holdfast.protocol.sbe.Reason;
@@ -15,6 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A reusable copy of an {@code OrderRequest}, whose order fields are all safe to store and to echo. */
 final class Request {
+    /** Decoding may read this many bytes after the message. */
+    static final int PADDING_SIZE = Text.MAX_LENGTH;
 
     final Text clOrdId = new Text();
     final Text origClOrdId = new Text();
@@ -60,48 +64,38 @@ final class Request {
     /** A text exceeded its maximum length, so it must not be used as a key. */
     boolean isTruncated;
 
-    int symbolHash;
-
     /** Null for an unknown or empty symbol. */
     @Nullable
     Instrument instrument;
 
-    // Set by ClOrdIds.hashRequest. Only an amendment has an origClOrdIdHash.
+    // Set by ClOrdIds.hashRequest. Both are equal unless the request is an amendment.
     boolean hasFinalHashes;
     int clOrdIdHash;
     int origClOrdIdHash;
 
-    /** {@code decoder} must not have read a text field yet. */
-    void decodeRequest(OrderRequestDecoder decoder) {
-        sessionId = decoder.sessionId();
-        inboundSeqNum = decoder.inboundSeqNum();
-        type = EnumTables.getRequestType(decoder.requestTypeRaw());
-        refusal = decoder.refusal();
-        if (refusal == Reason.SBE_UNKNOWN || refusal == Reason.NULL_VAL) {
-            refusal = Reason.CAPACITY_EXHAUSTED;
-        }
-        isPossResend = decoder.possResendRaw() == Flag.TRUE.value();
-        side = decoder.side();
-        orderType = EnumTables.getOrderType(decoder.orderTypeRaw());
-        int timeInForceValue = decoder.timeInForceRaw();
-        hasUnknownTimeInForce = !EnumTables.isKnownTimeInForce(timeInForceValue);
-        timeInForce = EnumTables.getTimeInForce(timeInForceValue);
-        keepsTimeInForce = timeInForceValue == TimeInForce.UNCHANGED.value();
-        price = orderType == OrderType.MARKET ? 0 : Math.max(0, decoder.price());
-        long requestedQuantity = decoder.quantity();
-        quantity = requestedQuantity > Integer.MAX_VALUE ? 0 : (int) Math.max(0, requestedQuantity);
+    private byte[] messageCopy = {};
 
+    /** {@code decoder} must follow its message's header. */
+    void decodeRequest(OrderRequestDecoder decoder) {
+        int length = decoder.limit() - decoder.offset() + Messages.MAX_REQUEST_LENGTH;
+        decodeRequest(copyBytes(decoder.buffer(), decoder.offset() - Messages.HEADER_LENGTH, length), 0);
+    }
+
+    /** Decodes the well-formed message at {@code offset}. */
+    void decodeRequest(byte[] bytes, int offset) {
+        int block = offset + Messages.HEADER_LENGTH;
+        decodeFixedFields(bytes, block);
         isTruncated = false;
-        DirectBuffer buffer = decoder.buffer();
-        int offset = decoder.limit();
-        offset = decodeText(clOrdId, buffer, offset, Messages.MAX_CL_ORD_ID_LENGTH);
-        offset = decodeText(origClOrdId, buffer, offset, Messages.MAX_CL_ORD_ID_LENGTH);
-        offset = decodeText(symbol, buffer, offset, Messages.MAX_SYMBOL_LENGTH);
-        offset = decodeText(account, buffer, offset, Messages.MAX_ACCOUNT_LENGTH);
-        symbolHash = symbol.hashCode();
-        if (decoder.actingVersion() >= OrderRequestDecoder.attributesSinceVersion()) {
-            orderId = decoder.orderId();
-            isTruncated |= !attributes.decodeField(buffer, offset);
+        int next =
+                block + ByteArrays.getUnsignedShort(bytes, offset + MessageHeaderDecoder.blockLengthEncodingOffset());
+        next = decodeText(clOrdId, bytes, next, Messages.MAX_CL_ORD_ID_LENGTH);
+        next = decodeText(origClOrdId, bytes, next, Messages.MAX_CL_ORD_ID_LENGTH);
+        next = decodeShortText(symbol, bytes, next, Messages.MAX_SYMBOL_LENGTH);
+        next = decodeShortText(account, bytes, next, Messages.MAX_ACCOUNT_LENGTH);
+        int version = ByteArrays.getUnsignedShort(bytes, offset + MessageHeaderDecoder.versionEncodingOffset());
+        if (version >= OrderRequestDecoder.attributesSinceVersion()) {
+            orderId = ByteArrays.getLong(bytes, block + OrderRequestDecoder.orderIdEncodingOffset());
+            isTruncated |= !attributes.decodeField(bytes, next);
         } else {
             orderId = 0;
             attributes.clear();
@@ -113,8 +107,9 @@ final class Request {
         type = RequestType.REPLACE;
         sessionId = decoder.sessionId();
         isTruncated = false;
-        int offset = decodeText(clOrdId, decoder.buffer(), decoder.limit(), Messages.MAX_CL_ORD_ID_LENGTH);
-        decodeText(origClOrdId, decoder.buffer(), offset, Messages.MAX_CL_ORD_ID_LENGTH);
+        byte[] bytes = copyBytes(decoder.buffer(), decoder.limit(), 2 * (1 + Messages.MAX_CL_ORD_ID_LENGTH));
+        int offset = decodeText(clOrdId, bytes, 0, Messages.MAX_CL_ORD_ID_LENGTH);
+        decodeText(origClOrdId, bytes, offset, Messages.MAX_CL_ORD_ID_LENGTH);
     }
 
     /** Tells whether the request has an OrderID(37) other than {@code actualOrderId}. */
@@ -131,8 +126,45 @@ final class Request {
         return type == RequestType.NEW_ORDER && Orders.canRest(orderType, timeInForce);
     }
 
-    private int decodeText(Text text, DirectBuffer buffer, int offset, int maxLength) {
-        int declaredLength = text.decodeField(buffer, offset, maxLength);
+    private void decodeFixedFields(byte[] bytes, int block) {
+        sessionId = ByteArrays.getInt(bytes, block + OrderRequestDecoder.sessionIdEncodingOffset());
+        inboundSeqNum = ByteArrays.getLong(bytes, block + OrderRequestDecoder.inboundSeqNumEncodingOffset());
+        type = EnumTables.getRequestType(
+                Byte.toUnsignedInt(bytes[block + OrderRequestDecoder.requestTypeEncodingOffset()]));
+        refusal = EnumTables.getRefusal(Byte.toUnsignedInt(bytes[block + OrderRequestDecoder.refusalEncodingOffset()]));
+        isPossResend = bytes[block + OrderRequestDecoder.possResendEncodingOffset()] == Flag.TRUE.value();
+        side = bytes[block + OrderRequestDecoder.sideEncodingOffset()];
+        orderType = EnumTables.getOrderType(
+                Byte.toUnsignedInt(bytes[block + OrderRequestDecoder.orderTypeEncodingOffset()]));
+        int timeInForceValue = Byte.toUnsignedInt(bytes[block + OrderRequestDecoder.timeInForceEncodingOffset()]);
+        hasUnknownTimeInForce = !EnumTables.isKnownTimeInForce(timeInForceValue);
+        timeInForce = EnumTables.getTimeInForce(timeInForceValue);
+        keepsTimeInForce = timeInForceValue == TimeInForce.UNCHANGED.value();
+        long requestedPrice = ByteArrays.getLong(bytes, block + OrderRequestDecoder.priceEncodingOffset());
+        price = orderType == OrderType.MARKET ? 0 : Math.max(0, requestedPrice);
+        long requestedQuantity = ByteArrays.getLong(bytes, block + OrderRequestDecoder.quantityEncodingOffset());
+        quantity = requestedQuantity > Integer.MAX_VALUE ? 0 : (int) Math.max(0, requestedQuantity);
+    }
+
+    /** Returns a padded array that starts with up to {@code maxLength} bytes from {@code offset}. */
+    private byte[] copyBytes(DirectBuffer buffer, int offset, int maxLength) {
+        if (messageCopy.length < maxLength + PADDING_SIZE) {
+            messageCopy = new byte[maxLength + PADDING_SIZE];
+        }
+        buffer.getBytes(offset, messageCopy, 0, Math.min(maxLength, buffer.capacity() - offset));
+        return messageCopy;
+    }
+
+    private int decodeText(Text text, byte[] bytes, int offset, int maxLength) {
+        return finishText(text, offset, text.decodeField(bytes, offset, maxLength));
+    }
+
+    private int decodeShortText(Text text, byte[] bytes, int offset, int maxLength) {
+        return finishText(text, offset, text.decodeShortField(bytes, offset, maxLength));
+    }
+
+    /** Returns the offset of the next field. */
+    private int finishText(Text text, int offset, int declaredLength) {
         isTruncated |= declaredLength != text.getLength();
         return offset + 1 + declaredLength;
     }

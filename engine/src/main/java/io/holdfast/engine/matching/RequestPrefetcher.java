@@ -1,8 +1,6 @@
 package io.holdfast.engine.matching;
 
 import io.holdfast.engine.memory.PrefetchQueue;
-import io.holdfast.protocol.sbe.OrderType;
-import io.holdfast.protocol.sbe.RequestType;
 
 /**
  * Warms the cache for a group of requests, and changes no state. One request follows chains of up to seven pointers,
@@ -19,7 +17,7 @@ final class RequestPrefetcher {
     private final ReportSink sink;
 
     // The order that a cancel or a replace removes.
-    private final Chains targetHashes = new Chains();
+
     private final Chains targetClOrdIds = new Chains();
     private final Chains targetOrders = new Chains();
 
@@ -35,10 +33,14 @@ final class RequestPrefetcher {
     private final Chains joinedLevels = new Chains();
     private final Chains joinedRuns = new Chains();
 
+    /** Keeps the compiler from removing the reads of heap objects. */
+    @SuppressWarnings("UnusedVariable")
+    private long checksum;
+
     /** Handles of records that the next round reads, each with a value. A full list drops further ones. */
     private static final class Chains {
-        final int[] handles = new int[MatchingEngine.MAX_GROUP_SIZE];
-        final long[] values = new long[MatchingEngine.MAX_GROUP_SIZE];
+        final int[] handles = new int[RequestGroup.MAX_SIZE];
+        final long[] values = new long[RequestGroup.MAX_SIZE];
         int count;
 
         void addChain(int handle, long value) {
@@ -64,17 +66,19 @@ final class RequestPrefetcher {
         this.sink = sink;
     }
 
-    void prefetchGroup(Request[] requests, int requestCount, PrefetchQueue queue) {
-        for (int index = 0; index < requestCount; index++) {
-            queueFirstRecords(requests[index], queue);
-        }
-        state.clOrdIds.prefetchGrowth(requestCount, queue);
-        orders.prefetchNewOrders(requestCount / 2 + 1, queue);
+    void prefetchGroup(RequestGroup group, PrefetchQueue queue) {
+        checksum += group.readLines() + state.instruments.readInstruments(group);
+        queueFirstRecords(group, queue);
         queue.readLines();
-        state.clOrdIds.prefetchSplitOverflows(requestCount, queue);
-        for (int index = 0; index < requestCount; index++) {
-            startChains(requests[index], queue);
+        for (int index = 0; index < group.size; index++) {
+            if (state.policies.isDefined(group.getSessionIds()[index])) {
+                sink.prefetchStreamEnd(group.getSessionIds()[index], queue);
+            }
         }
+        for (int index = 0; index < group.bookVisits.count; index++) {
+            startBookChain(group.bookVisits, index, queue);
+        }
+        advanceTargetChains(queue);
         // Later stages come first, so that no chain advances twice in one round.
         for (int round = 0; queue.readLines() && round < MAX_ROUND_COUNT; round++) {
             advanceTrieChains(queue);
@@ -84,51 +88,44 @@ final class RequestPrefetcher {
         dropChains();
     }
 
-    private void queueFirstRecords(Request request, PrefetchQueue queue) {
-        if (!state.policies.isDefined(request.sessionId)) {
-            return;
+    private void queueFirstRecords(RequestGroup group, PrefetchQueue queue) {
+        for (int index = 0; index < group.targetCount; index++) {
+            state.clOrdIds.prefetchText(group.targetClOrdIds[index], queue);
+            targetClOrdIds.addChain(group.targetClOrdIds[index], 0);
         }
-        state.policies.prefetchSession(request.sessionId, queue);
-        sink.prefetchStream(request.sessionId, queue);
-        state.clOrdIds.prefetchHomeBucket(request.clOrdIdHash, queue);
-        if (request.isAmendment()) {
-            state.clOrdIds.prefetchHomeBucket(request.origClOrdIdHash, queue);
+        for (int index = 0; index < group.size; index++) {
+            state.policies.prefetchSession(group.getSessionIds()[index], queue);
+            sink.prefetchStream(group.getSessionIds()[index], queue);
+            state.heldCancelTargets.prefetchSession(group.getSessionIds()[index], queue);
         }
-        Instrument instrument = request.instrument;
-        if (instrument != null && request.type != RequestType.CANCEL) {
-            levels.prefetchChild(instrument.bidBook(), queue);
-            levels.prefetchChild(instrument.askBook(), queue);
+        for (int index = 0; index < group.bookVisits.count; index++) {
+            levels.cache.prefetchSlot(group.bookVisits.getOwnBook(index), group.bookVisits.getOwnKey(index), queue);
+            levels.prefetchChild(group.bookVisits.getMakerBook(index), queue);
         }
+        state.clOrdIds.prefetchNewTexts(group.size, queue);
+        orders.prefetchNewOrders(group.size / 2 + 1, queue);
     }
 
-    private void startChains(Request request, PrefetchQueue queue) {
-        if (!state.policies.isDefined(request.sessionId)) {
-            return;
-        }
-        sink.prefetchStreamEnd(request.sessionId, queue);
-        state.clOrdIds.prefetchOverflowBucket(request.clOrdIdHash, queue);
-        if (request.isAmendment()) {
-            state.clOrdIds.prefetchOverflowBucket(request.origClOrdIdHash, queue);
-            targetHashes.addChain(request.origClOrdIdHash, 0);
-        }
-        Instrument instrument = request.instrument;
-        if (instrument != null && (request.type == RequestType.NEW_ORDER || request.type == RequestType.REPLACE)) {
-            startBookChain(request, instrument, queue);
-        }
-    }
-
-    private void startBookChain(Request request, Instrument instrument, PrefetchQueue queue) {
-        boolean isBuy = request.side == FixCodes.BUY;
-        int makerBook = instrument.getBook(!isBuy);
-        long maxMakerKey =
-                request.orderType == OrderType.MARKET ? Long.MAX_VALUE : instrument.toLevelKey(!isBuy, request.price);
-        if (levels.hasLevelUpTo(makerBook, maxMakerKey)) {
+    private void startBookChain(BookVisits visits, int index, PrefetchQueue queue) {
+        int makerBook = visits.getMakerBook(index);
+        if (levels.hasLevelUpTo(makerBook, visits.getMaxMakerKey(index))) {
             int level = levels.getBestLevel(makerBook);
             levels.prefetchChild(-level, queue);
-            makerLevels.addChain(level, request.quantity);
+            makerLevels.addChain(level, visits.getQuantity(index));
+        } else if (state.policies.isDefined(visits.getSessionId(index))) {
+            startLevelChain(visits.getOwnBook(index), visits.getOwnKey(index), queue);
+            orders.prefetchOrder(state.sessionOrders.getLastOrder(visits.getSessionId(index)), queue);
+        }
+    }
+
+    private void startLevelChain(int book, long key, PrefetchQueue queue) {
+        int level = levels.cache.findLevel(book, key);
+        if (level != 0) {
+            levels.prefetchChild(-level, queue);
+            joinedLevels.addChain(level, 0);
         } else {
-            addTrieChild(levels.getRoot(instrument.getBook(isBuy)), instrument.toLevelKey(isBuy, request.price), queue);
-            orders.prefetchOrder(state.sessionOrders.getLastOrder(request.sessionId), queue);
+            levels.prefetchChild(book, queue);
+            books.addChain(book, key);
         }
     }
 
@@ -188,9 +185,6 @@ final class RequestPrefetcher {
                 targetOrders.addChain(order, 0);
             }
         }
-        for (int index = 0, count = targetHashes.takeCount(); index < count; index++) {
-            targetClOrdIds.addChain(state.clOrdIds.prefetchText(targetHashes.handles[index], queue), 0);
-        }
     }
 
     private void prefetchRemoval(int order, PrefetchQueue queue) {
@@ -222,7 +216,6 @@ final class RequestPrefetcher {
 
     /** A handle may be freed before the next group. */
     private void dropChains() {
-        targetHashes.takeCount();
         targetClOrdIds.takeCount();
         targetOrders.takeCount();
         makerLevels.takeCount();

@@ -8,17 +8,14 @@ import org.jspecify.annotations.Nullable;
 final class SymbolTable {
     private static final int SLOTS_PER_INSTRUMENT = 4;
 
-    /** The length is a power of two. Index 0 holds a placeholder, so that {@link #resolveSymbols} needs no test. */
+    /** The length is a power of two. Index 0 holds a placeholder, so that {@link #readInstruments} needs no test. */
     private Instrument[] instruments = {new Instrument(0, new Text(), 0, 1, 1, 0, 0, 0, true, 0, 0)};
 
     /** Open addressing. A slot holds an instrument's index, or 0. */
     private int[] slots = new int[SLOTS_PER_INSTRUMENT];
 
     private int count;
-
-    /** Keeps the compiler from removing the reads of {@link #resolveSymbols}. */
-    @SuppressWarnings("UnusedVariable")
-    private long checksum;
+    private int scatteredCount;
 
     int getCount() {
         return count;
@@ -30,21 +27,21 @@ final class SymbolTable {
 
     @Nullable
     Instrument findInstrument(Text symbol) {
-        return findInstrument(symbol, symbol.hashCode());
+        int index = slots[findSlot(symbol, symbol.hashCode())];
+        return index == 0 ? null : instruments[index];
     }
 
-    /** Sets each request's instrument. */
-    void resolveSymbols(Request[] requests, int requestCount) {
-        // This loop has no branch on what it reads, so its cache misses overlap.
-        for (int index = 0; index < requestCount; index++) {
-            Instrument candidate = instruments[slots[requests[index].symbolHash & (slots.length - 1)]];
-            checksum += candidate.index()
-                    + candidate.maxPrice()
-                    + candidate.symbol().getLength();
+    /** Loads a group's instruments into the CPU cache, with no branch on what it reads. The result is meaningless. */
+    long readInstruments(RequestGroup group) {
+        compactInstruments();
+        long sum = 0;
+        for (int index = 0; index < group.size; index++) {
+            Instrument instrument = instruments[group.getInstrumentIndex(index)];
+            sum += instrument.index()
+                    + instrument.maxPrice()
+                    + instrument.symbol().getLength();
         }
-        for (int index = 0; index < requestCount; index++) {
-            requests[index].instrument = findInstrument(requests[index].symbol, requests[index].symbolHash);
-        }
+        return sum;
     }
 
     /** Replaces the instrument with the same index and symbol, or adds one with the next index. */
@@ -59,11 +56,17 @@ final class SymbolTable {
         instruments[instrument.index()] = instrument;
         addToSlots(instrument);
         count = Math.max(count, instrument.index());
+        scatteredCount++;
     }
 
-    private @Nullable Instrument findInstrument(Text symbol, int hash) {
-        int index = slots[findSlot(symbol, hash)];
-        return index == 0 ? null : instruments[index];
+    /** Objects that were created between other commands lie on a page each. Copies that are made together share a few. */
+    void compactInstruments() {
+        if (scatteredCount > count / 4) {
+            scatteredCount = 0;
+            for (int index = 1; index <= count; index++) {
+                instruments[index] = instruments[index].createCopy();
+            }
+        }
     }
 
     private void addToSlots(Instrument instrument) {

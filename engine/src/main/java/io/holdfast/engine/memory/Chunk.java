@@ -1,16 +1,18 @@
 package io.holdfast.engine.memory;
 
 import java.nio.ByteBuffer;
-import org.agrona.BitUtil;
+import java.nio.ByteOrder;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /** One unit of allocation, zero-filled when it is taken from a {@link ChunkAllocator}. */
 public final class Chunk {
     private final ByteBuffer byteBuffer;
+    private final ByteBuffer cursor;
     final UnsafeBuffer buffer;
 
     Chunk(ByteBuffer byteBuffer) {
         this.byteBuffer = byteBuffer;
+        this.cursor = byteBuffer.duplicate().order(ByteOrder.nativeOrder());
         this.buffer = new UnsafeBuffer(byteBuffer);
     }
 
@@ -18,12 +20,9 @@ public final class Chunk {
         return buffer;
     }
 
-    /** Queues the cache lines of a range, up to the chunk's end. Does nothing for a heap chunk. */
-    public void prefetchRange(int offset, int length, PrefetchQueue queue) {
-        int end = byteBuffer.isDirect() ? Math.min(offset + length, buffer.capacity()) : 0;
-        for (int position = offset; position < end; position += BitUtil.CACHE_LINE_LENGTH) {
-            queue.addNativeAddress(buffer.addressOffset() + position);
-        }
+    /** Returns a view whose position and limit one thread at a time may change. */
+    public ByteBuffer getCursor() {
+        return cursor;
     }
 
     /** Returns a view for disk I/O. It is block-aligned if the chunk is off-heap and {@code offset} is aligned. */

@@ -115,6 +115,10 @@ public final class PagedRegion {
         return reservation == null ? 0 : base;
     }
 
+    boolean isBeingCaptured() {
+        return capture != null;
+    }
+
     void addView(RegionView view) {
         views.add(view);
         updateViews();

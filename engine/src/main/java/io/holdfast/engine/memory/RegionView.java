@@ -68,6 +68,11 @@ public class RegionView {
         }
     }
 
+    /** Tells whether a write may have to copy a page for a snapshot. */
+    public final boolean isBeingCaptured() {
+        return region.isBeingCaptured();
+    }
+
     final void clearRange(long address, int length) {
         region.clear(address, length);
     }

@@ -2,11 +2,12 @@ package io.holdfast.engine.store;
 
 import io.holdfast.engine.memory.Chunk;
 import io.holdfast.engine.memory.ChunkAllocator;
-import io.holdfast.engine.memory.PrefetchQueue;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
 
 /** The newest bytes of the store. It keeps every unwritten byte, even when that takes it past its target size. */
 final class MemoryTail {
@@ -14,13 +15,17 @@ final class MemoryTail {
     private final int chunkSize;
     private final int targetChunkCount;
     private final List<Chunk> chunks = new ArrayList<>();
+    private final Consumer<Chunk> onChunkAdded;
+    private final UnsafeBuffer lastChunk = new UnsafeBuffer();
+    private long lastChunkEndPosition;
     private long firstChunkPosition;
     private long startPosition;
     private long endPosition;
     private long writtenPosition;
 
     /** {@code startPosition} is block-aligned, and all that precedes it is on disk. */
-    MemoryTail(ChunkAllocator allocator, int targetSize, long startPosition) {
+    MemoryTail(ChunkAllocator allocator, int targetSize, long startPosition, Consumer<Chunk> onChunkAdded) {
+        this.onChunkAdded = onChunkAdded;
         this.allocator = allocator;
         this.chunkSize = allocator.getChunkSize();
         this.targetChunkCount = Math.max(1, targetSize / chunkSize);
@@ -75,10 +80,15 @@ final class MemoryTail {
         }
     }
 
-    void prefetchEnd(int length, PrefetchQueue queue) {
-        if (toChunkIndex(endPosition) < chunks.size()) {
-            getChunk(endPosition).prefetchRange(toChunkOffset(endPosition), length, queue);
-        }
+    /** Tells whether the last chunk has room for {@code length} bytes. */
+    boolean fitsLastChunk(int length) {
+        return endPosition + length <= lastChunkEndPosition;
+    }
+
+    /** Leaves {@code gapLength} bytes unwritten, and appends after them. Requires {@link #fitsLastChunk} for the sum. */
+    void appendAfterGap(int gapLength, DirectBuffer source, int offset, int length) {
+        lastChunk.putBytes(toChunkOffset(endPosition) + gapLength, source, offset, length);
+        endPosition += gapLength + length;
     }
 
     void getBytes(long position, MutableDirectBuffer target, int offset, int length) {
@@ -104,7 +114,11 @@ final class MemoryTail {
         while (canEvictChunk(targetChunkCount + 1)) {
             allocator.freeChunk(evictChunk());
         }
-        chunks.add(canEvictChunk(targetChunkCount) ? evictChunk() : allocator.allocateChunk());
+        Chunk chunk = canEvictChunk(targetChunkCount) ? evictChunk() : allocator.allocateChunk();
+        chunks.add(chunk);
+        lastChunk.wrap(chunk.getBuffer());
+        lastChunkEndPosition = firstChunkPosition + (long) chunks.size() * chunkSize;
+        onChunkAdded.accept(chunk);
     }
 
     /** The chunk's last record may end in the next chunk, and must be on disk whole. */

@@ -1,6 +1,7 @@
 package io.holdfast.engine.store;
 
 import io.holdfast.protocol.Messages;
+import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -37,6 +38,16 @@ final class RecordFormat {
         return checksum;
     }
 
+    /** Writes the header of the record at {@code offset}, whose message is in place, and returns its checksum. */
+    int completeRecord(ByteBuffer target, int offset, long locator) {
+        crc.reset();
+        crc.update(target.limit(offset + getSize(locator)).position(offset + HEADER_SIZE));
+        int checksum = finishChecksum(locator);
+        target.putInt(offset + CHECKSUM_OFFSET, checksum)
+                .putInt(offset + LENGTH_OFFSET, Locator.getMessageLength(locator));
+        return checksum;
+    }
+
     /** Returns the locator of the intact record of {@code position} at {@code offset}, or NO_RECORD. */
     long findRecord(UnsafeBuffer source, int offset, long position) {
         int length = offset + HEADER_SIZE <= source.capacity() ? getMessageLength(source, offset) : 0;
@@ -54,10 +65,14 @@ final class RecordFormat {
                 && source.getInt(offset + CHECKSUM_OFFSET) == computeChecksum(source, offset, locator);
     }
 
-    /** Includes the position, so that an intact record at another position does not pass. */
     private int computeChecksum(UnsafeBuffer buffer, int offset, long locator) {
         crc.reset();
         crc.update(buffer.byteArray(), offset + HEADER_SIZE, Locator.getMessageLength(locator));
+        return finishChecksum(locator);
+    }
+
+    /** Includes the position, so that an intact record at another position does not pass. */
+    private int finishChecksum(long locator) {
         return (int) crc.getValue() ^ Long.hashCode(Locator.getPosition(locator));
     }
 }

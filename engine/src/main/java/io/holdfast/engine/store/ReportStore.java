@@ -1,8 +1,8 @@
 package io.holdfast.engine.store;
 
 import io.holdfast.engine.memory.ChunkAllocator;
-import io.holdfast.engine.memory.PrefetchQueue;
 import io.holdfast.engine.memory.StateMemory;
+import io.holdfast.engine.pipeline.Stage;
 import io.holdfast.platform.Disk;
 import io.holdfast.platform.DiskFile;
 import io.holdfast.platform.FileExtent;
@@ -25,6 +25,8 @@ import org.slf4j.LoggerFactory;
 
 /** An append-only sequence of messages. Every replica gives a message the same {@link Locator}. */
 public final class ReportStore {
+    public static final long NO_TAG = Long.MIN_VALUE;
+
     private static final Logger LOG = LoggerFactory.getLogger(ReportStore.class);
     private static final DirectBuffer PADDING = new UnsafeBuffer(new byte[RecordFormat.MAX_SIZE]);
 
@@ -35,6 +37,7 @@ public final class ReportStore {
     private final SegmentTable segments;
     private final MemoryTail tail;
     private final SegmentWriter writer;
+    private final ChecksumQueue checksums = new ChecksumQueue();
     private final RecordFormat format = new RecordFormat();
     private final UnsafeBuffer record = new UnsafeBuffer(new byte[RecordFormat.MAX_SIZE]);
     /** The tail's bytes below it come from the disk unverified, so they are read and checked like older ones. */
@@ -44,7 +47,6 @@ public final class ReportStore {
     private final Map<Long, FileExtent> compactedFiles = new HashMap<>();
     private long compactedPass;
 
-    private int lastRecordChecksum;
     private int segmentBytesLeft;
 
     /** Over restored memory, {@link #recoverFiles} must follow. */
@@ -55,7 +57,8 @@ public final class ReportStore {
         this.config = config;
         this.segments = new SegmentTable(memory, config.segmentSize());
         long endPosition = segments.getEndPosition();
-        this.tail = new MemoryTail(allocator, config.tailSize(), endPosition - endPosition % DiskFile.BLOCK_SIZE);
+        this.tail = new MemoryTail(
+                allocator, config.tailSize(), endPosition - endPosition % DiskFile.BLOCK_SIZE, checksums::startChunk);
         this.restoredPosition = endPosition;
         this.writer = new SegmentWriter(disk, writeWorker, allocator, config, tail);
         this.segmentBytesLeft = Math.floorMod(-endPosition, config.segmentSize());
@@ -67,6 +70,11 @@ public final class ReportStore {
 
     /** Returns the message's locator. It never refuses: the caller checks {@link #isBackPressured} between steps. */
     public long appendMessage(DirectBuffer buffer, int offset, int length) {
+        return appendMessage(buffer, offset, length, NO_TAG);
+    }
+
+    /** The {@link ChecksumListener} receives {@code tag} with the record's checksum. */
+    public long appendMessage(DirectBuffer buffer, int offset, int length, long tag) {
         if (length > Messages.MAX_REQUEST_LENGTH) {
             throw new IllegalArgumentException("message exceeds MAX_REQUEST_LENGTH: length=" + length);
         }
@@ -75,20 +83,34 @@ public final class ReportStore {
             startSegment();
         }
         long locator = Locator.packLocator(tail.getEndPosition(), length);
-        lastRecordChecksum = format.encodeRecord(record, locator, buffer, offset);
-        tail.appendBytes(record, 0, recordSize);
+        if (tail.fitsLastChunk(recordSize)) {
+            tail.appendAfterGap(RecordFormat.HEADER_SIZE, buffer, offset, length);
+            checksums.addRecord(locator, tag);
+        } else {
+            checksums.addResult(format.encodeRecord(record, locator, buffer, offset), tag);
+            tail.appendBytes(record, 0, recordSize);
+        }
         segmentBytesLeft -= recordSize;
         segments.setEndPosition(tail.getEndPosition());
         return locator;
     }
 
-    /** Queues the memory of about the next {@code messageCount} messages. */
-    public void prefetchEnd(int messageCount, PrefetchQueue queue) {
-        tail.prefetchEnd(messageCount * RecordFormat.MAX_SIZE / 2, queue);
+    /** Passes {@code tag} to the {@link ChecksumListener} after the checksums of the records so far. */
+    public void appendMarker(long tag) {
+        checksums.addResult(0, tag);
     }
 
-    public int getLastRecordChecksum() {
-        return lastRecordChecksum;
+    public void setChecksumListener(ChecksumListener listener) {
+        checksums.setListener(listener);
+    }
+
+    public Stage getChecksumStage() {
+        return checksums.stage;
+    }
+
+    /** Completes every record, and passes the remaining checksums to the listener. */
+    public void flushChecksums() {
+        checksums.flush();
     }
 
     public boolean isBackPressured() {
@@ -108,7 +130,13 @@ public final class ReportStore {
                 Locator.getMessageLength(locator));
     }
 
-    public void doWork() {
+    /** With a backlog, the writer gets larger tasks, because waking it costs as much as 30 orders. */
+    public void doWork(boolean hasBacklog) {
+        if (isBackPressured()) {
+            flushChecksums();
+        }
+        writer.setCompletePosition(
+                checksums.findCompletePosition(tail.getEndPosition()), hasBacklog && !isBackPressured());
         writer.doWork();
     }
 
@@ -168,6 +196,8 @@ public final class ReportStore {
 
     /** Makes the present extents durable in the background. */
     public void startSync(Runnable onSynced) {
+        flushChecksums();
+        writer.setCompletePosition(tail.getEndPosition(), false);
         writer.requestSync(onSynced);
     }
 
@@ -231,6 +261,7 @@ public final class ReportStore {
 
     /** Returns the bytes between two positions, with zeros for those that are not in memory. */
     byte[] copyTail(long startPosition, long endPosition) {
+        flushChecksums();
         byte[] bytes = new byte[(int) (endPosition - startPosition)];
         long from = Math.max(startPosition, tail.getStartPosition());
         long to = Math.min(endPosition, tail.getEndPosition());

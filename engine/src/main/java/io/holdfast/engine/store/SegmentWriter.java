@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
 final class SegmentWriter implements Worker.Task {
     private static final long NO_POSITION = -1;
 
+    private static final int WRITES_PER_BACKLOG_TASK = 8;
+
     private final Disk disk;
     private final Worker worker;
     private final ChunkAllocator allocator;
@@ -19,6 +21,8 @@ final class SegmentWriter implements Worker.Task {
     private final MemoryTail tail;
     private boolean isTaskRunning;
     private boolean isStopped;
+    private long completePosition;
+    private boolean hasBacklog;
     private long syncPosition;
     private long syncedPosition;
     private @Nullable Runnable onSynced;
@@ -71,13 +75,19 @@ final class SegmentWriter implements Worker.Task {
         return syncedPosition;
     }
 
+    /** Only the records below {@code position} have their checksums, and may be written. */
+    void setCompletePosition(long position, boolean hasBacklog) {
+        this.completePosition = position;
+        this.hasBacklog = hasBacklog;
+    }
+
     void doWork() {
         if (isTaskRunning || isStopped) {
             return;
         }
         long position = tail.getWrittenPosition();
-        long pendingSize = tail.getEndPosition() - position;
-        if (onSynced == null && pendingSize < config.writeSize()) {
+        long pendingSize = completePosition - position;
+        if (onSynced == null && pendingSize < (long) config.writeSize() * (hasBacklog ? WRITES_PER_BACKLOG_TASK : 1)) {
             return;
         }
         if (onSynced == null) {

@@ -6,6 +6,7 @@ import io.holdfast.engine.memory.MemoryCapture;
 import io.holdfast.engine.memory.PagedRegion;
 import io.holdfast.engine.memory.PrefetchQueue;
 import io.holdfast.engine.memory.StateMemory;
+import io.holdfast.engine.pipeline.PipelineConfig;
 import io.holdfast.engine.version.ActiveVersion;
 import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.Messages;
@@ -16,7 +17,6 @@ import io.holdfast.protocol.sbe.DefineSessionDecoder;
 import io.holdfast.protocol.sbe.DefineSessionEncoder;
 import io.holdfast.protocol.sbe.MessageHeaderDecoder;
 import io.holdfast.protocol.sbe.MessageHeaderEncoder;
-import io.holdfast.protocol.sbe.OrderRequestDecoder;
 import io.holdfast.protocol.sbe.OrderRequestEncoder;
 import io.holdfast.protocol.sbe.ReportDecoder;
 import io.holdfast.protocol.sbe.RequestType;
@@ -50,7 +50,8 @@ final class MatchingFixture {
     int resumeCount;
 
     private final WorkLimits limits;
-    private final UnsafeBuffer buffer = new UnsafeBuffer(new byte[1024]);
+    private final UnsafeBuffer buffer = new UnsafeBuffer(new byte[2048]);
+    private final PrefetchQueue prefetchQueue = new PrefetchQueue(MatchingEngine.MAX_PREFETCH_LINE_COUNT);
     private final List<TestReport> reports = new ArrayList<>();
     private final Map<Long, Long> orderNumbersById = new HashMap<>();
     private final Map<Long, Long> orderIdsByNumber = new HashMap<>(Map.of(0L, 0L));
@@ -136,12 +137,12 @@ final class MatchingFixture {
                 ++inboundSeqNum,
                 orderIdsByNumber.getOrDefault(request.orderNumber, -1L));
         corruption.accept(buffer);
-        OrderRequestDecoder decoder =
-                new OrderRequestDecoder().wrapAndApplyHeader(buffer, 0, new MessageHeaderDecoder());
-        engine.clearGroup();
-        engine.addToGroup(decoder);
-        engine.finishGroup(new PrefetchQueue(MatchingEngine.MAX_PREFETCH_LINE_COUNT));
-        for (boolean isFinished = engine.applyRequest(0, ++timestampNs); !isFinished; resumeCount++) {
+        RequestDecoder decoder = engine.getStages().getDecoder();
+        RequestGroup group = decoder.startGroup(buffer.byteArray());
+        decoder.addRequest(group, 0);
+        decoder.publishGroup(group, buffer.capacity());
+        engine.startGroup(engine.getStages().takeGroup(() -> false), prefetchQueue);
+        for (boolean isFinished = engine.applyRequest(group, 0, ++timestampNs); !isFinished; resumeCount++) {
             isFinished = engine.resumeRequest();
         }
     }
@@ -189,6 +190,7 @@ final class MatchingFixture {
     void restoreFromSnapshot() {
         StateMemory copy = StateMemory.onHeap(CHUNK_SIZE);
         List<String> names = memory.getRegionNames();
+        engine.getStages().prepareCapture();
         MemoryCapture capture = memory.startCapture((region, address, page, offset) ->
                 copy.getRegion(names.get(region)).putBytes(address, page, offset, PagedRegion.PAGE_SIZE));
         while (!capture.isComplete()) {
@@ -222,7 +224,7 @@ final class MatchingFixture {
     }
 
     private MatchingEngine createEngine() {
-        return new MatchingEngine(memory, this::onReport, limits);
+        return new MatchingEngine(memory, this::onReport, PipelineConfig.SIMULATION, limits);
     }
 
     private void onReport(int sessionId, DirectBuffer encoded, int offset, int length) {

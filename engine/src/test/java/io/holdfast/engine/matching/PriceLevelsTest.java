@@ -16,7 +16,8 @@ class PriceLevelsTest {
     @Property(seed = "1", tries = 15, shrinking = ShrinkingMode.OFF)
     void agreesWithSortedMapOnKeysOfEveryMagnitude(@ForAll long seed) {
         Random random = new Random(seed);
-        PriceLevels levels = new PriceLevels(StateMemory.onHeap(4096));
+        StateMemory memory = StateMemory.onHeap(4096);
+        PriceLevels levels = new PriceLevels(memory, new LevelCache(memory, "cache", 64));
         int book = levels.createBook();
         TreeMap<Long, Integer> expected = new TreeMap<>();
         for (int step = 0; step < 2000; step++) {

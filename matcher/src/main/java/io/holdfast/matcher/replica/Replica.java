@@ -91,6 +91,11 @@ public final class Replica implements StateMachine {
     }
 
     @Override
+    public boolean previewEntry(long index, DirectBuffer buffer, int offset, int length) {
+        return engine.previewEntry(index, buffer, offset, length);
+    }
+
+    @Override
     public void onRoleChanged(Role newRole, long newTerm) {
         role = newRole;
         updateState(newTerm);

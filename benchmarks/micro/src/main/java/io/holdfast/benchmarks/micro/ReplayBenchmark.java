@@ -7,6 +7,7 @@ import io.holdfast.platform.Agent;
 import io.holdfast.platform.EventLoop;
 import io.holdfast.protocol.Messages;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -28,8 +29,11 @@ public final class ReplayBenchmark implements Agent {
     private final DirectBuffer measuredEntries;
     private DirectBuffer entries;
     private int offset;
+    private int previewOffset;
+    private long previewIndex = 1;
     private long startNs;
     private long startCpuNs;
+    private long startMatchCpuNs;
     private long startRequestCount;
 
     private ReplayBenchmark(EventLoop loop, EngineConfig config, Path directory) throws IOException {
@@ -44,7 +48,8 @@ public final class ReplayBenchmark implements Agent {
         int threadCount = Integer.parseInt(arguments[1]);
         Path dataDirectory = Files.createTempDirectory(directory, "data");
         try (EventLoop loop = new EventLoop(dataDirectory, EventLoop.Options.createDefault())) {
-            ReplayBenchmark benchmark = new ReplayBenchmark(loop, EngineConfig.forProduction(), directory);
+            ReplayBenchmark benchmark =
+                    new ReplayBenchmark(loop, EngineConfig.forProduction().withThreadCount(threadCount), directory);
             loop.run(benchmark);
             benchmark.printResult(threadCount, Long.parseLong(Files.readString(directory.resolve("checksum"))));
         } finally {
@@ -59,8 +64,10 @@ public final class ReplayBenchmark implements Agent {
         if (offset == entries.capacity() && startRequestCount == 0) {
             entries = measuredEntries;
             offset = 0;
+            previewOffset = 0;
             startRequestCount = engine.getVenue().getCounters().orderRequestCount();
             startCpuNs = getProcessCpuNs();
+            startMatchCpuNs = getThreadCpuNs();
             startNs = System.nanoTime();
         } else if (offset == entries.capacity()) {
             loop.stop();
@@ -70,12 +77,25 @@ public final class ReplayBenchmark implements Agent {
 
     private void applyEntries() {
         for (int end = Math.min(entries.capacity(), offset + BYTES_PER_ITERATION); offset < end; ) {
+            previewEntries();
             int length = entries.getInt(offset);
             long index = engine.getAppliedIndex() + 1;
             if (!engine.applyEntry(index, index, entries, offset + Messages.LENGTH_PREFIX_SIZE, length)) {
                 return;
             }
             offset += Messages.LENGTH_PREFIX_SIZE + length;
+        }
+    }
+
+    private void previewEntries() {
+        while (previewOffset < entries.capacity()
+                && engine.previewEntry(
+                        previewIndex,
+                        entries,
+                        previewOffset + Messages.LENGTH_PREFIX_SIZE,
+                        entries.getInt(previewOffset))) {
+            previewOffset += Messages.LENGTH_PREFIX_SIZE + entries.getInt(previewOffset);
+            previewIndex++;
         }
     }
 
@@ -87,12 +107,17 @@ public final class ReplayBenchmark implements Agent {
         }
         long requestCount = engine.getVenue().getCounters().orderRequestCount() - startRequestCount;
         System.out.printf(
-                "holdfast threads=%d million_per_second=%.3f cpu_ns_per_request=%d resting_orders=%d checksum=%x%n",
+                "holdfast threads=%d million_per_second=%.3f cpu_ns_per_request=%d match_thread_ns=%d resting_orders=%d checksum=%x%n",
                 threadCount,
                 requestCount * 1e3 / elapsedNs,
                 (getProcessCpuNs() - startCpuNs) / requestCount,
+                (getThreadCpuNs() - startMatchCpuNs) / requestCount,
                 engine.getVenue().getCounters().restingOrderCount(),
                 checksum);
+    }
+
+    private static long getThreadCpuNs() {
+        return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
     }
 
     private static long getProcessCpuNs() {

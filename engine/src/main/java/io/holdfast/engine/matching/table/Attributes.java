@@ -1,10 +1,7 @@
 package io.holdfast.engine.matching.table;
 
-import static java.nio.ByteOrder.LITTLE_ENDIAN;
-
 import io.holdfast.protocol.Messages;
 import java.util.Arrays;
-import org.agrona.DirectBuffer;
 
 /** The opaque bytes that a request carries into its reports, held as their SBE field: the length, then the value. */
 public final class Attributes {
@@ -25,9 +22,9 @@ public final class Attributes {
     }
 
     /** Reads the SBE field at {@code offset}. Returns false, and becomes empty, if it is too long or truncated. */
-    public boolean decodeField(DirectBuffer buffer, int offset) {
-        int available = buffer.capacity() - offset - LENGTH_SIZE;
-        length = available < 0 ? 0 : buffer.getChar(offset, LITTLE_ENDIAN);
+    public boolean decodeField(byte[] bytes, int offset) {
+        int available = bytes.length - offset - LENGTH_SIZE;
+        length = ByteArrays.getUnsignedShort(bytes, offset);
         if (length == 0) {
             return true;
         }
@@ -35,7 +32,7 @@ public final class Attributes {
             clear();
             return false;
         }
-        buffer.getBytes(offset, field, 0, getFieldLength());
+        System.arraycopy(bytes, offset, field, 0, getFieldLength());
         // The pool stores the padding too, and replicated memory must not depend on earlier requests.
         Arrays.fill(field, getFieldLength(), getFieldLength() + AttributePool.DATA_SIZE, (byte) 0);
         return true;

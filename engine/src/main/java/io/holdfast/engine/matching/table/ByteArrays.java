@@ -9,10 +9,19 @@ import java.nio.ByteOrder;
  * every field after each of their accesses. After these stores it need not.
  */
 public final class ByteArrays {
+    private static final VarHandle CHARS = MethodHandles.byteArrayViewVarHandle(char[].class, ByteOrder.LITTLE_ENDIAN);
     private static final VarHandle INTS = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
     private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
     private ByteArrays() {}
+
+    public static int getUnsignedShort(byte[] bytes, int offset) {
+        return (char) CHARS.get(bytes, offset);
+    }
+
+    public static int getInt(byte[] bytes, int offset) {
+        return (int) INTS.get(bytes, offset);
+    }
 
     public static long getLong(byte[] bytes, int offset) {
         return (long) LONGS.get(bytes, offset);

@@ -9,6 +9,9 @@ import java.util.function.IntPredicate;
  * one bucket. A bucket is one cache line, and a split needs no key because each entry holds its hash.
  */
 public final class HashIndex {
+    /** A result of {@link #findCandidates}. */
+    public static final long TOO_MANY_CANDIDATES = -1;
+
     private static final int BUCKET_SIZE = 64;
     private static final int ENTRIES_PER_BUCKET = 7;
     private static final int OVERFLOW_BUCKET = 56;
@@ -42,7 +45,7 @@ public final class HashIndex {
             int count = table.getInt(bucket, BUCKET_ENTRY_COUNT);
             for (int slot = 0; slot < count; slot++) {
                 long entry = table.getLong(bucket, slot * Long.BYTES);
-                if ((int) (entry >>> Integer.SIZE) == hash && hasKey.test((int) entry)) {
+                if (getHash(entry) == hash && hasKey.test((int) entry)) {
                     return (int) entry;
                 }
             }
@@ -52,8 +55,44 @@ public final class HashIndex {
         return 0;
     }
 
+    /**
+     * Returns up to two ints, for the entries whose hash equals {@code hash} except in its sign: the handle, with that sign
+     * bit. The result is 0 for none.
+     */
+    public long findCandidates(int hash) {
+        int bucket = getHomeBucket(hash);
+        long candidates = addCandidates(homeBuckets, bucket, hash, 0);
+        for (bucket = homeBuckets.getInt(bucket, OVERFLOW_BUCKET);
+                bucket != 0;
+                bucket = overflowBuckets.getInt(bucket, OVERFLOW_BUCKET)) {
+            candidates = addCandidates(overflowBuckets, bucket, hash, candidates);
+        }
+        return candidates;
+    }
+
+    public static boolean shareCandidates(int hash, int otherHash) {
+        return (hash ^ otherHash) << 1 == 0;
+    }
+
+    public static long toEntry(int hash, int handle) {
+        return (long) hash << Integer.SIZE | handle;
+    }
+
+    public static int getHash(long entry) {
+        return (int) (entry >>> Integer.SIZE);
+    }
+
+    /** Tells whether a snapshot still needs some of the index's pages. */
+    public boolean isBeingCaptured() {
+        return homeBuckets.isBeingCaptured() || overflowBuckets.isBeingCaptured();
+    }
+
     public void addHandle(int hash, int handle) {
-        insertEntry(toEntry(hash, handle));
+        addEntry(toEntry(hash, handle));
+    }
+
+    public void addEntry(long entry) {
+        insertEntry(entry);
         // Half-full buckets on average leave about 1 lookup in 10 with a second cache line to read.
         if (2L * homeBuckets.addInt(HEADER, ENTRY_COUNT, 1) > (long) ENTRIES_PER_BUCKET * getBucketCount()) {
             splitNextBucket();
@@ -124,7 +163,7 @@ public final class HashIndex {
 
     private void insertEntry(long entry) {
         RecordTable table = homeBuckets;
-        int bucket = getHomeBucket((int) (entry >>> Integer.SIZE));
+        int bucket = getHomeBucket(getHash(entry));
         int count;
         while ((count = table.getInt(bucket, BUCKET_ENTRY_COUNT)) == ENTRIES_PER_BUCKET) {
             int next = table.getInt(bucket, OVERFLOW_BUCKET);
@@ -176,7 +215,22 @@ public final class HashIndex {
         return 1 + (index < bucketCount ? index : index & (mask >>> 1));
     }
 
-    private static long toEntry(int hash, int handle) {
-        return (long) hash << Integer.SIZE | handle;
+    private static long addCandidates(RecordTable table, int bucket, int hash, long earlierCandidates) {
+        // The count of entries is unpredictable, so all slots are compared, without a branch.
+        int slotMask = 0;
+        for (int slot = 0; slot < ENTRIES_PER_BUCKET; slot++) {
+            int difference = (getHash(table.getLong(bucket, slot * Long.BYTES)) ^ hash) & Integer.MAX_VALUE;
+            slotMask |= (difference - 1) >>> (Integer.SIZE - 1) << slot;
+        }
+        long candidates = earlierCandidates;
+        for (slotMask &= (1 << table.getInt(bucket, BUCKET_ENTRY_COUNT)) - 1; slotMask != 0; slotMask &= slotMask - 1) {
+            if (candidates >>> Integer.SIZE != 0) {
+                return TOO_MANY_CANDIDATES;
+            }
+            long entry = table.getLong(bucket, Integer.numberOfTrailingZeros(slotMask) * Long.BYTES);
+            candidates = candidates << Integer.SIZE
+                    | Integer.toUnsignedLong((int) entry | (getHash(entry) & Integer.MIN_VALUE));
+        }
+        return candidates;
     }
 }

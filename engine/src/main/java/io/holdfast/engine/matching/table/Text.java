@@ -1,8 +1,6 @@
 package io.holdfast.engine.matching.table;
 
-import static java.nio.ByteOrder.LITTLE_ENDIAN;
-
-import org.agrona.DirectBuffer;
+import java.util.stream.IntStream;
 
 /**
  * A mutable string of bytes, held as five zero-padded words, so that it is copied, hashed and compared without a loop.
@@ -13,6 +11,12 @@ public final class Text {
     static final int MAX_WORD_COUNT = MAX_LENGTH / Long.BYTES;
 
     private static final long GOLDEN_RATIO = 0x9E3779B97F4A7C15L;
+
+    /** By the count of the text's bytes from the start of a word, plus {@link #MAX_LENGTH}. */
+    private static final long[] WORD_MASKS = IntStream.range(0, 128)
+            .map(index -> Math.clamp(index - MAX_LENGTH, 0, Long.BYTES))
+            .mapToLong(byteCount -> byteCount == 0 ? 0 : -1L >>> (Long.SIZE - byteCount * Byte.SIZE))
+            .toArray();
 
     long word0;
     long word1;
@@ -25,26 +29,60 @@ public final class Text {
         return length;
     }
 
+    public Text createCopy() {
+        Text copy = new Text();
+        copy.word0 = word0;
+        copy.word1 = word1;
+        copy.word2 = word2;
+        copy.word3 = word3;
+        copy.word4 = word4;
+        copy.length = length;
+        return copy;
+    }
+
     public boolean isEmpty() {
         return length == 0;
     }
 
     /**
-     * Reads the SBE text field at {@code offset}, which follows at least 8 bytes of its message. The value is truncated
-     * to {@code maxLength} and to the buffer's capacity.
+     * Reads the SBE text field at {@code offset}, truncated to {@code maxLength}. It always loads {@link #MAX_LENGTH} bytes
+     * after the length, so that no branch depends on it.
      *
      * @return the length that the field declares
      */
-    public int decodeField(DirectBuffer buffer, int offset, int maxLength) {
-        int available = buffer.capacity() - offset - 1;
-        int declaredLength = available < 0 ? 0 : buffer.getByte(offset) & 0xFF;
-        length = Math.max(0, Math.min(Math.min(declaredLength, maxLength), available));
-        word0 = decodeWord(buffer, offset + 1, 0);
-        word1 = decodeWord(buffer, offset + 1, 1);
-        word2 = decodeWord(buffer, offset + 1, 2);
-        word3 = decodeWord(buffer, offset + 1, 3);
-        word4 = decodeWord(buffer, offset + 1, 4);
+    public int decodeField(byte[] bytes, int offset, int maxLength) {
+        int declaredLength = Byte.toUnsignedInt(bytes[offset]);
+        length = Math.min(declaredLength, maxLength);
+        word4 = decodeWord(bytes, offset + 1, 4);
+        word0 = decodeWord(bytes, offset + 1, 0);
+        word1 = decodeWord(bytes, offset + 1, 1);
+        word2 = decodeWord(bytes, offset + 1, 2);
+        word3 = decodeWord(bytes, offset + 1, 3);
         return declaredLength;
+    }
+
+    /** Like {@link #decodeField}, for a text that mostly fits in one word. */
+    public int decodeShortField(byte[] bytes, int offset, int maxLength) {
+        length = Byte.toUnsignedInt(bytes[offset]);
+        if (length > Long.BYTES) {
+            return decodeField(bytes, offset, maxLength);
+        }
+        word0 = decodeWord(bytes, offset + 1, 0);
+        word1 = 0;
+        word2 = 0;
+        word3 = 0;
+        word4 = 0;
+        return length;
+    }
+
+    /** Like {@link #encodeField}, for a text that mostly fits in one word. The padding may be shorter. */
+    public int encodeShortField(byte[] bytes, int offset) {
+        if (length > Long.BYTES) {
+            return encodeField(bytes, offset);
+        }
+        bytes[offset] = (byte) length;
+        ByteArrays.putLong(bytes, offset + 1, word0);
+        return offset + 1 + length;
     }
 
     /**
@@ -96,13 +134,12 @@ public final class Text {
         return length > index * Long.BYTES;
     }
 
-    /** Reads the 8 bytes that end with the word's last byte, so it never passes the end of the text. */
-    private long decodeWord(DirectBuffer buffer, int textOffset, int index) {
-        if (!hasWord(index)) {
-            return 0;
-        }
-        int paddingSize = Math.max(0, (index + 1) * Long.BYTES - length);
-        return buffer.getLong(textOffset + index * Long.BYTES - paddingSize, LITTLE_ENDIAN)
-                >>> (paddingSize * Byte.SIZE);
+    /** Returns the bits of word {@code index} that belong to the text. */
+    long getWordMask(int index) {
+        return WORD_MASKS[(length + MAX_LENGTH - index * Long.BYTES) & (WORD_MASKS.length - 1)];
+    }
+
+    private long decodeWord(byte[] bytes, int textOffset, int index) {
+        return ByteArrays.getLong(bytes, textOffset + index * Long.BYTES) & getWordMask(index);
     }
 }

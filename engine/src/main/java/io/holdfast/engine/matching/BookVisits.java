@@ -1,0 +1,63 @@
+package io.holdfast.engine.matching;
+
+import io.holdfast.protocol.sbe.OrderType;
+import org.agrona.BitUtil;
+
+/** Where a group's new orders and replaces will enter their books. Only prefetching uses it, so it may be outdated. */
+final class BookVisits {
+    private static final int BOOKS = 0;
+    private static final int OWN_KEY = 1;
+    private static final int MAX_MAKER_KEY = 2;
+    private static final int SESSION_AND_QUANTITY = 3;
+    private static final int FIELD_COUNT = 4;
+
+    private final long[] fields;
+
+    int count;
+
+    BookVisits(int capacity) {
+        fields = new long[capacity * FIELD_COUNT];
+    }
+
+    void addVisit(Request request, Instrument instrument) {
+        boolean isBuy = request.side == FixCodes.BUY;
+        int first = count++ * FIELD_COUNT;
+        fields[first + BOOKS] = (long) instrument.getBook(!isBuy) << Integer.SIZE | instrument.getBook(isBuy);
+        fields[first + OWN_KEY] = instrument.toLevelKey(isBuy, request.price);
+        fields[first + MAX_MAKER_KEY] =
+                request.orderType == OrderType.MARKET ? Long.MAX_VALUE : instrument.toLevelKey(!isBuy, request.price);
+        fields[first + SESSION_AND_QUANTITY] = (long) request.sessionId << Integer.SIZE | request.quantity;
+    }
+
+    int getOwnBook(int index) {
+        return (int) fields[index * FIELD_COUNT + BOOKS];
+    }
+
+    int getMakerBook(int index) {
+        return (int) (fields[index * FIELD_COUNT + BOOKS] >>> Integer.SIZE);
+    }
+
+    long getOwnKey(int index) {
+        return fields[index * FIELD_COUNT + OWN_KEY];
+    }
+
+    long getMaxMakerKey(int index) {
+        return fields[index * FIELD_COUNT + MAX_MAKER_KEY];
+    }
+
+    int getSessionId(int index) {
+        return (int) (fields[index * FIELD_COUNT + SESSION_AND_QUANTITY] >>> Integer.SIZE);
+    }
+
+    int getQuantity(int index) {
+        return (int) fields[index * FIELD_COUNT + SESSION_AND_QUANTITY];
+    }
+
+    long readLines() {
+        long sum = 0;
+        for (int index = 0; index < count * FIELD_COUNT; index += BitUtil.CACHE_LINE_LENGTH / Long.BYTES) {
+            sum += fields[index];
+        }
+        return sum;
+    }
+}

@@ -1,0 +1,74 @@
+package io.holdfast.engine.matching;
+
+import io.holdfast.protocol.sbe.RequestType;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+
+/** Fills groups for the decode stage. It reads no replicated state: the match stage sends it the little that it needs. */
+public final class RequestDecoder {
+    /** How many bytes of its array must follow a message. */
+    public static final int PADDING_SIZE = Request.PADDING_SIZE;
+
+    private final Queue<Instrument> newDefinitions = new ConcurrentLinkedQueue<>();
+    private final SymbolTable symbols = new SymbolTable();
+    private final Request request = new Request();
+    private final RequestGroupRing ring;
+    private long hashSeed;
+    private volatile boolean hasHashSeed;
+
+    RequestDecoder(RequestGroupRing ring) {
+        this.ring = ring;
+    }
+
+    public boolean hasFreeGroup() {
+        return ring.hasFreeGroup();
+    }
+
+    /** Requires {@link #hasFreeGroup}. The group's messages must stay in {@code bytes} until they are matched. */
+    public RequestGroup startGroup(byte[] bytes) {
+        for (Instrument instrument; (instrument = newDefinitions.poll()) != null; ) {
+            symbols.putInstrument(instrument);
+        }
+        symbols.compactInstruments();
+        RequestGroup group = ring.getGroup(ring.decodedCount.getValue());
+        group.bytes = bytes;
+        group.size = 0;
+        group.bookVisits.count = 0;
+        group.hasFinalHashes = hasHashSeed;
+        return group;
+    }
+
+    /** Adds the well-formed OrderRequest at {@code offset}. */
+    public void addRequest(RequestGroup group, int offset) {
+        request.decodeRequest(group.bytes, offset);
+        Instrument instrument = symbols.findInstrument(request.symbol);
+        ClOrdIds.hashRequest(request, hashSeed);
+        group.addRequest(
+                offset,
+                request.sessionId,
+                instrument == null ? 0 : instrument.index(),
+                request.clOrdIdHash,
+                request.origClOrdIdHash);
+        if (instrument != null && (request.type == RequestType.NEW_ORDER || request.type == RequestType.REPLACE)) {
+            group.bookVisits.addVisit(request, instrument);
+        }
+    }
+
+    public void publishGroup(RequestGroup group, int endOffset) {
+        group.endOffset = endOffset;
+        ring.decodedCount.setValue(ring.decodedCount.getValue() + 1);
+    }
+
+    /** Called by the match stage. A symbol never changes its index, so a group may precede a definition. */
+    void onInstrumentDefined(Instrument instrument) {
+        newDefinitions.add(instrument);
+    }
+
+    /** Called by the match stage once the seed is fixed. */
+    void offerHashSeed(long seed) {
+        if (!hasHashSeed) {
+            hashSeed = seed;
+            hasHashSeed = true;
+        }
+    }
+}

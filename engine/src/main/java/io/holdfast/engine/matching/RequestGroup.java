@@ -1,0 +1,101 @@
+package io.holdfast.engine.matching;
+
+import org.agrona.BitUtil;
+
+/**
+ * Consecutive orders of one log entry, with what the stages before matching have found out about them. It moves between
+ * cores, so it holds few and dense arrays.
+ */
+public final class RequestGroup {
+    public static final int MAX_SIZE = 256;
+
+    private static final int OFFSET = 0;
+    private static final int INSTRUMENT_INDEX = 1;
+    private static final int CL_ORD_ID_HASH = 2;
+    private static final int ORIG_CL_ORD_ID_HASH = 3;
+    private static final int FIELD_COUNT = 4;
+
+    private final int[] sessionIds;
+    private final int[] fields;
+
+    // Written by the decode stage.
+    final BookVisits bookVisits;
+    byte[] bytes = {};
+    int size;
+    int endOffset;
+    boolean hasFinalHashes;
+
+    // Written by the index stage: two results of HashIndex.findCandidates for each order, the ClOrdIDs that the
+    // amendments
+    // probably name, and how many changes of the index all these reflect.
+    final long[] candidates;
+    final int[] targetClOrdIds;
+    int targetCount;
+    long insertionCount;
+    long removalCount;
+
+    RequestGroup(int capacity) {
+        sessionIds = new int[capacity];
+        fields = new int[capacity * FIELD_COUNT];
+        bookVisits = new BookVisits(capacity);
+        candidates = new long[2 * capacity];
+        targetClOrdIds = new int[capacity];
+    }
+
+    public int getSize() {
+        return size;
+    }
+
+    public boolean isFull() {
+        return size == sessionIds.length;
+    }
+
+    /** Returns the offset below which the entry's orders are in this group or an earlier one. */
+    public int getEndOffset() {
+        return endOffset;
+    }
+
+    /** An ID may be invalid. */
+    public int[] getSessionIds() {
+        return sessionIds;
+    }
+
+    /** Returns the offset of the order's message. */
+    public int getOffset(int index) {
+        return fields[index * FIELD_COUNT + OFFSET];
+    }
+
+    /** Returns 0 if the symbol was unknown when the order was decoded. */
+    int getInstrumentIndex(int index) {
+        return fields[index * FIELD_COUNT + INSTRUMENT_INDEX];
+    }
+
+    int getClOrdIdHash(int index) {
+        return fields[index * FIELD_COUNT + CL_ORD_ID_HASH];
+    }
+
+    /** Equals {@link #getClOrdIdHash} unless the order is an amendment. */
+    int getOrigClOrdIdHash(int index) {
+        return fields[index * FIELD_COUNT + ORIG_CL_ORD_ID_HASH];
+    }
+
+    void addRequest(int offset, int sessionId, int instrumentIndex, int clOrdIdHash, int origClOrdIdHash) {
+        fields[size * FIELD_COUNT + OFFSET] = offset;
+        fields[size * FIELD_COUNT + INSTRUMENT_INDEX] = instrumentIndex;
+        fields[size * FIELD_COUNT + CL_ORD_ID_HASH] = clOrdIdHash;
+        fields[size * FIELD_COUNT + ORIG_CL_ORD_ID_HASH] = origClOrdIdHash;
+        sessionIds[size++] = sessionId;
+    }
+
+    /** Reads each cache line, so that their transfers from the other cores overlap. The result is meaningless. */
+    long readLines() {
+        long sum = 0;
+        for (int index = 0; index < size; index += BitUtil.CACHE_LINE_LENGTH / (FIELD_COUNT * Integer.BYTES)) {
+            sum += candidates[2 * index] + getOffset(index) + sessionIds[index] + targetClOrdIds[index];
+        }
+        for (int index = 0; index < size; index++) {
+            sum += bytes[getOffset(index)] + bytes[getOffset(index) + BitUtil.CACHE_LINE_LENGTH];
+        }
+        return sum + bookVisits.readLines();
+    }
+}
