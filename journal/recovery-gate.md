@@ -145,6 +145,11 @@ The price is that three matchers with one lost disk now wait after a power loss 
 resume a bare majority without accepting a loss, so `confirm-disks` replaces it. Both simulations now run that command when
 `status` advises it beside a replacement, and never when all logs are intact.
 
+A model that had not written this change reviewed that step in the two simulations, `LogRepairTest` and `DamagedLogTest`. It
+changes no check of loss, and the cluster simulation keeps its 20 s limit. That simulation confirms a restored disk too, which
+can only make a seed fail. One weakness remains: both simulations act on the text of the advice, so a gate that gave it
+without cause would pass there. The count "disk confirmations" of `bin/simulate` shows how often it is given.
+
 | option for the statement | outcome |
 | --- | --- |
 | It sets k to 0 on the matcher that receives it | Rejected. It would also cover a matcher that starts later, on a restored disk. |

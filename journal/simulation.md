@@ -72,43 +72,102 @@ These bugs were in new code, and were found before a release.
 | 111, 884 | A cancel of a rejected replace had a wrong OrigClOrdID, or found no order. | The gateway's alias ended at a refused replace, or did not cover that kind of reject. |
 | 629, 25 | A gateway refused to start. | A flipped bit in the journal's version counted as a later release, and an unreadable block was fatal. |
 
-### What the checks excuse
+## Exceptions that hid wrong answers
 
-These are all the exceptions that were added after commit e4be452. A seed is given where a run showed the need. The first
-table loosens checks that existed then.
+At fbf729a, 100,000 seeds showed no wrong answer, although seven kinds could be reproduced by hand, and three planted
+bugs passed 2,400 seeds. Each failing seed had been answered with an exception that described the product, and most applied
+to a whole run: one lost gateway disk excused every missing outcome of every session. The workload also avoided the cases.
+It reused a ClOrdID only for a new order and never in a seed with a close, and it named only an order's latest ClOrdID.
+
+| deleted exception | what is required now |
+| --- | --- |
+| After any move, reset or lost disk, a resent or gap-filled cancel, duplicate or refusal may be out of order | All its copies were unreachable at the next Logon. A cancel never takes effect after a later replace. |
+| A gap-filled cancel needs no outcome after a close | Every pending notice needs an outcome, also that of an order, replace or duplicate. |
+| The same in any run with a lost gateway disk | Every disk that had to have a copy of this request was lost. |
+| A fill after a notice may have 39=1 if the request is later rejected as unknown | A notice with the order's 37 binds its fills and its outcome to that order. |
+| A ClOrdID with a BusinessMessageReject or without an answer may lead nowhere | It leads to its order in cancels, replaces, status requests and notices, on any connection. |
+| A session may be lost in a run with 10,000 throttled requests, or with any slow reader | Only a session that delays itself may be lost, and none for flooding. |
+| A pending notice may follow the outcome of a resent request | It may follow only a BusinessMessageReject. |
+| A close excuses any unsolicited cancel | It excuses the expiry of a day order. |
+| A seed with a close reuses no ClOrdID | It always does. |
+
+| question | options | choice |
+| --- | --- | --- |
+| Which of two requests with one ClOrdID does an answer belong to? | Infer it from order and type, or have the venue echo a tag. | The echo of SenderSubID(50), which the interface promises. Order is the very thing under test. |
+| Were all copies unreachable? | Read the nodes' copy files, or derive it from the injected faults. | The faults. Reading the files would excuse a product that makes no copies. |
+| Where does a fill's TransactTime go? | A longer event, or its low 32 bits in the unused OrigClOrdID. | The low bits. The record stays at 80 bytes an event, and errors up to 24 days are exact. |
+| Late copies | One more fault type, or a schedule of its own. | Its own, for one seed in eight. They need a backup gateway, a gap fill, a close and two stopped nodes at once. The other seeds keep their draws. |
+
+On the product of fbf729a, the first version of these checks failed 126 of the seeds 1 to 2,400:
+
+| first failure | seeds |
+| --- | --- |
+| A notice with a wrong 37 or 151 | 56 |
+| A refused ClOrdID leads nowhere | 38 |
+| A day order fills after its close | 19 |
+| A notice of a duplicate gets no outcome | 8 |
+| A held cancel is refused for its session's rate limit, which the check now allows | 2 |
+| A cancel follows a later replace; a cancel without an outcome cancels; a reject has a wrong 41 | 1 each |
+
+On the first fixes they found these. None had a scripted test.
+
+| seed | symptom |
+| --- | --- |
+| 77, 174 | A held cancel that named a refused replace got 37=NONE and 39=8 once its order had ended. |
+| 95 | A cancel that a later replace had overtaken got 102=0, too late, for an open order. |
+| 495, 687 | After a late copy of a closed day had cancelled an order, later rejects had the ClOrdID before it in 41. |
+| 1007 | A refused replace was attached to an order by a ClOrdID that a later cancel had taken. |
+| 3003751 | A session at its backup sent no copies to its primary. |
+
+One failure was the harness's: brokers do not wait for a request that they have gap-filled, and logged out before its only
+copy returned (3003999). They now stay logged on until 1 s after every node is live.
+
+## What the checks excuse
+
+The quotations are from the external interface.
+
+| excused | only if | the interface says |
+| --- | --- | --- |
+| A replace to CumQty or less | The order ends | "A replace to a quantity at or below CumQty ends the order" |
+| 39=6 or E on a report; a repeat with 97=Y has another OrdStatus | A notice for that order is unanswered; one of the two is a pending status | "It gets a pending notice (150=A, 6 or E)". Only "resent messages" need "the same body as the original". |
+| A cancel or replace finds its order through a ClOrdID that has no answer | The broker's own requests link it to that order | "The ClOrdID of a refused cancel or replace still leads to its order", and a "BusinessMessageReject that was never committed" may be gap-filled. |
+| A refused or pending ClOrdID leads nowhere | Its connection has ended, and its gateway lost its disk, or the session moved and one of its gateways was down or cut off | "unless the only record of that refusal is on a node that is down or cut off" |
+| A gap-filled request has no outcome, and its ClOrdID leads nowhere | It has no response at all | "If the broker gap-fills a request instead, the venue's reports and a status request tell whether it executed." |
+| A cancel's outcome follows later ones | No node that had to have a copy was reachable at the next Logon | "A cancel whose only copies were unreachable at the session's next Logon is the one request that may be overtaken." |
+| The refusal of a pending order or replace follows later outcomes | The same | A notice "is followed by exactly one outcome, also if the broker moves, resends or gap-fills". Requests "take effect in the order sent", and a refusal has no effect. |
+| The refusal of a resent order or replace, or a resent status answer, follows later outcomes | All of those were resent or gap-filled, and none accepted an order or replace | A resent request "that the cluster never saw, is refused", and "a status answer reflects all that came before it". |
+| A finished order is unknown | The day may have closed | "A ClOrdID belongs to its session for the trading day, and for as long as its order lives." |
+| A session is lost without a gateway fault | It reads slowly, or the run has used half of the lease | "A broker that stops reading is disconnected". The limits "on messages sent without a majority are stated in the docs". |
+
+### Added with the stricter checks
+
+These limit checks that did not exist at fbf729a. The last one goes beyond the interface's text.
 
 | excused | only if | reason | seed |
 | --- | --- | --- | --- |
-| A replace to CumQty or less; 39=6 or E on a report | The order ends; a pending notice for that order is unanswered | The interface now requires both. | |
-| A cancel or replace finds its order through a ClOrdID that has no answer | The broker's own requests link it to that order | The gateway knew a rejected replace whose reject the broker never read. | 202, 959 |
-| A repeat with 97=Y has another OrdStatus | One of the two is a pending status | That status belongs to the connection with the notice. A resend must still be identical. | |
-| The outcome of a cancel, a duplicate or a refusal is out of order | The request was resent or gap-filled, and a move, reset or lost disk came before | Held copies race with the broker's resend. Executions of orders and replaces keep their order. | 341, 7108, 1038640 |
-| The refusal of an order or replace, or a status answer, follows later outcomes | All of them were resent or gap-filled | It stands for a BusinessMessageReject that a crash lost, and has no effect. | 29053, 72251 |
-| A gateway's restart counts as a lost disk | Its disk was full, hung or failing, and it has not had a leader and a working disk for 2 s since | It used to stop on a full disk, and now goes on without its journal. | |
+| A held cancel of an open order is rejected | Its session has a cancel rate limit | "Optional columns of `sessions.csv` set per-session policy". The refusal is its true outcome. | 135 |
+| A request reaches the order of a later request that reused the ClOrdID in its 41 | The first order has ended, and one of the two requests had a notice or 380=4, or was resent or gap-filled | Both "belongs to its session for the trading day" and "still leads to its order, also after 380=4" apply to that ClOrdID. | 104, 799 |
+| A notice has 37=NONE, 14=0 and 151=0 | The order has ended | A true 37 and 14 would need every ClOrdID of the day on the gateway. Before, a notice for a finished order was not checked at all. | |
+
+### Outside the interface's assumptions
+
+No sentence covers these. Each limits the faults under which a promise can hold.
+
+| excused | only if | reason | seed |
+| --- | --- | --- | --- |
+| A gap-filled request with a notice has no outcome | Its gateway lost its disk, and so did every node that had to have a copy | No record of it exists. | |
+| A gateway's restart counts as a lost disk | Its disk was full, hung or failing, and it has not had a leader and a working disk for 2 s since | It goes on without its journal. | |
 | No old image is restored on a gateway | It is in that same state | It has sent more than any mark records, like the image that was always excluded. | 15146 |
-| A session is lost without a gateway fault | The run has 10,000 throttled requests | A flooding session is now logged out. | 5496 |
-| A seed reuses no ClOrdID | The day may close in it, as in about two seeds of five | A close frees ClOrdIDs. It was one seed in eight. | |
-
-The second table limits new checks, or checks under new faults.
-
-| excused | only if | reason | seed |
-| --- | --- | --- | --- |
 | A response takes over 2 s | The gateway's disk hangs, or all its writes fail while it has no majority | A restart would reuse the numbers of anything that it sent. | |
-| A gap-filled cancel with a pending notice has no outcome | A gateway lost its disk in the run | A gateway that reaches no node has the only copy. | |
-| The same | The day may have closed, and the order is not open at the end | A copy that arrives after both a move and a close, and finds its order gone, gets no reject. This is a limit of the product. | 72849 |
-| A fill after a pending notice has 39=1 | That request is later rejected for an unknown order | It named a replace that was lost with a gateway, so it never had this order. | 1426888 |
-| A ClOrdID with a BusinessMessageReject leads to no order | It is named by a status request, in a resend or on a later connection | No matcher has seen it. | |
 | Reports are gap-filled, and the numbering is not checked | The retention is 0, and the operator closed the day twice | They were reclaimed. | 172 |
 | The scheduled close does not happen | The operator closed the day | That replaces an overdue close. | 3717 |
 | TransactTime is off by a clock's error | That clock is a gateway's, or is outside the minority | A majority of the clocks may be wrong, and a gateway stamps its own notices. | |
 | TransactTime is off by the load's duration too | A clock was set back, and any matcher may fail | Log time stands still until a majority of the clocks has passed it. | 348, 1041515 |
 | A node stops | Its device fails; both identity files are damaged; or it was rolled back after every node had the next release | It must stop then. | 13977 |
 | The operator forces a recovery | The logs of a majority were damaged, and `status` advises it | Nothing proves that the remaining log is complete. | |
+| The operator confirms the disks | A matcher is a replacement, and `status` advises it | Its earlier disk may have the only current log. | |
 | A healthy majority gives late responses | The broker delays itself; one of that majority restarts; or one was cut off from the leader and needs a snapshot | The broker is the cause, or there is no current majority. | 2923, 1130004, 1335400 |
-| The new rules are not checked | The record has format version 1 | It lacks the fields, and its venue had the old rules. | |
-
-Two exceptions were withdrawn, because the product was changed instead: gap fills of rejects that were not stored, and
-151=0 in a notice that names a ClOrdID from an earlier connection.
+| The newer rules are not checked | The record has an earlier format version | Version 1 has no TransactTime and its venue had the old rules. Version 2 has no TransactTime of fills. | |
 
 ## What the planted bugs showed
 
@@ -116,6 +175,16 @@ Two exceptions were withdrawn, because the product was changed instead: gap fill
   The test shows that each defect alone is harmless, and that both together give duplicate outcomes.
 - A skipped journal fsync shows first as a takeover on an intact disk or as a repeated report, not as a reused number:
   it loses marks too, so the gateway counts as having an old disk.
+- A follower that was the only matcher to reach a gateway took over the leadership, so it never held a copy. Cutting it off
+  from the other matchers raised the seeds that find unforwarded copies from 5 to 38 of 125.
+- A late copy can cancel a later order only if its own order expired and the broker reused that ClOrdID in between. That
+  happened 10 times in 125 seeds. Those seeds now have more resting orders, and half of them close the day in every round.
+
+| planted bug | finds it, of the first 125 seeds with late copies |
+| --- | --- |
+| Copies are never forwarded | 28 |
+| A late copy is never rejected | 32 |
+| A late copy cancels a later order | 6 |
 
 ## What stays open
 
