@@ -25,7 +25,7 @@ check does not find it, and a lookup of OrigClOrdID reads it from the same bucke
 
 The record can arrive after later requests: after a move, or after another node's copy of a held cancel. Its OrigClOrdID may
 name another order by then. So it carries the OrderID that the gateway knew, and applies to no other. If the gateway knew no
-such order, it does not apply through the ClOrdID of a held request (seed 1007).
+such order, it applies neither through the ClOrdID of a held request (seed 1007) nor after the next Logon (3001199).
 
 The gateway still rewrites OrigClOrdID where the record cannot help: before cluster version 3, and for a cancel without an
 OrderID, whose copy may overtake the record. That table has no timer, and is dropped when the records are committed.

@@ -47,12 +47,12 @@ final class RequestHandler {
     void handleRefusedReplace(Request request, boolean isLate) {
         int origClOrdId = findOrderClOrdId(request.sessionId, request.origClOrdId, request.origClOrdIdHash);
         int order = request.isTruncated ? 0 : clOrdIds.getOrder(origClOrdId);
-        // A held request whose ClOrdID the gateway did not know was sent after the replace.
+        // A ClOrdID that the gateway did not know may be that of a later held request or connection.
         boolean wasUnknown = request.orderId < 0;
         if (order == 0
                 || orders.getOrderId(order) > request.maxOrderId
                 || (wasUnknown
-                        ? state.clOrdIdChains.isHeld(origClOrdId)
+                        ? isLate || state.clOrdIdChains.isHeld(origClOrdId)
                         : request.namesOtherOrderId(orders.getOrderId(order)))
                 || clOrdIds.isFull()
                 || clOrdIds.getOrder(findClOrdId(request.sessionId, request.clOrdId, request.clOrdIdHash)) != 0) {
