@@ -42,7 +42,7 @@ import org.slf4j.LoggerFactory;
 /** One gateway. */
 public final class GatewayNode implements Agent {
     private static final Logger LOG = LoggerFactory.getLogger(GatewayNode.class);
-    private static final int DEFAULT_MAX_IN_FLIGHT_COUNT = 8192;
+    public static final int DEFAULT_MAX_IN_FLIGHT_COUNT = 8192;
     private static final long POLL_INTERVAL_NS = 1_000_000L;
     private static final long SHUTDOWN_TIMEOUT_NS = 3_000_000_000L;
 

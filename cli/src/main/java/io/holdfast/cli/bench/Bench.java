@@ -40,13 +40,21 @@ final class Bench implements AutoCloseable {
 
     TemporaryCluster getCluster() {
         if (cluster == null) {
-            cluster = options.testbed.createCluster(options.formatSettings());
+            cluster = createCluster();
             faultFiles = usesFaultFiles ? new FaultFiles(cluster) : null;
             hasRestingOrders = false;
             long startNs = System.nanoTime();
             cluster.startAll();
             startUpTime = Duration.ofNanos(System.nanoTime() - startNs);
         }
+        return cluster;
+    }
+
+    /** Replaces the cluster by a new one whose gateways do not run. */
+    TemporaryCluster startMatchersAlone() {
+        removeCluster();
+        cluster = createCluster();
+        cluster.startMatchers();
         return cluster;
     }
 
@@ -110,6 +118,12 @@ final class Bench implements AutoCloseable {
     @Override
     public void close() {
         removeCluster();
+    }
+
+    private TemporaryCluster createCluster() {
+        TemporaryCluster newCluster = options.testbed.createCluster(options.formatSettings());
+        System.err.println("# cluster in " + newCluster.getDirectory());
+        return newCluster;
     }
 
     private Measurement runLoad(

@@ -43,9 +43,12 @@ public final class BenchCommand implements Callable<Integer> {
     }
 
     private void runScenario(Scenario scenario, Bench bench, Figures figures) {
-        boolean keepsCluster = sharesCluster;
+        boolean keepsCluster = sharesCluster && scenario.needsGateways();
         try {
-            System.err.println("# " + scenario + " in " + bench.getCluster().getDirectory());
+            System.err.println("# " + scenario);
+            if (scenario.needsGateways()) {
+                bench.getCluster();
+            }
             scenario.runScenario(bench, figures);
         } catch (CommandException e) {
             figures.markInvalid(String.valueOf(e.getMessage()));

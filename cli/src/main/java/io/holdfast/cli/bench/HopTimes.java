@@ -15,16 +15,27 @@ final class HopTimes {
     private static final List<Integer> SILENCE_BUCKETS = List.of(6, 7, 8, 9, 10);
 
     private final TemporaryCluster cluster;
+    private final List<NodeId> nodes;
     private final Map<NodeId, Map<String, Double>> deltas = new HashMap<>();
 
-    HopTimes(TemporaryCluster cluster) {
+    HopTimes(TemporaryCluster cluster, List<NodeId> nodes) {
+        this.nodes = nodes;
         this.cluster = cluster;
     }
 
     void measureDuring(Runnable action) {
-        ResourceUsage usage = new ResourceUsage(cluster);
-        cluster.getNodes().getConfig().listNodes().forEach(node -> deltas.put(node, usage.readMetrics(node)));
+        startMeasuring();
         action.run();
+        stopMeasuring();
+    }
+
+    void startMeasuring() {
+        ResourceUsage usage = new ResourceUsage(cluster);
+        nodes.forEach(node -> deltas.put(node, usage.readMetrics(node)));
+    }
+
+    void stopMeasuring() {
+        ResourceUsage usage = new ResourceUsage(cluster);
         deltas.forEach((node, values) -> {
             Map<String, Double> endValues = usage.readMetrics(node);
             values.replaceAll((name, startValue) -> endValues.getOrDefault(name, startValue) - startValue);
@@ -35,18 +46,22 @@ final class HopTimes {
         double responseMs = getMeanMs("gateway_response");
         double roundTripMs = getMeanMs("gateway_commit");
         double appliedMs = getMeanMs("commit_latency");
-        double replicationMs = getMeanMs("replication");
         Figures hops = figures.createGroup("hop");
         hops.addFigure("gateway_queue_ms", responseMs - roundTripMs);
         hops.addFigure("gateway_links_ms", roundTripMs - appliedMs);
-        hops.addFigure("replication_ms", replicationMs);
-        hops.addFigure("apply_ms", appliedMs - replicationMs);
+        addMatcherFigures(figures);
         hops.addFigure("total_ms", responseMs);
-        figures.addFigure("log_write_ms", getMeanMs("log_write"));
         for (int bucketIndex : SILENCE_BUCKETS) {
             long boundNs = Metrics.Histogram.getUpperBoundNs(bucketIndex);
             figures.addFigure("silences_over_" + Math.round(boundNs / 1e6) + "ms", countSilencesOver(boundNs));
         }
+    }
+
+    void addMatcherFigures(Figures figures) {
+        double replicationMs = getMeanMs("replication");
+        figures.addFigure("log_write_ms", getMeanMs("log_write"));
+        figures.addFigure("hop.replication_ms", replicationMs);
+        figures.addFigure("hop.apply_ms", getMeanMs("commit_latency") - replicationMs);
     }
 
     /** An election needs a majority of the members, so this is the count that a majority of them has reached. */

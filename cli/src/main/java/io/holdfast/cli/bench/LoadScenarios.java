@@ -120,7 +120,8 @@ final class LoadScenarios {
     }
 
     private static void measureSteadyLoad(Bench bench, Figures figures, LoadOptions.Builder plan) {
-        HopTimes hopTimes = new HopTimes(bench.getCluster());
+        HopTimes hopTimes = new HopTimes(
+                bench.getCluster(), bench.getCluster().getNodes().getConfig().listNodes());
         // The first reading loads the classes of a node's HTTP server, which must not happen in the timed phase.
         hopTimes.measureDuring(() -> {});
         addLatencyFigures(

@@ -116,7 +116,7 @@ final class ResourceUsage {
         }
     }
 
-    private double readMetric(NodeId node, String name) {
+    double readMetric(NodeId node, String name) {
         Double value = readMetrics(node).get(name);
         if (value == null) {
             throw new CommandException(node + " has no metric " + name);

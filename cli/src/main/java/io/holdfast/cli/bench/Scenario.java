@@ -28,6 +28,7 @@ enum Scenario {
     OUTAGE(OutageScenario::runOutage),
     SOAK(LoadScenarios::runSoak),
     MAX_RATE(LoadScenarios::runMaxRate),
+    MATCHER_RATE(MatcherRateScenario::runSearch),
     IDLE(LoadScenarios::runIdle),
     ALLOCATION(LoadScenarios::runAllocation),
     MEMORY(LoadScenarios::runMemory),
@@ -73,6 +74,11 @@ enum Scenario {
     /** Returns the scenarios to run for this name. */
     Stream<Scenario> streamParts() {
         return this == FLOODS ? EnumSet.range(FOK_FLOOD, BUSY_SESSION).stream() : Stream.of(this);
+    }
+
+    /** If false, the scenario starts a cluster of its own, which no other can use. */
+    boolean needsGateways() {
+        return this != MATCHER_RATE;
     }
 
     boolean needsFaultFiles() {

@@ -104,9 +104,14 @@ public final class LocalCluster implements AutoCloseable {
 
     /** Starts every node that is not running, and does not wait. The first call formats the data directories. */
     public void startAll() {
+        startNodes(getConfig().listNodes());
+    }
+
+    /** Like {@link #startAll}, but starts only {@code nodes}. */
+    public void startNodes(List<NodeId> nodes) {
         runLocked(() -> {
             formatOnce();
-            getConfig().listNodes().forEach(this::startIfStopped);
+            nodes.forEach(this::startIfStopped);
             return true;
         });
     }

@@ -95,6 +95,12 @@ public final class TemporaryCluster implements AutoCloseable {
         nodes.waitUntilReady(RECOVERY_TIMEOUT);
     }
 
+    /** Starts the matchers alone, and does not wait. */
+    public synchronized void startMatchers() {
+        checkNotRemoved();
+        nodes.startNodes(listMatchers());
+    }
+
     /** Starts {@code node} unless it runs, and does not wait. */
     public synchronized void startNode(NodeId node) {
         checkNotRemoved();

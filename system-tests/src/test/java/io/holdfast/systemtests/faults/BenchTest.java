@@ -42,4 +42,15 @@ class BenchTest {
         assertThat(outputDirectory.resolve("failover/matcher-0.log")).isNotEmptyFile();
         assertThat(directory).isEmptyDirectory();
     }
+
+    @Test
+    void drivesMatchersWithoutGateways(@TempDir Path directory) {
+        CommandRun run = SmallVenue.runCommand("bench matcher-rate --duration 0.1 --warm-up 0.1", directory);
+
+        assertThat(run.output())
+                .contains("matcher-rate.at_500.p99_ms ", "matcher-rate.resting_orders ", "matcher-rate.orders_per_s ")
+                .doesNotContain(".invalid ");
+        assertThat(run.exitCode()).isZero();
+        assertThat(directory).isEmptyDirectory();
+    }
 }

@@ -2,8 +2,8 @@ package io.holdfast.benchmarks.micro;
 
 import static io.holdfast.benchmarks.micro.EntryWriter.GATEWAY_COUNT;
 
+import io.holdfast.loadgen.workload.OrderRequestGenerator;
 import io.holdfast.protocol.ClusterVersion;
-import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.ActivateVersionEncoder;
 import io.holdfast.protocol.sbe.DefineInstrumentEncoder;
 import io.holdfast.protocol.sbe.DefineSessionEncoder;
@@ -17,7 +17,7 @@ import java.util.stream.IntStream;
 final class VenueCommands {
     static final int SESSION_COUNT = 4_000;
     static final int SYMBOL_COUNT = 1_000;
-    static final long TICK_SIZE = Messages.PRICE_SCALE / 100;
+    static final long TICK_SIZE = OrderRequestGenerator.TICK_SIZE;
 
     private static final String SYMBOL_PREFIX = "SYM";
     private static final int FIRM_COUNT = 400;
