@@ -179,3 +179,11 @@ that it does not.
 
 A member used to infer a fence from a term jump above 500, to elect without waiting. The status now says so. Beside a peer
 without that field, or when only a gateway still knows the fence, the election starts one timeout later.
+
+That left a member out for ever if the leader commits with one that it cannot count: one that it is cut off from, or a
+replacement whose recovery hangs (seeds 3002237, 3003754 and 5977). The cluster served, but on a faulty member.
+
+| option | verdict |
+| --- | --- |
+| Trust a leader that commits without this member | Unsafe with five. An absent candidate may hold this member's forgotten vote, and win with that of another member that has no new link to it. |
+| Fence after 5 s with a majority present and no evidence | Chosen. It costs one election. A member whose links all open has evidence long before. |

@@ -11,6 +11,9 @@ final class RecoveryEvidence {
     /** Exceeds the terms that absent members can have won, with forgotten votes, before any gateway saw a commit. */
     private static final int FENCE_TERM_STEP = 1000;
 
+    /** A fence costs a serving leader an election, so links that are merely slow to open get this long. */
+    private static final long MAX_EXCLUSION_NS = 5_000_000_000L;
+
     /** What is known of this replica's own disk. */
     enum OwnDisk {
         LOST,
@@ -74,6 +77,13 @@ final class RecoveryEvidence {
         }
     }
 
+    /** Fences a leader that commits with members which this replica cannot count, since that may last for ever. */
+    void fenceIfExcluded(long nowNs) {
+        if (witnesses.areAllRegistered() && nowNs - quorumSinceNs >= MAX_EXCLUSION_NS) {
+            raiseFence();
+        }
+    }
+
     /** Returns what the last {@link #findPosition} lacked, as advice to an operator. */
     String describeMissingEvidence() {
         int lostSet = membership.getComplement(intactSet | absentSet);
@@ -83,6 +93,9 @@ final class RecoveryEvidence {
         }
         String remedies = (absentSet == 0 ? "" : "start or repair " + Membership.formatSet(absentSet) + ", or ")
                 + (lostSet == 0 ? "" : "start " + Membership.formatSet(lostSet) + " on the original disk, or ");
+        if (fenceTerm == 0 && membership.isQuorum(intactSet) && witnesses.areAllRegistered()) {
+            return "A restarted matcher's disk may be old. It will ask the gateways within 5 s.";
+        }
         if (!hasLogCovering(witnesses.getPosition())) {
             return "A gateway has seen entry " + witnesses.getPosition().getIndex() + ", which no usable log holds: "
                     + remedies + FORCE_ADVICE + ".";

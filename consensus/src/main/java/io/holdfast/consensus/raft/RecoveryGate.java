@@ -108,6 +108,9 @@ final class RecoveryGate {
         }
         LogPosition position = evidence.findPosition(classifyOwnDisk(), nowNs);
         if (position == null) {
+            if (!hasEvidence) {
+                evidence.fenceIfExcluded(nowNs);
+            }
             if (!hasEvidence || !evidence.hasLogCovering(proven)) {
                 evidence.fenceUnlessServed(nowNs);
             }

@@ -250,7 +250,10 @@ public final class HeldRequestTable {
     void endEpoch(int sessionId) {
         int epoch = sessions.getEpoch(sessionId);
         if (sessions.rows.getValue(sessionId, CONNECTION) != CLOSED && rows.getValue(sessionId, ENDED_EPOCH) != epoch) {
-            skipNumbers(sessionId, epoch, Long.MAX_VALUE);
+            // An intact journal has every request whose notice was sent. The broker may give up any other.
+            if (!isVersion3Active() || sessions.mayHaveHeldRequests(sessionId)) {
+                skipNumbers(sessionId, epoch, Long.MAX_VALUE);
+            }
             // The rejects between the copies were never committed, so the broker must resend their requests.
             sessions.rows.setValue(sessionId, NEXT_INBOUND_SEQ_NUM, getUnraisedSeqNum(sessionId));
         }
