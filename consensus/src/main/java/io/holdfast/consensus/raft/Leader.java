@@ -150,12 +150,11 @@ final class Leader {
         return target != null;
     }
 
-    /** Returns the first entry that a reachable follower still needs. */
+    /** Returns the first entry that a reachable member still needs. A follower keeps it too, because it may lead next. */
     long getNeededIndex(long nowNs) {
         long neededIndex = Long.MAX_VALUE;
         for (ReplicationStream stream : streams) {
-            if (replica.isLeading() && stream.peer.isHeard(nowNs)) {
-                neededIndex = Math.min(neededIndex, stream.getNextIndex());
+            if (stream.peer.isHeard(nowNs)) { neededIndex = Math.min(neededIndex, replica.isLeading() ? stream.getNextIndex() : stream.peer.last.getIndex() + 1);
             }
         }
         return neededIndex;

@@ -114,7 +114,7 @@ public record RaftConfig(
             long snapshotThresholdBytes,
             long snapshotBytesPerSecond) {
         public static final Sizes DEFAULT =
-                new Sizes(ReplicatedLog.MAX_ENTRY_LENGTH, 64 << 20, 16 << 20, 512L << 20, 200L << 20);
+                new Sizes(ReplicatedLog.MAX_ENTRY_LENGTH, 64 << 20, 16 << 20, 512L << 20, 500L << 20);
 
         /** The least that still uses direct buffers, as production does. */
         public static final Sizes WARM_UP = new Sizes(64 << 10, 1 << 20, 256 << 10, 2 << 20, 200L << 20);
