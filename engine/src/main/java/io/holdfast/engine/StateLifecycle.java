@@ -38,6 +38,9 @@ final class StateLifecycle implements Agent {
     /** A session's reports lie far apart, so reading them takes one disk access each. See journal/report-store.md. */
     private static final int READ_WORKER_COUNT = 4;
 
+    /** One compresses less than the image's write rate allows. */
+    private static final int COMPRESSION_WORKER_COUNT = 2;
+
     private final Environment environment;
     private final Disk disk;
     private final EngineConfig config;
@@ -47,6 +50,7 @@ final class StateLifecycle implements Agent {
     private final Worker writeWorker;
     private final List<Worker> readWorkers;
     private final Worker snapshotWorker;
+    private final List<Worker> compressionWorkers;
     private final StorageCounters counters = new StorageCounters(new ScrubCounters(), new ScrubCounters());
     private final RecordSource recordSource;
     private final StoreRepairer repairer;
@@ -83,6 +87,9 @@ final class StateLifecycle implements Agent {
                 .mapToObj(index -> workerFactory.apply("report-reader-" + index))
                 .toList();
         this.snapshotWorker = workerFactory.apply("snapshot");
+        this.compressionWorkers = IntStream.range(0, COMPRESSION_WORKER_COUNT)
+                .mapToObj(index -> workerFactory.apply("snapshot-compressor-" + index))
+                .toList();
         this.recordSource = new RecordSource(disk, config.store(), workerFactory.apply("report-repair"));
         this.repairer =
                 new StoreRepairer(environment, config.store(), recordSource, snapshotWorker, counters.reports());
@@ -183,7 +190,7 @@ final class StateLifecycle implements Agent {
         };
         snapshotWriter = new SnapshotWriter(
                 environment,
-                snapshotWorker,
+                new SnapshotWriter.Workers(snapshotWorker, compressionWorkers),
                 allocator,
                 blockPool,
                 config.snapshot(),
@@ -196,7 +203,7 @@ final class StateLifecycle implements Agent {
     /** Deletes after the running reads, so that they still find their segments. */
     void retainSnapshot(List<FileExtent> snapshot) {
         List<FileExtent> extents = List.copyOf(snapshot);
-        submitAfterReads(0, () -> SnapshotFiles.deleteOlderFiles(disk, extents), () -> {});
+        submitAfterTasks(readWorkers, () -> SnapshotFiles.deleteOlderFiles(disk, extents), () -> {});
     }
 
     /** Switches to an empty state at once, and frees the old one after each worker has finished with it. */
@@ -228,7 +235,8 @@ final class StateLifecycle implements Agent {
             oldPool.freeChunks();
             onDiscarded.run();
         });
-        Runnable drainReadWorkers = () -> submitAfterReads(0, () -> {}, drainSnapshotWorker);
+        Runnable drainCompressors = () -> submitAfterTasks(compressionWorkers, () -> {}, drainSnapshotWorker);
+        Runnable drainReadWorkers = () -> submitAfterTasks(readWorkers, () -> {}, drainCompressors);
         submitTask(writeWorker, oldState.store::closeFile, drainReadWorkers);
     }
 
@@ -299,13 +307,15 @@ final class StateLifecycle implements Agent {
         return state.store.isBackPressured() || (snapshotWriter != null && snapshotWriter.isBackPressured());
     }
 
-    /** Passes through the read workers from {@code workerIndex} on, and runs {@code work} on the last. */
-    private void submitAfterReads(int workerIndex, Runnable work, Runnable onComplete) {
-        Worker worker = readWorkers.get(workerIndex);
-        if (workerIndex == READ_WORKER_COUNT - 1) {
-            submitTask(worker, work, onComplete);
+    /** Passes through {@code workers} in turn, and runs {@code work} on the last. */
+    private static void submitAfterTasks(List<Worker> workers, Runnable work, Runnable onComplete) {
+        if (workers.size() == 1) {
+            submitTask(workers.getFirst(), work, onComplete);
         } else {
-            submitTask(worker, () -> {}, () -> submitAfterReads(workerIndex + 1, work, onComplete));
+            submitTask(
+                    workers.getFirst(),
+                    () -> {},
+                    () -> submitAfterTasks(workers.subList(1, workers.size()), work, onComplete));
         }
     }
 

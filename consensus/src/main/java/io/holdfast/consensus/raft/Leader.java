@@ -154,7 +154,9 @@ final class Leader {
     long getNeededIndex(long nowNs) {
         long neededIndex = Long.MAX_VALUE;
         for (ReplicationStream stream : streams) {
-            if (stream.peer.isHeard(nowNs)) { neededIndex = Math.min(neededIndex, replica.isLeading() ? stream.getNextIndex() : stream.peer.last.getIndex() + 1);
+            if (stream.peer.isHeard(nowNs)) {
+                neededIndex = Math.min(
+                        neededIndex, replica.isLeading() ? stream.getNextIndex() : stream.peer.last.getIndex() + 1);
             }
         }
         return neededIndex;

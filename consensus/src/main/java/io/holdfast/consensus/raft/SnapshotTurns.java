@@ -19,6 +19,7 @@ final class SnapshotTurns {
     private final Leader leader;
     private long dueSinceNs = NEVER;
     private long peersIdleNs;
+    private int lastWriterIndex = ReplicatedLog.NO_NODE;
     /** The longest since this replica wrote its own. */
     private long peerSnapshotDurationNs;
 
@@ -55,6 +56,7 @@ final class SnapshotTurns {
         for (Peer peer : replica.peers) {
             if (peer.isHeard(nowNs) && peer.isWritingSnapshot) {
                 peerSnapshotDurationNs = Math.max(peerSnapshotDurationNs, nowNs - peersIdleNs);
+                lastWriterIndex = peer.index;
                 return;
             }
         }
@@ -68,7 +70,10 @@ final class SnapshotTurns {
                 && !hasRequestedHandover
                 && peerSnapshotDurationNs > replica.config.timing().getStallTimeoutNs()) {
             hasRequestedHandover = true;
-            leader.requestHandover(ReplicatedLog.NO_NODE, HandoverReason.SNAPSHOT, nowNs);
+            // Any other member may be due next, and would then hand over again.
+            if (!leader.requestHandover(lastWriterIndex, HandoverReason.SNAPSHOT, nowNs)) {
+                leader.requestHandover(ReplicatedLog.NO_NODE, HandoverReason.SNAPSHOT, nowNs);
+            }
         }
         return leader.isHandingOver();
     }

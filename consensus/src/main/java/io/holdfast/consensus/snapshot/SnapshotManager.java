@@ -1,6 +1,5 @@
 package io.holdfast.consensus.snapshot;
 
-import java.util.concurrent.TimeUnit;
 import io.holdfast.consensus.StateMachine;
 import io.holdfast.consensus.storage.LogStore;
 import io.holdfast.consensus.storage.Snapshot;
@@ -10,6 +9,7 @@ import io.holdfast.platform.FileExtent;
 import io.holdfast.platform.SnapshotCheck;
 import io.holdfast.platform.Worker;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -19,9 +19,10 @@ import org.slf4j.LoggerFactory;
 public final class SnapshotManager {
     private static final Logger LOG = LoggerFactory.getLogger(SnapshotManager.class);
 
-    /** A lagging or installing member holds back compaction until the log is as long as the snapshot, within these multiples of the threshold. */ private static final int MIN_RETAINED_CYCLES = 4;
+    /** A lagging or installing member holds back compaction until the log is as long as the snapshot, within these multiples of the threshold. */
+    private static final int MIN_RETAINED_CYCLES = 4;
 
- private static final int MAX_RETAINED_CYCLES = 10;
+    private static final int MAX_RETAINED_CYCLES = 10;
 
     /** A download takes time in proportion to the whole snapshot, so a low threshold would cancel every one. */
     private static final int RETAINED_BYTES_PER_SNAPSHOT_BYTE = 8;
@@ -51,7 +52,9 @@ public final class SnapshotManager {
     private final long minThresholdBytes;
     private Phase phase = Phase.UNLOADED;
     private long thresholdBytes;
-    private long retryNs; private long loadStartNs; private long writeDurationNs;
+    private long retryNs;
+    private long loadStartNs;
+    private long writeDurationNs;
     private boolean isSnapshotRequested;
     private boolean isDownloading;
     private boolean isVerifying;
@@ -171,8 +174,11 @@ public final class SnapshotManager {
     private long getMaxRetainedBytes() {
         long downloadBytes =
                 RETAINED_BYTES_PER_SNAPSHOT_BYTE * log.getSnapshot().getByteCount();
-        long cycleBytes = Math.clamp(log.getSnapshot().getByteCount(), MIN_RETAINED_CYCLES * thresholdBytes, MAX_RETAINED_CYCLES * thresholdBytes);
-return Math.max(cycleBytes, Math.min(downloadBytes, MAX_DOWNLOAD_RETENTION_BYTES));
+        long cycleBytes = Math.clamp(
+                log.getSnapshot().getByteCount(),
+                MIN_RETAINED_CYCLES * thresholdBytes,
+                MAX_RETAINED_CYCLES * thresholdBytes);
+        return Math.max(cycleBytes, Math.min(downloadBytes, MAX_DOWNLOAD_RETENTION_BYTES));
     }
 
     public boolean isWritingSnapshot() {
@@ -193,7 +199,8 @@ return Math.max(cycleBytes, Math.min(downloadBytes, MAX_DOWNLOAD_RETENTION_BYTES
     private void startSnapshot() {
         phase = Phase.WRITING_SNAPSHOT;
         isSnapshotRequested = false;
-        Snapshot position = applier.describePosition(); long startNs = environment.getClock().getNanoTime();
+        Snapshot position = applier.describePosition();
+        long startNs = environment.getClock().getNanoTime();
         stateMachine.startSnapshot(position.index(), extents -> {
             if (extents.isEmpty()) {
                 phase = Phase.IDLE;
@@ -202,7 +209,8 @@ return Math.max(cycleBytes, Math.min(downloadBytes, MAX_DOWNLOAD_RETENTION_BYTES
                 return;
             }
             written = new Snapshot(position.index(), position.term(), position.timestampNs(), extents);
-            writeDurationNs = environment.getClock().getNanoTime() - startNs; phase = Phase.SNAPSHOT_WRITTEN;
+            writeDurationNs = environment.getClock().getNanoTime() - startNs;
+            phase = Phase.SNAPSHOT_WRITTEN;
         });
     }
 
@@ -215,7 +223,8 @@ return Math.max(cycleBytes, Math.min(downloadBytes, MAX_DOWNLOAD_RETENTION_BYTES
             LOG.info(
                     "Snapshot at entry {} has {} bytes and took {} ms; the log starts after entry {}",
                     written.index(),
-                    written.getByteCount(), TimeUnit.NANOSECONDS.toMillis(writeDurationNs),
+                    written.getByteCount(),
+                    TimeUnit.NANOSECONDS.toMillis(writeDurationNs),
                     log.getBaseIndex());
         });
     }
@@ -237,7 +246,8 @@ return Math.max(cycleBytes, Math.min(downloadBytes, MAX_DOWNLOAD_RETENTION_BYTES
         }
     }
 
-    private void loadState() { loadStartNs = environment.getClock().getNanoTime();
+    private void loadState() {
+        loadStartNs = environment.getClock().getNanoTime();
         Snapshot snapshot = log.getSnapshot();
         long transferId = log.getTransferId();
         worker.submit(new CallbackTask(
@@ -254,7 +264,13 @@ return Math.max(cycleBytes, Math.min(downloadBytes, MAX_DOWNLOAD_RETENTION_BYTES
             case SnapshotCheck.Intact _ -> {
                 phase = Phase.IDLE;
                 applier.start(snapshot);
-if (snapshot.index() > 0) { LOG.info("Loaded the snapshot at entry {} in {} ms; the log ends at entry {}", snapshot.index(), TimeUnit.NANOSECONDS.toMillis(environment.getClock().getNanoTime() - loadStartNs), log.getLastIndex()); }
+                if (snapshot.index() > 0) {
+                    LOG.info(
+                            "Loaded the snapshot at entry {} in {} ms; the log ends at entry {}",
+                            snapshot.index(),
+                            TimeUnit.NANOSECONDS.toMillis(environment.getClock().getNanoTime() - loadStartNs),
+                            log.getLastIndex());
+                }
             }
             case SnapshotCheck.Damaged(String description) -> {
                 phase = Phase.DAMAGED;

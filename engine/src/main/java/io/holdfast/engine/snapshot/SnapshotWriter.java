@@ -7,6 +7,7 @@ import io.holdfast.engine.memory.StateMemory;
 import io.holdfast.engine.store.SegmentFormat;
 import io.holdfast.engine.version.ActiveVersion;
 import io.holdfast.platform.Agent;
+import io.holdfast.platform.CallbackTask;
 import io.holdfast.platform.Environment;
 import io.holdfast.platform.FileExtent;
 import io.holdfast.platform.IoPacer;
@@ -15,7 +16,6 @@ import io.holdfast.protocol.ClusterVersion;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.function.Consumer;
@@ -24,40 +24,46 @@ import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
 /** Writes one snapshot image. The event loop copies pages into blocks, so the worker never reads live state. */
-public final class SnapshotWriter implements Agent, Worker.Task {
-    private static final int MAX_SCANNED_PAGES_PER_STEP = 256;
-    /** The scan stays this far ahead of the disk. The worker idles between two tasks, so each takes some milliseconds. */
-    private static final int MAX_BLOCKS_PER_TASK = 16;
+public final class SnapshotWriter implements Agent {
+    private static final int MAX_SCANNED_PAGES_PER_STEP = 512;
+    private static final int MAX_BLOCKS_PER_BATCH = 8;
+
+    /** Enough for each worker to find its next batch waiting. */
+    private static final int MAX_BATCHES_IN_FLIGHT = 6;
+
+    /** {@code writer} uses the disk, and {@code compressors} only the processor. */
+    public record Workers(Worker writer, List<Worker> compressors) {}
 
     private final Environment environment;
-    private final Worker worker;
+    private final Workers workers;
     private final BlockPool pool;
     private final SnapshotConfig config;
     private final long logIndex;
-    private final boolean isCompressed;
-    private final int blocksPerTask;
+
+    private final int blocksPerBatch;
     private final Consumer<FileExtent> onDurable;
     private final Consumer<String> onDamaged;
     private final IoPacer pacer;
     private final MemoryCapture capture;
 
     private final Queue<SnapshotBlock> fullBlocks = new ArrayDeque<>();
-    private final List<SnapshotBlock> taskBlocks = new ArrayList<>();
+    private final Queue<BlockBatch> batches = new ArrayDeque<>();
     private SnapshotBlock currentBlock;
-    private long taskStartNs;
-    private long pacedSize;
-    private boolean isLastTask;
+
+    private int batchCount;
+    private boolean isWriting;
+    private boolean hasLastBatch;
     private boolean isAborted;
 
     // Only the worker thread changes these.
     private final BlockWriter blockWriter;
-    private @Nullable FrameWriter frameWriter;
+    private final @Nullable FrameWriter frameWriter;
     private @Nullable String damage;
 
     /** Captures {@code memory} as it is now. {@code onDamaged} is called if the device does not return what was written. */
     public SnapshotWriter(
             Environment environment,
-            Worker worker,
+            Workers workers,
             ChunkAllocator allocator,
             BlockPool pool,
             SnapshotConfig config,
@@ -67,23 +73,24 @@ public final class SnapshotWriter implements Agent, Worker.Task {
             Consumer<String> onDamaged) {
         this.onDamaged = onDamaged;
         this.environment = environment;
-        this.worker = worker;
+        this.workers = workers;
         this.pool = pool;
         this.config = config;
         this.logIndex = logIndex;
         int writeId = Long.hashCode(environment.getClock().getEpochNanos()) & Integer.MAX_VALUE;
         this.onDurable = onDurable;
         this.pacer = new IoPacer(environment, config.bytesPerSecond());
-        this.blocksPerTask = Math.clamp(config.maxBacklogSize() / config.blockSize() / 4, 1, MAX_BLOCKS_PER_TASK);
+        this.blocksPerBatch = Math.clamp(config.maxBacklogSize() / config.blockSize() / 4, 1, MAX_BLOCKS_PER_BATCH);
         int clusterVersion = new ActiveVersion(memory).getVersion();
         // Until then a matcher that reads no compressed image may download this one.
-        this.isCompressed = clusterVersion >= ClusterVersion.V3;
+        boolean isCompressed = clusterVersion >= ClusterVersion.V3;
         this.blockWriter = new BlockWriter(
                 () -> allocator.openFile(environment.getDisk(), SnapshotFiles.getPath(logIndex)),
                 pool.takeBlock(),
                 isCompressed ? SnapshotBlock.COMPRESSED_VERSION : SnapshotBlock.PARITY_VERSION,
                 logIndex,
                 writeId);
+        this.frameWriter = isCompressed ? new FrameWriter(blockWriter, pool.takeBlock()) : null;
         this.currentBlock = pool.takeBlock();
         List<String> names = memory.getRegionNames().stream()
                 .filter(name -> StateLayout.isInImage(name, clusterVersion))
@@ -110,49 +117,24 @@ public final class SnapshotWriter implements Agent, Worker.Task {
     @Override
     public int doWork(long nowNs) {
         int pageCount = 0;
-        while (pageCount < MAX_SCANNED_PAGES_PER_STEP && fullBlocks.size() < blocksPerTask && !capture.isComplete()) {
+        while (pageCount < MAX_SCANNED_PAGES_PER_STEP && fullBlocks.size() < blocksPerBatch && !capture.isComplete()) {
             capture.scanPage();
             pageCount++;
         }
-        if (taskBlocks.isEmpty() && !isLastTask) {
-            submitDueBlocks(nowNs);
+        boolean isBatchDue = !hasLastBatch
+                && batches.size() < MAX_BATCHES_IN_FLIGHT
+                && (fullBlocks.size() >= blocksPerBatch || capture.isComplete());
+        if (isBatchDue) {
+            startBatch();
         }
-        return pageCount;
-    }
-
-    @Override
-    public void run() {
-        if (isCompressed) {
-            frameWriter = frameWriter != null ? frameWriter : new FrameWriter(blockWriter, config.blockSize());
-            frameWriter.writeFrames(taskBlocks, isLastTask);
-        } else {
-            for (int index = 0; index < taskBlocks.size(); index++) {
-                blockWriter.writeBlock(taskBlocks.get(index), isLastTask && index == taskBlocks.size() - 1);
-            }
+        BlockBatch next = batches.peek();
+        if (next != null && next.isReady && !isWriting && (!isPaced() || pacer.isDue(nowNs))) {
+            isWriting = true;
+            long startSize = blockWriter.getWrittenSize();
+            workers.writer.submit(new CallbackTask(
+                    () -> writeBatch(next), () -> onBatchWritten(blockWriter.getWrittenSize() - startSize, nowNs)));
         }
-        if (isLastTask) {
-            environment.getDisk().syncDirectory(SegmentFormat.DIRECTORY);
-            environment.getDisk().syncDirectory("");
-            verifyImage();
-        }
-    }
-
-    @Override
-    public void onComplete() {
-        if (isPaced()) {
-            pacer.onTransferred(blockWriter.getWrittenSize() - pacedSize, taskStartNs);
-        }
-        pacedSize = blockWriter.getWrittenSize();
-        pool.releaseBlocks(taskBlocks);
-        taskBlocks.clear();
-        if (isLastTask && !isAborted) {
-            pool.releaseAllBlocks();
-            if (damage == null) {
-                onDurable.accept(getImage());
-            } else {
-                onDamaged.accept(damage);
-            }
-        }
+        return pageCount + (isBatchDue ? 1 : 0);
     }
 
     /** Ends the capture and suppresses the callback. {@link #closeFile} must follow, and then the pool must be freed. */
@@ -180,26 +162,62 @@ public final class SnapshotWriter implements Agent, Worker.Task {
         return new FileExtent(SnapshotFiles.getPath(logIndex), blockWriter.getWrittenSize());
     }
 
-    private void submitDueBlocks(long nowNs) {
-
-        if (isPaced() && !pacer.isDue(nowNs)) {
-            return;
-        }
-        taskStartNs = nowNs;
-        while (taskBlocks.size() < blocksPerTask && !fullBlocks.isEmpty()) {
-            taskBlocks.add(fullBlocks.remove());
+    private void startBatch() {
+        BlockBatch batch = new BlockBatch();
+        while (batch.blocks.size() < blocksPerBatch && !fullBlocks.isEmpty()) {
+            batch.blocks.add(fullBlocks.remove());
         }
         if (fullBlocks.isEmpty() && capture.isComplete()) {
-            taskBlocks.add(currentBlock);
-            isLastTask = true;
+            batch.blocks.add(currentBlock);
+            batch.isLast = true;
+            hasLastBatch = true;
         }
-        if (!taskBlocks.isEmpty()) {
-            worker.submit(this);
+        batches.add(batch);
+        batch.isReady = frameWriter == null;
+        if (!batch.isReady) {
+            workers.compressors
+                    .get(batchCount++ % workers.compressors.size())
+                    .submit(new CallbackTask(
+                            () -> batch.compressBlocks(config.blockSize()), () -> batch.isReady = true));
+        }
+    }
+
+    /** Runs on the worker thread. */
+    private void writeBatch(BlockBatch batch) {
+        for (int index = 0; index < batch.blocks.size(); index++) {
+            boolean isLast = batch.isLast && index == batch.blocks.size() - 1;
+            if (frameWriter != null) {
+                frameWriter.writeFrame(batch.blocks.get(index), isLast);
+            } else {
+                blockWriter.writeBlock(batch.blocks.get(index), isLast);
+            }
+        }
+        if (batch.isLast) {
+            environment.getDisk().syncDirectory(SegmentFormat.DIRECTORY);
+            environment.getDisk().syncDirectory("");
+            verifyImage();
+        }
+    }
+
+    private void onBatchWritten(long byteCount, long startNs) {
+        isWriting = false;
+        if (isPaced()) {
+            pacer.onTransferred(byteCount, startNs);
+        }
+        BlockBatch batch = batches.remove();
+        pool.releaseBlocks(batch.blocks);
+        if (batch.isLast && !isAborted) {
+            pool.releaseAllBlocks();
+            if (damage == null) {
+                onDurable.accept(getImage());
+            } else {
+                onDamaged.accept(damage);
+            }
         }
     }
 
     private void addEntry(int regionIndex, long address, DirectBuffer buffer, int offset, int length) {
-        if (!currentBlock.hasSpaceFor(length)) {
+        if (!currentBlock.hasSpaceFor(length + BlockBatch.getFrameOverhead(config.blockSize()))) {
             fullBlocks.add(currentBlock);
             currentBlock = pool.takeBlock();
         }
