@@ -11,7 +11,7 @@ import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 
 /**
- * Runs the commands whose start-up time matters against a throwaway gateway, so that the JVM can record their classes
+ * Runs the commands whose start-up time matters against a throwaway node, so that the JVM can record their classes
  * in an ahead-of-time cache. See bin/lib/aot-cache.sh.
  */
 public final class TrainingRun {
@@ -19,14 +19,14 @@ public final class TrainingRun {
 
     private TrainingRun() {}
 
-    /** Takes an empty directory, which the caller deletes. */
+    /** Takes an empty directory, which the caller deletes, and "gateway" or "matcher". */
     public static void main(String[] arguments) throws IOException {
         try (PortReservation ports = PortReservation.reservePorts(1)) {
-            runCommands(Path.of(arguments[0]), ports.getBasePort());
+            runCommands(Path.of(arguments[0]), arguments[1], ports.getBasePort());
         }
     }
 
-    private static void runCommands(Path directory, int basePort) throws IOException {
+    private static void runCommands(Path directory, String nodeCommand, int basePort) throws IOException {
         String directoryOption = "--dir=" + directory;
         String configPath = directory.resolve(ClusterFile.FILE_NAME).toString();
         HoldfastCommand.runCommand("init", directoryOption, "--gateways=1", "--base-port=" + basePort);
@@ -36,11 +36,11 @@ public final class TrainingRun {
         Thread.ofPlatform()
                 .daemon()
                 .start(() -> HoldfastCommand.runCommand(
-                        "gateway", "--config", configPath, "--id=0", "--data-dir=" + directory.resolve("data")));
+                        nodeCommand, "--config", configPath, "--id=0", "--data-dir=" + directory.resolve("data")));
         try (LocalCluster cluster = new LocalCluster(directory)) {
             cluster.getClusterFile().readDefinitions();
             Polling.waitUntil(
-                    () -> cluster.getStatus().listGateways().getFirst().state() != null, START_TIMEOUT);
+                    () -> cluster.getStatus().nodes().stream().anyMatch(node -> node.state() != null), START_TIMEOUT);
         }
         HoldfastCommand.runCommand("status", "--config", configPath);
         HoldfastCommand.runCommand("status", "--config", configPath, "--json");
