@@ -90,22 +90,10 @@ final class BatchApplier {
 
             int offset = position + LENGTH_PREFIX_SIZE;
             if (clientId == SessionListener.NO_CLIENT) {
+                pipeline.startRequest(offset);
                 applyForwardedCopy(timestampNs, buffer, offset, length);
             } else if (state.clients.admitRequest(clientId, batch.firstRequestNumber() + appliedCount)) {
-                int groupIndex = pipeline.findOrder(offset);
-                if (groupIndex != Pipeline.NOT_FOUND) {
-                    applyOrder(
-                            clientId,
-                            timestampNs,
-                            order.wrap(
-                                    buffer,
-                                    offset + Messages.HEADER_LENGTH,
-                                    header.wrap(buffer, offset).blockLength(),
-                                    header.version()),
-                            groupIndex);
-                } else {
-                    applyOtherRequest(clientId, timestampNs, buffer, offset, length);
-                }
+                applyRequest(clientId, timestampNs, buffer, offset, length);
             }
             appliedLength += LENGTH_PREFIX_SIZE + length;
             appliedCount++;
@@ -113,8 +101,22 @@ final class BatchApplier {
         return true;
     }
 
-    private void applyOtherRequest(int clientId, long timestampNs, DirectBuffer buffer, int offset, int length) {
-        switch (MessageValidator.getValidTemplateId(buffer, offset, length)) {
+    private void applyRequest(int clientId, long timestampNs, DirectBuffer buffer, int offset, int length) {
+        int groupIndex = pipeline.startRequest(offset);
+        int templateId = groupIndex == Pipeline.NOT_FOUND
+                ? MessageValidator.getValidTemplateId(buffer, offset, length)
+                : Messages.getTemplateId(buffer, offset);
+        if (templateId == OrderRequestDecoder.TEMPLATE_ID) {
+            // Only the fixed fields of the first version are read from this decoder.
+            order.wrap(buffer, offset + Messages.HEADER_LENGTH, 0, ClusterVersion.V1);
+            applyOrder(clientId, timestampNs, order, groupIndex);
+        } else {
+            applyOtherRequest(templateId, clientId, timestampNs, buffer, offset);
+        }
+    }
+
+    private void applyOtherRequest(int templateId, int clientId, long timestampNs, DirectBuffer buffer, int offset) {
+        switch (templateId) {
             case LogonDecoder.TEMPLATE_ID ->
                 state.numbering.applyLogon(
                         clientId, logon.wrapAndApplyHeader(buffer, offset, header), state.venue.getSequenceLease());

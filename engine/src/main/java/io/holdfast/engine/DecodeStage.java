@@ -6,16 +6,19 @@ import static io.holdfast.protocol.Messages.LENGTH_PREFIX_SIZE;
 import io.holdfast.engine.matching.RequestDecoder;
 import io.holdfast.engine.matching.RequestGroup;
 import io.holdfast.engine.pipeline.Stage;
+import io.holdfast.protocol.sbe.HeldRequestDecoder;
 import io.holdfast.protocol.sbe.OrderRequestDecoder;
+import io.holdfast.protocol.sbe.RefusedReplaceDecoder;
 import io.holdfast.protocol.sbe.RequestBatchDecoder;
+import io.holdfast.protocol.sbe.SequenceRecordDecoder;
 import org.agrona.concurrent.UnsafeBuffer;
 
-/** Finds and validates the orders of the queued entries, across their batches. Each entry gives at least one group. */
+/** Finds and validates the frequent requests of the queued entries, across their batches. Each entry gives at least one group. */
 final class DecodeStage extends Stage {
     /** The end offset of an entry's last group. */
     static final int END_OF_ENTRY = Integer.MAX_VALUE;
 
-    /** Bounds the search for orders among other requests. */
+    /** Bounds the search among other requests and commands. */
     private static final int MAX_ITEMS_PER_GROUP = 2 * RequestGroup.MAX_SIZE;
 
     private final EntryQueue entries;
@@ -42,7 +45,7 @@ final class DecodeStage extends Stage {
         decodeGroup(0);
     }
 
-    /** Requires the lock. It leaves out the orders below {@code minOffset}. */
+    /** Requires the lock. It leaves out the requests below {@code minOffset}. */
     void decodeGroup(int minOffset) {
         UnsafeBuffer buffer = entries.buffer;
         RequestGroup group = decoder.startGroup(buffer.byteArray());
@@ -76,11 +79,25 @@ final class DecodeStage extends Stage {
             return requestsEnd;
         }
         int offset = requestOffset + LENGTH_PREFIX_SIZE;
-        if (offset >= minOffset
-                && MessageValidator.getValidTemplateId(buffer, offset, length) == OrderRequestDecoder.TEMPLATE_ID) {
-            decoder.addRequest(group, offset);
+        if (offset >= minOffset) {
+            decodeRequest(buffer, group, offset, length);
         }
         return offset + length;
+    }
+
+    private void decodeRequest(UnsafeBuffer buffer, RequestGroup group, int offset, int length) {
+        switch (MessageValidator.getValidTemplateId(buffer, offset, length)) {
+            case OrderRequestDecoder.TEMPLATE_ID -> decoder.addOrder(group, offset, offset);
+            case RefusedReplaceDecoder.TEMPLATE_ID -> decoder.addRefusedReplace(group, offset);
+            case SequenceRecordDecoder.TEMPLATE_ID -> decoder.addSequenceRecord(group, offset);
+            case HeldRequestDecoder.TEMPLATE_ID -> {
+                if (MessageValidator.holdsValidOrder(buffer, offset)) {
+                    decoder.addOrder(
+                            group, offset, MessageValidator.getPayloadOffset(buffer, offset) + LENGTH_PREFIX_SIZE);
+                }
+            }
+            default -> {}
+        }
     }
 
     /** Returns the offset of the next command. */

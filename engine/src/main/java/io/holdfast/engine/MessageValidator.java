@@ -118,6 +118,13 @@ public final class MessageValidator {
         return layout != null && layout.measureMessage(buffer, offset, length) != MALFORMED ? templateId : MALFORMED;
     }
 
+    /** Checks the payload of the well-formed HeldRequest at {@code offset}. */
+    static boolean holdsValidOrder(DirectBuffer buffer, int offset) {
+        int payloadOffset = getPayloadOffset(buffer, offset);
+        return getValidTemplateId(buffer, payloadOffset + LENGTH_PREFIX_SIZE, buffer.getInt(payloadOffset))
+                == OrderRequestDecoder.TEMPLATE_ID;
+    }
+
     private static boolean areValidRequests(DirectBuffer buffer, int payloadOffset) {
         int start = payloadOffset + LENGTH_PREFIX_SIZE;
         int end = start + buffer.getInt(payloadOffset);
@@ -132,9 +139,7 @@ public final class MessageValidator {
     private static boolean isValidItem(Kind kind, DirectBuffer buffer, int offset, int end) {
         int templateId = getValidTemplateId(buffer, offset + LENGTH_PREFIX_SIZE, getItemLength(buffer, offset, end));
         if (templateId == HeldRequestDecoder.TEMPLATE_ID && kind == Kind.REQUEST) {
-            int payloadOffset = getPayloadOffset(buffer, offset + LENGTH_PREFIX_SIZE);
-            return getValidTemplateId(buffer, payloadOffset + LENGTH_PREFIX_SIZE, buffer.getInt(payloadOffset))
-                    == OrderRequestDecoder.TEMPLATE_ID;
+            return holdsValidOrder(buffer, offset + LENGTH_PREFIX_SIZE);
         }
         return templateId != MALFORMED && KINDS[templateId] == kind;
     }

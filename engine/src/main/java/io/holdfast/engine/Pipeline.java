@@ -87,8 +87,8 @@ final class Pipeline {
         return entries.buffer;
     }
 
-    /** Returns the index in {@link #getGroup} of the message at {@code offset} if it is a well-formed order. Offsets must rise. */
-    int findOrder(int offset) {
+    /** Returns the index in {@link #getGroup} of the message at {@code offset} if it is a decoded request. Offsets must rise. */
+    int startRequest(int offset) {
         if (offset > groupEndOffset) {
             skipToGroup(offset);
             prefetchGroup(getGroup());
@@ -96,6 +96,7 @@ final class Pipeline {
         RequestGroup current = getGroup();
         while (nextIndex < current.getSize() && current.getOffset(nextIndex) <= offset) {
             if (current.getOffset(nextIndex++) == offset) {
+                requestStages.startRequest(current, nextIndex - 1);
                 return nextIndex - 1;
             }
         }
@@ -199,7 +200,20 @@ final class Pipeline {
             state.sessions.prefetchRow(sessionIds[index], queue);
         }
         listener.onReportsExpected(sessionIds, next.getSize());
+        prefetchSessionRecords(next, 0);
 
         state.matching.startGroup(next, queue);
+        prefetchSessionRecords(next, 1);
+        queue.readLines();
+    }
+
+    /** The lines of {@code round} 1 depend on those of round 0. */
+    private void prefetchSessionRecords(RequestGroup next, int round) {
+        for (int index = 0; index < next.getRecordCount(); index++) {
+            state.runs.prefetchSession(next.getRecordSessionIds()[index], round, queue);
+        }
+        for (int index = 0; next.hasHeldRequest() && index < next.getSize(); index++) {
+            state.heldRequests.prefetchSession(next.getSessionIds()[index], round, queue);
+        }
     }
 }

@@ -1,21 +1,25 @@
 package io.holdfast.engine;
 
 import io.holdfast.protocol.Messages;
+import io.holdfast.protocol.sbe.HeldRequestEncoder;
 import io.holdfast.protocol.sbe.LogonEncoder;
 import io.holdfast.protocol.sbe.MessageHeaderEncoder;
 import io.holdfast.protocol.sbe.OrderRequestEncoder;
 import io.holdfast.protocol.sbe.OrderType;
+import io.holdfast.protocol.sbe.RefusedReplaceEncoder;
 import io.holdfast.protocol.sbe.RequestType;
+import io.holdfast.protocol.sbe.SequenceRecordEncoder;
 import io.holdfast.protocol.sbe.TimeInForce;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import org.agrona.MutableDirectBuffer;
 import org.agrona.collections.ArrayListUtil;
+import org.agrona.concurrent.UnsafeBuffer;
 
 /**
  * Encodes a Logon for each session, and then a venue's mix of requests. The JIT keeps the inlining decisions that it
- * takes during the warm-up, so every common kind of request must occur.
+ * takes during the warm-up, so every common kind of request must occur, and those that follow an outage.
  */
 public final class WarmUpRequestGenerator {
     public static final long TICK_SIZE = Messages.PRICE_SCALE / 100;
@@ -25,6 +29,7 @@ public final class WarmUpRequestGenerator {
     private static final int PASSIVE_PERCENT = 48;
     private static final int AGGRESSIVE_PERCENT = 6;
     private static final int REPLACE_PERCENT = 12;
+    private static final int OUTAGE_PERCENT = 15;
     private static final int MID_PRICE_TICKS = 10_000;
     private static final int BOOK_DEPTH_TICKS = 40;
     private static final int MAX_QUANTITY = 100;
@@ -34,12 +39,15 @@ public final class WarmUpRequestGenerator {
     private final ArrayList<Order> openOrders = new ArrayList<>();
     private final MessageHeaderEncoder header = new MessageHeaderEncoder();
     private final OrderRequestEncoder request = new OrderRequestEncoder();
+    private final UnsafeBuffer payload = new UnsafeBuffer(new byte[Messages.MAX_REQUEST_LENGTH]);
+    private final long[] localMessageCounts;
     private final List<String> symbols;
     private final int sessionCount;
     private final RandomGenerator random;
     private int requestCount;
 
     public WarmUpRequestGenerator(List<String> symbols, int sessionCount, RandomGenerator random) {
+        this.localMessageCounts = new long[sessionCount];
         this.symbols = symbols;
         this.sessionCount = sessionCount;
         this.random = random;
@@ -61,6 +69,44 @@ public final class WarmUpRequestGenerator {
                     .inboundSeqNum(1)
                     .limit();
         }
+        if (openOrders.size() < MIN_OPEN_ORDER_COUNT || random.nextInt(100) >= OUTAGE_PERCENT) {
+            return encodeOrderRequest(buffer);
+        }
+        Order order = openOrders.get(random.nextInt(openOrders.size()));
+        return switch (random.nextInt(3)) {
+            case 0 ->
+                new HeldRequestEncoder()
+                        .wrapAndApplyHeader(buffer, 0, header)
+                        .putRequest(payload, 0, encodeOrderRequest(payload))
+                        .limit();
+            case 1 -> encodeRefusedReplace(buffer, order);
+            default -> encodeSequenceRecord(buffer, order.sessionId());
+        };
+    }
+
+    private int encodeRefusedReplace(MutableDirectBuffer buffer, Order order) {
+        return new RefusedReplaceEncoder()
+                .wrapAndApplyHeader(buffer, 0, header)
+                .sessionId(order.sessionId())
+                .sessionEpoch(SESSION_EPOCH)
+                .clOrdId("WARM-UP-REFUSED-" + ++requestCount)
+                .origClOrdId(order.clOrdId())
+                .limit();
+    }
+
+    /** The local messages follow the Logon reply, ahead of every report. Nobody reads their bodies. */
+    private int encodeSequenceRecord(MutableDirectBuffer buffer, int sessionId) {
+        return new SequenceRecordEncoder()
+                .wrapAndApplyHeader(buffer, 0, header)
+                .sessionId(sessionId)
+                .sessionEpoch(SESSION_EPOCH)
+                .seqNum(1 + ++localMessageCounts[sessionId])
+                .nextInboundSeqNum(requestCount + 1L)
+                .putBody(payload, 0, OrderRequestEncoder.BLOCK_LENGTH)
+                .limit();
+    }
+
+    private int encodeOrderRequest(MutableDirectBuffer buffer) {
         request.wrapAndApplyHeader(buffer, 0, header).inboundSeqNum(++requestCount);
         String clOrdId = "WARM-UP-ORDER-" + requestCount;
         int percent = openOrders.size() < MIN_OPEN_ORDER_COUNT ? 0 : random.nextInt(100);

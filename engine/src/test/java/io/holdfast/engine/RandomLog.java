@@ -4,6 +4,7 @@ import static io.holdfast.engine.EngineFixture.PRIMARY;
 
 import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.Messages;
+import io.holdfast.protocol.sbe.HeldRequestEncoder;
 import io.holdfast.protocol.sbe.MessageHeaderEncoder;
 import io.holdfast.protocol.sbe.OrderRequestEncoder;
 import io.holdfast.protocol.sbe.OrderType;
@@ -83,7 +84,7 @@ final class RandomLog {
         int sessionId = random.nextInt(SESSION_COUNT);
         long seqNum = ++lastSeqNums[sessionId];
         String clOrdId = random.nextInt(20) == 0 ? drawEarlierClOrdId(seqNum) : Long.toString(seqNum);
-        if (random.nextInt(500) == 0) {
+        if (random.nextInt(50) == 0) {
             return TestMessages.encodeMessage(buffer -> new RefusedReplaceEncoder()
                     .wrapAndApplyHeader(buffer, 0, new MessageHeaderEncoder())
                     .sessionId(sessionId)
@@ -92,7 +93,7 @@ final class RandomLog {
                     .origClOrdId(drawEarlierClOrdId(seqNum))
                     .limit());
         }
-        return TestMessages.encodeMessage(buffer -> new OrderRequestEncoder()
+        byte[] order = TestMessages.encodeMessage(buffer -> new OrderRequestEncoder()
                 .wrapAndApplyHeader(buffer, 0, new MessageHeaderEncoder())
                 .sessionId(sessionId)
                 .sessionEpoch(EPOCH)
@@ -109,6 +110,13 @@ final class RandomLog {
                 .account("A".repeat(random.nextInt(12)))
                 .attributes("")
                 .limit());
+        return random.nextInt(10) != 0
+                ? order
+                : TestMessages.encodeMessage(buffer -> new HeldRequestEncoder()
+                        .wrapAndApplyHeader(buffer, 0, new MessageHeaderEncoder())
+                        .logonId(1)
+                        .putRequest(order, 0, order.length)
+                        .limit());
     }
 
     private String drawEarlierClOrdId(long seqNum) {

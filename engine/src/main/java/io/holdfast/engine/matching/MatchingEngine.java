@@ -129,7 +129,7 @@ public final class MatchingEngine {
         next.hasFinalHashes = group.hasFinalHashes;
         next.clOrdIdHash = group.getClOrdIdHash(index);
         next.origClOrdIdHash = group.getOrigClOrdIdHash(index);
-        stages.clOrdIdIndex.startRequest(group, index);
+
         return startRequest(next, timestampNs);
     }
 

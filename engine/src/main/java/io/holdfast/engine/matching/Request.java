@@ -77,8 +77,7 @@ final class Request {
 
     /** {@code decoder} must follow its message's header. */
     void decodeRequest(OrderRequestDecoder decoder) {
-        int length = decoder.limit() - decoder.offset() + Messages.MAX_REQUEST_LENGTH;
-        decodeRequest(copyBytes(decoder.buffer(), decoder.offset() - Messages.HEADER_LENGTH, length), 0);
+        decodeRequest(copyMessage(decoder.buffer(), decoder.offset(), decoder.limit()), 0);
     }
 
     /** Decodes the well-formed message at {@code offset}. */
@@ -86,8 +85,7 @@ final class Request {
         int block = offset + Messages.HEADER_LENGTH;
         decodeFixedFields(bytes, block);
         isTruncated = false;
-        int next =
-                block + ByteArrays.getUnsignedShort(bytes, offset + MessageHeaderDecoder.blockLengthEncodingOffset());
+        int next = findBlockEnd(bytes, offset);
         next = decodeText(clOrdId, bytes, next, Messages.MAX_CL_ORD_ID_LENGTH);
         next = decodeText(origClOrdId, bytes, next, Messages.MAX_CL_ORD_ID_LENGTH);
         next = decodeShortText(symbol, bytes, next, Messages.MAX_SYMBOL_LENGTH);
@@ -104,11 +102,15 @@ final class Request {
 
     /** Sets only the type, the session and the two ClOrdIDs. */
     void decodeRefusedReplace(RefusedReplaceDecoder decoder) {
+        decodeRefusedReplace(copyMessage(decoder.buffer(), decoder.offset(), decoder.limit()), 0);
+    }
+
+    void decodeRefusedReplace(byte[] bytes, int messageOffset) {
         type = RequestType.REPLACE;
-        sessionId = decoder.sessionId();
+        sessionId = ByteArrays.getInt(
+                bytes, messageOffset + Messages.HEADER_LENGTH + RefusedReplaceDecoder.sessionIdEncodingOffset());
         isTruncated = false;
-        byte[] bytes = copyBytes(decoder.buffer(), decoder.limit(), 2 * (1 + Messages.MAX_CL_ORD_ID_LENGTH));
-        int offset = decodeText(clOrdId, bytes, 0, Messages.MAX_CL_ORD_ID_LENGTH);
+        int offset = decodeText(clOrdId, bytes, findBlockEnd(bytes, messageOffset), Messages.MAX_CL_ORD_ID_LENGTH);
         decodeText(origClOrdId, bytes, offset, Messages.MAX_CL_ORD_ID_LENGTH);
     }
 
@@ -146,8 +148,16 @@ final class Request {
         quantity = requestedQuantity > Integer.MAX_VALUE ? 0 : (int) Math.max(0, requestedQuantity);
     }
 
-    /** Returns a padded array that starts with up to {@code maxLength} bytes from {@code offset}. */
-    private byte[] copyBytes(DirectBuffer buffer, int offset, int maxLength) {
+    private static int findBlockEnd(byte[] bytes, int messageOffset) {
+        return messageOffset
+                + Messages.HEADER_LENGTH
+                + ByteArrays.getUnsignedShort(bytes, messageOffset + MessageHeaderDecoder.blockLengthEncodingOffset());
+    }
+
+    /** Returns a padded array that starts with the message whose fixed fields lie between the two offsets. */
+    private byte[] copyMessage(DirectBuffer buffer, int blockOffset, int blockEnd) {
+        int offset = blockOffset - Messages.HEADER_LENGTH;
+        int maxLength = blockEnd - offset + Messages.MAX_REQUEST_LENGTH;
         if (messageCopy.length < maxLength + PADDING_SIZE) {
             messageCopy = new byte[maxLength + PADDING_SIZE];
         }

@@ -1,13 +1,17 @@
 package io.holdfast.engine.matching;
 
+import io.holdfast.engine.matching.table.ByteArrays;
+import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.RequestType;
+import io.holdfast.protocol.sbe.SequenceRecordDecoder;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import org.agrona.BitUtil;
 
 /** Fills groups for the decode stage. It reads no replicated state: the match stage sends it the little that it needs. */
 public final class RequestDecoder {
     /** How many bytes of its array must follow a message. */
-    public static final int PADDING_SIZE = Request.PADDING_SIZE;
+    public static final int PADDING_SIZE = Math.max(Request.PADDING_SIZE, BitUtil.CACHE_LINE_LENGTH);
 
     private final Queue<Instrument> newDefinitions = new ConcurrentLinkedQueue<>();
     private final SymbolTable symbols = new SymbolTable();
@@ -33,14 +37,17 @@ public final class RequestDecoder {
         RequestGroup group = ring.getGroup(ring.decodedCount.getValue());
         group.bytes = bytes;
         group.size = 0;
+        group.hasHeldRequest = false;
+        group.recordCount = 0;
         group.bookVisits.count = 0;
         group.hasFinalHashes = hasHashSeed;
         return group;
     }
 
-    /** Adds the well-formed OrderRequest at {@code offset}. */
-    public void addRequest(RequestGroup group, int offset) {
-        request.decodeRequest(group.bytes, offset);
+    /** Adds the well-formed message at {@code offset}, which is or holds the OrderRequest at {@code orderOffset}. */
+    public void addOrder(RequestGroup group, int offset, int orderOffset) {
+        request.decodeRequest(group.bytes, orderOffset);
+        group.hasHeldRequest |= offset != orderOffset;
         Instrument instrument = symbols.findInstrument(request.symbol);
         ClOrdIds.hashRequest(request, hashSeed);
         group.addRequest(
@@ -52,6 +59,19 @@ public final class RequestDecoder {
         if (instrument != null && (request.type == RequestType.NEW_ORDER || request.type == RequestType.REPLACE)) {
             group.bookVisits.addVisit(request, instrument);
         }
+    }
+
+    public void addRefusedReplace(RequestGroup group, int offset) {
+        request.decodeRefusedReplace(group.bytes, offset);
+        ClOrdIds.hashRequest(request, hashSeed);
+        group.addRequest(offset, request.sessionId, 0, request.clOrdIdHash, request.origClOrdIdHash);
+    }
+
+    public void addSequenceRecord(RequestGroup group, int offset) {
+        int sessionId = ByteArrays.getInt(
+                group.bytes, offset + Messages.HEADER_LENGTH + SequenceRecordDecoder.sessionIdEncodingOffset());
+        group.addRequest(offset, sessionId, 0, 0, 0);
+        group.getRecordSessionIds()[group.recordCount++] = sessionId;
     }
 
     public void publishGroup(RequestGroup group, int endOffset) {

@@ -3,7 +3,7 @@ package io.holdfast.engine.matching;
 import org.agrona.BitUtil;
 
 /**
- * Consecutive orders of one log entry, with what the stages before matching have found out about them. It moves between
+ * Consecutive requests of one log entry, with what the stages before matching have found out about them. It moves between
  * cores, so it holds few and dense arrays.
  */
 public final class RequestGroup {
@@ -16,16 +16,19 @@ public final class RequestGroup {
     private static final int FIELD_COUNT = 4;
 
     private final int[] sessionIds;
+    private final int[] recordSessionIds;
     private final int[] fields;
 
     // Written by the decode stage.
     final BookVisits bookVisits;
     byte[] bytes = {};
     int size;
+    int recordCount;
     int endOffset;
+    boolean hasHeldRequest;
     boolean hasFinalHashes;
 
-    // Written by the index stage: two results of HashIndex.findCandidates for each order, the ClOrdIDs that the
+    // Written by the index stage: two results of HashIndex.findCandidates for each request, the ClOrdIDs that the
     // amendments
     // probably name, and how many changes of the index all these reflect.
     final long[] candidates;
@@ -36,6 +39,7 @@ public final class RequestGroup {
 
     RequestGroup(int capacity) {
         sessionIds = new int[capacity];
+        recordSessionIds = new int[capacity];
         fields = new int[capacity * FIELD_COUNT];
         bookVisits = new BookVisits(capacity);
         candidates = new long[2 * capacity];
@@ -50,7 +54,7 @@ public final class RequestGroup {
         return size == sessionIds.length;
     }
 
-    /** Returns the offset below which the entry's orders are in this group or an earlier one. */
+    /** Returns the offset below which the entry's requests are in this group or an earlier one. */
     public int getEndOffset() {
         return endOffset;
     }
@@ -60,7 +64,20 @@ public final class RequestGroup {
         return sessionIds;
     }
 
-    /** Returns the offset of the order's message. */
+    /** Returns the sessions of the SequenceRecords, up to {@link #getRecordCount}. */
+    public int[] getRecordSessionIds() {
+        return recordSessionIds;
+    }
+
+    public int getRecordCount() {
+        return recordCount;
+    }
+
+    public boolean hasHeldRequest() {
+        return hasHeldRequest;
+    }
+
+    /** Returns the offset of the request's message. */
     public int getOffset(int index) {
         return fields[index * FIELD_COUNT + OFFSET];
     }

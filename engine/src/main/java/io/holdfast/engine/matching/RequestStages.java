@@ -45,6 +45,11 @@ public final class RequestStages {
         return ring.getGroup(takenCount++);
     }
 
+    /** Lets the lookups that follow use what the index stage has found for a request. */
+    public void startRequest(RequestGroup group, int index) {
+        clOrdIdIndex.startRequest(group, index);
+    }
+
     public boolean isNextGroupDecoded() {
         return ring.decodedCount.getValue() > takenCount;
     }

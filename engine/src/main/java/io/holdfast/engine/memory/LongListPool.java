@@ -70,6 +70,15 @@ public final class LongListPool {
         lists.raiseValue(listId, START_INDEX, startIndex);
     }
 
+    /** Queues the list in {@code round} 0, and its end in round 1. Does nothing for a negative {@code listId}. */
+    public void prefetchForAppend(int listId, int round, PrefetchQueue queue) {
+        if (round == 0) {
+            prefetchList(listId, queue);
+        } else if (listId >= 0) {
+            prefetchListEnd(listId, queue);
+        }
+    }
+
     public void prefetchList(int listId, PrefetchQueue queue) {
         lists.prefetchRow(listId, queue);
     }
@@ -80,6 +89,9 @@ public final class LongListPool {
     }
 
     private long findNode(int listId, long index, int targetLevel) {
+        if (targetLevel == 1 && index >> LEVEL_BITS == (getEndIndex(listId) - 1) >> LEVEL_BITS) {
+            return lists.getValue(listId, LAST_LEAF);
+        }
         long node = lists.getValue(listId, ROOT);
         for (int level = (int) lists.getValue(listId, HEIGHT); level > targetLevel; level--) {
             node = nodes.getLong(toSlot(node, index, level));

@@ -43,6 +43,10 @@ public final class LongTable extends RegionView {
         prefetchLine(toAddress(row, 0), queue);
     }
 
+    public void prefetchCell(long row, int column, PrefetchQueue queue) {
+        prefetchLine(toAddress(row, column), queue);
+    }
+
     private long toAddress(long row, int column) {
         return (row * columnCount + column) * Long.BYTES;
     }

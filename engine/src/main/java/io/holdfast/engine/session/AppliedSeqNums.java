@@ -2,6 +2,7 @@ package io.holdfast.engine.session;
 
 import io.holdfast.engine.memory.LongListPool;
 import io.holdfast.engine.memory.LongTable;
+import io.holdfast.engine.memory.PrefetchQueue;
 import io.holdfast.engine.memory.StateMemory;
 import org.agrona.MutableDirectBuffer;
 
@@ -41,6 +42,11 @@ final class AppliedSeqNums {
         }
         words.setElement(bitmapId, wordIndex, words.getElement(bitmapId, wordIndex) | (1L << bitIndex));
         rows.raiseValue(bitmapId, END_SEQ_NUM, seqNum + 1);
+    }
+
+    void prefetchBitmap(int bitmapId, int round, PrefetchQueue queue) {
+        rows.prefetchRow(bitmapId, queue);
+        words.prefetchForAppend(bitmapId, round, queue);
     }
 
     boolean containsSeqNum(int bitmapId, long seqNum) {

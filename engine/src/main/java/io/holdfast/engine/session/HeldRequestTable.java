@@ -7,6 +7,7 @@ import static io.holdfast.engine.session.SessionColumns.NEXT_INBOUND_SEQ_NUM;
 import static io.holdfast.protocol.Messages.HEADER_LENGTH;
 
 import io.holdfast.engine.memory.LongTable;
+import io.holdfast.engine.memory.PrefetchQueue;
 import io.holdfast.engine.memory.StateMemory;
 import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.Messages;
@@ -187,6 +188,13 @@ public final class HeldRequestTable {
                         Messages.MAX_APPLIED_SEQ_NUMS_LENGTH);
         buffer.putInt(offset, length);
         return Messages.LENGTH_PREFIX_SIZE + length;
+    }
+
+    public void prefetchSession(int sessionId, int round, PrefetchQueue queue) {
+        sessions.rows.prefetchCell(sessionId, LOGON_ID, queue);
+        rows.prefetchRow(sessionId, queue);
+        ranges.prefetchSession(sessionId, queue);
+        appliedSeqNums.prefetchBitmap(sessionId, round, queue);
     }
 
     public void onDayClosed() {

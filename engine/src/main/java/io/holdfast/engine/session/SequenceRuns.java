@@ -2,6 +2,7 @@ package io.holdfast.engine.session;
 
 import io.holdfast.engine.memory.LongListPool;
 import io.holdfast.engine.memory.LongTable;
+import io.holdfast.engine.memory.PrefetchQueue;
 import io.holdfast.engine.memory.StateMemory;
 import io.holdfast.engine.store.Locator;
 import io.holdfast.engine.store.SegmentTable;
@@ -98,6 +99,10 @@ public final class SequenceRuns {
             }
         }
         addRun(sessionId, firstSeqNum, firstReportIndex, count << 1 | flag);
+    }
+
+    public void prefetchSession(int sessionId, int round, PrefetchQueue queue) {
+        elements.prefetchForAppend(sessionId, round, queue);
     }
 
     void addLocalMessage(int sessionId, long seqNum, long locator) {

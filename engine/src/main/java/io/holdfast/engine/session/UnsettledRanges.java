@@ -1,6 +1,7 @@
 package io.holdfast.engine.session;
 
 import io.holdfast.engine.memory.LongTable;
+import io.holdfast.engine.memory.PrefetchQueue;
 import io.holdfast.engine.memory.StateMemory;
 import io.holdfast.engine.version.ActiveVersion;
 import io.holdfast.protocol.ClusterVersion;
@@ -73,6 +74,10 @@ final class UnsettledRanges {
         ranges.setValue(range, FIRST_RESENT_SEQ_NUM, Long.MAX_VALUE);
         firstRanges.setValue(sessionId, 0, range);
         return range;
+    }
+
+    void prefetchSession(int sessionId, PrefetchQueue queue) {
+        firstRanges.prefetchRow(sessionId, queue);
     }
 
     long findRange(int sessionId, long logonId, long seqNum) {

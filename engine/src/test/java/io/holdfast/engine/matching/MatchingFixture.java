@@ -139,9 +139,10 @@ final class MatchingFixture {
         corruption.accept(buffer);
         RequestDecoder decoder = engine.getStages().getDecoder();
         RequestGroup group = decoder.startGroup(buffer.byteArray());
-        decoder.addRequest(group, 0);
+        decoder.addOrder(group, 0, 0);
         decoder.publishGroup(group, buffer.capacity());
         engine.startGroup(engine.getStages().takeGroup(() -> false), prefetchQueue);
+        engine.getStages().startRequest(group, 0);
         for (boolean isFinished = engine.applyRequest(group, 0, ++timestampNs); !isFinished; resumeCount++) {
             isFinished = engine.resumeRequest();
         }
