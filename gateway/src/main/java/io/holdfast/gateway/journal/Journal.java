@@ -1,5 +1,7 @@
 package io.holdfast.gateway.journal;
 
+import io.holdfast.gateway.buffer.ByteQueue;
+import java.util.Map;
 import static io.holdfast.gateway.journal.JournalFile.CHUNK_HEADER_LENGTH;
 import static io.holdfast.gateway.journal.JournalFile.FIRST_CHUNK_OFFSET;
 
@@ -16,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Runs the journal's writes, one at a time, and its read-back on a worker. */
+/** Runs the journal's writes, one at a time, on a worker, and its read-back on another. */
 final class Journal {
     private static final Logger LOG = LoggerFactory.getLogger(Journal.class);
     private static final long WRITE_TIMEOUT_NS = 5_000_000_000L;
@@ -33,7 +35,8 @@ final class Journal {
     private final JournalFile file;
     private final JournalContent recovered;
     private final WriteTask write = new WriteTask();
-    private final ReadTask read = new ReadTask();
+    private final Worker readWorker;
+    private JournalReader reader;
     private long durableMark;
     private long durablePosition;
     private long endOffset;
@@ -47,7 +50,8 @@ final class Journal {
         recovered = JournalRecovery.recoverContent(environment.getDisk());
         clock = environment.getClock();
         write.isFileDamaged = recovered.damagePosition() != JournalContent.INTACT;
-        read.endPosition = recovered.startPosition();
+        readWorker = environment.createWorker("journal-reader");
+        reader = new JournalReader(file, readWorker, recovered.startPosition(), recovered.chunkOffsetsAfterDamage());
         durableMark = recovered.mark();
         durablePosition = recovered.endPosition();
         endOffset = recovered.endOffset();
@@ -69,7 +73,7 @@ final class Journal {
     /** The write after a first failure starts at once, because it is the one that removes the mark. */
     boolean canWrite(long nowNs) {
         long retryDelayNs = mayHaveMark ? MARK_REMOVAL_RETRY_DELAY_NS : RETRY_DELAY_NS;
-        return !write.running && !read.running && (failureCount < 2 || nowNs - write.startNs >= retryDelayNs);
+        return !write.running && (failureCount < 2 || nowNs - write.startNs >= retryDelayNs);
     }
 
     /** Tells whether the last write has failed, or hangs. */
@@ -94,9 +98,7 @@ final class Journal {
      */
     void append(long streamPosition, DirectBuffer entries, int offset, int length) {
         if (!hasChunks()) {
-            read.nextOffset = FIRST_CHUNK_OFFSET;
-            read.endPosition = streamPosition;
-            read.isRecoveredFile = false;
+reader = new JournalReader(file, readWorker, streamPosition, Map.of());
         }
         write.entries.putBytes(0, entries, offset, length);
         write.start(durableMark, endOffset, streamPosition + length, length);
@@ -106,29 +108,16 @@ final class Journal {
         write.start(mark, endOffset, durablePosition, 0);
     }
 
-    /** Drops every chunk. The caller has seen all of them committed. */
+    /** Drops every chunk, unless one is being read. The caller has seen all of them committed. */
     void clear() {
+if (!reader.isRunning()) {
         write.start(durableMark, FIRST_CHUNK_OFFSET, durablePosition, 0);
+}
     }
 
-    DirectBuffer getReadBuffer() {
-        return read.view;
-    }
-
-    /**
-     * Returns the offset in {@link #getReadBuffer} of the entry at {@code streamPosition}, or -1 while it is being
-     * read. Positions must be asked for in rising order.
-     */
-    int findEntry(long streamPosition) {
-        if (read.running) {
-            return -1;
-        }
-        if (streamPosition < read.endPosition) {
-            return read.chunk.limit() - (int) (read.endPosition - streamPosition);
-        }
-        read.running = true;
-        worker.submit(read);
-        return -1;
+    /** Returns the entries from {@code streamPosition} that have been read so far. Positions must not fall. */
+    ByteQueue readEntries(long streamPosition) {
+        return reader.readEntries(streamPosition, endOffset);
     }
 
     private final class WriteTask {
@@ -183,30 +172,6 @@ final class Journal {
             } else if (failureCount++ == 0) {
                 LOG.warn("Cannot write the journal: {}", failure.getMessage());
             }
-        }
-    }
-
-    private final class ReadTask implements Worker.Task {
-        private final ByteBuffer chunk = JournalFile.allocateChunk();
-        private final UnsafeBuffer view = new UnsafeBuffer(chunk);
-        private boolean running;
-        private boolean isRecoveredFile = true;
-        private long nextOffset = FIRST_CHUNK_OFFSET;
-        private long endPosition;
-
-        @Override
-        public void run() {
-            if (isRecoveredFile) {
-                nextOffset = recovered.chunkOffsetsAfterDamage().getOrDefault(nextOffset, nextOffset);
-            }
-            file.readChunk(chunk, nextOffset);
-        }
-
-        @Override
-        public void onComplete() {
-            nextOffset += chunk.limit();
-            endPosition += chunk.limit() - CHUNK_HEADER_LENGTH;
-            running = false;
         }
     }
 }

@@ -128,7 +128,8 @@ final class JournalFile {
         disk.renameFile(PATH, DAMAGED_PATH);
     }
 
-    private DiskFile openFile() {
+    /** A read may run beside a write. */
+    private synchronized DiskFile openFile() {
         if (file == null) {
             DiskFile opened = disk.openFile(PATH);
             try {

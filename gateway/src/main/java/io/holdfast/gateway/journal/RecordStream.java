@@ -132,12 +132,12 @@ public final class RecordStream {
     /** Offers the entries not yet transmitted to {@code consumer}. Returns true if none is left. */
     public boolean transmitEntries(EntryConsumer consumer) {
         while (transmitPosition < unreleased.getTail()) {
-            boolean inMemory = transmitPosition >= unreleased.getHead();
-            DirectBuffer buffer = inMemory ? unreleased.getBuffer() : journal.getReadBuffer();
-            int offset = inMemory ? unreleased.getOffset(transmitPosition) : journal.findEntry(transmitPosition);
-            if (offset < 0) {
+            ByteQueue source = transmitPosition >= unreleased.getHead() ? unreleased : journal.readEntries(transmitPosition);
+            if (source.isEmpty()) {
                 return false;
             }
+            DirectBuffer buffer = source.getBuffer();
+            int offset = source.getOffset(transmitPosition);
             int length = buffer.getInt(offset);
             long endPosition = transmitPosition + LENGTH_PREFIX_SIZE + length;
             if (canReplay(buffer, offset + LENGTH_PREFIX_SIZE)
