@@ -74,7 +74,7 @@ groups:
       - alert: HoldfastSessionFlooding
         expr: increase(holdfast_gateway_disconnects_total{reason="flooding"}[5m]) > 0
         labels: {severity: warning}
-        annotations: {summary: "{{ $labels.instance }} has logged a session out for flooding."}
+        annotations: {summary: "{{ $labels.instance }} has logged a session out for a flood of invalid input."}
       - alert: HoldfastGatewayDiskFailed
         expr: holdfast_gateway_journal_bypassed == 1
         labels: {severity: warning}

@@ -110,6 +110,7 @@
       <validValue name="CLUSTER_UNAVAILABLE">0</validValue>
       <validValue name="UNSUPPORTED_MESSAGE_TYPE">1</validValue>
       <validValue name="THROTTLED">2</validValue>
+      <validValue name="STORAGE_EXHAUSTED" sinceVersion="3" description="Never stored.">3</validValue>
     </enum>
     <!-- What happens when an incoming order would trade with its own firm. -->
     <enum name="SelfTradePolicy" encodingType="uint8">

@@ -57,12 +57,11 @@ class FloodScenarioTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"THROTTLED_ORDERS, REFUSAL, rate limit", "TEST_REQUESTS, HEARTBEAT, session-level"})
-    void logsOutAFlooderAndGivesItNoNewAllowanceWhenItReconnects(Flood flood, Answer answer, String expectedText) {
+    @CsvSource({"THROTTLED_ORDERS, REFUSAL", "TEST_REQUESTS, HEARTBEAT"})
+    void slowsAFlooderToItsAllowanceWithoutALogout(Flood flood, Answer answer) {
         FloodRun run = runUndisturbed(flood, 2500 * MILLISECOND_NS);
 
-        assertThat(run.broker.getLogoutText()).contains(expectedText);
-        assertThat(run.broker.getAnswerCount(Answer.LOGOUT)).isEqualTo(3);
+        assertThat(run.broker.getAnswerCount(Answer.LOGOUT)).isZero();
         assertThat(run.broker.getAnswerCount(answer)).isBetween(10_000L, 10_250L);
     }
 

@@ -16,8 +16,7 @@ public enum SessionRejectReason {
     TAG_APPEARS_MORE_THAN_ONCE(13, "Tag appears more than once"),
     TAG_OUT_OF_ORDER(14, "Tag specified out of required order"),
     GROUP_FIELDS_OUT_OF_ORDER(15, "Repeating group fields out of order"),
-    INCORRECT_GROUP_COUNT(16, "Incorrect NumInGroup count for repeating group"),
-    STORAGE_EXHAUSTED(99, "The venue is at its storage limit; cancels still work");
+    INCORRECT_GROUP_COUNT(16, "Incorrect NumInGroup count for repeating group");
 
     private static final int MAX_FIX_4_2_CODE = 11;
 

@@ -219,7 +219,7 @@ public final class FixSession {
             logOut(InboundSequence.OUT_OF_RANGE_TEXT, DisconnectReason.PROTOCOL_ERROR);
         } else if (!identity.matchesCompIds(message) && hasCompIds(message)) {
             rejectAndLogOut(message, COMP_ID_PROBLEM, SessionMessages.NO_TAG);
-        } else if (rules.isInaccurate(message.getTimestampNs(Tags.SENDING_TIME), epochNs)) {
+        } else if (rules.isInaccurate(message.getTimestampNs(Tags.SENDING_TIME), epochNs, host.getInputDelayNs())) {
             rejectAndLogOut(message, SENDING_TIME_ACCURACY_PROBLEM, Tags.SENDING_TIME);
         }
         return state == State.ACTIVE;

@@ -29,4 +29,7 @@ public interface SessionHost extends GapQueueBudget {
 
     /** Closes the connection. {@code afterOutput} lets the messages already numbered leave first. */
     void disconnect(DisconnectReason reason, boolean afterOutput);
+
+    /** Returns for how long the host may have left the current message unread, which its SendingTime must allow for. */
+    long getInputDelayNs();
 }

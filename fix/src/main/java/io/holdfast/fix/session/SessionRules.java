@@ -15,8 +15,13 @@ public record SessionRules(long sendingTimeToleranceNs, FixValidator validator, 
 
     /** Tells whether a SendingTime is present and too far from {@code epochNs}. */
     boolean isInaccurate(long sendingTimeNs, long epochNs) {
+        return isInaccurate(sendingTimeNs, epochNs, 0);
+    }
+
+    /** The message may have been unread for up to {@code inputDelayNs}. */
+    boolean isInaccurate(long sendingTimeNs, long epochNs, long inputDelayNs) {
         return sendingTimeNs != FixMessage.INVALID
-                && (sendingTimeNs < epochNs - sendingTimeToleranceNs
+                && (sendingTimeNs < epochNs - inputDelayNs - sendingTimeToleranceNs
                         || sendingTimeNs > epochNs + sendingTimeToleranceNs);
     }
 }

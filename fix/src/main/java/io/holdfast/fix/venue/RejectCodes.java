@@ -58,7 +58,7 @@ final class RejectCodes {
     /** Returns BusinessRejectReason(380). No stock dictionary defines a code for a throttle, so that is 0, "other". */
     static int getBusinessRejectReason(BusinessRejectReason reason) {
         return switch (reason) {
-            case THROTTLED -> 0;
+            case THROTTLED, STORAGE_EXHAUSTED -> 0;
             case UNSUPPORTED_MESSAGE_TYPE -> 3;
             default -> 4;
         };

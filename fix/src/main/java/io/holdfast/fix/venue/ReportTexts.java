@@ -63,6 +63,7 @@ final class ReportTexts {
     private static String getText(BusinessRejectReason reason) {
         return switch (reason) {
             case THROTTLED -> getText(Reason.THROTTLED);
+            case STORAGE_EXHAUSTED -> "The venue is at its storage limit; cancels still work";
             case UNSUPPORTED_MESSAGE_TYPE -> "Unsupported Message Type";
             default -> "Matching engine unavailable; the request was not executed";
         };

@@ -173,6 +173,11 @@ final class Transcript implements SessionHost {
     public void releaseBytes(int byteCount) {}
 
     @Override
+    public long getInputDelayNs() {
+        return 0;
+    }
+
+    @Override
     public boolean isResending() {
         return isResending;
     }

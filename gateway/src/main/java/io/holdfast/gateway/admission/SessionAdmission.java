@@ -5,12 +5,11 @@ import io.holdfast.protocol.sbe.Reason;
 import io.holdfast.protocol.sbe.ReportDecoder;
 import io.holdfast.protocol.sbe.ReportKind;
 import io.holdfast.protocol.sbe.RequestType;
-import org.jspecify.annotations.Nullable;
 
 /** What one session has used of the venue at this gateway. It outlives the session's connections. */
 public final class SessionAdmission {
-    /** The cancels without an effect that a session may still store when the storage reserve is used up. */
-    static final int MAX_WASTED_CANCEL_COUNT = 500;
+    /** A session that was logged out for flooding gets one Logon per second. */
+    private static final long LOGON_RESERVE_NS = 1_000_000_000L;
 
     private static final byte EXEC_TYPE_TRADE = 'F';
 
@@ -22,38 +21,45 @@ public final class SessionAdmission {
     private final RateLimiter orderLimiter = new RateLimiter();
     private final RateLimiter cancelLimiter = new RateLimiter();
     private final WorkPacer pacer = new WorkPacer();
-    private final FloodGuard guard = new FloodGuard();
+    private final MessageAllowance allowance = new MessageAllowance();
+    private final MessageAllowance invalidInputAllowance = new MessageAllowance();
 
     /** The order of the request that was answered last. Its fills follow that answer directly. */
     private long takerOrderId;
 
     private boolean isAtOrderLimit;
-    private int wastedCancelCount;
+    private boolean isFlooding;
+    private long unseenAnswerCount;
 
     public SessionAdmission(int sessionId, StorageRestrictions restrictions) {
         this.sessionId = sessionId;
         this.restrictions = restrictions;
     }
 
-    /** Tells whether the session is within {@code workRate} reports per second, where 0 means no limit. */
-    public boolean canReadMessage(int workRate, long nowNs) {
-        return pacer.hasCredit(workRate, nowNs);
+    /**
+     * Tells whether the session is within {@code workRate} reports per second, where 0 means no limit, and whether its
+     * allowance covers a refusal of each of its {@code unansweredCount} requests.
+     */
+    public boolean canReadMessage(int workRate, int unansweredCount, long nowNs) {
+        return pacer.hasCredit(workRate, nowNs)
+                && allowance.hasCredit(unansweredCount * getRefusedCancelCost(nowNs).durationNs, nowNs);
     }
 
-    /** Returns the Text of the Logout that a flooding session must get, or null if it is not flooding. */
-    public @Nullable String getFloodText() {
-        Waste cause = guard.getFloodCause();
-        return cause == null ? null : cause.logoutText;
+    /** Tells whether the connection has sent so much garbled or invalid input that it must get a Logout. */
+    public boolean isFlooding() {
+        return isFlooding;
     }
 
-    /** Tells whether a Logon may go to the matchers now. After a flood it has to wait. */
+    /** Tells whether a Logon may go to the matchers now. */
     public boolean canLogOn(long nowNs) {
-        return guard.canLogOn(nowNs);
+        return allowance.hasCredit(0, nowNs) && invalidInputAllowance.hasCredit(LOGON_RESERVE_NS, nowNs);
     }
 
     /** Counts a Logon that goes to the matchers, whatever its outcome. */
     public void onLogon(long nowNs) {
-        guard.onLogon(nowNs);
+        isFlooding = false;
+        unseenAnswerCount = 0;
+        allowance.chargeMessage(MessageCost.LOGON, nowNs);
     }
 
     /** Counts any message from the broker. For a request, that covers its first report. */
@@ -63,28 +69,24 @@ public final class SessionAdmission {
 
     public void onGarbledInput(long nowNs) {
         onMessage();
-        guard.chargeWaste(Waste.GARBLED_INPUT, nowNs);
+        chargeInvalidInput(MessageCost.GARBLED_INPUT, nowNs);
     }
 
-    /** Counts a message that the gateway answers by itself, which still takes a sequence record in the log. */
+    /** Counts a message that gets a session-level Reject. */
+    public void onInvalidMessage(long nowNs) {
+        chargeInvalidInput(MessageCost.SESSION_REPLY, nowNs);
+    }
+
+    /** Counts a valid message that the gateway answers by itself, which still takes a sequence record in the log. */
     public void onSessionReply(long nowNs) {
-        guard.chargeWaste(Waste.SESSION_REPLY, nowNs);
+        allowance.chargeMessage(MessageCost.SESSION_REPLY, nowNs);
     }
 
-    /** Tells whether the matchers have room for the answer to a request. */
-    public boolean hasStorageFor(RequestType type, long nowNs) {
-        if (!restrictions.isReserveUsedUp(nowNs)) {
-            wastedCancelCount = 0;
-            return true;
-        }
-        return isCancel(type) && wastedCancelCount < MAX_WASTED_CANCEL_COUNT;
-    }
-
-    /** Returns {@link #hasStorageFor}. If not, the session is flooding, and the request must keep its MsgSeqNum. */
-    public boolean checkStorage(RequestType type, long nowNs) {
-        boolean hasStorage = hasStorageFor(type, nowNs);
+    /** Tells whether the matchers may store the answer to a request, and if not, counts the gateway's refusal. */
+    public boolean admitToStorage(RequestType type, long nowNs) {
+        boolean hasStorage = isCancel(type) || !restrictions.isReserveUsedUp(nowNs);
         if (!hasStorage) {
-            guard.markFlooding(Waste.ANSWER_AT_STORAGE_LIMIT, nowNs);
+            allowance.chargeMessage(MessageCost.REFUSAL, nowNs);
         }
         return hasStorage;
     }
@@ -93,9 +95,9 @@ public final class SessionAdmission {
     public Reason admitRequest(RequestType type, boolean isStale, SessionLimits limits, long nowNs) {
         Reason refusal = findRefusal(type, isStale, limits, nowNs);
         if (!isCancel(type) && restrictions.isRestricted(sessionId, nowNs)) {
-            guard.chargeWaste(restrictions.countAnswer(), nowNs);
+            allowance.chargeMessage(restrictions.countAnswer(), nowNs);
         } else if (refusal == Reason.THROTTLED) {
-            guard.chargeWaste(Waste.RATE_LIMIT_REFUSAL, nowNs);
+            allowance.chargeMessage(MessageCost.RATE_LIMIT_REFUSAL, nowNs);
         }
         return refusal;
     }
@@ -124,10 +126,13 @@ public final class SessionAdmission {
         }
     }
 
-    /** Counts a request whose report the gateway does not wait for, so that not reading hides no stored refusal. */
-    public void onUnseenAnswer(long nowNs) {
-        if (restrictions.isRestricted(sessionId, nowNs)) {
-            chargeWastedCancel(nowNs);
+    /**
+     * Counts a request whose report the gateway does not wait for, so that not reading hides no stored refusal. Up to
+     * {@code openOrderCount} of them may be successful cancels.
+     */
+    public void onUnseenAnswer(long openOrderCount, long nowNs) {
+        if (restrictions.isRestricted(sessionId, nowNs) && ++unseenAnswerCount > openOrderCount) {
+            allowance.chargeMessage(getRefusedCancelCost(nowNs), nowNs);
         }
     }
 
@@ -141,21 +146,37 @@ public final class SessionAdmission {
         return isWithinLimit ? Reason.NONE : Reason.THROTTLED;
     }
 
-    private void chargeWastedCancel(long nowNs) {
-        wastedCancelCount++;
-        guard.chargeWaste(Waste.RESTRICTED_ANSWER, nowNs);
+    private MessageCost getRefusedCancelCost(long nowNs) {
+        if (!restrictions.isRestricted(sessionId, nowNs)) {
+            return MessageCost.REFUSAL;
+        }
+        return restrictions.isReserveUsedUp(nowNs)
+                ? MessageCost.ANSWER_AT_STORAGE_LIMIT
+                : MessageCost.RESTRICTED_ANSWER;
+    }
+
+    private void chargeInvalidInput(MessageCost cost, long nowNs) {
+        invalidInputAllowance.chargeMessage(cost, nowNs);
+        isFlooding |= !invalidInputAllowance.hasCredit(0, nowNs);
     }
 
     private void onFirstAnswer(ReportDecoder report, long nowNs) {
-        Reason reason = report.reason();
+        unseenAnswerCount = Math.max(0, unseenAnswerCount - 1);
         if (report.kind() != ReportKind.EXECUTION
                 && isCancel(report.requestType())
                 && restrictions.isRestricted(sessionId, nowNs)) {
             // Only its answer shows whether a cancel has had an effect. A mass cancel's own report never has one.
-            chargeWastedCancel(nowNs);
-        } else if (reason != Reason.NONE && reason != Reason.EXPIRED && !isChargedOnArrival(report)) {
-            guard.chargeWaste(Waste.REFUSAL, nowNs);
+            allowance.chargeMessage(getRefusedCancelCost(nowNs), nowNs);
+        } else if (isRefusal(report) && !isChargedOnArrival(report)) {
+            allowance.chargeMessage(MessageCost.REFUSAL, nowNs);
         }
+    }
+
+    /** The status of a finished order has the reason for which that order ended. */
+    private static boolean isRefusal(ReportDecoder report) {
+        return report.reason() != Reason.NONE
+                && report.reason() != Reason.EXPIRED
+                && (report.requestType() != RequestType.STATUS || report.orderId() == 0);
     }
 
     private static boolean isCancel(RequestType type) {

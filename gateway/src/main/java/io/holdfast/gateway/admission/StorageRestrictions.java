@@ -36,9 +36,9 @@ public final class StorageRestrictions {
     }
 
     /** Counts an answer that the matchers will store for a restricted session, and returns what it costs that session. */
-    Waste countAnswer() {
+    MessageCost countAnswer() {
         return isExhausted && ++exhaustedAnswerCount > RESERVED_ANSWER_COUNT
-                ? Waste.ANSWER_AT_STORAGE_LIMIT
-                : Waste.RESTRICTED_ANSWER;
+                ? MessageCost.ANSWER_AT_STORAGE_LIMIT
+                : MessageCost.RESTRICTED_ANSWER;
     }
 }

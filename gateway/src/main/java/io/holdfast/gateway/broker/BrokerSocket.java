@@ -20,6 +20,9 @@ public final class BrokerSocket implements ConnectionHandler {
     static final int MAX_READ_AHEAD_LENGTH = 256 * 1024;
     private static final int SEND_BUFFER_SIZE = 256 * 1024;
 
+    /** Suspensions that are closer than this belong to one period of back pressure. */
+    private static final long BACK_PRESSURE_GAP_NS = 1_000_000_000L;
+
     private final Connection connection;
     private final InputScheduler scheduler;
     private final InputQueue input;
@@ -28,6 +31,8 @@ public final class BrokerSocket implements ConnectionHandler {
     private @Nullable OutputQueue output;
     private int reservedBytes;
     private long arrivalNs;
+    private long backPressureStartNs;
+    private long backPressureEndNs;
     private boolean scheduled;
     private boolean suspended;
     private boolean readEnabled = true;
@@ -40,6 +45,8 @@ public final class BrokerSocket implements ConnectionHandler {
         input = new InputQueue(scheduler.budget);
         inputBytes = input.getBytes();
         arrivalNs = scheduler.getNowNs();
+        backPressureStartNs = arrivalNs;
+        backPressureEndNs = arrivalNs;
         connection.setSendBufferSize(SEND_BUFFER_SIZE);
     }
 
@@ -58,6 +65,11 @@ public final class BrokerSocket implements ConnectionHandler {
     /** Returns when the current message was read, or the end of the last suspension if that is later. */
     public long getArrivalNs() {
         return arrivalNs;
+    }
+
+    /** Returns how long the current message may have waited in the socket's buffers because reading was suspended. */
+    public long getBackPressureNs() {
+        return isBackPressureRecent() ? backPressureEndNs - backPressureStartNs : 0;
     }
 
     @Override
@@ -91,10 +103,12 @@ public final class BrokerSocket implements ConnectionHandler {
         if (suspended) {
             // Back pressure is no delay of the cluster, so it must not make a request late.
             arrivalNs = scheduler.getNowNs();
+            backPressureEndNs = arrivalNs;
         }
         suspended = processTurn() && !closed;
         updateReadInterest();
         if (suspended) {
+            backPressureStartNs = isBackPressureRecent() ? backPressureStartNs : scheduler.getNowNs();
             listener.onInputSuspended();
         }
     }
@@ -190,6 +204,10 @@ public final class BrokerSocket implements ConnectionHandler {
     /** A connection gets the larger buffer only after its first message, so not before its Logon is accepted. */
     private boolean canReadAhead() {
         return !closed && canRead() && inputBytes.getHead() > 0 && listener.canAcceptMessage();
+    }
+
+    private boolean isBackPressureRecent() {
+        return scheduler.getNowNs() - backPressureEndNs < BACK_PRESSURE_GAP_NS;
     }
 
     private boolean canRead() {

@@ -34,7 +34,11 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ClusterClient implements LinkHandler, RecordStream.EntryConsumer {
     /** The record stream's own window, on top of the leader's grant, so that orders cannot starve it. */
-    private static final int RECORD_WINDOW_BYTES = 64 * 1024;
+    private static final int MIN_RECORD_WINDOW_BYTES = 64 * 1024;
+
+    private static final int MAX_RECORD_WINDOW_BYTES = 512 * 1024;
+    /** That window grows with the backlog, so that a busy or distant gateway drains it as fast as the others. */
+    private static final int BACKLOG_ROUND_TRIP_COUNT = 32;
 
     /** Each TCP segment costs the leader about as much as an order does, so a busy gateway gathers its requests. */
     private static final long MIN_BATCH_INTERVAL_NS = 300_000L;
@@ -206,7 +210,11 @@ public final class ClusterClient implements LinkHandler, RecordStream.EntryConsu
 
     @Override
     public boolean offerRecord(DirectBuffer buffer, int offset, int length, long endPosition) {
-        if (!inFlight.hasCapacity(windowBytes + RECORD_WINDOW_BYTES, 0)) {
+        int recordWindowBytes = Math.clamp(
+                records.getUncommittedBytes() / BACKLOG_ROUND_TRIP_COUNT,
+                MIN_RECORD_WINDOW_BYTES,
+                MAX_RECORD_WINDOW_BYTES);
+        if (!inFlight.hasCapacity(windowBytes + recordWindowBytes, 0)) {
             return false;
         }
         noteFirstInFlight();

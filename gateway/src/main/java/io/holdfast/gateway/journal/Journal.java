@@ -1,19 +1,17 @@
 package io.holdfast.gateway.journal;
 
-import io.holdfast.gateway.buffer.ByteQueue;
-import java.util.Map;
-import static io.holdfast.gateway.journal.JournalFile.CHUNK_HEADER_LENGTH;
 import static io.holdfast.gateway.journal.JournalFile.FIRST_CHUNK_OFFSET;
 
+import io.holdfast.gateway.buffer.ByteQueue;
 import io.holdfast.platform.Clock;
 import io.holdfast.platform.Environment;
 import io.holdfast.platform.FallibleTask;
 import io.holdfast.platform.Worker;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.util.Map;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
-import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -98,7 +96,7 @@ final class Journal {
      */
     void append(long streamPosition, DirectBuffer entries, int offset, int length) {
         if (!hasChunks()) {
-reader = new JournalReader(file, readWorker, streamPosition, Map.of());
+            reader = new JournalReader(file, readWorker, streamPosition, Map.of());
         }
         write.entries.putBytes(0, entries, offset, length);
         write.start(durableMark, endOffset, streamPosition + length, length);
@@ -110,9 +108,9 @@ reader = new JournalReader(file, readWorker, streamPosition, Map.of());
 
     /** Drops every chunk, unless one is being read. The caller has seen all of them committed. */
     void clear() {
-if (!reader.isRunning()) {
-        write.start(durableMark, FIRST_CHUNK_OFFSET, durablePosition, 0);
-}
+        if (!reader.isRunning()) {
+            write.start(durableMark, FIRST_CHUNK_OFFSET, durablePosition, 0);
+        }
     }
 
     /** Returns the entries from {@code streamPosition} that have been read so far. Positions must not fall. */

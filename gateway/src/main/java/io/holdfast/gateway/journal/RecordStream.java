@@ -132,7 +132,8 @@ public final class RecordStream {
     /** Offers the entries not yet transmitted to {@code consumer}. Returns true if none is left. */
     public boolean transmitEntries(EntryConsumer consumer) {
         while (transmitPosition < unreleased.getTail()) {
-            ByteQueue source = transmitPosition >= unreleased.getHead() ? unreleased : journal.readEntries(transmitPosition);
+            ByteQueue source =
+                    transmitPosition >= unreleased.getHead() ? unreleased : journal.readEntries(transmitPosition);
             if (source.isEmpty()) {
                 return false;
             }

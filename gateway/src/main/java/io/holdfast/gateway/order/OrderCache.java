@@ -88,6 +88,10 @@ public final class OrderCache {
         putAlias(key, AliasType.COMMITTED, 0, nowNs);
     }
 
+    public long getOpenOrderCount() {
+        return openOrderCount;
+    }
+
     /** Tells whether the table's budget allows this session another open order. */
     public boolean hasCapacity() {
         return isWithinShare(ADMITTED_ORDERS_PER_FREE_ENTRY);

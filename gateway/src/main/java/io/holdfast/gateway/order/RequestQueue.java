@@ -15,6 +15,7 @@ public final class RequestQueue {
 
     private final ByteQueue entries;
     private long transmitPosition;
+    private int requestCount;
 
     /** The queue counts against {@code budget} until {@link #releaseBudget}. */
     public RequestQueue(ByteBudget budget) {
@@ -27,6 +28,10 @@ public final class RequestQueue {
 
     public int getSizeBytes() {
         return entries.getSize();
+    }
+
+    public int getRequestCount() {
+        return requestCount;
     }
 
     public boolean isEmpty() {
@@ -49,6 +54,7 @@ public final class RequestQueue {
         getBuffer().putLong(offset + REQUEST_NUMBER_OFFSET, 0);
         getBuffer().putLong(offset + SEQ_NUM_OFFSET, seqNum);
         getBuffer().putInt(offset + LENGTH_OFFSET, length);
+        requestCount++;
         entries.commit(ENTRY_HEADER_LENGTH + length);
     }
 
@@ -82,6 +88,7 @@ public final class RequestQueue {
     }
 
     public void removeHead() {
+        requestCount--;
         entries.consume(ENTRY_HEADER_LENGTH + getHeadLength());
         transmitPosition = Math.max(transmitPosition, entries.getHead());
     }

@@ -5,8 +5,6 @@ import static io.holdfast.protocol.Messages.HEADER_LENGTH;
 import io.holdfast.fix.codec.FixMessage;
 import io.holdfast.fix.codec.FixWriter;
 import io.holdfast.fix.codec.MsgTypes;
-import io.holdfast.fix.codec.SessionRejectReason;
-import io.holdfast.fix.codec.Tags;
 import io.holdfast.fix.session.DisconnectReason;
 import io.holdfast.fix.session.FixSession;
 import io.holdfast.fix.session.LogonRequest;
@@ -155,7 +153,7 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
     @Override
     public void onTakenOver() {
         disconnect(DisconnectReason.TAKEN_OVER, false);
-        flow.removeAll();
+        flow.removeAll(orders);
     }
 
     /** Handles a SessionState of this epoch. */
@@ -225,7 +223,6 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
         if (state == State.SETTLING) {
             return continueSettling();
         }
-        logOutIfFlooding();
         if (requiredLogout.isDue(outbound.getReportIndex())) {
             protocol.logOut("The venue requires a new Logon", DisconnectReason.LOGOUT_BY_VENUE);
         }
@@ -293,13 +290,7 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
     public void onMessage(FixMessage message, int offset, int length) {
         delivery.onBrokerMessage();
         admission.onMessage();
-        int msgType = message.getMsgType();
-        // A Logout for a resend would keep the broker from ever reaching the cancels behind it.
-        if (!RequestTranslator.isRequest(msgType)
-                || message.getFlag(Tags.POSS_DUP_FLAG)
-                || admission.checkStorage(RequestTranslator.getRequestType(msgType), clock.getNowNs())) {
-            protocol.onMessage(message, offset, length, clock.getNowNs(), clock.getEpochNs());
-        }
+        protocol.onMessage(message, offset, length, clock.getNowNs(), clock.getEpochNs());
         logOutIfFlooding();
         if (!protocol.canAcceptMessage() || client.getLeaderLink() == null) {
             scheduler.scheduleWork(this);
@@ -330,13 +321,15 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
     @Override
     public void onClosedByBroker() {
         DisconnectReason reason =
-                admission.getFloodText() == null ? DisconnectReason.CLOSED_BY_BROKER : DisconnectReason.FLOODING;
+                admission.isFlooding() ? DisconnectReason.FLOODING : DisconnectReason.CLOSED_BY_BROKER;
         disconnect(closeReason == null ? reason : closeReason, false);
     }
 
     @Override
     public FixWriter beginMessage(int msgType) {
-        if (msgType != MsgTypes.LOGON && msgType != MsgTypes.LOGOUT) {
+        if (msgType == MsgTypes.REJECT) {
+            admission.onInvalidMessage(clock.getNowNs());
+        } else if (msgType != MsgTypes.LOGON && msgType != MsgTypes.LOGOUT) {
             admission.onSessionReply(clock.getNowNs());
         }
         return outbound.beginSessionMessage(msgType);
@@ -361,8 +354,10 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
             return;
         }
         RequestType type = RequestTranslator.getRequestType(message.getMsgType());
-        if (!admission.hasStorageFor(type, clock.getNowNs())) {
-            protocol.rejectMessage(message, SessionRejectReason.STORAGE_EXHAUSTED, Tags.MSG_TYPE);
+        if (!admission.admitToStorage(type, clock.getNowNs())) {
+            rejects.encodeRequestReject(message, BusinessRejectReason.STORAGE_EXHAUSTED, clock.getEpochNs());
+            outbound.sendUnstoredMessage(rejects.getBuffer());
+            onOutputQueued();
             return;
         }
         Reason refusal = flow.findRefusal(type, protocol.isStaleRequest(message), orders);
@@ -390,6 +385,11 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
     @Override
     public void releaseBytes(int byteCount) {
         socket.releaseBytes(byteCount);
+    }
+
+    @Override
+    public long getInputDelayNs() {
+        return socket.getBackPressureNs();
     }
 
     @Override
@@ -489,9 +489,8 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
     }
 
     private void logOutIfFlooding() {
-        String text = admission.getFloodText();
-        if (text != null) {
-            protocol.logOut(text, DisconnectReason.FLOODING);
+        if (admission.isFlooding()) {
+            protocol.logOut("Flooding: too much garbled or invalid input", DisconnectReason.FLOODING);
         }
     }
 

@@ -76,6 +76,7 @@ final class LateResponder {
                 }
                 sendResponse(
                         flow,
+                        orders,
                         outbound,
                         rejects.getBuffer(),
                         rejects.encodeUnavailableReject(request, clock.getEpochNs()));
@@ -85,7 +86,7 @@ final class LateResponder {
                 if (isCancel() || !flow.isHeadCommitted()) {
                     holdRequest(queue.getHeadRequestNumber(), noticeLength, outbound, isConnected);
                 }
-                sendResponse(flow, outbound, notice, noticeLength);
+                sendResponse(flow, orders, outbound, notice, noticeLength);
             }
         }
     }
@@ -103,7 +104,7 @@ final class LateResponder {
         if (request.possDup() != Flag.TRUE) {
             orderTracker.trackUnreportedRequest(orders.getCache(), request, clock.getNowNs());
         }
-        flow.removeHead();
+        flow.removeHead(orders);
     }
 
     private void wrapHead(RequestQueue queue, ReportedOrders orders) {
@@ -177,8 +178,9 @@ final class LateResponder {
     }
 
     /** The request leaves the queue first, so that the response's record counts its inbound number as settled. */
-    private void sendResponse(OrderFlow flow, OutboundSequence outbound, DirectBuffer response, int length) {
-        flow.removeHead();
+    private void sendResponse(
+            OrderFlow flow, ReportedOrders orders, OutboundSequence outbound, DirectBuffer response, int length) {
+        flow.removeHead(orders);
         if (length > 0) {
             outbound.sendLocalMessage(response, length);
             records.skipCommitWait();

@@ -77,7 +77,7 @@ final class OrderFlow {
     /** Tells whether the next message must stay unread, for lack of memory or because of the session's recent work. */
     boolean isFull() {
         return queue.getSizeBytes() >= bufferBudget.limitSize(totalQueued.limitSize(MAX_QUEUED_BYTES))
-                || !admission.canReadMessage(client.getSessionWorkRate(), clock.getNowNs());
+                || !admission.canReadMessage(client.getSessionWorkRate(), queue.getRequestCount(), clock.getNowNs());
     }
 
     /** Returns the inbound number of the oldest request without a response, or {@code defaultSeqNum}. */
@@ -147,9 +147,9 @@ final class OrderFlow {
     }
 
     /** Drops every request. For a fenced epoch, whose requests the cluster ignores. */
-    void removeAll() {
+    void removeAll(ReportedOrders orders) {
         while (!queue.isEmpty()) {
-            removeHead();
+            removeHead(orders);
         }
     }
 
@@ -188,8 +188,8 @@ final class OrderFlow {
     }
 
     /** Removes the oldest request without having seen its report. */
-    void removeHead() {
-        admission.onUnseenAnswer(clock.getNowNs());
+    void removeHead(ReportedOrders orders) {
+        admission.onUnseenAnswer(orders.getCache().getOpenOrderCount(), clock.getNowNs());
         dropHead();
     }
 

@@ -109,6 +109,11 @@ final class OutboundSequence {
                 output.getMessages(), nextSeqNum++, body, 0, PendingAmendments.NOT_PENDING, false, false);
     }
 
+    /** Sends the BusinessReject at the start of {@code body}, which a resend will gap-fill. */
+    void sendUnstoredMessage(DirectBuffer body) {
+        sendLocalMessage(body, /* length= */ 0);
+    }
+
     /** Records the numbering so far and returns the watermark's position in the record stream. */
     long appendWatermark() {
         beginRecord();

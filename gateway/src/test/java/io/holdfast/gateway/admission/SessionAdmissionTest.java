@@ -41,7 +41,6 @@ class SessionAdmissionTest {
         }
 
         assertThat(messageCount).isEqualTo(WORK_RATE);
-        assertThat(admission.getFloodText()).isNull();
     }
 
     @Test
@@ -56,7 +55,7 @@ class SessionAdmissionTest {
     void readsWithoutLimitWhileNoLeaderGrantsARate() {
         receiveFills(1, 100_000);
 
-        assertThat(admission.canReadMessage(0, nowNs)).isTrue();
+        assertThat(admission.canReadMessage(0, 0, nowNs)).isTrue();
     }
 
     @Test
@@ -79,23 +78,23 @@ class SessionAdmissionTest {
     }
 
     @Test
-    void admitsCancelsWhileOrdersAreThrottledAndEndsAFloodAfterTenThousandRefusals() {
-        assertThat(countUntilFlooding(() -> admitRequest(RequestType.NEW_ORDER)))
+    void admitsCancelsWhileOrdersAreThrottledAndSuspendsReadingAfterTenThousandRefusals() {
+        assertThat(countUntilSuspended(() -> admitRequest(RequestType.NEW_ORDER)))
                 .isEqualTo(100 + 10_001);
-        assertThat(admission.getFloodText()).contains("rate limit");
+        assertThat(admission.isFlooding()).isFalse();
         assertThat(admitRequest(RequestType.CANCEL)).isEqualTo(Reason.NONE);
     }
 
     @Test
     void givesANewConnectionOnlyTheAllowanceThatTimeHasRestored() {
-        countUntilFlooding(() -> admission.onSessionReply(nowNs));
+        countUntilSuspended(() -> admission.onInvalidMessage(nowNs));
         assertThat(admission.canLogOn(nowNs + SECOND_NS)).isFalse();
 
         nowNs += 1010 * MILLISECOND_NS;
         assertThat(admission.canLogOn(nowNs)).isTrue();
         admission.onLogon(nowNs);
 
-        assertThat(countUntilFlooding(() -> admission.onSessionReply(nowNs))).isEqualTo(97);
+        assertThat(countUntilSuspended(() -> admission.onInvalidMessage(nowNs))).isEqualTo(97);
     }
 
     @Test
@@ -108,36 +107,84 @@ class SessionAdmissionTest {
     }
 
     @Test
-    void endsAFloodOfRequestsThatTheMatchersRefuse() {
+    void slowsAFloodOfRequestsThatTheMatchersRefuse() {
         ReportDecoder refusal = createReport(report -> report.inboundSeqNum(2).reason(Reason.CAPACITY_EXHAUSTED));
 
-        assertThat(countUntilFlooding(() -> admission.onReport(refusal, nowNs))).isEqualTo(250_001);
+        assertThat(countUntilSuspended(() -> admission.onReport(refusal, nowNs)))
+                .isEqualTo(250_001);
+        nowNs += SECOND_NS;
+        assertThat(countUntilSuspended(() -> admission.onReport(refusal, nowNs)))
+                .isEqualTo(2_500);
+        assertThat(admission.isFlooding()).isFalse();
+    }
+
+    @Test
+    void readsAndAcceptsALogonRightAfterTheRefusalsOfAWholeOutage() {
+        ReportDecoder reject = createCancelReject();
+        IntStream.range(0, 640_000).forEach(_ -> admission.onReport(reject, nowNs));
+        nowNs += MILLISECOND_NS;
+
+        assertThat(admission.isFlooding()).isFalse();
+        assertThat(admission.canReadMessage(WORK_RATE, 0, nowNs)).isTrue();
+        assertThat(admission.canLogOn(nowNs)).isTrue();
+    }
+
+    @Test
+    void doesNotChargeTheStatusOfAFinishedOrder() {
+        ReportDecoder status = createReport(report ->
+                report.inboundSeqNum(2).requestType(RequestType.STATUS).reason(Reason.MASS_CANCEL));
+
+        assertThat(countUntilSuspended(() -> admission.onReport(status, nowNs))).isEqualTo(MAX_ATTEMPT_COUNT);
+    }
+
+    @Test
+    void chargesARestrictedSlowReaderOnlyForMoreCancelsThanItHasOrders() {
+        restrictSessions(true);
+
+        assertThat(countUntilSuspended(() -> admission.onUnseenAnswer(100_000, nowNs)))
+                .isEqualTo(100_000 + 10_001);
+    }
+
+    @Test
+    void readsNoMoreRequestsThanTheAllowanceCouldPayRefusalsFor() {
+        restrictSessions(true);
+
+        assertThat(admission.canReadMessage(0, 10_000, nowNs)).isTrue();
+        assertThat(admission.canReadMessage(0, 10_001, nowNs)).isFalse();
+    }
+
+    @Test
+    void endsAFloodOfGarbledInputButNotASlowedSessionWithOneGarbledMessage() {
+        countUntilSuspended(() -> admission.onSessionReply(nowNs));
+        IntStream.range(0, 250_000).forEach(_ -> admission.onGarbledInput(nowNs));
+        assertThat(admission.isFlooding()).isFalse();
+
+        admission.onGarbledInput(nowNs);
+        assertThat(admission.isFlooding()).isTrue();
     }
 
     @Test
     void doesNotChargeARequestThatExpiredInAnOutage() {
         ReportDecoder expiry = createReport(report -> report.inboundSeqNum(2).reason(Reason.EXPIRED));
 
-        countUntilFlooding(() -> admission.onReport(expiry, nowNs));
-
-        assertThat(admission.getFloodText()).isNull();
+        assertThat(countUntilSuspended(() -> admission.onReport(expiry, nowNs))).isEqualTo(MAX_ATTEMPT_COUNT);
     }
 
     @Test
     void chargesEvenTheStatusRequestsOfARestrictedSession() {
         restrictSessions(false, (byte) 0, (byte) 0b10);
 
-        assertThat(countStatusRequestsUntilFlooding()).isEqualTo(10_001);
+        assertThat(countStatusRequestsUntilSuspended()).isEqualTo(10_001);
     }
 
     @Test
     void ignoresARestrictionThatHasLapsedOrIsOfOtherSessions() {
         restrictSessions(true);
         nowNs += SECOND_NS;
-        assertThat(countStatusRequestsUntilFlooding()).isEqualTo(MAX_ATTEMPT_COUNT);
+        assertThat(countStatusRequestsUntilSuspended()).isEqualTo(MAX_ATTEMPT_COUNT);
 
         restrictSessions(false, (byte) 0xFF, (byte) 0b1111_1101);
-        assertThat(countStatusRequestsUntilFlooding()).isEqualTo(MAX_ATTEMPT_COUNT);
+        assertThat(countStatusRequestsUntilSuspended()).isEqualTo(MAX_ATTEMPT_COUNT);
     }
 
     @Test
@@ -146,7 +193,7 @@ class SessionAdmissionTest {
         IntStream.range(0, StorageRestrictions.RESERVED_ANSWER_COUNT).forEach(_ -> restrictions.countAnswer());
         restrictSessions(true);
 
-        assertThat(countStatusRequestsUntilFlooding()).isEqualTo(201);
+        assertThat(countStatusRequestsUntilSuspended()).isEqualTo(201);
     }
 
     @Test
@@ -154,18 +201,14 @@ class SessionAdmissionTest {
         restrictSessions(true);
         IntStream.range(0, 2 * StorageRestrictions.RESERVED_ANSWER_COUNT).forEach(_ -> restrictions.countAnswer());
 
-        assertThat(admission.checkStorage(RequestType.CANCEL, nowNs)).isTrue();
-        assertThat(admission.getFloodText()).isNull();
-        assertThat(admission.checkStorage(RequestType.NEW_ORDER, nowNs)).isFalse();
-        assertThat(admission.getFloodText()).contains("at the storage limit");
-        assertThat(admission.canLogOn(nowNs + SECOND_NS)).isTrue();
-
+        assertThat(admission.admitToStorage(RequestType.NEW_ORDER, nowNs)).isFalse();
         ReportDecoder reject = createCancelReject();
-        IntStream.range(0, SessionAdmission.MAX_WASTED_CANCEL_COUNT).forEach(_ -> admission.onReport(reject, nowNs));
-        assertThat(admission.hasStorageFor(RequestType.CANCEL, nowNs)).isFalse();
+        assertThat(countUntilSuspended(() -> admission.onReport(reject, nowNs))).isEqualTo(200);
+        assertThat(admission.admitToStorage(RequestType.CANCEL, nowNs)).isTrue();
+        assertThat(admission.isFlooding()).isFalse();
 
         restrictSessions(false);
-        assertThat(admission.checkStorage(RequestType.NEW_ORDER, nowNs)).isTrue();
+        assertThat(admission.admitToStorage(RequestType.NEW_ORDER, nowNs)).isTrue();
     }
 
     @Test
@@ -173,26 +216,21 @@ class SessionAdmissionTest {
         restrictSessions(true);
         ReportDecoder reject = createCancelReject();
 
-        assertThat(countUntilFlooding(() -> admitRequest(RequestType.CANCEL))).isEqualTo(MAX_ATTEMPT_COUNT);
-        assertThat(countUntilFlooding(() -> admission.onReport(reject, nowNs))).isEqualTo(10_001);
-    }
-
-    @Test
-    void keepsEveryLogoutTextWithinTheLimitOfText() {
-        assertThat(Waste.values()).allMatch(waste -> waste.logoutText.length() < 64);
+        assertThat(countUntilSuspended(() -> admitRequest(RequestType.CANCEL))).isEqualTo(MAX_ATTEMPT_COUNT);
+        assertThat(countUntilSuspended(() -> admission.onReport(reject, nowNs))).isEqualTo(10_001);
     }
 
     private Reason admitRequest(RequestType type) {
         return admission.admitRequest(type, false, LIMITS, nowNs);
     }
 
-    private int countStatusRequestsUntilFlooding() {
-        return countUntilFlooding(() -> admission.admitRequest(RequestType.STATUS, false, SessionLimits.NONE, nowNs));
+    private int countStatusRequestsUntilSuspended() {
+        return countUntilSuspended(() -> admission.admitRequest(RequestType.STATUS, false, SessionLimits.NONE, nowNs));
     }
 
     private int readMessages() {
         int messageCount = 0;
-        for (; admission.canReadMessage(WORK_RATE, nowNs); messageCount++) {
+        for (; admission.canReadMessage(WORK_RATE, 0, nowNs); messageCount++) {
             admission.onMessage();
         }
         return messageCount;
@@ -200,15 +238,17 @@ class SessionAdmissionTest {
 
     private long measureWaitMs() {
         long startNs = nowNs;
-        while (!admission.canReadMessage(WORK_RATE, nowNs)) {
+        while (!admission.canReadMessage(WORK_RATE, 0, nowNs)) {
             nowNs += MILLISECOND_NS;
         }
         return (nowNs - startNs) / MILLISECOND_NS;
     }
 
-    private int countUntilFlooding(Runnable attempt) {
+    private int countUntilSuspended(Runnable attempt) {
         int attemptCount = 0;
-        for (; admission.getFloodText() == null && attemptCount < MAX_ATTEMPT_COUNT; attemptCount++) {
+        for (;
+                admission.canReadMessage(0, 0, nowNs) && !admission.isFlooding() && attemptCount < MAX_ATTEMPT_COUNT;
+                attemptCount++) {
             attempt.run();
         }
         return attemptCount;

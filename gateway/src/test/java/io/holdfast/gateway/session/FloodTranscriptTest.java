@@ -9,6 +9,7 @@ import io.holdfast.protocol.sbe.BudgetStateEncoder;
 import io.holdfast.protocol.sbe.Flag;
 import io.holdfast.protocol.sbe.OrderRequestDecoder;
 import io.holdfast.protocol.sbe.RequestType;
+import io.holdfast.protocol.sbe.SequenceRecordDecoder;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -38,7 +39,7 @@ class FloodTranscriptTest {
     }
 
     @Test
-    void storesNoRefusalOnceTheReserveIsUsedUpAndStillReachesACancelBehindTheGap() {
+    void storesNoRefusalOnceTheReserveIsUsedUpAndStillPassesACancel() {
         int sessionCount = 400;
         GatewayFixture venue = new GatewayFixture(IntStream.range(0, sessionCount + 1)
                 .mapToObj(GatewayFixture::createSession)
@@ -52,25 +53,30 @@ class FloodTranscriptTest {
         venue.waitUntil(() -> venue.getGateway().getMetrics().requests.getValue() == 100_000);
 
         broker.sendOrder("X");
-        broker.expectMessage("35=5|34=2|58=Flooding: too many requests at the storage limit");
-        broker.closeConnection();
-        broker = venue.connectBroker(0).setNextSeqNum(3).sendLogon("108=30");
-        for (int count = 0; count < 2; count++) {
-            venue.getLeader().sendMessage(new BudgetStateEncoder(), state -> state.exhausted(Flag.TRUE));
-            venue.runFor(500);
-        }
-        venue.answerLogon(venue.takeLogon(), state -> state.replySeqNum(3).nextInboundSeqNum(2));
-        broker.expectMessage("35=A");
-        broker.expectMessage("35=2|7=2");
+        broker.expectMessage("35=j|34=2|45=2|379=X|380=0");
         broker.sendCancel("C", "W");
-        broker.setNextSeqNum(2).sendMessage("D", "43=Y|122=20200101-00:00:00|11=X|55=SYM0|54=1|38=100|40=2|44=10");
-
-        broker.expectMessage("35=3|45=2|373=99");
         venue.runFor(50);
         assertThat(venue.log.listRequests(OrderRequestDecoder::new))
                 .filteredOn(request -> request.sessionId() == 0)
                 .extracting(OrderRequestDecoder::requestType)
                 .containsExactly(RequestType.CANCEL);
+        assertThat(venue.log.listRequests(SequenceRecordDecoder::new))
+                .filteredOn(record -> record.sessionId() == 0 && record.seqNum() == 2)
+                .extracting(SequenceRecordDecoder::bodyLength)
+                .containsExactly(0);
+    }
+
+    /** The last message waits in the socket for longer than the tolerance of SendingTime. */
+    @Test
+    void answersEveryTestRequestOfAFloodAtTheAllowedRate() {
+        int requestCount = 23_000;
+        BrokerConnection broker = fixture.logOn(0);
+        long startNs = fixture.simulator.getNowNs();
+
+        IntStream.range(0, requestCount).forEach(index -> broker.sendMessage("1", "112=" + index));
+
+        IntStream.range(0, requestCount).forEach(index -> broker.expectMessage("35=0|112=" + index));
+        assertThat((fixture.simulator.getNowNs() - startNs) / 1e9).isBetween(129.0, 131.0);
     }
 
     /** Without a gap the brokers' output piles up, and with one their input. */

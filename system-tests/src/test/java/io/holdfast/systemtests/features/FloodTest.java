@@ -12,8 +12,6 @@ import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Brokers that keep sending what the venue refuses. */
 @ExtendWith(SharedCluster.class)
@@ -30,23 +28,35 @@ class FloodTest {
     }
 
     @Test
-    void logsOutASessionThatIgnoresItsRateLimitAndLetsItCancelAfterTheNextLogon() {
+    void answersEveryOrderOfASessionThatIgnoresItsRateLimitAndThenItsCancel() {
         try (FixClient broker = cluster.logOnNewSession(0, "max_orders_per_second=100")) {
-            IntFunction<String> orders = index -> formatBuy("A" + index, symbol, 1, "5");
-            assertThat(floodUntilLogout(broker, orders, "above the rate limit")).isGreaterThan(ALLOWANCE);
-
-            broker.logOnWithReset(cluster.getFixAddress(0));
+            floodBeyondAllowance(broker, index -> formatBuy("A" + index, symbol, 1, "5"), "35=8");
             broker.expectResponse(formatCancel("C", "A0", symbol), "150=4");
+        }
+    }
 
+    @Test
+    void answersEveryTestRequestOfAFlood() {
+        try (FixClient broker = cluster.logOnNewSession(1)) {
+            floodBeyondAllowance(broker, _ -> "35=1|112=ping", "35=0");
+        }
+    }
+
+    @Test
+    void logsOutASessionThatFloodsWithInvalidMessagesAndGivesItNoNewAllowance() {
+        try (FixClient broker = cluster.logOnNewSession(1)) {
+            IntFunction<String> orders = _ -> "35=D|11=incomplete";
+            assertThat(floodUntilLogout(broker, orders, "invalid input")).isGreaterThan(ALLOWANCE - BATCH_SIZE);
+
+            broker.logOnWithReset(cluster.getFixAddress(1));
             assertThat(floodUntilLogout(broker, orders, "Flooding")).isLessThan(ALLOWANCE / 2);
         }
     }
 
-    @ParameterizedTest
-    @ValueSource(strings = {"35=1|112=ping", "35=D|11=incomplete"})
-    void logsOutASessionThatFloodsWithMessagesThatTheGatewayAnswers(String message) {
-        try (FixClient broker = cluster.logOnNewSession(1)) {
-            assertThat(floodUntilLogout(broker, _ -> message, "session-level")).isGreaterThan(ALLOWANCE - BATCH_SIZE);
+    private static void floodBeyondAllowance(FixClient broker, IntFunction<String> requests, String expectedFields) {
+        for (int index = 0; index < ALLOWANCE + 2 * BATCH_SIZE; index += BATCH_SIZE) {
+            IntStream.range(index, index + BATCH_SIZE).mapToObj(requests).forEach(broker::sendMessage);
+            IntStream.range(0, BATCH_SIZE).forEach(_ -> broker.expectMessage(expectedFields));
         }
     }
 
