@@ -1,0 +1,57 @@
+# Recovery from an outage
+
+## Problem
+
+After all matchers were paused for 4 s at 150,000 requests/s, refusals went on for 13 to over 30 s under a healthy leader.
+On separate machines they lasted until the load stopped.
+
+A gateway transmits no order until its whole record stream is out. Meanwhile each new request becomes late, and adds its
+refusal or its notice and held cancel to that stream. So a backlog of B seconds takes `B * R / (C - R)` to drain, where R is
+the request rate and C the rate at which the records of late requests commit. The targets need C above 2.6 R for 4 s, and
+above 4 R for a minute. Any stage that holds C near R makes the outage permanent.
+
+## What limited C
+
+| cause | why it feeds itself | change |
+| --- | --- | --- |
+| The journal was read one chunk at a time, and only between two writes. | A chunk is what one write wrote. Once a write takes as long as the 10 ms between writes, reads and writes alternate, and C equals R. | A second worker reads 512 KiB ahead, beside the writes. |
+| Every gateway had the same window of 238 KiB per commit. | The busiest gateway has twice the backlog and twice the R of the others. | The record window is 1/32 of the backlog, from 64 to 512 KiB. |
+| Every holder forwarded its copies. | See [held-cancels.md](held-cancels.md). | |
+| The engine applied a held cancel without a prefetch, in cold code. | It took 4.5 µs, and a sequence record 0.7 µs: 2.1 µs for the mean late request. | See [matching-engine.md](matching-engine.md). |
+
+The first two were measured one by one in the simulation: two gateways, 40,000 requests/s, a 4 s outage, a round trip of 5 ms
+and links of 60 MB/s. The figures are the seconds from the first answer to the last refusal, from one seed.
+
+| change | disks of 4 ms | disks of 2 ms, and a saturated leader |
+| --- | --- | --- |
+| None | 3.10 | 2.49 |
+| The window alone | 3.10 | 2.45 |
+| Read-ahead alone | 0.41 | 3.52 |
+| Both | 0.05 | 2.69 |
+| Both, and transmitting the oldest request first | 0.05 | 2.40 |
+
+A saturated leader is bound by its own CPU, and no change at the gateway helps. Why read-ahead alone was slower there was
+not examined.
+
+## Not kept
+
+- **Oldest request first**, in place of round-robin among the sessions, gained a tenth with a saturated leader. It would let
+  a session that floods during an election delay its neighbours afterwards.
+- **Orders ahead of the refusals' records** was not built. An order raises its session's next inbound number, so a crash
+  could leave an earlier request with no answer and no resend.
+- **Compressing the records** was not built. The simulation at the venue's size with links of 60 MB/s and disks of 1 ms ended
+  the refusals after 1.0 s without it.
+
+## No Logout for a valid message
+
+The allowance for messages that change no order was charged after the work, and a session that passed it was logged out.
+Three honest brokers did so: one that retried its cancels through an outage, whose refusals all arrived at once; a slow
+reader whose successful cancels counted as refused; and one that asked for finished orders, whose status carries the reason
+for which they ended.
+
+Now the gateway stops reading a session whose allowance could not pay a refusal of each of its unanswered requests. Charges
+beyond the allowance do not accumulate, which removes the Logon that waited 156 s. A slow reader's unseen answers are free
+up to the number of its open orders. Garbled and invalid input has an allowance of its own, and still ends in a Logout.
+
+Slow reading had one surprise: a message can wait in the socket for more than the 120 s that SendingTime tolerates, which was
+again a Logout. The check now adds the length of the current period of back pressure.
