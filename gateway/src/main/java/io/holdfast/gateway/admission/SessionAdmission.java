@@ -40,9 +40,11 @@ public final class SessionAdmission {
      * Tells whether the session is within {@code workRate} reports per second, where 0 means no limit, and whether its
      * allowance covers a refusal of each of its {@code unansweredCount} requests.
      */
-    public boolean canReadMessage(int workRate, int unansweredCount, long nowNs) {
+    public boolean canReadMessage(int workRate, int unansweredCount, int unansweredCancelCount, long nowNs) {
+        // A restricted session has paid for all but its cancels on their arrival.
+        int unpaidCount = restrictions.isRestricted(sessionId, nowNs) ? unansweredCancelCount : unansweredCount;
         return pacer.hasCredit(workRate, nowNs)
-                && allowance.hasCredit(unansweredCount * getRefusedCancelCost(nowNs).durationNs, nowNs);
+                && allowance.hasCredit(unpaidCount * getRefusedCancelCost(nowNs).durationNs, nowNs);
     }
 
     /** Tells whether the connection has sent so much garbled or invalid input that it must get a Logout. */
@@ -57,6 +59,9 @@ public final class SessionAdmission {
 
     /** Counts a Logon that goes to the matchers, whatever its outcome. */
     public void onLogon(long nowNs) {
+        if (isFlooding) {
+            invalidInputAllowance.chargeMessage(MessageCost.LOGON, nowNs);
+        }
         isFlooding = false;
         unseenAnswerCount = 0;
         allowance.chargeMessage(MessageCost.LOGON, nowNs);

@@ -77,7 +77,8 @@ final class OrderFlow {
     /** Tells whether the next message must stay unread, for lack of memory or because of the session's recent work. */
     boolean isFull() {
         return queue.getSizeBytes() >= bufferBudget.limitSize(totalQueued.limitSize(MAX_QUEUED_BYTES))
-                || !admission.canReadMessage(client.getSessionWorkRate(), queue.getRequestCount(), clock.getNowNs());
+                || !admission.canReadMessage(
+                        client.getSessionWorkRate(), queue.getRequestCount(), queue.getCancelCount(), clock.getNowNs());
     }
 
     /** Returns the inbound number of the oldest request without a response, or {@code defaultSeqNum}. */

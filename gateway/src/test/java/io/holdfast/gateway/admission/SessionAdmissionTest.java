@@ -55,7 +55,7 @@ class SessionAdmissionTest {
     void readsWithoutLimitWhileNoLeaderGrantsARate() {
         receiveFills(1, 100_000);
 
-        assertThat(admission.canReadMessage(0, 0, nowNs)).isTrue();
+        assertThat(admission.canReadMessage(0, 0, 0, nowNs)).isTrue();
     }
 
     @Test
@@ -125,7 +125,7 @@ class SessionAdmissionTest {
         nowNs += MILLISECOND_NS;
 
         assertThat(admission.isFlooding()).isFalse();
-        assertThat(admission.canReadMessage(WORK_RATE, 0, nowNs)).isTrue();
+        assertThat(admission.canReadMessage(WORK_RATE, 0, 0, nowNs)).isTrue();
         assertThat(admission.canLogOn(nowNs)).isTrue();
     }
 
@@ -149,8 +149,8 @@ class SessionAdmissionTest {
     void readsNoMoreRequestsThanTheAllowanceCouldPayRefusalsFor() {
         restrictSessions(true);
 
-        assertThat(admission.canReadMessage(0, 10_000, nowNs)).isTrue();
-        assertThat(admission.canReadMessage(0, 10_001, nowNs)).isFalse();
+        assertThat(admission.canReadMessage(0, 10_000, 10_000, nowNs)).isTrue();
+        assertThat(admission.canReadMessage(0, 10_001, 10_001, nowNs)).isFalse();
     }
 
     @Test
@@ -230,7 +230,7 @@ class SessionAdmissionTest {
 
     private int readMessages() {
         int messageCount = 0;
-        for (; admission.canReadMessage(WORK_RATE, 0, nowNs); messageCount++) {
+        for (; admission.canReadMessage(WORK_RATE, 0, 0, nowNs); messageCount++) {
             admission.onMessage();
         }
         return messageCount;
@@ -238,7 +238,7 @@ class SessionAdmissionTest {
 
     private long measureWaitMs() {
         long startNs = nowNs;
-        while (!admission.canReadMessage(WORK_RATE, 0, nowNs)) {
+        while (!admission.canReadMessage(WORK_RATE, 0, 0, nowNs)) {
             nowNs += MILLISECOND_NS;
         }
         return (nowNs - startNs) / MILLISECOND_NS;
@@ -247,7 +247,7 @@ class SessionAdmissionTest {
     private int countUntilSuspended(Runnable attempt) {
         int attemptCount = 0;
         for (;
-                admission.canReadMessage(0, 0, nowNs) && !admission.isFlooding() && attemptCount < MAX_ATTEMPT_COUNT;
+                admission.canReadMessage(0, 0, 0, nowNs) && !admission.isFlooding() && attemptCount < MAX_ATTEMPT_COUNT;
                 attemptCount++) {
             attempt.run();
         }
