@@ -3,11 +3,13 @@ package io.holdfast.platform;
 import java.util.Arrays;
 
 /**
- * Estimates how long a repeated operation takes: the larger of its recent median and the age of the unfinished one. So
- * one slow operation is forgotten as soon as it ends, and a hung one shows before it does. It times one at a time.
+ * Estimates how long a repeated operation takes: the larger of its recent median and the time for which the unfinished
+ * one has made no progress. So a hang shows at once, a lasting delay within about 100 ms, and a short backlog never.
  */
 public final class DelayEstimator {
     private static final int SAMPLE_COUNT = 5;
+    private static final long SAMPLE_INTERVAL_NS = 50_000_000;
+    private static final long MEDIAN_RESPONSE_NS = SAMPLE_COUNT / 2 * SAMPLE_INTERVAL_NS;
 
     /** Samples from before a longer idle time say nothing about the next operation. */
     private static final long MAX_IDLE_NS = 250_000_000;
@@ -16,14 +18,12 @@ public final class DelayEstimator {
     private final long[] sortedSamplesNs = new long[SAMPLE_COUNT];
     private int nextSampleIndex;
     private long medianNs;
+    private long nextSampleNs = Long.MIN_VALUE;
+    private long progressNs;
     private boolean isPending;
 
     /** When the pending operation started, or else when the last one ended. */
     private long changedNs;
-
-    public boolean isPending() {
-        return isPending;
-    }
 
     /** Starts to time an operation, unless an earlier one is pending. */
     public void onStarted(long nowNs) {
@@ -34,7 +34,13 @@ public final class DelayEstimator {
             reset();
         }
         isPending = true;
+        progressNs = nowNs;
         changedNs = nowNs;
+    }
+
+    /** Tells that work ahead of the pending operation has ended. */
+    public void onProgress(long nowNs) {
+        progressNs = nowNs;
     }
 
     public void onCompleted(long nowNs) {
@@ -46,11 +52,14 @@ public final class DelayEstimator {
         if (!isPending || startNs - changedNs < 0) {
             return;
         }
-        samplesNs[nextSampleIndex] = nowNs - changedNs;
-        nextSampleIndex = (nextSampleIndex + 1) % SAMPLE_COUNT;
-        System.arraycopy(samplesNs, 0, sortedSamplesNs, 0, SAMPLE_COUNT);
-        Arrays.sort(sortedSamplesNs);
-        medianNs = sortedSamplesNs[SAMPLE_COUNT / 2];
+        if (nowNs >= nextSampleNs) {
+            nextSampleNs = nowNs + SAMPLE_INTERVAL_NS;
+            samplesNs[nextSampleIndex] = nowNs - changedNs;
+            nextSampleIndex = (nextSampleIndex + 1) % SAMPLE_COUNT;
+            System.arraycopy(samplesNs, 0, sortedSamplesNs, 0, SAMPLE_COUNT);
+            Arrays.sort(sortedSamplesNs);
+            medianNs = sortedSamplesNs[SAMPLE_COUNT / 2];
+        }
         isPending = false;
         changedNs = nowNs;
     }
@@ -67,6 +76,9 @@ public final class DelayEstimator {
     }
 
     public long getDelayNs(long nowNs) {
-        return isPending || nowNs - changedNs <= MAX_IDLE_NS ? Math.max(medianNs, getAgeNs(nowNs)) : 0;
+        if (!isPending) {
+            return nowNs - changedNs <= MAX_IDLE_NS ? medianNs : 0;
+        }
+        return Math.max(medianNs, Math.max(nowNs - progressNs, getAgeNs(nowNs) - MEDIAN_RESPONSE_NS));
     }
 }

@@ -16,13 +16,16 @@ class DelayEstimatorTest {
     }
 
     @Test
-    void reportsAgeOfOldestUnfinishedOperation() {
+    void reportsTimeWithoutProgressOfOldestUnfinishedOperation() {
         runOperations(10, 10, 10);
-        estimator.onStarted(100);
-        estimator.onStarted(150);
-        estimator.onCompletedThrough(99, 160);
+        estimator.onStarted(nowNs);
+        estimator.onStarted(nowNs + 50);
+        estimator.onCompletedThrough(nowNs - 1, nowNs + 60);
 
-        assertThat(estimator.getDelayNs(200)).isEqualTo(100);
+        assertThat(estimator.getDelayNs(nowNs + 100)).isEqualTo(100);
+
+        estimator.onProgress(nowNs + 70);
+        assertThat(estimator.getDelayNs(nowNs + 100)).isEqualTo(30);
     }
 
     @Test
@@ -35,11 +38,23 @@ class DelayEstimatorTest {
         assertThat(estimator.getDelayNs(nowNs + 5)).isEqualTo(5);
     }
 
+    @Test
+    void ignoresShortRunOfSlowOperations() {
+        runOperations(10, 10, 10, 10, 10);
+        for (int count = 0; count < 8; count++) {
+            estimator.onStarted(nowNs);
+            nowNs += 10_000_000;
+            estimator.onCompleted(nowNs);
+        }
+
+        assertThat(estimator.getDelayNs(nowNs)).isEqualTo(10);
+    }
+
     private void runOperations(long... durationsNs) {
         for (long durationNs : durationsNs) {
             estimator.onStarted(nowNs);
-            nowNs += durationNs;
-            estimator.onCompleted(nowNs);
+            estimator.onCompleted(nowNs + durationNs);
+            nowNs += 60_000_000;
         }
     }
 }

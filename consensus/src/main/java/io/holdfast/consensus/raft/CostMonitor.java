@@ -13,6 +13,7 @@ final class CostMonitor {
     private final DelayEstimator applyDelay = new DelayEstimator();
     private final long[] memberValues;
     private long applyTargetIndex;
+    private long lastAppliedIndex;
     private long probeSentNs;
 
     CostMonitor(Replica replica, Applier applier, HandoverMargin margin, long nowNs) {
@@ -66,6 +67,10 @@ final class CostMonitor {
         long commitIndex = replica.log.getCommitIndex();
         for (Peer peer : replica.peers) {
             commitIndex = Math.max(commitIndex, peer.isHeard(nowNs) ? peer.appliedIndex : 0);
+        }
+        if (appliedIndex != lastAppliedIndex) {
+            lastAppliedIndex = appliedIndex;
+            applyDelay.onProgress(nowNs);
         }
         if (appliedIndex >= Math.min(applyTargetIndex, commitIndex)) {
             applyDelay.onCompleted(nowNs);

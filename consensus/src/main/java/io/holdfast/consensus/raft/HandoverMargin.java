@@ -1,5 +1,7 @@
 package io.holdfast.consensus.raft;
 
+import io.holdfast.consensus.HandoverReason;
+
 /**
  * By how much a leader's cost must exceed another member's. It doubles when a leader is replaced soon after its
  * election, which shows that the previous change gained nothing, and then decays. All members share it.
@@ -12,11 +14,15 @@ final class HandoverMargin {
     private static final long MIN_ADOPTED_DIFFERENCE_NS = HALF_LIFE_NS / 4;
 
     private static final int MAX_DOUBLING_COUNT = 6;
+    private static final int MAX_REACH_DOUBLING_COUNT = 9;
+    private static final long REACH_BACKOFF_TIMEOUT_NS = 600_000_000_000L;
 
     private final RaftConfig.Timing timing;
     private long backoffEndNs;
     private long term;
     private long termStartNs;
+    private int reachDoublingCount;
+    private long reachReplacedNs;
 
     HandoverMargin(RaftConfig.Timing timing, long nowNs) {
         this.timing = timing;
@@ -55,10 +61,22 @@ final class HandoverMargin {
         }
     }
 
-    void onLeaderReplaced(long nowNs) {
-        if (nowNs - termStartNs < MIN_USEFUL_TERM_NS) {
+    /** Returns for how long a leader may miss a member. It grows, because a slow member loses every leader's link. */
+    long getMemberReachDelayNs(long nowNs) {
+        return timing.getStallTimeoutNs() << getReachDoublingCount(nowNs);
+    }
+
+    void onLeaderReplaced(HandoverReason reason, long nowNs) {
+        if (reason == HandoverReason.MEMBER_REACH) {
+            reachDoublingCount = Math.min(getReachDoublingCount(nowNs) + 1, MAX_REACH_DOUBLING_COUNT);
+            reachReplacedNs = nowNs;
+        } else if (nowNs - termStartNs < MIN_USEFUL_TERM_NS) {
             setBackoff(getBackoffNs(nowNs) + HALF_LIFE_NS, nowNs);
         }
+    }
+
+    private int getReachDoublingCount(long nowNs) {
+        return nowNs - reachReplacedNs < REACH_BACKOFF_TIMEOUT_NS ? reachDoublingCount : 0;
     }
 
     private void setBackoff(long backoffNs, long nowNs) {

@@ -58,6 +58,15 @@ final class HandoverPolicy {
         return getComparison(peer).excess.hasLasted(roundTripNs + (replica.isLeading() ? baseNs / 2 : baseNs), nowNs);
     }
 
+    /** Tells whether the leader has been too costly for longer than a handover or an election takes. */
+    boolean isReplacementOverdue(long nowNs) {
+        boolean isOverdue = false;
+        for (Comparison comparison : comparisons) {
+            isOverdue |= comparison.excess.hasLasted(timing.getStallTimeoutNs(), nowNs);
+        }
+        return isOverdue;
+    }
+
     /** Notes that this replica acts on {@link #isLeaderTooCostly}, and returns the reason. */
     HandoverReason recordReplacement(Peer peer, long nowNs) {
         HandoverReason reason = getComparison(peer).findReason(nowNs);
@@ -69,7 +78,7 @@ final class HandoverPolicy {
                 peer.cost.toString(),
                 peer.roundTrip.getDelayNs(nowNs) / 1000,
                 margin.getMarginNs(nowNs) / 1000);
-        margin.onLeaderReplaced(nowNs);
+        margin.onLeaderReplaced(reason, nowNs);
         getComparison(peer).reset();
         return reason;
     }
@@ -119,9 +128,10 @@ final class HandoverPolicy {
             long marginNs = margin.getMarginNs(nowNs);
             long reachNs = sign * computeReachCostNs(marginNs, nowNs);
             smallerReach.update(reachNs > 0, nowNs);
-            // The links of a starting node open one by one, and a faulty member may lose that of every leader.
-            long reachDelayNs = timing.getStallTimeoutNs()
-                    * (peer.clientCount == replica.clientCount ? marginNs / timing.getBaseTimeoutNs() : 1);
+            // The links of a starting node open one by one.
+            long reachDelayNs = peer.clientCount == replica.clientCount
+                    ? margin.getMemberReachDelayNs(nowNs)
+                    : timing.getStallTimeoutNs();
             if (reachNs > 0 && !smallerReach.hasLasted(reachDelayNs, nowNs)) {
                 reachNs = 0;
             }

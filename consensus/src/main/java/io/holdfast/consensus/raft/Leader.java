@@ -288,6 +288,9 @@ final class Leader {
         // A status stays valid for the contact timeout. The extra wait lets a new or a stalled leader hear again.
         if (runningTimeNs - majorityContactNs > Math.clamp(STEP_DOWN_DELAY_NS, timeoutNs, 4 * timeoutNs)) {
             replica.suspectLeader("no majority follows it");
+        } else if (replica.diskMonitor.isStalled() && handoverPolicy.isReplacementOverdue(nowNs)) {
+            // The followers that wait for its reads lag, and so do not find themselves cheaper.
+            replica.suspectLeader("its disk has stalled, and no follower can take over");
         }
     }
 

@@ -351,6 +351,7 @@ public final class RaftLog implements ReplicatedLog {
         long nowNs = clock.getNanoTime();
         detector.advanceTime(nowNs);
         detector.onMessage(member, nowNs);
+        replica.getPeer(member).roundTrip.onProgress(nowNs);
         boolean isConsumed = true;
         try {
             isConsumed = dispatcher.dispatchMessage(member, buffer, offset, length, nowNs);

@@ -94,9 +94,13 @@ final class Replica {
         return memberCount;
     }
 
-    /** A member's Probes may be late, so the part of its round trip that this replica does not cause is a lower bound. */
+    /**
+     * A member's Probes may be late, so its round trip is a lower bound. That leaves out what this replica causes itself,
+     * and a leader's silence within the timeout.
+     */
     long getCostNs(Peer peer, long nowNs) {
-        return Math.max(peer.cost.getTotalNs(), peer.roundTrip.getDelayNs(nowNs) - cost.majorityDelayNs);
+        long excusedNs = Math.max(cost.majorityDelayNs, peer.index == leaderIndex ? detector.getTimeoutNs() : 0);
+        return Math.max(peer.cost.getTotalNs(), peer.roundTrip.getDelayNs(nowNs) - excusedNs);
     }
 
     /** Returns the members of {@link #getHeardSet} whose disks have stalled. */

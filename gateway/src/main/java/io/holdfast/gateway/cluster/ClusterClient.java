@@ -277,7 +277,7 @@ public final class ClusterClient implements LinkHandler, RecordStream.EntryConsu
     @Override
     public boolean onMessage(Link link, DirectBuffer buffer, int offset, int length) {
         MatcherView matcher = matchers.getMatcher(link);
-        matcher.countInput(length);
+        matcher.countInput(length, nowNs);
         int templateId = Messages.getTemplateId(buffer, offset);
         if (templateId == CommitPositionDecoder.TEMPLATE_ID) {
             positionDecoder.wrapAndApplyHeader(buffer, offset, headerDecoder);

@@ -69,7 +69,8 @@ final class MatcherView {
         }
     }
 
-    void countInput(int length) {
+    void countInput(int length, long nowNs) {
+        roundTrip.onProgress(nowNs);
         iterationBytes += length;
         if (iterationBytes > MAX_PROMPT_INPUT_BYTES) {
             roundTrip.reset();
