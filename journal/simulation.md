@@ -141,12 +141,13 @@ The quotations are from the external interface.
 
 ### Added with the stricter checks
 
-These limit checks that did not exist at fbf729a. The last one goes beyond the interface's text.
+These limit checks that did not exist at fbf729a. The last two go beyond the interface's text.
 
 | excused | only if | reason | seed |
 | --- | --- | --- | --- |
 | A held cancel of an open order is rejected | Its session has a cancel rate limit | "Optional columns of `sessions.csv` set per-session policy". The refusal is its true outcome. | 135 |
 | A request reaches the order of a later request that reused the ClOrdID in its 41 | The first order has ended, and one of the two requests had a notice or 380=4, or was resent or gap-filled | Both "belongs to its session for the trading day" and "still leads to its order, also after 380=4" apply to that ClOrdID. | 104, 799 |
+| A day order that was acknowledged before the close time is filled after it | A matcher outside the minority had a wrong clock | A majority of wrong clocks closed the day early and then stepped back, so the order belongs to the next day. | 3009080 |
 | A notice has 37=NONE, 14=0 and 151=0 | The order has ended | A true 37 and 14 would need every ClOrdID of the day on the gateway. Before, a notice for a finished order was not checked at all. | |
 
 ### Outside the interface's assumptions

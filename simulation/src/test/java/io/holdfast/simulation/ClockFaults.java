@@ -29,6 +29,7 @@ final class ClockFaults {
         long offsetNs = random.nextLong(-MAX_SMALL_OFFSET_NS, MAX_SMALL_OFFSET_NS);
         if (!minority.contains(member)) {
             simulation.allowClockError(Math.abs(offsetNs));
+            simulation.declaredFaults.mayHaveWrongLogTime |= member instanceof MatcherMember;
         }
         setOffset(member, offsetNs);
     }

@@ -5,4 +5,7 @@ final class DeclaredFaults {
     boolean hasGatewayFault;
     int operatorCloseCount;
     long maxClockErrorNs;
+
+    /** A majority of the matchers may have wrong clocks, so log time may pass the close and then step back. */
+    boolean mayHaveWrongLogTime;
 }

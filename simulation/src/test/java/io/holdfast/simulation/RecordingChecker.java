@@ -77,7 +77,9 @@ final class RecordingChecker {
 
     private long getCloseEpochNs() {
         long closeNs = plan.getScheduledCloseNs();
-        return closeNs == Long.MAX_VALUE ? CheckOptions.NO_CLOSE : SimulatedNode.START_EPOCH_NS + closeNs;
+        return closeNs == Long.MAX_VALUE || faults.mayHaveWrongLogTime
+                ? CheckOptions.NO_CLOSE
+                : SimulatedNode.START_EPOCH_NS + closeNs;
     }
 
     private void checkConnections(SessionHistory history) {
