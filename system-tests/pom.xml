@@ -10,8 +10,8 @@
   <artifactId>holdfast-system-tests</artifactId>
 
   <properties>
-    <!-- A test class with its clusters needs about 3 cores. -->
-    <forkCount>0.34C</forkCount>
+    <!-- The nodes of one test class keep about 6 cores busy while they warm up. -->
+    <forkCount>0.17C</forkCount>
   </properties>
 
   <dependencies>

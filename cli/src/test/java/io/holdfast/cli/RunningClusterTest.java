@@ -3,10 +3,13 @@ package io.holdfast.cli;
 import static io.holdfast.cli.CommandException.REFUSED;
 import static io.holdfast.cli.CommandResult.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.holdfast.cli.local.LocalCluster;
 import io.holdfast.cli.local.PortReservation;
+import io.holdfast.cli.operator.OperatorClient;
+import io.holdfast.cli.operator.Requests;
 import io.holdfast.config.SessionDefinition;
 import io.holdfast.config.file.BrokersFile;
 import io.holdfast.config.file.ClusterPlan;
@@ -19,7 +22,12 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.agrona.DirectBuffer;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
@@ -46,7 +54,7 @@ class RunningClusterTest {
     static void createCluster() throws IOException {
         cluster =
                 LocalCluster.createCluster(directory, new ClusterPlan(3, 1, SESSION_COUNT, 10, 2, PORTS.getBasePort()));
-        // A command fails by design if the leader changes under it, so a busy machine must not cause an election.
+        // Some tests name the leader, so a busy machine must not cause an election.
         Files.writeString(
                 directory.resolve("cluster.toml"),
                 "[replication]\nmin_failure_timeout_ms = 1000\n",
@@ -153,6 +161,25 @@ class RunningClusterTest {
                         .get("leader")
                         .asText())
                 .isEqualTo(target.toString());
+    }
+
+    /** Two operators that hand over without pause also interrupt each other's transfers. */
+    @Test
+    void repeatsCommandsThatLeaderChangeHasDropped() {
+        OperatorClient client = cluster.getClient();
+        DirectBuffer command =
+                Requests.encodeDefinition(client.listInstruments().getFirst()::encodeCommand);
+        Runnable transfers = () -> IntStream.range(0, 20).forEach(_ -> client.transferLeadership(null));
+
+        try (ExecutorService threads = Executors.newFixedThreadPool(2)) {
+            CompletableFuture<Void> firstOperator = CompletableFuture.runAsync(transfers, threads);
+            CompletableFuture<Void> completion =
+                    CompletableFuture.allOf(firstOperator, CompletableFuture.runAsync(transfers, threads));
+            while (!completion.isDone()) {
+                assertThatNoException().isThrownBy(() -> client.commitCommand(command, "the definition"));
+            }
+            assertThat(completion).isCompleted();
+        }
     }
 
     @Test

@@ -40,6 +40,7 @@ public final class OperatorClient implements AutoCloseable {
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(10);
     private static final Duration LEADER_TIMEOUT = Duration.ofSeconds(5);
     private static final int MAX_COMMANDS_IN_FLIGHT = 256;
+    private static final int MAX_TRANSFER_ATTEMPT_COUNT = 3;
     private static final int ANY_FOLLOWER = -1;
 
     private final ClusterConfig config;
@@ -78,7 +79,12 @@ public final class OperatorClient implements AutoCloseable {
 
     /** Commits one log command, and throws unless the outcome is OK. */
     public void commitCommand(DirectBuffer command, String description) {
-        checkOutcome(commitCommands(List.of(command)).getFirst(), description);
+        // NOT_LEADER proves that the command can never commit, so the next attempt cannot apply it twice.
+        CommandOutcome outcome = Polling.pollUntil(
+                () -> commitCommands(List.of(command)).getFirst(),
+                attempt -> attempt != CommandOutcome.NOT_LEADER,
+                REQUEST_TIMEOUT);
+        checkOutcome(outcome, description);
     }
 
     /** Commits log commands in order, and returns the outcome of each. */
@@ -100,18 +106,18 @@ public final class OperatorClient implements AutoCloseable {
 
     /** Hands leadership to {@code target}, or for null to the most current follower, and returns the new leader. */
     public NodeStatus transferLeadership(@Nullable NodeId target) {
-        NodeStatus oldLeader = waitForLeader(_ -> true, "no leader was found");
-        if (oldLeader.node().equals(target)) {
-            return oldLeader;
+        NodeStatus leader = waitForLeader(_ -> true, "no leader was found");
+        if (target == null) {
+            return replaceLeader(leader, null);
         }
-        sendCommand(
-                oldLeader.node(),
-                Requests.createTransferLeadership(target == null ? ANY_FOLLOWER : target.index()),
-                "the transfer of leadership");
-        return waitForLeader(
-                leader -> leader.term() > oldLeader.term()
-                        && (target == null || leader.node().equals(target)),
-                (target == null ? "no follower took" : target + " did not take") + " over from " + oldLeader.node());
+        for (int attemptCount = 0; !leader.node().equals(target); attemptCount++) {
+            if (attemptCount == MAX_TRANSFER_ATTEMPT_COUNT) {
+                throw new CommandException(
+                        CommandException.UNAVAILABLE, target + " did not take over from " + leader.node());
+            }
+            leader = replaceLeader(leader, target);
+        }
+        return leader;
     }
 
     public List<SessionInfo> listSessions() {
@@ -153,7 +159,7 @@ public final class OperatorClient implements AutoCloseable {
         if (outcome == CommandOutcome.NOT_LEADER) {
             throw new CommandException(
                     CommandException.UNAVAILABLE,
-                    "the leader changed during " + description + "; check its effect before you repeat it");
+                    "the leader changed during " + description + ", which was not applied");
         }
         if (outcome != CommandOutcome.OK) {
             String cause = switch (outcome) {
@@ -168,6 +174,28 @@ public final class OperatorClient implements AutoCloseable {
     @Override
     public void close() {
         loop.stop();
+    }
+
+    /** Requests a transfer, and returns the next leader, which another handover may have chosen. */
+    private NodeStatus replaceLeader(NodeStatus oldLeader, @Nullable NodeId target) {
+        NodeRequest request = Requests.createTransferLeadership(target == null ? ANY_FOLLOWER : target.index());
+        CommandOutcome outcome = readOutcome(awaitReply(oldLeader.node(), sendRequest(oldLeader.node(), request)));
+        Predicate<NodeStatus> isNewer = leader -> leader.term() > oldLeader.term();
+        // A leader that already hands over to another matcher answers CONFLICT too.
+        boolean hasLeaderChanged = outcome == CommandOutcome.NOT_LEADER
+                || (outcome == CommandOutcome.CONFLICT
+                        && Polling.waitUntil(
+                                () -> queryMatchers()
+                                        .findLeader()
+                                        .filter(isNewer)
+                                        .isPresent(),
+                                STATUS_TIMEOUT));
+        if (!hasLeaderChanged) {
+            checkOutcome(outcome, "the transfer of leadership");
+        }
+        return waitForLeader(
+                isNewer,
+                (target == null ? "no follower took" : target + " did not take") + " over from " + oldLeader.node());
     }
 
     private NodeStatus waitForLeader(Predicate<NodeStatus> condition, String failure) {
