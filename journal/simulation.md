@@ -118,6 +118,10 @@ On the first fixes they found these. None had a scripted test.
 | 495, 687 | After a late copy of a closed day had cancelled an order, later rejects had the ClOrdID before it in 41. |
 | 1007 | A refused replace was attached to an order by a ClOrdID that a later cancel had taken. |
 | 3003751 | A session at its backup sent no copies to its primary. |
+| 3006943 | A notice had 151=0 when its 41 named a committed replace whose report was still to come. |
+| 3001727 | The resend of a refused replace followed its 41 through the ClOrdID of a later held cancel. |
+| 3000359, 3006791 | A refused replace of a finished order led nowhere. |
+| 3000121 | A Logon that had waited through an outage was answered before the reachable copies were applied. |
 
 One failure was the harness's: brokers do not wait for a request that they have gap-filled, and logged out before its only
 copy returned (3003999). They now stay logged on until 1 s after every node is live.
@@ -146,7 +150,7 @@ These limit checks that did not exist at fbf729a. The last two go beyond the int
 | excused | only if | reason | seed |
 | --- | --- | --- | --- |
 | A held cancel of an open order is rejected | Its session has a cancel rate limit | "Optional columns of `sessions.csv` set per-session policy". The refusal is its true outcome. | 135 |
-| A request reaches the order of a later request that reused the ClOrdID in its 41 | The first order has ended, and one of the two requests had a notice or 380=4, or was resent or gap-filled | Both "belongs to its session for the trading day" and "still leads to its order, also after 380=4" apply to that ClOrdID. | 104, 799 |
+| A request reaches the order of a later request that reused the ClOrdID in its 41 | The first order has ended, and one of the requests involved had a notice or 380=4, or was resent or gap-filled | Both "belongs to its session for the trading day" and "still leads to its order, also after 380=4" apply to that ClOrdID. | 104, 799, 3005991 |
 | A day order that was acknowledged before the close time is filled after it | A matcher outside the minority had a wrong clock | A majority of wrong clocks closed the day early and then stepped back, so the order belongs to the next day. | 3009080 |
 | A notice has 37=NONE, 14=0 and 151=0 | The order has ended | A true 37 and 14 would need every ClOrdID of the day on the gateway. Before, a notice for a finished order was not checked at all. | |
 

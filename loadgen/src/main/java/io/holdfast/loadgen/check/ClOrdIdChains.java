@@ -85,7 +85,7 @@ final class ClOrdIdChains {
             return null;
         }
         OrderState first = findOrderOfRequest(clOrdId, report);
-        int reuseIndex = allowsDayClose || mayBeResolvedByGateway(clOrdId, requestIndex)
+        int reuseIndex = allowsDayClose || mayBeResolvedByGateway(clOrdId, requestIndex, report)
                 ? findReuseIndex(clOrdId, requestIndex)
                 : 0;
         if (reuseIndex == 0 || (first != null && first.isOpen())) {
@@ -117,19 +117,21 @@ final class ClOrdIdChains {
     }
 
     /** Returns whether a gateway may have followed a reuse from {@code clOrdId} to an order without an acknowledgement. */
-    boolean mayNameUnacknowledgedOrder(int clOrdId, int requestIndex) {
-        int reuseIndex = mayBeResolvedByGateway(clOrdId, requestIndex) ? findReuseIndex(clOrdId, requestIndex) : 0;
+    boolean mayNameUnacknowledgedOrder(int clOrdId, int requestIndex, Event report) {
+        int reuseIndex =
+                mayBeResolvedByGateway(clOrdId, requestIndex, report) ? findReuseIndex(clOrdId, requestIndex) : 0;
         return IntStream.of(clOrdId, reuseIndex)
                 .anyMatch(index -> index != 0
                         && orders[index] == null
                         && (history.getEvent(index, event).getType().isNewOrder()
-                                || mayNameUnacknowledgedOrder(event.getOrigClOrdId(), index)));
+                                || mayNameUnacknowledgedOrder(event.getOrigClOrdId(), index, report)));
     }
 
     /** A gateway does not keep the ClOrdIDs of finished orders, so without a majority it takes a reused one as new. */
-    private boolean mayBeResolvedByGateway(int clOrdId, int requestIndex) {
+    private boolean mayBeResolvedByGateway(int clOrdId, int requestIndex, Event report) {
         return requestIndex != UNSOLICITED
-                && (hasGatewayResponse.get(requestIndex)
+                && (hasGatewayResponse.get(report.getLink())
+                        || hasGatewayResponse.get(requestIndex)
                         || hasGatewayResponse.get(findReuseIndex(clOrdId, requestIndex))
                         || history.getEvent(requestIndex, event).hasFlag(Event.GAP_FILLED | Event.POSS_DUP));
     }

@@ -241,7 +241,7 @@ final class OrderChecker {
         OrderState order = isHeldCancel && noticeOrder != null ? noticeOrder : findRequiredOrder(report, clOrdId);
         if (order != null
                 && !chains.mayBeForgotten(order)
-                && (order.isOpen() || !chains.mayNameUnacknowledgedOrder(clOrdId, request.getIndex()))) {
+                && (order.isOpen() || !chains.mayNameUnacknowledgedOrder(clOrdId, request.getIndex(), report))) {
             findings.addViolation(ViolationKind.ORDER_LOST, report, order);
         }
     }
@@ -305,7 +305,7 @@ final class OrderChecker {
         }
         return notice.getCumulativeQuantity() == 0
                 && (notice.getLeavesQuantity() == 0
-                        || chains.mayNameUnacknowledgedOrder(request.getOrigClOrdId(), request.getIndex()))
+                        || chains.mayNameUnacknowledgedOrder(request.getOrigClOrdId(), request.getIndex(), notice))
                 && (!order.isOpen() || findRequiredOrder(notice, request.getOrigClOrdId()) == null);
     }
 
