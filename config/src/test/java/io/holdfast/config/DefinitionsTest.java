@@ -90,6 +90,13 @@ class DefinitionsTest {
     }
 
     @Test
+    void givesEngineHelpersOnlySpareCores() {
+        assertThat(new MachineProfile(32, 17).getEngineHelperCount(5)).isEqualTo(2);
+        assertThat(new MachineProfile(4, 1).getEngineHelperCount(1)).isEqualTo(2);
+        assertThat(new MachineProfile(2, 5).getEngineHelperCount(3)).isZero();
+    }
+
+    @Test
     void spinsAndUsesShortestTimeoutOnlyWithCoresToSpare() {
         assertThat(new MachineProfile(32, 17).getMinFailureTimeout()).hasMillis(10);
         assertThat(new MachineProfile(4, 1).getSpinTime(NodeId.Kind.GATEWAY)).isPositive();

@@ -4,6 +4,7 @@ import io.holdfast.engine.matching.MatchingEngine;
 import io.holdfast.engine.matching.RequestGroup;
 import io.holdfast.engine.matching.RequestStages;
 import io.holdfast.engine.memory.PrefetchQueue;
+import io.holdfast.engine.pipeline.HeapPadding;
 import io.holdfast.engine.pipeline.PipelineConfig;
 import io.holdfast.engine.pipeline.SharedCounter;
 import io.holdfast.engine.pipeline.Stage;
@@ -27,6 +28,7 @@ final class Pipeline {
     /** The queue takes no more entries beyond this multiple of the backlog that wakes the helpers. */
     private static final int QUEUED_BACKLOG_FACTOR = 4;
 
+    private final HeapPadding padding = new HeapPadding();
     private final EngineState state;
     private final EngineListener listener;
     private final int minBacklogBytes;
@@ -56,7 +58,7 @@ final class Pipeline {
         minBacklogBytes = config.minBacklogBytes();
         entries = new EntryQueue(2 * QUEUED_BACKLOG_FACTOR * minBacklogBytes);
         requestStages = state.matching.getStages();
-        decodeStage = new DecodeStage(entries, requestStages.getDecoder());
+        decodeStage = padding.createPadded(() -> new DecodeStage(entries, requestStages.getDecoder()));
         stages = List.of(decodeStage, requestStages.getIndexStage(), state.store.getChecksumStage());
         helpers = IntStream.range(0, workers.size())
                 .mapToObj(index -> new StageHelper(

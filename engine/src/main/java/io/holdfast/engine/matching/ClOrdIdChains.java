@@ -95,6 +95,11 @@ final class ClOrdIdChains extends RegionView {
         return (getInt(toAddress(clOrdId)) & HELD_BIT) != 0;
     }
 
+    /** Queues the links of about the next {@code count} new ClOrdIDs. */
+    void prefetchNewLinks(int count, PrefetchQueue queue) {
+        prefetchRange(toAddress(texts.getEndHandle()), 2 * count * Integer.BYTES, queue);
+    }
+
     void prefetchLink(int order, PrefetchQueue queue) {
         prefetchLine(toAddress(orders.getClOrdId(order)), queue);
     }

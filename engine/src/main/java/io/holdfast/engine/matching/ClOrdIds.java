@@ -140,6 +140,7 @@ final class ClOrdIds {
 
     void prefetchNewTexts(int count, PrefetchQueue queue) {
         texts.prefetchNewTexts(count, queue);
+        chains.prefetchNewLinks(count, queue);
     }
 
     void prefetchText(int clOrdId, PrefetchQueue queue) {

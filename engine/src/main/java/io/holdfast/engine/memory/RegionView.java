@@ -1,5 +1,6 @@
 package io.holdfast.engine.memory;
 
+import org.agrona.BitUtil;
 import org.agrona.UnsafeApi;
 
 /**
@@ -65,6 +66,12 @@ public class RegionView {
     public final void prefetchLine(long address, PrefetchQueue queue) {
         if (isBelow(address, readLimit)) {
             queue.addNativeAddress(base + address);
+        }
+    }
+
+    public final void prefetchRange(long address, int length, PrefetchQueue queue) {
+        for (int offset = 0; offset <= length; offset += BitUtil.CACHE_LINE_LENGTH) {
+            prefetchLine(address + offset, queue);
         }
     }
 

@@ -83,6 +83,11 @@ class ArchitectureTest {
     @CsvSource(
             delimiter = ':',
             value = {
+                "engine: memory: ''",
+                "engine: pipeline: ''",
+                "engine: matching: budget memory pipeline version",
+                "engine: store: memory pipeline",
+                "engine: session: memory store version",
                 "gateway: buffer: ''",
                 "gateway: metrics: ''",
                 "gateway: broker: buffer",

@@ -2,7 +2,6 @@ package io.holdfast.engine.matching.table;
 
 import io.holdfast.engine.memory.PrefetchQueue;
 import io.holdfast.engine.memory.StateMemory;
-import org.agrona.BitUtil;
 
 /**
  * Stores texts of a session, each with a non-zero owner value. A text takes one header word and its own words, and its
@@ -97,7 +96,7 @@ public final class TextPool extends RecordTable {
     /** Returns the handle after {@code handle}, free or not, or 0 at the end. Handle 0 starts the iteration. */
     public int getNextHandle(int handle) {
         int next = handle == 0 ? FIRST_HANDLE : handle + 1 + toStoredWordCount(getLength(handle));
-        return next < FIRST_HANDLE + getInt(0, 0) ? next : 0;
+        return next < getEndHandle() ? next : 0;
     }
 
     /** Covers both cache lines of a text of up to 24 bytes, without reading its length. */
@@ -110,10 +109,12 @@ public final class TextPool extends RecordTable {
 
     /** Queues the lines of the next {@code count} new texts of up to 24 bytes, unless they come from a free list. */
     public void prefetchNewTexts(int count, PrefetchQueue queue) {
-        int handle = FIRST_HANDLE + getInt(0, 0);
-        for (int index = 0; index <= count * TYPICAL_WORD_COUNT; index += BitUtil.CACHE_LINE_LENGTH / Long.BYTES) {
-            prefetchRecord(handle + index, queue);
-        }
+        prefetchRange((long) getEndHandle() * Long.BYTES, count * TYPICAL_WORD_COUNT * Long.BYTES, queue);
+    }
+
+    /** Returns the handle of the next text that does not come from a free list. */
+    public int getEndHandle() {
+        return FIRST_HANDLE + getInt(0, 0);
     }
 
     private void storeWord(int handle, Text text, int index, long word) {

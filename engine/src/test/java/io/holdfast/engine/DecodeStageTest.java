@@ -18,7 +18,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** Orders are decoded ahead across the batches of an entry, which must not change what the entry does. */
-class OrderLookaheadTest {
+class DecodeStageTest {
     private static final int SESSION_ID = 0;
     private static final int EPOCH = 1;
 
