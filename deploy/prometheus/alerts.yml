@@ -22,9 +22,9 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} has been {{ $labels.state }} for two minutes."}
       - alert: HoldfastFrequentElections
-        expr: max(increase(holdfast_elections_total[10m])) > 3
+        expr: max(increase(holdfast_elections_total[10m])) > 200
         labels: {severity: warning}
-        annotations: {summary: "More than three elections in ten minutes. Unless matchers were restarted or handed over, check for CPU or disk stalls, or raise min_failure_timeout_ms."}
+        annotations: {summary: "Leadership has changed more than once in three seconds for ten minutes. holdfast_handovers_total gives the reasons; check for CPU, disk or network stalls."}
       - alert: HoldfastReplicaLags
         expr: holdfast_apply_lag_entries > 10000
         for: 1m
