@@ -90,7 +90,9 @@ public final class GatewayOutput implements Agent {
         }
         // A drop copy costs little, and is no flow of its own.
         if (buffer.getInt(offset + Messages.HEADER_LENGTH + ReportDecoder.sessionIdEncodingOffset()) == sessionId) {
-            fairRate.countReport(sessionId);
+            long inboundSeqNum =
+                    buffer.getLong(offset + Messages.HEADER_LENGTH + ReportDecoder.inboundSeqNumEncodingOffset());
+            fairRate.countReport(sessionId, inboundSeqNum != 0);
         }
         subscriptions.onReportAppended(sessionId, reportIndex, buffer, offset, length);
     }

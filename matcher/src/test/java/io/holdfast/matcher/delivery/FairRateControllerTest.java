@@ -16,12 +16,13 @@ class FairRateControllerTest {
 
     @ParameterizedTest(name = "{0}")
     @CsvSource({
-        "one session alone gets the rated flow, 400000, 0, 1, 220000",
-        "beside half of the peak flow it gets more than the other half, 400000, 87000, 1, 133000",
-        "beside the peak flow it gets a quarter of that flow, 400000, 175000, 1, 45000",
-        "that limit is in force before the session starts, 400000, 175000, 0, 45000",
-        "a slow leader grants less, 100000, 20000, 1, 70000",
-        "several heavy sessions share what is left, 400000, 60000, 3, 53000",
+        "one session alone gets the usable capacity, 400000, 0, 1, 300000",
+        "a fast leader grants more, 2000000, 175000, 1, 1325000",
+        "beside half of the peak flow it gets more than the other half, 400000, 87000, 1, 213000",
+        "beside the peak flow it gets what is left, 400000, 175000, 1, 125000",
+        "that limit is in force before the session starts, 400000, 175000, 0, 125000",
+        "a slow leader grants less, 100000, 20000, 1, 55000",
+        "several heavy sessions share what is left, 400000, 60000, 3, 80000",
         "many heavy sessions may use the whole leader, 400000, 0, 8, 45000",
         "many light sessions that saturate the leader are not held back, 400000, 500000, 0, 40000"
     })
@@ -33,8 +34,9 @@ class FairRateControllerTest {
 
     @Test
     void lowersTheRateWhileAnEntryWaitsForTheDisk() {
+        runLoad(400_000, 0, 1, STEPS_PER_SECOND);
         for (int step = 0; step < STEPS_PER_SECOND; step++) {
-            controller.finishIteration(true, step * STEP_NS);
+            controller.finishIteration(true, nowNs + step * STEP_NS);
         }
 
         assertThat(controller.getSessionWorkRate()).isEqualTo(FairRateController.MIN_RATE);
@@ -42,8 +44,10 @@ class FairRateControllerTest {
 
     @Test
     void keepsHalfOfThePeakFlowThroughOneLongStall() {
-        controller.finishIteration(true, 0);
-        controller.finishIteration(false, 200 * STEP_NS);
+        runLoad(400_000, 0, 1, STEPS_PER_SECOND);
+        controller.countReport(0, true);
+        controller.finishIteration(true, nowNs);
+        controller.finishIteration(false, nowNs + 200 * STEP_NS);
 
         assertThat(controller.getSessionWorkRate()).isGreaterThan(100_000);
     }
@@ -53,7 +57,7 @@ class FairRateControllerTest {
         for (int step = 0; step < stepCount; step++) {
             long rate = Math.min(capacity, otherRate + greedyCount * controller.getSessionWorkRate());
             for (int index = 0; index < rate / STEPS_PER_SECOND; index++) {
-                controller.countReport(index < otherRate / STEPS_PER_SECOND ? index : index % greedyCount);
+                controller.countReport(index < otherRate / STEPS_PER_SECOND ? index : index % greedyCount, true);
             }
             controller.finishIteration(false, nowNs);
             controller.finishIteration(false, nowNs + STEP_NS * rate / capacity);
