@@ -6,6 +6,7 @@ import io.holdfast.cli.testbed.ActiveLoad;
 import io.holdfast.cli.testbed.TemporaryCluster;
 import io.holdfast.loadgen.check.Counter;
 import io.holdfast.loadgen.options.LoadOptions;
+import io.holdfast.loadgen.options.SessionSettings;
 import io.holdfast.loadgen.report.LoadResult;
 import io.holdfast.loadgen.report.ResultFormatter;
 import java.time.Duration;
@@ -79,6 +80,7 @@ final class Bench implements AutoCloseable {
         return options.testbed
                 .planLoad(getCluster())
                 .setRestingOrderCount(hasRestingOrders ? 0 : options.testbed.getRestingOrderCount())
+                .setSessions(SessionSettings.DEFAULT.withHeartbeatSeconds(options.heartbeatSeconds))
                 .setWarmUp(options.warmUp)
                 .setDuration(duration);
     }

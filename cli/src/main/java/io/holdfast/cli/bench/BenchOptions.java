@@ -5,6 +5,7 @@ import io.holdfast.cli.load.MixOptions;
 import io.holdfast.cli.load.SecondsConverter;
 import io.holdfast.cli.testbed.TestbedOptions;
 import io.holdfast.loadgen.flood.Flood;
+import io.holdfast.loadgen.options.SessionSettings;
 import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +31,9 @@ final class BenchOptions {
             converter = SecondsConverter.class,
             description = "Load before each timed phase, which is checked but not timed.")
     Duration warmUp = Duration.ofSeconds(10);
+
+    @Option(names = "--heartbeat", paramLabel = "SECONDS", description = "The brokers' HeartBtInt.")
+    int heartbeatSeconds = SessionSettings.DEFAULT.heartbeatSeconds();
 
     @Option(names = "--faults", paramLabel = "N", description = "Faults per scenario; their kinds take turns.")
     int faultCount = 20;

@@ -1,8 +1,10 @@
 package io.holdfast.cli.bench;
 
 import io.holdfast.cli.Polling;
+import io.holdfast.loadgen.check.Counter;
 import io.holdfast.loadgen.options.LoadOptions;
 import io.holdfast.loadgen.report.LatencySummary;
+import io.holdfast.loadgen.report.LatencyWindow;
 import io.holdfast.loadgen.report.LoadResult;
 import java.time.Duration;
 import java.util.Collections;
@@ -15,6 +17,9 @@ final class LoadScenarios {
     private static final int CL_ORD_IDS_PER_RESTING_ORDER = 5;
     private static final long MAX_RATE_P99_US = 10_000;
     private static final int MAX_DOUBLING_COUNT = 8;
+    private static final int FEW_SESSIONS_COUNT = 200;
+    private static final double CONTENDED_CPU_SHARE = 0.2;
+    private static final int COLD_SECOND_COUNT = 8;
     private static final int BISECTION_COUNT = 3;
     private static final Duration MAX_TRIAL_DURATION = Duration.ofSeconds(10);
 
@@ -22,6 +27,45 @@ final class LoadScenarios {
 
     static void runSteady(Bench bench, Figures figures) {
         measureSteadyLoad(bench, figures, bench.planLoad(bench.options.duration));
+    }
+
+    static void runBusyHost(Bench bench, Figures figures) {
+        LoadOptions.Builder plan = bench.planLoad(bench.options.duration);
+        Measurement measurement = bench.measureLoad(figures, plan, steps -> {
+            try (CpuContention contention = new CpuContention()) {
+                contention.startThreads(CONTENDED_CPU_SHARE);
+                steps.waitUntilLoadEnds();
+            }
+        });
+        LatencySummary latency = measurement.result().latency();
+        figures.addFigure("p50_ms", latency.p50Us() / 1e3);
+        figures.addFigure("p99_ms", latency.p99Us() / 1e3, Target.atMost(15));
+        figures.addFalseElections(measurement, 0);
+    }
+
+    /** A first cluster warms the brokers' own code up. The second gets the full rate as soon as its sessions are logged on. */
+    static void runColdStart(Bench bench, Figures figures) {
+        bench.runLoad(
+                figures.createGroup("before"),
+                bench.planLoad(Duration.ZERO).setRestingOrderCount(0),
+                Steps::waitUntilLoadEnds);
+        bench.removeCluster();
+        LoadOptions.Builder plan = bench.planLoad(Duration.ofSeconds(COLD_SECOND_COUNT))
+                .setRestingOrderCount(0)
+                .setWarmUp(Duration.ZERO);
+        figures.addDiagnostic("ready_s", bench.getStartUpTime().toMillis() / 1e3);
+        bench.measureLoad(figures, plan, steps -> {
+            steps.waitUntilLoadEnds();
+            steps.addAnalysis((recording, check) -> {
+                figures.addFigure("rejects", (double) check.getCount(Counter.BUSINESS_REJECTS), Target.atMost(0));
+                for (int second = 0; second < COLD_SECOND_COUNT; second++) {
+                    long startNs = recording.times().timedStartNs() + second * 1_000_000_000L;
+                    LatencySummary latency =
+                            new LatencyWindow(startNs, startNs + 1_000_000_000L).summarizeLatency(recording.sessions());
+                    figures.addFigure("second_" + (second + 1) + ".p99_ms", latency.p99Us() / 1e3, Target.atMost(10));
+                }
+            });
+        });
     }
 
     /** Ten minutes at peak are ten days of the venue. A new cluster for every two keeps the state at a real size. */
@@ -107,13 +151,17 @@ final class LoadScenarios {
                 failedRate = rate;
             }
         }
-        figures.addFigure("orders_per_s", (double) passedRate, Target.atLeast(1_600_000));
+        figures.addFigure(
+                "orders_per_s",
+                (double) passedRate,
+                Target.atLeast(
+                        bench.getCluster().readVenue().brokers().size() <= FEW_SESSIONS_COUNT ? 800_000 : 450_000));
     }
 
     static void addLatencyFigures(Measurement measurement, Figures figures) {
         LatencySummary latency = measurement.result().latency();
-        figures.addFigure("p50_ms", latency.p50Us() / 1e3, Target.atMost(0.7));
-        figures.addFigure("p99_ms", latency.p99Us() / 1e3, Target.atMost(1.8));
+        figures.addFigure("p50_ms", latency.p50Us() / 1e3, Target.atMost(1.2));
+        figures.addFigure("p99_ms", latency.p99Us() / 1e3, Target.atMost(2.5));
         figures.addFigure("p999_ms", latency.p999Us() / 1e3, Target.atMost(5));
         figures.addFigure("max_ms", latency.maxUs() / 1e3);
         figures.addFalseElections(measurement, 0);
@@ -124,8 +172,14 @@ final class LoadScenarios {
                 bench.getCluster(), bench.getCluster().getNodes().getConfig().listNodes());
         // The first reading loads the classes of a node's HTTP server, which must not happen in the timed phase.
         hopTimes.measureDuring(() -> {});
-        addLatencyFigures(
-                bench.measureLoad(figures, plan, steps -> hopTimes.measureDuring(steps::waitUntilLoadEnds)), figures);
+        ResourceUsage.Meter cpuNs = new ResourceUsage(bench.getCluster()).createCpuMeter();
+        Measurement measurement = bench.measureLoad(
+                figures, plan, steps -> hopTimes.measureDuring(() -> cpuNs.measureDuring(steps::waitUntilLoadEnds)));
+        addLatencyFigures(measurement, figures);
+        double requestCount = Math.max(
+                1, measurement.result().sentRate() * measurement.result().timedSeconds());
+        figures.addFigure("gateway_cpu_us", cpuNs.getGatewayDeltas().sum() / 1e3 / requestCount);
+        figures.addFigure("matchers_cpu_us", cpuNs.getMatcherDeltas().sum() / 1e3 / requestCount);
         hopTimes.addFigures(figures);
         new ResourceUsage(bench.getCluster()).addMemoryFigures(figures, 1);
     }

@@ -11,6 +11,8 @@ import java.util.stream.Stream;
 @SuppressWarnings("ImmutableEnumChecker")
 enum Scenario {
     STEADY(LoadScenarios::runSteady),
+    BUSY_HOST(LoadScenarios::runBusyHost),
+    COLD_START(LoadScenarios::runColdStart),
     FAILOVER(List.of(LeaderFault.KILL, LeaderFault.PAUSE, LeaderFault.PARTITION)),
     ONE_WAY_PARTITION(List.of(LeaderFault.SEND_BLOCKED, LeaderFault.RECEIVE_BLOCKED)),
     GATEWAY_PARTITION(List.of(LeaderFault.ALL_GATEWAYS, LeaderFault.SOME_GATEWAYS)),
