@@ -261,6 +261,7 @@
     <field name="orderId" id="3" type="int64"
            description="0 if the order may still be pending, -1 if the gateway knows all open and pending orders and origClOrdId names none"/>
     <field name="transactTimeNs" id="4" type="int64"/>
+    <field name="inboundSeqNum" id="7" type="int64"/>
     <data name="clOrdId" id="5" type="Text"/>
     <data name="origClOrdId" id="6" type="Text"/>
   </sbe:message>

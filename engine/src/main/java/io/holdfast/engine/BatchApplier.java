@@ -193,7 +193,7 @@ final class BatchApplier {
         refusal.wrapAndApplyHeader(buffer, offset, header);
         state.matching.applyRefusedReplace(
                 refusal,
-                refusal.sessionEpoch() != state.sessions.getEpoch(refusal.sessionId()),
+                state.heldRequests.findMaxOrderId(refusal.sessionId(), refusal.sessionEpoch()),
                 refusal.transactTimeNs() <= state.venue.getLastDayCloseTimeNs(),
                 timestampNs);
     }

@@ -60,7 +60,8 @@ final class EngineState {
                 sessions,
                 sessionId -> version.isAtLeast(ClusterVersion.V3)
                         ? matching.addHeldRequestBarrier(sessionId)
-                        : matching.getLastOrderId());
+                        : matching.getLastOrderId(),
+                matching::onSequenceReset);
         this.numbering = new SessionNumbering(
                 directory, sessions, streams, runs, store, heldRequests, matching::cancelOnDisconnect, listener);
         this.reclaimer = new DayReclaimer(memory, directory, sessions, streams, runs, store.getSegments());

@@ -161,11 +161,7 @@ class ClOrdIdChainScenarioTest {
         startVenue(ClusterVersion.LATEST);
         startOutage();
         refuseReplace("Y", "X");
-        broker.disconnect();
-        primary.powerOff();
-        cluster.matchers.forEach(matcher -> matcher.node.start());
-        simulator.runFor(20 * SECOND_NS);
-        logOn(true, true);
+        moveToBackup(true);
         if (reusesClOrdId) {
             assertResponse("F", "11=C|41=X" + BUY, "150=4");
             closeDay();
@@ -193,6 +189,61 @@ class ClOrdIdChainScenarioTest {
         logOn(false, false);
 
         assertResponse("H", "11=DAY" + BUY, "150=I|37=NONE|103=5");
+    }
+
+    @Test
+    void appliesALateRefusalToAFinishedOrderThatItsGatewayDidNotKnow() {
+        startVenue(ClusterVersion.LATEST);
+        startOutage();
+        assertNotices(OPEN_STATE, "X");
+        endOutage();
+        for (int index = 0; index < 2000; index++) {
+            broker.sendMessage("D", "11=IOC" + index + TERMS.replace("59=1", "59=3"));
+        }
+        simulator.runFor(2 * SECOND_NS);
+        logOn(false, false);
+        startOutage();
+        refuseReplace("Y", "CANCEL-X");
+        moveToBackup(true);
+
+        endOutage();
+
+        assertResponse("H", "11=Y" + BUY, "150=I|37=1|39=4");
+    }
+
+    @Test
+    void keepsARefusedReplaceWithItsOrderWhenAnotherTakesTheClOrdIdOfAFinishedOrder() {
+        startVenue(ClusterVersion.LATEST);
+        assertResponse("D", "11=OTHER" + TERMS, "150=0|37=3");
+        assertResponse("F", "11=C|41=X" + BUY, "150=4");
+        startOutage();
+
+        refuseReplace("BEFORE", "X");
+        refuseReplace("X", "OTHER");
+        refuseReplace("AFTER", "X");
+
+        assertNotices("37=1|151=0", "BEFORE");
+        endOutage();
+        assertResponse("H", "11=BEFORE" + BUY, "150=I|37=1");
+        assertResponse("H", "11=AFTER" + BUY, "150=I|37=1");
+    }
+
+    @Test
+    void leadsAResentReplaceToNoOrderThroughTheClOrdIdOfALaterCancel() {
+        startVenue(ClusterVersion.LATEST);
+        startOutage();
+        refuseReplace("Y", "CANCEL-X");
+        assertNotices(OPEN_STATE, "X");
+        refuseReplace("Z", "CANCEL-X");
+        moveToBackup(false);
+
+        broker.resendMessage(4, "G", "11=Y|41=CANCEL-X" + TERMS);
+        broker.resendMessage(5, "4", "123=Y|36=6");
+        broker.resendMessage(6, "G", "11=Z|41=CANCEL-X" + TERMS);
+        simulator.runFor(SECOND_NS);
+
+        assertLastMessage("11=Y", "35=9|37=NONE");
+        assertLastMessage("11=Z", "35=9|37=1|39=4");
     }
 
     @Test
@@ -276,6 +327,15 @@ class ClOrdIdChainScenarioTest {
             broker.logOn(isReset);
         }
         cluster.waitUntil("the Logon", () -> !broker.listMessages("35=A").isEmpty());
+    }
+
+    /** Ends an outage of the matchers, while the primary stays down with its journal. */
+    private void moveToBackup(boolean isReset) {
+        broker.disconnect();
+        primary.powerOff();
+        cluster.matchers.forEach(matcher -> matcher.node.start());
+        simulator.runFor(20 * SECOND_NS);
+        logOn(true, isReset);
     }
 
     private void closeDay() {

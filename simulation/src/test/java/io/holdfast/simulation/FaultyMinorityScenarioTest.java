@@ -7,23 +7,28 @@ import static io.holdfast.simulation.Durations.MILLISECOND_NS;
 import static io.holdfast.simulation.Durations.SECOND_NS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.holdfast.config.GatewaySettings;
 import io.holdfast.config.MatcherSettings;
 import io.holdfast.consensus.raft.RaftConfig;
 import io.holdfast.loadgen.broker.Phase;
+import io.holdfast.loadgen.options.AuditSettings;
+import io.holdfast.loadgen.options.LoadOptions;
+import io.holdfast.loadgen.options.TrafficShape;
 import io.holdfast.matcher.MatcherOptions;
 import io.holdfast.platform.simulation.DiskFaults;
 import io.holdfast.platform.simulation.DiskOperation;
+import io.holdfast.platform.simulation.LinkConditions;
 import io.holdfast.platform.simulation.SimulatedNetwork;
 import io.holdfast.platform.simulation.SimulatedNode;
+import io.holdfast.protocol.sbe.NodeState;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * Faults accumulate on a minority that includes the first leader, matcher-0, and last until the brokers have finished. No
- * broker may get a late response. journal/simulation.md names the seed from which each scenario comes.
+ * Faults accumulate on a minority of the matchers, and last until the brokers have finished. The first leader is matcher-0.
+ * No broker may get a late response. journal/simulation.md names the seeds from which the scenarios come.
  */
 class FaultyMinorityScenarioTest {
     /** A follower that gets no entries for this long needs a snapshot, whose download outlasts the response deadline. */
@@ -34,14 +39,15 @@ class FaultyMinorityScenarioTest {
     private Simulation simulation;
     private SimulatedNetwork network;
 
-    @ParameterizedTest
-    @ValueSource(ints = {1, 2, 3, 4})
-    void replacesLeaderWithHungStateFilesAlthoughReadsOfOneFollowerHang(int follower) {
+    @Test
+    void replacesLeaderWithHungStateFilesAlthoughReadsOfItsSuccessorHang() {
         createSimulation(5, 25);
+        // matcher-1 is the successor, because it has the fastest disk.
+        IntStream.of(2, 3, 4).forEach(index -> getNode(index).getDisk().setExtraLatencyNs(4 * MILLISECOND_NS));
 
         runFaults(
                 () -> hangDisk(0, "raft/", READ),
-                () -> hangDisk(follower, "", READ),
+                () -> hangDisk(1, "", READ),
                 () -> hangDisk(0, "state/", READ, WRITE, SYNC));
     }
 
@@ -132,25 +138,59 @@ class FaultyMinorityScenarioTest {
                         simulation.cluster.findLeader().orElseThrow().id.index()));
     }
 
+    @Test
+    void returnsToTheLeaderFromACandidateThatCanNeitherSendToMatchersNorFsyncItsVote() {
+        createSimulation(3, 10);
+
+        runFaults(() -> {
+            MatcherMember candidate = simulation.cluster.matchers.get(1);
+            network.blockDirection(getNode(1), getNode(0));
+            network.blockDirection(getNode(1), getNode(2));
+            getNode(0)
+                    .execute(() ->
+                            simulation.cluster.matchers.getFirst().getLog().transferLeadership(1));
+            hangDisk(1, "", WRITE, SYNC);
+            simulation.cluster.waitUntil("matcher-1 campaigns", () -> candidate.hasState(NodeState.CANDIDATE));
+        });
+    }
+
+    @Test
+    void resendsPromptlyAlthoughOneFollowerAnswersSlowly() {
+        createSimulation(3, 50);
+
+        runFaults(() -> simulation.cluster.gateways.forEach(gateway -> network.setLinkConditions(
+                getNode(1), gateway.node, LinkConditions.IDEAL.withDelayNs(150 * MILLISECOND_NS))));
+
+        assertThat(simulation.simulator.getNowNs())
+                .isLessThan(simulation.load.duration().toNanos() + 10 * SECOND_NS);
+    }
+
     private void createSimulation(int matcherCount, int failureTimeoutMs) {
         MatcherSettings defaults = MatcherSettings.DEFAULT;
-        Simulation template = Scenarios.createSimulation(
-                1,
-                new Scenarios.Scale(matcherCount, 2, 4, 500, Duration.ofSeconds(20)),
-                new MatcherSettings(
-                        defaults.sequenceLease(),
-                        defaults.gatewayLostTimeout(),
-                        Duration.ofMillis(failureTimeoutMs),
-                        defaults.snapshotThresholdBytes(),
-                        null),
-                ClusterPlan::createSession,
-                0);
+        MatcherSettings settings = new MatcherSettings(
+                defaults.sequenceLease(),
+                defaults.gatewayLostTimeout(),
+                Duration.ofMillis(failureTimeoutMs),
+                defaults.snapshotThresholdBytes(),
+                null);
+        ClusterPlan production =
+                Scenarios.createPlan(ClusterPlan.createConfig(matcherCount, 2, settings, GatewaySettings.DEFAULT)
+                        .withDefinitions(
+                                IntStream.range(0, 4)
+                                        .mapToObj(ClusterPlan::createSession)
+                                        .toList(),
+                                ClusterPlan.createInstruments(20)));
         ClusterPlan plan = new ClusterPlan(
-                template.plan.config(),
-                template.plan.machines(),
-                createMatcherOptions(),
-                template.plan.maxInFlightCount());
-        simulation = new Simulation(1, plan, template.load, false);
+                production.config(), production.machines(), createMatcherOptions(), production.maxInFlightCount());
+        LoadOptions load = LoadOptions.builder(plan.createVenue())
+                .setSeed(1)
+                .setRate(500)
+                .setWarmUp(Duration.ZERO)
+                .setDuration(Duration.ofSeconds(20))
+                .setTraffic(new TrafficShape(1, 0, 0))
+                .setAudit(AuditSettings.COMPLETE)
+                .build();
+        simulation = new Simulation(1, plan, load, false);
         network = simulation.simulator.getNetwork();
     }
 

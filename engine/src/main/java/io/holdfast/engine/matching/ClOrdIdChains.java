@@ -21,7 +21,7 @@ final class ClOrdIdChains extends RegionView {
     /** A text takes at least two words, so half of its handle is unique. */
     private static final int HANDLES_PER_LINK = 2;
 
-    /** In a link: the ClOrdID is that of a held request. */
+    /** In a link: the ClOrdID is that of a held request or a refused replace. */
     private static final int HELD_BIT = 1 << 31;
 
     private final TextPool texts;

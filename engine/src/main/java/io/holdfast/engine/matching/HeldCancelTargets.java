@@ -12,11 +12,19 @@ final class HeldCancelTargets {
     /** A text takes at least two words, so half of its handle is unique. */
     private static final int HANDLES_PER_TEXT = 2;
 
+    private static final long SEQ_NUM_MASK = 0xFFFF_FFFFL;
+
     /** By session: the OrderID that was allocated when it last went on without all of its held requests. */
     private final LongTable sessionBarriers;
 
     /** By ClOrdID: a barrier that preceded it. That is its session's last one, if its order is older than that. */
     private final LongTable clOrdIdBarriers;
+
+    /** By the ClOrdID of a held request: its position, which is its session epoch and then its inbound number. */
+    private final LongTable heldPositions;
+
+    /** By session: the last epoch before its latest sequence reset. */
+    private final LongTable resetEpochs;
 
     /** The order handles by OrderID, counted from the last close. */
     private final RegionView todaysOrders;
@@ -56,6 +64,8 @@ final class HeldCancelTargets {
     HeldCancelTargets(StateMemory memory, Orders orders, SessionOrders sessionOrders, Counters counters) {
         sessionBarriers = new LongTable(memory, "matching.heldBarriers", 1);
         clOrdIdBarriers = new LongTable(memory, "matching.clOrdIds.barriers", 1);
+        heldPositions = new LongTable(memory, "matching.clOrdIds.heldPositions", 1);
+        resetEpochs = new LongTable(memory, "matching.resetEpochs", 1);
         todaysOrders = new RegionView(memory, "matching.ordersById");
         this.orders = orders;
         this.sessionOrders = sessionOrders;
@@ -73,7 +83,14 @@ final class HeldCancelTargets {
         todaysOrders.putInt((orderId - counters.getEndOfDayBarrier()) * Integer.BYTES, order);
     }
 
+    void setResetEpoch(int sessionId, int lastEpoch) {
+        resetEpochs.setValue(sessionId, 0, lastEpoch);
+    }
+
     void onClOrdIdStored(Request request, int clOrdId, int order) {
+        if (request.sessionEpoch != 0) {
+            heldPositions.setValue(clOrdId / HANDLES_PER_TEXT, 0, computePosition(request));
+        }
         long barrier = Math.min(sessionBarriers.getValue(request.sessionId, 0), request.maxOrderId);
         if (barrier != 0 && order != 0 && orders.getOrderId(order) <= barrier) {
             clOrdIdBarriers.setValue(clOrdId / HANDLES_PER_TEXT, 0, barrier);
@@ -85,6 +102,16 @@ final class HeldCancelTargets {
         long orderId = order == 0 ? 0 : orders.getOrderId(order);
         return orderId == 0
                 || Math.max(orderId, clOrdIdBarriers.getValue(clOrdId / HANDLES_PER_TEXT, 0)) > request.maxOrderId;
+    }
+
+    /** Tells whether the held request with {@code heldClOrdId} was sent after {@code request}, and so has overtaken it. */
+    boolean isSentAfter(Request request, int heldClOrdId) {
+        long position = heldPositions.getValue(heldClOrdId / HANDLES_PER_TEXT, 0);
+        if (request.sessionEpoch != 0) {
+            return position > computePosition(request);
+        }
+        return position >> Integer.SIZE > resetEpochs.getValue(request.sessionId, 0)
+                && (position & SEQ_NUM_MASK) > request.inboundSeqNum;
     }
 
     boolean isReplacedAfter(Request request, int openOrder) {
@@ -103,6 +130,10 @@ final class HeldCancelTargets {
 
     void dropIndexes() {
         orderIndexes.clear();
+    }
+
+    private static long computePosition(Request request) {
+        return (long) request.sessionEpoch << Integer.SIZE | Math.min(Math.abs(request.inboundSeqNum), SEQ_NUM_MASK);
     }
 
     private int findTodaysOrder(long orderId) {

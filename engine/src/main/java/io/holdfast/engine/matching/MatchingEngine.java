@@ -61,7 +61,6 @@ public final class MatchingEngine {
         reclaimer = new MemoryReclaimer(memory, state);
         scanner = new OpenOrderScanner(state, reclaimer, reports);
         prefetcher = new RequestPrefetcher(state, sink);
-        heldRequest.isHeld = true;
     }
 
     /** Adds or updates a session. IDs are dense from 0. Only the fixed-size fields of {@code definition} are read. */
@@ -142,6 +141,7 @@ public final class MatchingEngine {
      */
     public boolean applyHeldRequest(
             OrderRequestDecoder decoder, long maxOrderId, long noticeOrderId, boolean precedesClose, long timestampNs) {
+        heldRequest.sessionEpoch = decoder.sessionEpoch();
         heldRequest.noticeOrderId = noticeOrderId;
         heldRequest.isFromEarlierDay = precedesClose || state.counters.getEndOfDayBarrier() > maxOrderId;
         return startHeldRequest(heldRequest, decoder, maxOrderId, timestampNs);
@@ -169,6 +169,11 @@ public final class MatchingEngine {
         return state.heldCancelTargets.addBarrier(sessionId);
     }
 
+    /** Notes that a reset gives out the inbound numbers of the epochs up to {@code lastEpoch} again. */
+    public void onSequenceReset(int sessionId, int lastEpoch) {
+        state.heldCancelTargets.setResetEpoch(sessionId, lastEpoch);
+    }
+
     private boolean startHeldRequest(Request held, OrderRequestDecoder decoder, long maxOrderId, long timestampNs) {
         requireFinishedRequest();
         held.decodeRequest(decoder);
@@ -181,17 +186,19 @@ public final class MatchingEngine {
     /**
      * Makes the ClOrdID of a replace that a gateway refused lead to its order. It leaves the group as it is.
      *
-     * @param isLate whether the session has logged on again, so that the OrigClOrdID may name another order by now
+     * @param maxOrderId from {@link #addHeldRequestBarrier}, or Long.MAX_VALUE unless the session has logged on again
      * @param precedesClose whether a trading day has closed since the refusal
      */
     public void applyRefusedReplace(
-            RefusedReplaceDecoder decoder, boolean isLate, boolean precedesClose, long timestampNs) {
+            RefusedReplaceDecoder decoder, long maxOrderId, boolean precedesClose, long timestampNs) {
         requireFinishedRequest();
         refusedReplace.decodeRefusedReplace(decoder);
         refusedReplace.orderId = decoder.orderId();
-        refusedReplace.maxOrderId = isLate && precedesClose && decoder.orderId() <= 0
-                ? state.counters.getEndOfDayBarrier()
-                : Long.MAX_VALUE;
+        refusedReplace.sessionEpoch = decoder.sessionEpoch();
+        refusedReplace.inboundSeqNum = decoder.inboundSeqNum();
+        boolean isLate = maxOrderId != Long.MAX_VALUE;
+        refusedReplace.maxOrderId =
+                isLate && precedesClose ? Math.min(maxOrderId, state.counters.getEndOfDayBarrier()) : maxOrderId;
         state.clOrdIds.hashRequest(refusedReplace);
         reports.setTimestamp(timestampNs);
         handler.handleRefusedReplace(refusedReplace, isLate);

@@ -46,8 +46,8 @@ final class Request {
     /** A request that was held while its session went on knows only the orders up to this ID. */
     long maxOrderId = Long.MAX_VALUE;
 
-    /** It got a pending notice, so a copy of it may have overtaken its gateway's records. */
-    boolean isHeld;
+    /** The session epoch of a held request or a refused replace, which may be applied out of order. Else 0. */
+    int sessionEpoch;
 
     /** The OrderID of a held request's pending notice, or 0. */
     long noticeOrderId;

@@ -45,15 +45,8 @@ final class RequestHandler {
 
     /** Makes the ClOrdID of a replace that a gateway refused lead to its order. The latest such refusal decides. */
     void handleRefusedReplace(Request request, boolean isLate) {
-        int origClOrdId = findOrderClOrdId(request.sessionId, request.origClOrdId, request.origClOrdIdHash);
-        int order = request.isTruncated ? 0 : clOrdIds.getOrder(origClOrdId);
-        // A ClOrdID that the gateway did not know may be that of a later held request or connection.
-        boolean wasUnknown = request.orderId < 0;
+        int order = findRefusedOrder(request);
         if (order == 0
-                || orders.getOrderId(order) > request.maxOrderId
-                || (wasUnknown
-                        ? isLate || state.clOrdIdChains.isHeld(origClOrdId)
-                        : request.namesOtherOrderId(orders.getOrderId(order)))
                 || clOrdIds.isFull()
                 || clOrdIds.getOrder(findClOrdId(request.sessionId, request.clOrdId, request.clOrdIdHash)) != 0) {
             return;
@@ -67,6 +60,26 @@ final class RequestHandler {
             clOrdIds.removeFromIndex(previous);
         }
         storeClOrdId(request, hash, order);
+    }
+
+    /** The OrderID that the gateway knew decides only if OrigClOrdID has lost or changed its order since the refusal. */
+    private int findRefusedOrder(Request request) {
+        if (request.isTruncated || !state.policies.isDefined(request.sessionId)) {
+            return 0;
+        }
+        int origClOrdId = findOrderClOrdId(request.sessionId, request.origClOrdId, request.origClOrdIdHash);
+        int order = clOrdIds.getOrder(origClOrdId);
+        if (order != 0
+                && !isFromLaterHeldRequest(request, origClOrdId)
+                && (orders.getOrderId(order) == 0
+                        || !state.heldCancelTargets.isStoredAfter(request, origClOrdId, order))) {
+            return order;
+        }
+        return request.orderId > 0 ? state.heldCancelTargets.findOrder(request.sessionId, request.orderId) : 0;
+    }
+
+    private boolean isFromLaterHeldRequest(Request request, int clOrdId) {
+        return state.clOrdIdChains.isHeld(clOrdId) && state.heldCancelTargets.isSentAfter(request, clOrdId);
     }
 
     private void handleUpdate(Request request) {
@@ -200,7 +213,7 @@ final class RequestHandler {
         if (isHidden) {
             clOrdIds.removeFromIndex(clOrdId);
         }
-        if (request.isHeld) {
+        if (request.sessionEpoch != 0) {
             state.clOrdIdChains.markHeld(clOrdId);
         }
         state.heldCancelTargets.onClOrdIdStored(request, clOrdId, order);
@@ -216,6 +229,10 @@ final class RequestHandler {
         int origClOrdId = findOrderClOrdId(request.sessionId, request.origClOrdId, request.origClOrdIdHash);
         int order = clOrdIds.getOrder(origClOrdId);
         if (request.noticeOrderId == 0) {
+            // A resent replace is refused, and follows the copies of later cancels.
+            if (request.refusal != Reason.NONE && order != 0 && isFromLaterHeldRequest(request, origClOrdId)) {
+                return 0;
+            }
             if (request.isFromEarlierDay && state.heldCancelTargets.isStoredAfter(request, origClOrdId, order)) {
                 return 0;
             }

@@ -21,6 +21,7 @@ import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
+import org.agrona.collections.IntIntConsumer;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
@@ -50,6 +51,7 @@ public final class HeldRequestTable {
 
     private final SessionTable sessions;
     private final IntToLongFunction addBarrier;
+    private final IntIntConsumer resetListener;
     private final LongTable rows;
 
     /** By session: its lowest uncommitted inbound number at the last close of the day in its epoch, or 0. */
@@ -67,8 +69,15 @@ public final class HeldRequestTable {
     private final OrderRequestEncoder requestEditor = new OrderRequestEncoder();
     private final UnsafeBuffer requestBuffer = new UnsafeBuffer(new byte[Messages.MAX_REQUEST_LENGTH]);
 
-    /** {@code addBarrier} takes a session that goes on without some requests, and returns their maxOrderId. */
-    public HeldRequestTable(StateMemory memory, SessionTable sessions, IntToLongFunction addBarrier) {
+    /**
+     * Creates the table.
+     *
+     * @param addBarrier takes a session that goes on without some requests, and returns their maxOrderId
+     * @param resetListener takes a session and the last epoch before its sequence reset
+     */
+    public HeldRequestTable(
+            StateMemory memory, SessionTable sessions, IntToLongFunction addBarrier, IntIntConsumer resetListener) {
+        this.resetListener = resetListener;
         this.sessions = sessions;
         this.addBarrier = addBarrier;
         rows = new LongTable(memory, "held-requests.sessions", COLUMN_COUNT);
@@ -176,6 +185,12 @@ public final class HeldRequestTable {
         return !isRepeat;
     }
 
+    /** Returns the highest OrderID that a request of {@code epoch} can name, or 0 if that is no longer known. */
+    public long findMaxOrderId(int sessionId, int epoch) {
+        int currentEpoch = sessions.getEpoch(sessionId);
+        return currentEpoch == 0 ? 0 : epoch == currentEpoch ? IN_ORDER : ranges.findMaxOrderId(sessionId, epoch);
+    }
+
     /** Writes the data field {@code appliedSeqNums} of a SessionState, and returns its length with the prefix. */
     public int encodeAppliedSeqNums(int sessionId, MutableDirectBuffer buffer, int offset) {
         int length = sessions.getEpoch(sessionId) == 0
@@ -249,6 +264,7 @@ public final class HeldRequestTable {
     void onSequenceReset(int sessionId) {
         if (isVersion3Active()) {
             ranges.endNumbering(sessionId, rows.getValue(sessionId, RESET_EPOCH), sessions.getEpoch(sessionId));
+            resetListener.accept(sessionId, sessions.getEpoch(sessionId));
         }
         rows.setValue(sessionId, RESET_EPOCH, sessions.getEpoch(sessionId));
         appliedSeqNums.clearIfBelow(sessionId, Long.MAX_VALUE);

@@ -41,6 +41,7 @@ public final class StateLayout {
                 held-requests.closes held-requests.range-applied held-requests.range-applied.free-nodes
                 held-requests.range-applied.lists held-requests.range-applied.nodes held-requests.range-histories
                 matching.clOrdIds.links matching.heldBarriers matching.clOrdIds.barriers matching.ordersById
+                matching.clOrdIds.heldPositions matching.resetEpochs
                 """);
     }
 

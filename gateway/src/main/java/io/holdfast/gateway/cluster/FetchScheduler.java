@@ -17,6 +17,11 @@ public final class FetchScheduler {
     /** A replica with a hung disk, or behind a one-way partition, looks alive and would cost a timeout per rotation. */
     private static final long TIMEOUT_AVOIDANCE_NS = 10_000_000_000L;
 
+    /** A replica that is slower than this gets so few batches that they take a twentieth of the time. */
+    private static final long SLOW_REPLY_NS = 100_000_000L;
+
+    private static final int AVOIDANCE_PER_REPLY_TIME = 20;
+
     /** Sends the retry elsewhere, even if a lagging replica is the only follower that has not timed out. */
     private static final long REFUSAL_AVOIDANCE_NS = 2 * RETRY_DELAY_NS;
 
@@ -69,12 +74,17 @@ public final class FetchScheduler {
         for (Slot slot : slots) {
             Fetch fetch = slot.fetch;
             if (fetch != null && slot.fetchId == fetchId) {
+                long replyTimeNs = nowNs - (slot.deadlineNs - replyTimeoutNs);
+                long avoidanceNs = replyTimeNs > SLOW_REPLY_NS ? AVOIDANCE_PER_REPLY_TIME * replyTimeNs : 0;
                 slot.fetch = null;
                 slot.deadlineNs = nowNs;
                 if (fetch.isNeeded() && !fetch.onReply(buffer, offset)) {
                     slot.deadlineNs += RETRY_DELAY_NS;
-                    avoidLink(slot.link, nowNs + REFUSAL_AVOIDANCE_NS);
+                    avoidanceNs += REFUSAL_AVOIDANCE_NS;
                     schedule(fetch);
+                }
+                if (avoidanceNs > 0) {
+                    avoidLink(slot.link, nowNs + avoidanceNs);
                 }
             }
         }

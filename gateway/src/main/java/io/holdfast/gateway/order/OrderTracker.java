@@ -87,7 +87,13 @@ public final class OrderTracker {
         if (isInUse(cache, key)) {
             return false;
         }
-        cache.addAlias(key, AliasType.REUSABLE, computeKey(cache, origClOrdId), nowNs);
+        long origKey = computeKey(cache, origClOrdId);
+        if (cache.findOrder(origKey, state) && state.leavesQuantity == 0) {
+            // An alias would end when another request takes over the ClOrdID of the finished order.
+            cache.putOrder(key, state, true, nowNs);
+        } else {
+            cache.addAlias(key, AliasType.REUSABLE, origKey, nowNs);
+        }
         return true;
     }
 

@@ -39,6 +39,7 @@ final class RefusedReplaceWriter {
             record.wrapAndApplyHeader(buffer, 0, header)
                     .sessionId(replace.sessionId())
                     .sessionEpoch(replace.sessionEpoch())
+                    .inboundSeqNum(replace.inboundSeqNum())
                     .orderId(orderId)
                     .transactTimeNs(clock.getEpochNs());
             replace.sbeRewind().wrapClOrdId(text);
