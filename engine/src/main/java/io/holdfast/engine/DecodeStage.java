@@ -13,9 +13,12 @@ import io.holdfast.protocol.sbe.RequestBatchDecoder;
 import io.holdfast.protocol.sbe.SequenceRecordDecoder;
 import org.agrona.concurrent.UnsafeBuffer;
 
-/** Finds and validates the frequent requests of the queued entries, across their batches. Each entry gives at least one group. */
+/**
+ * Finds and validates the frequent requests of the queued entries. A group spans batches, and entries that are adjacent in
+ * the queue, because a replayed log mostly has small ones.
+ */
 final class DecodeStage extends Stage {
-    /** The end offset of an entry's last group. */
+    /** The offset in the position that follows all of an entry. */
     static final int END_OF_ENTRY = Integer.MAX_VALUE;
 
     /** Bounds the search among other requests and commands. */
@@ -23,6 +26,7 @@ final class DecodeStage extends Stage {
 
     private final EntryQueue entries;
     private final RequestDecoder decoder;
+    private int itemCount;
     private volatile long entrySequence;
 
     // The progress in that entry: the length of the commands so far, and the unread requests of the last one.
@@ -35,45 +39,67 @@ final class DecodeStage extends Stage {
         this.decoder = decoder;
     }
 
+    /** Positions rise through all entries. They wrap, so only their differences count. */
+    static long toPosition(long entrySequence, int offset) {
+        return entrySequence << Integer.SIZE | offset;
+    }
+
     @Override
     protected boolean hasWork() {
-        return entrySequence < entries.addedCount.getValue() && decoder.hasFreeGroup();
+        return decoder.hasFreeGroup() && entrySequence < entries.addedCount.getValue();
     }
 
     @Override
     protected void runStep() {
-        decodeGroup(0);
+        decodeGroup(toPosition(entrySequence, 0));
     }
 
-    /** Requires the lock. It leaves out the requests below {@code minOffset}. */
-    void decodeGroup(int minOffset) {
-        UnsafeBuffer buffer = entries.buffer;
-        RequestGroup group = decoder.startGroup(buffer.byteArray());
-        int entryStart = entries.getStartOffset(entrySequence);
-        int entryEnd = entries.getEndOffset(entrySequence);
-        for (int itemCount = 0; requestOffset < requestsEnd || entryStart + scannedLength < entryEnd; itemCount++) {
-            if (group.isFull() || itemCount == MAX_ITEMS_PER_GROUP) {
-                decoder.publishGroup(group, requestOffset < requestsEnd ? requestOffset : entryStart + scannedLength);
-                return;
+    /** Requires the lock. It leaves out the requests before {@code minPosition}. */
+    void decodeGroup(long minPosition) {
+        RequestGroup group = decoder.startGroup(entries.buffer.byteArray());
+        long endSequence = entries.addedCount.getValue();
+        long sequence = entrySequence;
+        long endPosition;
+        itemCount = 0;
+        do {
+            int endOffset = scanEntry(sequence, group, minPosition);
+            endPosition = toPosition(sequence, endOffset);
+            if (endOffset != END_OF_ENTRY) {
+                break;
+            }
+            sequence++;
+        } while (sequence < endSequence
+                && hasRoom(group)
+                && entries.getStartOffset(sequence) == entries.getEndOffset(sequence - 1));
+        entrySequence = sequence;
+        decoder.publishGroup(group, endPosition);
+    }
+
+    /** Returns the offset at which the group has become full, or {@link #END_OF_ENTRY}. */
+    private int scanEntry(long sequence, RequestGroup group, long minPosition) {
+        int entryStart = entries.getStartOffset(sequence);
+        int entryEnd = entries.getEndOffset(sequence);
+        long minOffset = minPosition - toPosition(sequence, 0);
+        for (; requestOffset < requestsEnd || entryStart + scannedLength < entryEnd; itemCount++) {
+            if (!hasRoom(group)) {
+                return requestOffset < requestsEnd ? requestOffset : entryStart + scannedLength;
             }
             if (requestOffset < requestsEnd) {
-                requestOffset = scanRequest(buffer, group, minOffset);
+                requestOffset = scanRequest(entries.buffer, group, minOffset);
             } else {
-                scannedLength = scanCommand(buffer, entryStart + scannedLength, entryEnd) - entryStart;
+                scannedLength = scanCommand(entries.buffer, entryStart + scannedLength, entryEnd) - entryStart;
             }
         }
-        finishEntry();
-        decoder.publishGroup(group, END_OF_ENTRY);
+        scannedLength = 0;
+        return END_OF_ENTRY;
     }
 
-    @SuppressWarnings("NonAtomicVolatileUpdate") // The lock is held.
-    private void finishEntry() {
-        scannedLength = 0;
-        entrySequence++;
+    private boolean hasRoom(RequestGroup group) {
+        return !group.isFull() && itemCount < MAX_ITEMS_PER_GROUP;
     }
 
     /** Returns the offset of the next request. */
-    private int scanRequest(UnsafeBuffer buffer, RequestGroup group, int minOffset) {
+    private int scanRequest(UnsafeBuffer buffer, RequestGroup group, long minOffset) {
         int length = MessageValidator.getItemLength(buffer, requestOffset, requestsEnd);
         if (length == MALFORMED) {
             return requestsEnd;

@@ -11,7 +11,7 @@ import org.agrona.concurrent.UnsafeBuffer;
  */
 final class EntryQueue {
     /** A power of two. */
-    private static final int MAX_ENTRY_COUNT = 128;
+    private static final int MAX_ENTRY_COUNT = 1024;
 
     final SharedCounter addedCount = new SharedCounter();
 

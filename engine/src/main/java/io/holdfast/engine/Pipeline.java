@@ -26,7 +26,7 @@ final class Pipeline {
     static final int NOT_FOUND = -1;
 
     /** The queue takes no more entries beyond this multiple of the backlog that wakes the helpers. */
-    private static final int QUEUED_BACKLOG_FACTOR = 4;
+    private static final int QUEUED_BACKLOG_FACTOR = 6;
 
     private final HeapPadding padding = new HeapPadding();
     private final EngineState state;
@@ -46,11 +46,12 @@ final class Pipeline {
     private int entryCount;
     private final SharedCounter queuedBytes = new SharedCounter();
 
-    // The progress in the first of them.
+    // The last group that was taken.
     private @Nullable RequestGroup group;
-    private int groupEndOffset;
+    private long groupEndPosition;
+    private boolean isGroupStarted;
     private int nextIndex;
-    private int neededOffset;
+    private long neededPosition;
 
     Pipeline(EngineState state, EngineListener listener, PipelineConfig config, List<Worker> workers) {
         this.state = state;
@@ -91,11 +92,12 @@ final class Pipeline {
 
     /** Returns the index in {@link #getGroup} of the message at {@code offset} if it is a decoded request. Offsets must rise. */
     int startRequest(int offset) {
-        if (offset > groupEndOffset) {
-            skipToGroup(offset);
-            prefetchGroup(getGroup());
-        }
+        skipToGroup(offset);
         RequestGroup current = getGroup();
+        if (!isGroupStarted) {
+            isGroupStarted = true;
+            prefetchGroup(current);
+        }
         while (nextIndex < current.getSize() && current.getOffset(nextIndex) <= offset) {
             if (current.getOffset(nextIndex++) == offset) {
                 requestStages.startRequest(current, nextIndex - 1);
@@ -111,8 +113,9 @@ final class Pipeline {
 
     void finishEntry() {
         skipToGroup(DecodeStage.END_OF_ENTRY);
-        requestStages.releaseGroup();
-        groupEndOffset = 0;
+        if (groupEndPosition == neededPosition) {
+            requestStages.releaseGroup();
+        }
         queuedBytes.setValue(queuedBytes.getValue() - getFirstLength());
         entryCount--;
         firstSequence++;
@@ -173,10 +176,11 @@ final class Pipeline {
     }
 
     private void skipToGroup(int offset) {
-        neededOffset = offset;
-        while (groupEndOffset < offset) {
+        neededPosition = DecodeStage.toPosition(firstSequence, offset);
+        while (groupEndPosition - neededPosition < 0) {
             group = requestStages.takeGroup(decodeStep);
-            groupEndOffset = group.getEndOffset();
+            groupEndPosition = group.getEndPosition();
+            isGroupStarted = false;
             nextIndex = 0;
         }
     }
@@ -187,7 +191,7 @@ final class Pipeline {
             return false;
         }
         if (!requestStages.isNextGroupDecoded()) {
-            decodeStage.decodeGroup(neededOffset);
+            decodeStage.decodeGroup(neededPosition);
         }
         decodeStage.unlock();
         return true;

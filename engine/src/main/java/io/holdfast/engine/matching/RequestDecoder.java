@@ -74,8 +74,8 @@ public final class RequestDecoder {
         group.getRecordSessionIds()[group.recordCount++] = sessionId;
     }
 
-    public void publishGroup(RequestGroup group, int endOffset) {
-        group.endOffset = endOffset;
+    public void publishGroup(RequestGroup group, long endPosition) {
+        group.endPosition = endPosition;
         ring.decodedCount.setValue(ring.decodedCount.getValue() + 1);
     }
 

@@ -3,7 +3,7 @@ package io.holdfast.engine.matching;
 import org.agrona.BitUtil;
 
 /**
- * Consecutive requests of one log entry, with what the stages before matching have found out about them. It moves between
+ * Consecutive requests of the log, with what the stages before matching have found out about them. It moves between
  * cores, so it holds few and dense arrays.
  */
 public final class RequestGroup {
@@ -24,7 +24,7 @@ public final class RequestGroup {
     byte[] bytes = {};
     int size;
     int recordCount;
-    int endOffset;
+    long endPosition;
     boolean hasHeldRequest;
     boolean hasFinalHashes;
 
@@ -54,9 +54,9 @@ public final class RequestGroup {
         return size == sessionIds.length;
     }
 
-    /** Returns the offset below which the entry's requests are in this group or an earlier one. */
-    public int getEndOffset() {
-        return endOffset;
+    /** Returns the decode stage's position after this group. */
+    public long getEndPosition() {
+        return endPosition;
     }
 
     /** An ID may be invalid. */
