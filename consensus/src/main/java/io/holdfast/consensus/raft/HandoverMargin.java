@@ -13,6 +13,7 @@ final class HandoverMargin {
     /** A Probe's delay lengthens the back-off that it carries, so a small difference is not adopted. */
     private static final long MIN_ADOPTED_DIFFERENCE_NS = HALF_LIFE_NS / 4;
 
+    private static final long MAX_BACKLOG_NS = 30_000_000_000L;
     private static final int MAX_DOUBLING_COUNT = 6;
     private static final int MAX_REACH_DOUBLING_COUNT = 9;
     private static final long REACH_BACKOFF_TIMEOUT_NS = 600_000_000_000L;
@@ -21,6 +22,8 @@ final class HandoverMargin {
     private long backoffEndNs;
     private long term;
     private long termStartNs;
+    private long leaderPresentNs;
+    private long backlogEndNs;
     private int reachDoublingCount;
     private long reachReplacedNs;
 
@@ -28,22 +31,30 @@ final class HandoverMargin {
         this.timing = timing;
         backoffEndNs = nowNs;
         termStartNs = nowNs;
+        leaderPresentNs = nowNs;
+        backlogEndNs = nowNs;
     }
 
     void onLeaderPresent(long currentTerm, long nowNs) {
+        long outageNs = nowNs - leaderPresentNs;
+        leaderPresentNs = nowNs;
+        if (outageNs > 2 * timing.getAbsenceTimeoutNs()) {
+            backlogEndNs = nowNs + Math.min(outageNs, MAX_BACKLOG_NS);
+        }
         if (currentTerm != term) {
             term = currentTerm;
             termStartNs = nowNs;
+            backlogEndNs = Math.max(backlogEndNs, nowNs + timing.getStallTimeoutNs() / 2);
         }
     }
 
-    /** A new leader gets more at first, because it inherits a backlog. */
+    /** It is larger after an election or an outage, whose backlog would slow any leader. */
     long getMarginNs(long nowNs) {
         long backoffNs = getBackoffNs(nowNs);
         long marginNs = timing.getBaseTimeoutNs() << (backoffNs / HALF_LIFE_NS);
         marginNs += (long) ((double) marginNs * (double) (backoffNs % HALF_LIFE_NS) / HALF_LIFE_NS);
-        long initialNs = timing.getStallTimeoutNs() / 2 - (nowNs - termStartNs);
-        return Math.min(Math.max(marginNs, initialNs), getMaxMarginNs());
+
+        return Math.min(Math.max(marginNs, backlogEndNs - nowNs), getMaxMarginNs());
     }
 
     long getMaxMarginNs() {

@@ -7,6 +7,7 @@ import io.holdfast.platform.simulation.DiskFaults;
 import io.holdfast.platform.simulation.DiskOperation;
 import io.holdfast.platform.simulation.LinkConditions;
 import io.holdfast.platform.simulation.SimulatedNetwork;
+import io.holdfast.platform.simulation.SimulatedNode;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
@@ -79,6 +80,16 @@ class HandoverRuleTest {
         cluster.runFor(2000 * MS);
 
         assertThat(getTerm()).isEqualTo(term);
+    }
+
+    @Test
+    void keepsSlowLeaderAfterAnOutageForAsLongAsThatLasted() {
+        cluster.simulator.getNodes().forEach(SimulatedNode::pause);
+        cluster.runFor(1500 * MS);
+        cluster.simulator.getNodes().forEach(SimulatedNode::resume);
+        cluster.getLog(leader).setClientDelayNs(100 * MS);
+
+        assertThat(cluster.waitForLeaderOtherThan(leader)).isBetween(1300 * MS, 1500 * MS);
     }
 
     @Test
