@@ -126,8 +126,8 @@ final class GatewayDriver implements Agent, ClusterListener {
     }
 
     private void subscribeSessions() {
-        Link leaderLink = client.getLeaderLink();
-        if (leaderLink == null) {
+        Link link = client.getRecipient().getLink();
+        if (link == null) {
             return;
         }
         if (recipientNumber != client.getRecipient().getNumber()) {
@@ -141,7 +141,7 @@ final class GatewayDriver implements Agent, ClusterListener {
                     .sessionId(sessionId)
                     .sessionEpoch(OrderRequestGenerator.SESSION_EPOCH)
                     .nextReportIndex(lastReportIndexes[sessionId] + 1);
-            if (!leaderLink.offer(message, 0, subscribe.limit())) {
+            if (!link.offer(message, 0, subscribe.limit())) {
                 return;
             }
         }
