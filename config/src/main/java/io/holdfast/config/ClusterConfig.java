@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param metricsBindHost where the HTTP endpoints listen
  * @param matcherSpinTime how long a matcher's event loop polls without blocking after its last work
  * @param gatewaySpinTime the same for a gateway
+ * @param isMatcherSingleThreaded whether a matcher runs consensus, the gateways' I/O and the engine on one event loop
  * @param fixTls TLS on the FIX ports, or null for plain TCP
  * @param linkTls TLS between nodes, or null for plain TCP
  * @param maxClusterVersion {@link ClusterVersion#LATEST}, unless a fault test makes this node stand for another release
@@ -32,6 +33,7 @@ public record ClusterConfig(
         String metricsBindHost,
         Duration matcherSpinTime,
         Duration gatewaySpinTime,
+        boolean isMatcherSingleThreaded,
         @Nullable TlsSettings fixTls,
         @Nullable TlsSettings linkTls,
         MatcherSettings matcherSettings,
@@ -66,6 +68,7 @@ public record ClusterConfig(
                 LOOPBACK_HOST,
                 Duration.ZERO,
                 Duration.ZERO,
+                /* isMatcherSingleThreaded= */ false,
                 null,
                 null,
                 matcherSettings,
@@ -94,6 +97,7 @@ public record ClusterConfig(
                 metricsBindHost,
                 matcherSpinTime,
                 gatewaySpinTime,
+                isMatcherSingleThreaded,
                 fixTls,
                 linkTls,
                 matcherSettings,

@@ -47,7 +47,7 @@ public record MachineProfile(int coreCount, int nodesPerHost) {
      */
     public Duration getSpinTime(NodeId.Kind kind) {
         int requiredCount =
-                kind == NodeId.Kind.MATCHER ? nodesPerHost * 3 / 2 + 2 : SPINNING_CORES_PER_NODE * nodesPerHost;
+                kind == NodeId.Kind.MATCHER ? countCoresForSpinningMatchers() : SPINNING_CORES_PER_NODE * nodesPerHost;
         return coreCount >= requiredCount ? DEDICATED_SPIN_TIME : Duration.ZERO;
     }
 
@@ -55,6 +55,15 @@ public record MachineProfile(int coreCount, int nodesPerHost) {
     public int getEngineHelperCount(int matchersPerHost) {
         int spareCount = coreCount - nodesPerHost - matchersPerHost * (BUSY_THREADS_PER_MATCHER - 1);
         return Math.max(0, spareCount / matchersPerHost);
+    }
+
+    /** A leader spins on two more cores than a follower, and one stays free. */
+    public boolean hasCoresForMatcherThreads() {
+        return coreCount >= countCoresForSpinningMatchers() + 2 + SPARE_CORE_COUNT;
+    }
+
+    private int countCoresForSpinningMatchers() {
+        return nodesPerHost * 3 / 2 + 2;
     }
 
     /** On shared cores a healthy leader is silent for as long as the scheduler runs the other nodes. */

@@ -7,7 +7,7 @@ import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A log that commits an entry once a majority has fsynced it. Every method runs on the matcher's event loop. The log
+ * A log that commits an entry once a majority has fsynced it. Every method runs on one event loop. The log
  * dials the matchers that it must; the owner listens and routes each accepted matcher link to this handler.
  */
 public interface ReplicatedLog extends Agent, LinkHandler {
@@ -30,6 +30,9 @@ public interface ReplicatedLog extends Agent, LinkHandler {
 
     /** Returns the leader's matcher index, or {@link #NO_NODE}. */
     int getLeaderIndex();
+
+    /** Returns the last entry of this replica's log, which after a successful {@link #propose} is the proposed one. */
+    long getLastIndex();
 
     long getCommitIndex();
 

@@ -25,6 +25,19 @@ public interface StateMachine {
         return false;
     }
 
+    /** Tells whether {@link #applyEntry} may be called. A state machine that queues entries for another thread may be full. */
+    default boolean hasCapacity() {
+        return true;
+    }
+
+    /** Counts the entries that {@link #applyEntry} has accepted, but only queued. A snapshot starts after them. */
+    default long countQueuedEntries() {
+        return 0;
+    }
+
+    /** Drops the queued entries, because the state is about to be replaced. A snapshot that waits for them fails. */
+    default void dropQueuedEntries() {}
+
     void onRoleChanged(Role role, long term);
 
     /**

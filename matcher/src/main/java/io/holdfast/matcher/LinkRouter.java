@@ -11,21 +11,16 @@ import java.util.EnumMap;
 import java.util.Map;
 import java.util.Objects;
 import org.agrona.DirectBuffer;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
-/** Routes each link by the kind of its peer. It closes the link of an unknown peer or of a malformed message. */
+/** Routes each link of one event loop by the kind of its peer. It closes the link of an unknown peer or of a malformed message. */
 final class LinkRouter implements LinkHandler {
-    private static final Logger LOG = LoggerFactory.getLogger(LinkRouter.class);
 
     private final Map<NodeId.Kind, LinkHandler> handlers = new EnumMap<>(NodeId.Kind.class);
     private final ClusterConfig config;
     private final int selfIndex;
-    private final PeerVersions peerVersions;
     private final RefusalLog refusalLog;
 
-    LinkRouter(ClusterConfig config, int selfIndex, PeerVersions peerVersions, Clock clock) {
-        this.peerVersions = peerVersions;
+    LinkRouter(ClusterConfig config, int selfIndex, Clock clock) {
         this.refusalLog = new RefusalLog(clock);
         this.config = config;
         this.selfIndex = selfIndex;
@@ -38,7 +33,6 @@ final class LinkRouter implements LinkHandler {
     @Override
     public void onLinkOpened(Link link) {
         if (isKnownPeer(link.getPeer())) {
-            peerVersions.onLinkOpened(link);
             getHandler(link).onLinkOpened(link);
         } else {
             refuseLink(link, "the configuration of this matcher has no such peer");
@@ -57,13 +51,8 @@ final class LinkRouter implements LinkHandler {
 
     @Override
     public void onLinkClosed(Link link, String reason) {
-        if (!isKnownPeer(link.getPeer())) {
-            return;
-        }
-        peerVersions.onLinkClosed(link);
-        getHandler(link).onLinkClosed(link, reason);
-        if (link.getPeer().kind() == NodeId.Kind.GATEWAY) {
-            LOG.info("the link to {} closed: {}", link.getPeer(), reason);
+        if (isKnownPeer(link.getPeer())) {
+            getHandler(link).onLinkClosed(link, reason);
         }
     }
 

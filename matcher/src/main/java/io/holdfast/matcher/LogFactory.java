@@ -10,4 +10,9 @@ import io.holdfast.platform.link.Transport;
 @FunctionalInterface
 public interface LogFactory {
     ReplicatedLog createLog(RaftConfig config, Environment environment, Transport transport, StateMachine stateMachine);
+
+    /** Returns what the engine loop of matcher {@code index} calls in place of {@code replica}, so that a test can observe it. */
+    default StateMachine decorateReplica(int index, StateMachine replica) {
+        return replica;
+    }
 }

@@ -4,25 +4,17 @@ import io.holdfast.matcher.replica.MessageChecker;
 import io.holdfast.platform.link.Link;
 import io.holdfast.platform.link.LinkHandler;
 import io.holdfast.protocol.MessageLayout;
-import io.holdfast.protocol.Messages;
-import io.holdfast.protocol.sbe.MessageHeaderDecoder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.Int2ObjectHashMap;
 
-/** Splits the traffic between matchers among the log, which has its own schema, and the services that share its links. */
+/** Dispatches the messages between matchers that are not the log's to the services of the engine loop. */
 final class MatcherLinks implements LinkHandler {
-    private final MessageHeaderDecoder header = new MessageHeaderDecoder();
     private final MessageChecker checker = new MessageChecker();
     private final Int2ObjectHashMap<LinkHandler> servicesByTemplateId = new Int2ObjectHashMap<>();
     private final List<LinkHandler> services = new ArrayList<>();
-    private final LinkHandler log;
-
-    MatcherLinks(LinkHandler log) {
-        this.log = log;
-    }
 
     /** {@code service} learns of every link, and gets the well-formed messages of {@code decoderClasses}. */
     void addService(LinkHandler service, Class<?>... decoderClasses) {
@@ -36,15 +28,10 @@ final class MatcherLinks implements LinkHandler {
     @Override
     public void onLinkOpened(Link link) {
         services.forEach(service -> service.onLinkOpened(link));
-        log.onLinkOpened(link);
     }
 
     @Override
     public boolean onMessage(Link link, DirectBuffer buffer, int offset, int length) {
-        if (length < Messages.HEADER_LENGTH
-                || header.wrap(buffer, offset).schemaId() != MessageHeaderDecoder.SCHEMA_ID) {
-            return log.onMessage(link, buffer, offset, length);
-        }
         int templateId = checker.checkMessage(buffer, offset, length);
         return Objects.requireNonNull(servicesByTemplateId.get(templateId)).onMessage(link, buffer, offset, length);
     }
@@ -52,6 +39,5 @@ final class MatcherLinks implements LinkHandler {
     @Override
     public void onLinkClosed(Link link, String reason) {
         services.forEach(service -> service.onLinkClosed(link, reason));
-        log.onLinkClosed(link, reason);
     }
 }

@@ -8,76 +8,38 @@ import io.holdfast.consensus.ReplicatedLog;
 import io.holdfast.consensus.raft.RaftConfig;
 import io.holdfast.consensus.raft.RaftLog;
 import io.holdfast.consensus.storage.LogDirectory;
-import io.holdfast.engine.Engine;
-import io.holdfast.engine.EngineListener;
-import io.holdfast.matcher.budget.BudgetMonitor;
-import io.holdfast.matcher.cancel.HeldCopyService;
-import io.holdfast.matcher.delivery.GatewayInput;
-import io.holdfast.matcher.delivery.GatewayOutput;
-import io.holdfast.matcher.leader.LeaderTasks;
-import io.holdfast.matcher.operator.NodeControl;
-import io.holdfast.matcher.operator.OperatorService;
-import io.holdfast.matcher.operator.StatusReporter;
-import io.holdfast.matcher.repair.RecordExchange;
-import io.holdfast.matcher.replica.ChecksumGuard;
-import io.holdfast.matcher.replica.GatewayLiveness;
-import io.holdfast.matcher.replica.Proposer;
-import io.holdfast.matcher.replica.Replica;
-import io.holdfast.matcher.replica.StallDetector;
+import io.holdfast.matcher.channel.CommandChannel;
+import io.holdfast.matcher.log.ConsensusAgent;
 import io.holdfast.platform.Agent;
+import io.holdfast.platform.ChildLoop;
 import io.holdfast.platform.DataDirectory;
 import io.holdfast.platform.Disk;
 import io.holdfast.platform.Environment;
 import io.holdfast.platform.NodeId;
 import io.holdfast.platform.link.ClusterBinding;
+import io.holdfast.platform.link.LinkForwarder;
+import io.holdfast.platform.link.LinkGroup;
 import io.holdfast.platform.link.LinkTransport;
-import io.holdfast.platform.link.Transport;
-import io.holdfast.protocol.sbe.ChecksumVoteDecoder;
-import io.holdfast.protocol.sbe.CommandOutcome;
-import io.holdfast.protocol.sbe.CommitHeldCopiesDecoder;
-import io.holdfast.protocol.sbe.HeldCopiesCommittedDecoder;
-import io.holdfast.protocol.sbe.MatcherBudgetDecoder;
 import io.holdfast.protocol.sbe.NodeState;
-import org.agrona.DirectBuffer;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import java.util.ArrayList;
+import java.util.List;
 
-/** One matcher: the replicated log, the engine and the links to gateways, peers and operators, on one event loop. */
+/**
+ * One matcher. It wires three agents, each on an event loop of its own unless the machine is small: the gateways' I/O,
+ * consensus, and the engine, whose loop is the one that runs this object. See journal/matcher-threads.md.
+ */
 public final class MatcherNode implements Agent {
-    private static final Logger LOG = LoggerFactory.getLogger(MatcherNode.class);
+    /** What a gateway may send beyond its window: its sequence records and one more batch. */
+    private static final int MAX_BYTES_BEYOND_WINDOW = 768 * 1024;
 
     private final Metrics metrics = new Metrics();
-    private final NodeId nodeId;
-    private final Environment environment;
+    private final Environment engineLoop;
+    private final Environment consensusLoop;
+    private final Environment ioLoop;
+    private final List<Agent> localAgents = new ArrayList<>();
     private final ClusterBinding binding;
-    private final Transport transport;
-    private final Engine engine;
-    private final Replica replica;
-    private final ReplicatedLog log;
-    private final Proposer proposer;
-    private final GatewayLiveness liveness;
-    private final ChecksumGuard checksumGuard;
-    private final RecordExchange recordExchange;
-    private final LeaderTasks leaderTasks;
-    private final GatewayOutput gatewayOutput;
-    private final HeldCopyService heldCopies;
-    private final OperatorService operators;
-    private final MatcherMetrics matcherMetrics;
-    private final StallDetector stallDetector;
-    private final BudgetMonitor budgetMonitor;
-    private final Shutdown shutdown;
-    private long lastLeaderTerm = -1;
-
-    /** Creates a production matcher on the Raft log. It opens the data directory and binds its port. */
-    public MatcherNode(ClusterConfig config, int index, Environment environment) {
-        this(
-                config,
-                index,
-                environment,
-                MatcherOptions.createForMachine(config, index, environment.getDisk()),
-                RaftLog::new,
-                HostShare.detectMemoryBytes());
-    }
+    private final LinkTransport transport;
+    private final ConsensusAgent consensus;
 
     /** Creates a matcher that takes nothing from the real machine's size. */
     public MatcherNode(
@@ -92,123 +54,81 @@ public final class MatcherNode implements Agent {
             MatcherOptions options,
             LogFactory logFactory,
             long hostMemoryBytes) {
-        this.environment = environment;
-        nodeId = NodeId.ofMatcher(index);
-        int matcherCount = config.matchers().size();
+        engineLoop = environment;
+        ChildLoop ioChild = createLoop("gateway-io", options);
+        ChildLoop consensusChild = createLoop("consensus", options);
+        ioLoop = ioChild.environment();
+        consensusLoop = consensusChild.environment();
+        int ringBytes = options.threading().ringBytes();
+        int maxEntryLength = options.logSizes().maxEntryLength();
         int gatewayCount = config.gateways().size();
+
+        NodeId nodeId = NodeId.ofMatcher(index);
         Disk disk = environment.getDisk();
         DataDirectory directory = config.getDataDirectory(disk, nodeId);
         DataDirectory.Origin origin = directory.open(() -> LogDirectory.migrateFormatted(disk));
-        RaftConfig logConfig = createLogConfig(config, nodeId, origin, options);
-        binding = new ClusterBinding(environment, directory, nodeId);
-        transport = new LinkTransport(environment, nodeId, config.createCredentials(), options.linkOptions(), binding);
-        PeerVersions peerVersions = new PeerVersions(config);
-        LinkRouter router = new LinkRouter(config, index, peerVersions, environment.getClock());
-        LogTransport logTransport = new LogTransport(transport, router);
+        binding = new ClusterBinding(ioLoop, directory, nodeId);
+        transport = new LinkTransport(ioLoop, nodeId, config.createCredentials(), options.linkOptions(), binding);
 
-        engine = new Engine(
-                environment,
-                options.engineConfig().withMaxClusterVersion(config.maxClusterVersion()),
-                new EngineEvents());
-        replica = new Replica(engine, new ReplicaEvents());
-        log = logFactory.createLog(logConfig, environment, logTransport, replica);
-        proposer = new Proposer(
-                log, options.logSizes().maxEntryLength(), engine::isVersionServed, environment.getClock(), metrics);
-        liveness = new GatewayLiveness(gatewayCount, environment.getClock().getNanoTime());
-        recordExchange = new RecordExchange(
-                environment,
-                engine,
-                index,
-                matcherCount,
-                config.matcherSettings().storage().stopsOnLostReport());
-        checksumGuard = new ChecksumGuard(index, matcherCount, environment::stopNode);
-        leaderTasks = new LeaderTasks(
-                config, environment, engine, proposer, liveness, peerVersions::getCommonVersion, log::getAgreedTimeNs);
-        gatewayOutput = new GatewayOutput(gatewayCount, options.deliveryLimits(), environment, engine, replica);
-        NodeControl control = new NodeControl(index, matcherCount, replica, log, logTransport::setMatcherAddress);
-        stallDetector = new StallDetector(log, environment.getClock().getNanoTime());
-        StatusReporter status = new StatusReporter(engine, replica, log, config.maxClusterVersion());
-        status.addNoteSource(recordExchange::getWaitReason);
-        status.addNoteSource(log::getDamage);
-        status.addNoteSource(log::findWaitReason);
-        status.addNoteSource(() -> replica.isServing() ? stallDetector.getStallReason() : null);
-        budgetMonitor = new BudgetMonitor(
-                config,
-                index,
-                new BudgetMonitor.Limits(hostMemoryBytes, options.logSizes()),
-                environment,
-                engine,
-                replica,
-                proposer,
-                gatewayOutput::broadcastMessage,
-                metrics);
-        status.addNoteSource(budgetMonitor::findNote);
-        operators = new OperatorService(engine, replica, status, log, proposer, control, environment.getRandom());
-        matcherMetrics = new MatcherMetrics(metrics, matcherCount, engine, replica, log, liveness, stallDetector);
-        shutdown = new Shutdown(log, index, matcherCount);
+        EngineAgent.Connections connections = new EngineAgent.Connections(
+                ioLoop,
+                consensusLoop,
+                replica -> logFactory.decorateReplica(index, replica),
+                (member, address) -> ioLoop.execute(() -> transport.changeAddress(NodeId.ofMatcher(member), address)),
+                this::onStateChanged);
+        EngineAgent engine = new EngineAgent(config, index, engineLoop, options, hostMemoryBytes, connections, metrics);
 
-        MatcherLinks matcherLinks = new MatcherLinks(log);
-        matcherLinks.addService(recordExchange, RecordExchange.getMessageTypes());
-        matcherLinks.addService(checksumGuard, ChecksumVoteDecoder.class);
-        matcherLinks.addService(budgetMonitor.getPeerHandler(), MatcherBudgetDecoder.class);
-        heldCopies = new HeldCopyService(
-                environment, gatewayCount, engine, replica, proposer, liveness, log::getLeaderIndex);
-        matcherLinks.addService(heldCopies, CommitHeldCopiesDecoder.class, HeldCopiesCommittedDecoder.class);
-        router.setHandler(NodeId.Kind.MATCHER, matcherLinks);
-        router.setHandler(
-                NodeId.Kind.GATEWAY, new GatewayInput(gatewayOutput, replica, log, proposer, liveness, heldCopies));
-        router.setHandler(NodeId.Kind.OPERATOR, operators);
-        transport.listen(config.matchers().get(index).getBindAddress(), router);
+        CommandChannel commands = new CommandChannel(
+                ioLoop,
+                consensusLoop,
+                ringBytes,
+                options.deliveryLimits().totalWindowBytes() + (long) gatewayCount * MAX_BYTES_BEYOND_WINDOW);
+        ReplicatedLog log = logFactory.createLog(
+                createLogConfig(config, nodeId, origin, options), consensusLoop, transport, engine.getProxy());
+        consensus = new ConsensusAgent(
+                config, index, consensusLoop, log, maxEntryLength, engine.getProxy(), commands, metrics);
+
+        LinkForwarder clientForwarder = engine.getClientForwarder();
+        LinkRouter clientRouter = new LinkRouter(config, index, ioLoop.getClock());
+        clientRouter.setHandler(
+                NodeId.Kind.GATEWAY,
+                new GatewayIngress(gatewayCount, maxEntryLength, commands, clientForwarder, ioLoop.getClock()));
+        clientRouter.setHandler(NodeId.Kind.OPERATOR, clientForwarder);
+        ioChild.setAgent(createIoAgent(commands, clientForwarder));
+
+        LinkForwarder memberForwarder = engine.getMemberForwarder();
+        LinkRouter memberRouter = new LinkRouter(config, index, consensusLoop.getClock());
+        memberRouter.setHandler(NodeId.Kind.MATCHER, consensus.createLinkHandler(memberForwarder));
+        consensusChild.setAgent(
+                createConsensusAgent(transport.moveMatcherLinks(consensusLoop, memberRouter), memberForwarder));
+
+        localAgents.add(engine);
+        onStateChanged(NodeState.RECOVERING);
+        transport.listen(config.matchers().get(index).getBindAddress(), clientRouter);
     }
 
-    /** Prepares the data directory of a brand-new cluster's node. Only a matcher's has content besides the identity. */
-    public static void formatDataDirectory(ClusterConfig config, NodeId node, Disk disk, long formatId) {
-        config.getDataDirectory(disk, node).format(formatId, () -> {
-            if (node.kind() == NodeId.Kind.MATCHER) {
-                LogDirectory.format(disk);
-            }
-        });
+    /** Creates a matcher on the Raft log, sized for this machine. It opens the data directory and binds its port. */
+    public static MatcherNode createForProduction(ClusterConfig config, int index, Environment environment) {
+        MatcherOptions options = MatcherOptions.createForMachine(config, index, environment.getDisk());
+        return new MatcherNode(config, index, environment, options, RaftLog::new, HostShare.detectMemoryBytes());
     }
 
     public Metrics getMetrics() {
         return metrics;
     }
 
-    /** Calls {@code onDone} from a later {@link #doWork}, once the process may exit. Call it on the event loop. */
+    /** Calls {@code onDone} on the engine loop, once the process may exit. */
     public void requestShutdown(Runnable onDone) {
-        long nowNs = environment.getClock().getNanoTime();
-        shutdown.startShutdown(onDone, nowNs);
-        environment.requestWakeUp(nowNs);
+        consensusLoop.execute(() -> consensus.requestShutdown(() -> engineLoop.execute(onDone)));
     }
 
-    /** The steps are in the order of an order's path, so that nothing else delays it. */
     @Override
     public int doWork(long nowNs) {
-        int workCount = proposer.proposeEntry(nowNs);
-        liveness.advanceClock(nowNs);
-        if (replica.isLeader()) {
-            // Before the stalled links refill the entry, so that a saturated leader still runs its tasks.
-            leaderTasks.pollTasks(nowNs);
+        int workCount = 0;
+        for (int i = 0; i < localAgents.size(); i++) {
+            workCount += localAgents.get(i).doWork(nowNs);
         }
-        budgetMonitor.pollTimer(nowNs);
-        workCount += transport.doWork(nowNs);
-        workCount += log.doWork(nowNs);
-        workCount += gatewayOutput.doWork(nowNs);
-        workCount += engine.doWork(nowNs);
-        log.setReachableClientCount(liveness.countReachableGateways());
-        log.setClientDelayNs(liveness.findLongestRoundTripNs());
-        // Only a leader's damage blocks a session, and a follower must keep its part in elections meanwhile.
-        long damageStallNs = replica.isLeader() ? engine.measureDamageStallNs(nowNs) : 0;
-        log.setReadStallNs(Math.max(engine.getReports().measureReadStallNs(nowNs), damageStallNs));
-        recordExchange.doWork(nowNs);
-        operators.sendResults();
-        heldCopies.doWork(nowNs);
-        checksumGuard.pollTimer(nowNs, replica.isServing());
-        stallDetector.pollLog(nowNs);
-        matcherMetrics.pollTimer(nowNs);
-        shutdown.pollShutdown(nowNs);
-        transport.flushLinks();
-        return proposer.isReadyToPropose() ? workCount + 1 : workCount;
+        return workCount;
     }
 
     private static RaftConfig createLogConfig(
@@ -223,104 +143,42 @@ public final class MatcherNode implements Agent {
                 options.logSizes());
     }
 
-    private void startLeadership(long nowNs) {
-        if (replica.getTerm() == lastLeaderTerm) {
-            // Commands may have been dropped in between, and a client resubmits only on a new term or a new link.
-            String reason = "the matcher leads again in term " + lastLeaderTerm;
-            gatewayOutput.closeLinks(reason);
-            operators.abandonCommands(reason);
-        }
-        lastLeaderTerm = replica.getTerm();
-        leaderTasks.restartTasks(nowNs);
+    private ChildLoop createLoop(String name, MatcherOptions options) {
+        return options.threading().isSingleThreaded()
+                ? new ChildLoop(engineLoop, localAgents::add)
+                : engineLoop.createLoop(name);
     }
 
-    private final class ReplicaEvents implements Replica.Listener {
-        @Override
-        public void onStateChanged(NodeState previousState) {
-            long nowNs = environment.getClock().getNanoTime();
-            if (replica.hasLostLeadership(previousState)) {
-                proposer.onLeadershipLost();
-                heldCopies.onLeadershipLost();
-            }
-            if (replica.isLeader()) {
-                startLeadership(nowNs);
-            } else if (!replica.isServing()) {
-                operators.abandonCommands("the matcher is recovering");
-            }
-            gatewayOutput.onStateChanged(previousState, nowNs);
-            matcherMetrics.onStateChanged(previousState);
-            if (replica.isServing()) {
+    private Agent createIoAgent(CommandChannel commands, LinkForwarder forwarder) {
+        return nowNs -> {
+            int workCount = transport.doWork(nowNs);
+            commands.flush();
+            workCount += forwarder.queueOutput();
+            transport.flushLinks();
+            forwarder.publishProgress();
+            return workCount;
+        };
+    }
+
+    private Agent createConsensusAgent(LinkGroup links, LinkForwarder forwarder) {
+        return nowNs -> {
+            int workCount = links.doWork(nowNs) + consensus.doWork(nowNs) + forwarder.queueOutput();
+            links.flushLinks();
+            forwarder.publishProgress();
+            return workCount;
+        };
+    }
+
+    /** Runs on the engine loop. No order waits for a follower's engine or I/O, so they leave their cores to others. */
+    private void onStateChanged(NodeState state) {
+        boolean isSpinEnabled =
+                state == NodeState.LEADER || state == NodeState.CANDIDATE || engineLoop.equals(consensusLoop);
+        engineLoop.setSpinEnabled(isSpinEnabled);
+        ioLoop.execute(() -> {
+            ioLoop.setSpinEnabled(isSpinEnabled);
+            if (state != NodeState.RECOVERING) {
                 binding.bindToAcceptedMatchers();
             }
-            LOG.debug("{} is {} in term {}", nodeId, replica.getState(), replica.getTerm());
-        }
-
-        @Override
-        public void onEntryApplied(long index, long term, DirectBuffer buffer, int offset, int length) {
-            if (term == replica.getTerm()) {
-                proposer.onEntryApplied(length);
-            }
-            operators.onEntryApplied(term);
-            if (ChecksumGuard.isCheckpoint(buffer, offset, length)) {
-                checksumGuard.onCheckpointApplied(index, engine.getChecksum());
-            }
-        }
-    }
-
-    private final class EngineEvents implements EngineListener {
-        @Override
-        public void onReportAppended(int sessionId, long reportIndex, DirectBuffer buffer, int offset, int length) {
-            gatewayOutput.onReportAppended(sessionId, reportIndex, buffer, offset, length);
-        }
-
-        @Override
-        public void onReportsExpected(int[] sessionIds, int sessionCount) {
-            gatewayOutput.prefetchSubscriptions(sessionIds, sessionCount);
-        }
-
-        @Override
-        public void onLogonApplied(int sessionId, int clientId, int previousOwnerClientId) {
-            gatewayOutput.onLogonApplied(sessionId, clientId, previousOwnerClientId);
-        }
-
-        @Override
-        public void onLogoutRequired(int sessionId, int ownerClientId) {
-            gatewayOutput.onLogoutRequired(sessionId, ownerClientId);
-        }
-
-        @Override
-        public void onSequenceViolation(int sessionId, String description) {
-            LOG.error("session {} has an inconsistent sequence record: {}", sessionId, description);
-        }
-
-        @Override
-        public void onClientRegistered(int clientId) {
-            gatewayOutput.onClientChanged(clientId);
-        }
-
-        @Override
-        public void onBatchApplied(int clientId) {
-            gatewayOutput.onClientChanged(clientId);
-        }
-
-        @Override
-        public void onCommandApplied(long commandId, CommandOutcome outcome) {
-            operators.onCommandApplied(commandId, outcome);
-        }
-
-        @Override
-        public void onChecksumMismatch(long logIndex, long expected, long actual) {
-            checksumGuard.onChecksumMismatch(logIndex, expected, actual);
-        }
-
-        @Override
-        public void onSnapshotDamaged() {
-            log.requestSnapshot();
-        }
-
-        @Override
-        public void onDayReclaimed() {
-            log.requestSnapshot();
-        }
+        });
     }
 }

@@ -16,8 +16,18 @@ public record MatcherOptions(
         EngineConfig engineConfig,
         RaftConfig.Sizes logSizes,
         LinkTransport.Options linkOptions,
-        DeliveryLimits deliveryLimits) {
+        DeliveryLimits deliveryLimits,
+        Threading threading) {
     private static final int PRODUCTION_LINK_BUFFER_BYTES = 128 * 1024;
+    private static final int PRODUCTION_RING_BYTES = 512 * 1024;
+
+    /**
+     * How consensus, the gateways' I/O and the engine run.
+     *
+     * @param isSingleThreaded whether they share one event loop
+     * @param ringBytes the capacity of each ring between them, a power of two
+     */
+    public record Threading(boolean isSingleThreaded, int ringBytes) {}
 
     public MatcherOptions {
         if (linkOptions.maxSendBufferBytes() < 2 * deliveryLimits.reportQueueBytes()) {
@@ -40,7 +50,8 @@ public record MatcherOptions(
                 // The buffers start large, so that none grows during a failover.
                 new LinkTransport.Options(
                         PRODUCTION_LINK_BUFFER_BYTES, links.maxSendBufferBytes(), links.livenessTimeoutNs()),
-                DeliveryLimits.DEFAULT);
+                DeliveryLimits.DEFAULT,
+                new Threading(/* isSingleThreaded= */ false, PRODUCTION_RING_BYTES));
     }
 
     /** Sizes a production matcher for its share of this machine. */
@@ -53,7 +64,8 @@ public record MatcherOptions(
                 options.engineConfig.withThreadCount(Math.min(1 + helperCount, PipelineConfig.MAX_THREAD_COUNT)),
                 options.logSizes,
                 options.linkOptions,
-                options.deliveryLimits);
+                options.deliveryLimits,
+                new Threading(config.isMatcherSingleThreaded(), PRODUCTION_RING_BYTES));
     }
 
     /** Small buffers, and limits that a warm-up's traffic reaches as rarely as production's does. */
@@ -62,7 +74,8 @@ public record MatcherOptions(
                 EngineConfig.forWarmUp(),
                 RaftConfig.Sizes.WARM_UP,
                 LinkTransport.Options.DEFAULT,
-                DeliveryLimits.DEFAULT);
+                DeliveryLimits.DEFAULT,
+                new Threading(/* isSingleThreaded= */ false, 16 << 10));
     }
 
     /** Small heap buffers and low limits. An entry holds 8 KiB, which is more than a gateway's window. */
@@ -71,6 +84,11 @@ public record MatcherOptions(
                 EngineConfig.forSimulation(),
                 RaftConfig.Sizes.SMALL,
                 LinkTransport.Options.DEFAULT,
-                DeliveryLimits.SMALL);
+                DeliveryLimits.SMALL,
+                new Threading(/* isSingleThreaded= */ false, 16 << 10));
+    }
+
+    public MatcherOptions withThreading(Threading newThreading) {
+        return new MatcherOptions(engineConfig, logSizes, linkOptions, deliveryLimits, newThreading);
     }
 }

@@ -22,9 +22,14 @@ final class InterceptedLog implements LogFactory {
     @Override
     public ReplicatedLog createLog(
             RaftConfig config, Environment environment, Transport transport, StateMachine stateMachine) {
-        stateMachines[config.selfIndex()] = stateMachine;
         logs[config.selfIndex()] = new RaftLog(config, environment, transport, stateMachine);
         return logs[config.selfIndex()];
+    }
+
+    @Override
+    public StateMachine decorateReplica(int index, StateMachine replica) {
+        stateMachines[index] = replica;
+        return replica;
     }
 
     /** Tells one replica's state machine of a role in its current term, which the log itself does not take. */

@@ -66,7 +66,7 @@ final class TestCluster {
                             environment,
                             MatcherOptions.createForSimulation(),
                             logFactory));
-            MatcherNode.formatDataDirectory(
+            DataDirectories.formatDirectory(
                     config, NodeId.ofMatcher(index), node.getDisk(), FormatIds.generateId(simulator.getRandom()));
             node.start();
             nodes.add(node);

@@ -17,11 +17,10 @@ public interface Connection {
     /** Caps the kernel's send buffer. */
     void setSendBufferSize(int byteCount);
 
-    /**
-     * Lets {@code worker} make the system calls of {@link #write} while the event loop spins. {@link #close} then drops
-     * the accepted bytes for which the socket has no room. An implementation may ignore the call.
-     */
-    default void setWriteWorker(Worker worker) {}
+    /** Takes an established connection from its loop, for another loop of the node. No handler call follows. */
+    default DetachedConnection detach() {
+        throw new UnsupportedOperationException(getClass().getName() + " cannot move to another loop");
+    }
 
     /** Returns the peer's IP address as text. */
     String getRemoteHost();

@@ -2,7 +2,10 @@ package io.holdfast.platform;
 
 import java.util.random.RandomGenerator;
 
-/** All that a node takes from the machine. Production and the seeded simulator each implement it. */
+/**
+ * All that one event loop of a node takes from the machine. Production and the seeded simulator each implement it. Other
+ * loops may call only {@link #execute}, {@link #wakeUp} and {@link #stopNode}.
+ */
 public interface Environment {
     Clock getClock();
 
@@ -21,6 +24,18 @@ public interface Environment {
 
     /** Starts a background thread for blocking work. */
     Worker createWorker(String name);
+
+    /** Adds an event loop on a thread of its own, which starts and stops with this one. Call it before this loop runs. */
+    ChildLoop createLoop(String name);
+
+    /** Runs {@code command} on this loop before its next {@code doWork}, in call order. A stopped loop never runs it. */
+    void execute(Runnable command);
+
+    /** Causes a {@code doWork} that sees all that the caller has written. It makes a system call only if the loop blocks. */
+    void wakeUp();
+
+    /** Tells whether this loop may spin while it is busy, as it initially may. Enabling it counts as being busy. */
+    default void setSpinEnabled(boolean isEnabled) {}
 
     /**
      * Asks for an event loop iteration no later than {@code deadlineNs}. A request lasts until the next iteration, so

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The production {@link Environment}: one thread that polls sockets and workers and then calls an {@link Agent}. Only
- * {@link #execute}, {@link #stop} and {@link #stopNode} may be called from other threads while it runs.
+ * {@link #execute}, {@link #wakeUp}, {@link #stop} and {@link #stopNode} may be called from other threads while it runs.
  */
 public final class EventLoop implements Environment, Executor, AutoCloseable {
     private static final long MAX_IDLE_NS = 10_000_000;
@@ -50,7 +50,11 @@ public final class EventLoop implements Environment, Executor, AutoCloseable {
     private final List<WorkerThread> workers = new ArrayList<>();
     private final Queue<Runnable> commands = new ConcurrentLinkedQueue<>();
     private final AtomicBoolean isBlocked = new AtomicBoolean();
-    private final AtomicReference<@Nullable NodeStoppedException> failure = new AtomicReference<>();
+    private final AtomicReference<@Nullable RuntimeException> failure;
+    private final @Nullable EventLoop parent;
+    private final List<EventLoop> children = new ArrayList<>();
+    private final List<Thread> childThreads = new ArrayList<>();
+    private volatile boolean isWakeUpRequested;
     private volatile boolean isStopRequested;
     private long wakeUpDeadlineNs;
 
@@ -61,20 +65,40 @@ public final class EventLoop implements Environment, Executor, AutoCloseable {
 
     /** Creates {@code dataDirectory} if it is missing, and locks it until {@link #close}. */
     public EventLoop(@Nullable Path dataDirectory, Options options) {
+        this(dataDirectory == null ? null : new FileDisk(dataDirectory), options, null);
+    }
+
+    private EventLoop(@Nullable FileDisk disk, Options options, @Nullable EventLoop parent) {
+        this.parent = parent;
+        this.failure = parent == null ? new AtomicReference<>() : parent.failure;
         this.options = options;
         this.spinPolicy = new SpinPolicy(options.spinNs());
-        this.disk = dataDirectory == null ? null : new FileDisk(dataDirectory);
+        this.disk = disk;
         this.network = new NioNetwork(this, clock);
         // Seeds the generator now, so that no loop iteration pays for it.
         random.nextLong();
     }
 
     /**
-     * Runs {@code agent} on the calling thread until {@link #stop}. An exception from the agent propagates.
+     * Runs {@code agent} on the calling thread until {@link #stop}, and the child loops on theirs. An exception from
+     * any agent propagates.
      *
      * @throws NodeStoppedException after {@link #stopNode} or a failed worker task
      */
     public void run(Agent agent) {
+        childThreads.forEach(Thread::start);
+        try {
+            runIterations(agent);
+        } finally {
+            stopChildren();
+        }
+        RuntimeException exception = failure.get();
+        if (exception != null) {
+            throw exception;
+        }
+    }
+
+    private void runIterations(Agent agent) {
         long timeoutMs = 0;
         long lastWorkNs = clock.getNanoTime();
         while (!isStopRequested) {
@@ -82,6 +106,9 @@ public final class EventLoop implements Environment, Executor, AutoCloseable {
             int workCount = pollNetwork(timeoutMs) + pollWorkers() + runCommands();
             if (isStopRequested) {
                 break;
+            }
+            if (isWakeUpRequested) {
+                isWakeUpRequested = false;
             }
             long startNs = clock.getNanoTime();
             workCount += agent.doWork(startNs);
@@ -92,31 +119,28 @@ public final class EventLoop implements Environment, Executor, AutoCloseable {
             }
             timeoutMs = workCount > 0 || nowNs - lastWorkNs < spinPolicy.getSpinNs() ? 0 : computeTimeoutMs(nowNs);
         }
-        NodeStoppedException exception = failure.get();
-        if (exception != null) {
-            throw exception;
-        }
     }
 
     /** Makes {@link #run} return after its current iteration. */
     public void stop() {
         isStopRequested = true;
-        wakeUp();
+        interruptPoll();
     }
 
-    /** Runs {@code command} on the loop before its next {@code doWork}. A stopped loop never runs it. */
     @Override
     public void execute(Runnable command) {
         commands.add(command);
-        wakeUp();
+        interruptPoll();
     }
 
     /** Closes the sockets, waits for each worker's current task, and releases the data directory. */
     @Override
     public void close() {
         network.close();
+        children.forEach(child -> child.network.close());
+        children.forEach(EventLoop::close);
         workers.forEach(WorkerThread::close);
-        if (disk != null) {
+        if (disk != null && parent == null) {
             disk.close();
         }
     }
@@ -158,6 +182,31 @@ public final class EventLoop implements Environment, Executor, AutoCloseable {
     }
 
     @Override
+    public ChildLoop createLoop(String name) {
+        EventLoop child = new EventLoop(disk, options, this);
+        children.add(child);
+        Thread.Builder builder = Thread.ofPlatform()
+                .name(name)
+                .daemon()
+                .uncaughtExceptionHandler((_, error) -> failNode(
+                        error instanceof RuntimeException exception
+                                ? exception
+                                : new NodeStoppedException("loop " + name + " failed: " + error, error)));
+        return new ChildLoop(child, agent -> childThreads.add(builder.unstarted(() -> child.run(agent))));
+    }
+
+    @Override
+    public void wakeUp() {
+        isWakeUpRequested = true;
+        interruptPoll();
+    }
+
+    @Override
+    public void setSpinEnabled(boolean isEnabled) {
+        spinPolicy.setEnabled(isEnabled, clock.getNanoTime());
+    }
+
+    @Override
     public void requestWakeUp(long deadlineNs) {
         wakeUpDeadlineNs = Math.min(wakeUpDeadlineNs, deadlineNs);
     }
@@ -168,8 +217,26 @@ public final class EventLoop implements Environment, Executor, AutoCloseable {
     }
 
     void failNode(String reason, @Nullable Throwable cause) {
-        failure.compareAndSet(null, new NodeStoppedException(reason, cause));
+        failNode(new NodeStoppedException(reason, cause));
+    }
+
+    private void failNode(RuntimeException exception) {
+        failure.compareAndSet(null, exception);
         stop();
+        if (parent != null) {
+            parent.failNode(exception);
+        }
+    }
+
+    private void stopChildren() {
+        children.forEach(EventLoop::stop);
+        try {
+            for (Thread thread : childThreads) {
+                thread.join();
+            }
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
     }
 
     /** After a failure the current iteration still ends normally, but must not reach a socket or start a task. */
@@ -177,13 +244,8 @@ public final class EventLoop implements Environment, Executor, AutoCloseable {
         return failure.get() != null;
     }
 
-    /** Tells whether the loop is busy and may use spare cores. */
-    boolean isSpinning() {
-        return spinPolicy.getSpinNs() > 0;
-    }
-
     /** Interrupts a blocking poll. The caller publishes its work first; a running loop costs it no system call. */
-    void wakeUp() {
+    void interruptPoll() {
         if (isBlocked.get() && isBlocked.compareAndSet(true, false)) {
             network.wakeUp();
         }
@@ -214,7 +276,7 @@ public final class EventLoop implements Environment, Executor, AutoCloseable {
                 return true;
             }
         }
-        return isStopRequested || !commands.isEmpty();
+        return isWakeUpRequested || isStopRequested || !commands.isEmpty();
     }
 
     private int pollWorkers() {

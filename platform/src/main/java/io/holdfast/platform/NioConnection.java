@@ -7,6 +7,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.SelectionKey;
 import java.nio.channels.Selector;
 import java.nio.channels.SocketChannel;
+import java.util.Objects;
 import org.agrona.CloseHelper;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
@@ -32,7 +33,6 @@ final class NioConnection implements Connection {
     private @Nullable SocketChannel channel;
     private @Nullable SelectionKey key;
     private @Nullable ConnectionHandler handler;
-    private @Nullable BackgroundWriter backgroundWriter;
     private State state = State.CONNECTING;
     private boolean isReadEnabled = true;
     private boolean isWriteBlocked;
@@ -82,9 +82,6 @@ final class NioConnection implements Connection {
             return;
         }
         if ((readyOperations & SelectionKey.OP_WRITE) != 0) {
-            if (backgroundWriter != null && backgroundWriter.isSocketFull()) {
-                backgroundWriter.startTask();
-            }
             notifyWritable();
         }
         if ((readyOperations & SelectionKey.OP_READ) != 0) {
@@ -116,9 +113,6 @@ final class NioConnection implements Connection {
         }
         if (state != State.CONNECTED || channel == null || loop.hasFailed()) {
             return -1;
-        }
-        if (backgroundWriter != null && (loop.isSpinning() || !backgroundWriter.isDrained())) {
-            return writeInBackground(backgroundWriter, buffer, offset, length);
         }
         try {
             return writeChunks(channel, buffer, offset, length);
@@ -152,10 +146,12 @@ final class NioConnection implements Connection {
     }
 
     @Override
-    public void setWriteWorker(Worker worker) {
-        if (state == State.CONNECTED && channel != null) {
-            backgroundWriter = new BackgroundWriter(channel, worker, this::onBackgroundProgress);
-        }
+    public DetachedConnection detach() {
+        SocketChannel openChannel = Objects.requireNonNull(channel);
+        Objects.requireNonNull(key).cancel();
+        channel = null;
+        state = State.CLOSED;
+        return (network, acceptor) -> ((NioNetwork) network).addChannel(openChannel, remoteHost, acceptor);
     }
 
     @Override
@@ -169,28 +165,7 @@ final class NioConnection implements Connection {
             discardInput(channel);
         }
         state = State.CLOSED;
-        if (backgroundWriter == null || !backgroundWriter.isRunning()) {
-            CloseHelper.quietClose(channel);
-        }
-    }
-
-    private int writeInBackground(BackgroundWriter writer, DirectBuffer buffer, int offset, int length) {
-        if (writer.hasFailed()) {
-            return -1;
-        }
-        int byteCount = writer.appendBytes(buffer, offset, length);
-        isWriteBlocked |= byteCount < length;
-        return byteCount;
-    }
-
-    private void onBackgroundProgress() {
-        if (state == State.CLOSED) {
-            close();
-        } else if (backgroundWriter != null && backgroundWriter.isSocketFull()) {
-            updateInterest();
-        } else {
-            notifyWritable();
-        }
+        CloseHelper.quietClose(channel);
     }
 
     private void notifyWritable() {
@@ -265,8 +240,7 @@ final class NioConnection implements Connection {
 
     private void updateInterest() {
         if (state == State.CONNECTED && key != null && key.isValid()) {
-            boolean isSocketFull = isWriteBlocked || (backgroundWriter != null && backgroundWriter.isSocketFull());
-            key.interestOps((isReadEnabled ? SelectionKey.OP_READ : 0) | (isSocketFull ? SelectionKey.OP_WRITE : 0));
+            key.interestOps((isReadEnabled ? SelectionKey.OP_READ : 0) | (isWriteBlocked ? SelectionKey.OP_WRITE : 0));
         }
     }
 }

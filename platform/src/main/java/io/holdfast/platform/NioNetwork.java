@@ -102,6 +102,12 @@ final class NioNetwork implements Network {
         }
     }
 
+    void addChannel(SocketChannel channel, String remoteHost, Function<Connection, ConnectionHandler> acceptor) {
+        NioConnection connection = new NioConnection(loop, selector, transferBuffer, remoteHost);
+        connection.attachAcceptedChannel(channel);
+        connection.setHandler(acceptor.apply(connection));
+    }
+
     void wakeUp() {
         selector.wakeup();
     }
@@ -135,10 +141,7 @@ final class NioNetwork implements Network {
             for (int i = 0;
                     i < MAX_ACCEPTS_PER_POLL && (channel = listener.channel().accept()) != null;
                     i++) {
-                String remoteHost = channel.socket().getInetAddress().getHostAddress();
-                NioConnection connection = new NioConnection(loop, selector, transferBuffer, remoteHost);
-                connection.attachAcceptedChannel(channel);
-                connection.setHandler(listener.acceptor().apply(connection));
+                addChannel(channel, channel.socket().getInetAddress().getHostAddress(), listener.acceptor());
             }
         } catch (IOException e) {
             // Without a free file descriptor the listener stays ready, and would turn the loop into a busy wait.

@@ -16,9 +16,18 @@ final class SpinPolicy {
     private int workCount;
     private long workNs;
     private boolean wasBusy;
+    private boolean isEnabled = true;
 
     SpinPolicy(long busySpinNs) {
         this.busySpinNs = busySpinNs;
+    }
+
+    void setEnabled(boolean enabled, long nowNs) {
+        if (enabled && !isEnabled) {
+            wasBusy = true;
+            windowStartNs = nowNs;
+        }
+        isEnabled = enabled;
     }
 
     void recordWork(long durationNs, long nowNs) {
@@ -34,7 +43,7 @@ final class SpinPolicy {
 
     /** Returns how long to poll after the last work before blocking. */
     long getSpinNs() {
-        return wasBusy || isWindowBusy() ? busySpinNs : 0;
+        return isEnabled && (wasBusy || isWindowBusy()) ? busySpinNs : 0;
     }
 
     private boolean isWindowBusy() {

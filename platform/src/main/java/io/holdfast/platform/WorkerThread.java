@@ -78,7 +78,7 @@ final class WorkerThread implements Worker {
         for (long sequence = 0; waitForTask(sequence); sequence++) {
             tasks[(int) sequence & INDEX_MASK].run();
             executedCount.set(sequence + 1);
-            loop.wakeUp();
+            loop.interruptPoll();
         }
     }
 

@@ -2,7 +2,7 @@ package io.holdfast.simulation;
 
 import io.holdfast.config.ClusterConfig;
 import io.holdfast.config.Metrics;
-import io.holdfast.matcher.MatcherNode;
+import io.holdfast.matcher.DataDirectories;
 import io.holdfast.platform.Agent;
 import io.holdfast.platform.DataDirectory;
 import io.holdfast.platform.DataDirectoryException;
@@ -55,7 +55,7 @@ abstract sealed class ClusterMember permits MatcherMember, GatewayMember {
     /** Empties the disk of a stopped node, and prepares it for a new cluster. */
     final void formatDisk() {
         node.getDisk().wipe();
-        MatcherNode.formatDataDirectory(plan.config(), id, node.getDisk(), FormatIds.generateId(formatRandom));
+        DataDirectories.formatDirectory(plan.config(), id, node.getDisk(), FormatIds.generateId(formatRandom));
     }
 
     /** Creates the production node and passes its metrics to {@link #addMetrics}. */

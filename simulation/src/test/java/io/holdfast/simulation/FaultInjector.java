@@ -79,7 +79,7 @@ final class FaultInjector {
             case MATCHER_POWER_LOSS, GATEWAY_POWER_LOSS ->
                 timeline.stopMember(member, SimulatedNode::powerOff, durationNs);
             case MATCHER_SHUTDOWN, GATEWAY_SHUTDOWN -> timeline.shutDownMember(member, durationNs);
-            case MATCHER_PAUSE -> timeline.pauseMember(matcher, durationNs);
+            case MATCHER_PAUSE -> timeline.pauseProcessOrLoop(matcher, durationNs);
             case GATEWAY_PAUSE -> timeline.pauseMember(gateway, 2 * durationNs);
             case MAJORITY_LOSS -> stopMajority(random.nextLong(SECOND_NS, 5 * SECOND_NS));
             case ALL_MATCHERS_POWER_LOSS -> powerOffAll(cluster.matchers, durationNs);

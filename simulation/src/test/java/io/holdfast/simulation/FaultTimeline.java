@@ -67,6 +67,18 @@ final class FaultTimeline {
         })));
     }
 
+    /** Pauses the whole process half of the time, and otherwise one of its event loops. */
+    void pauseProcessOrLoop(MatcherMember matcher, long durationNs) {
+        int loopCount = matcher.node.getLoopCount();
+        if (loopCount <= 1 || simulator.getRandom().nextBoolean()) {
+            pauseMember(matcher, durationNs);
+            return;
+        }
+        matcher.faults.recordNodeFault(durationNs);
+        matcher.node.pauseLoop(simulator.getRandom().nextInt(loopCount), durationNs);
+        scheduleRepair(durationNs, matcher.node::resume);
+    }
+
     void pauseMember(ClusterMember member, long durationNs) {
         markFault(member, durationNs);
         member.faults.recordNodeFault(durationNs);

@@ -206,7 +206,8 @@ class FaultyMinorityScenarioTest {
                         sizes.snapshotThresholdBytes(),
                         SNAPSHOT_BYTES_PER_SECOND),
                 small.linkOptions(),
-                small.deliveryLimits());
+                small.deliveryLimits(),
+                small.threading());
     }
 
     private void runFaults(Runnable... faults) {

@@ -143,7 +143,8 @@ final class FloodRun {
                                 /* runsWarmUp= */ false),
                         matcher.logSizes(),
                         matcher.linkOptions(),
-                        matcher.deliveryLimits()),
+                        matcher.deliveryLimits(),
+                        matcher.threading()),
                 plan.maxInFlightCount());
     }
 }

@@ -4,6 +4,7 @@ import io.holdfast.consensus.ReplicatedLog;
 import io.holdfast.consensus.StateMachine;
 import io.holdfast.consensus.raft.RaftConfig;
 import io.holdfast.consensus.raft.RaftLog;
+import io.holdfast.matcher.LogFactory;
 import io.holdfast.matcher.MatcherNode;
 import io.holdfast.platform.Agent;
 import io.holdfast.platform.Environment;
@@ -14,7 +15,7 @@ import io.holdfast.protocol.sbe.NodeState;
 import org.agrona.collections.Long2LongHashMap;
 
 /** A machine that runs a {@link MatcherNode} on the Raft log. */
-final class MatcherMember extends ClusterMember {
+final class MatcherMember extends ClusterMember implements LogFactory {
     private final Long2LongHashMap entryHashes;
     private MatcherNode matcher;
     private ReplicatedLog log;
@@ -45,7 +46,7 @@ final class MatcherMember extends ClusterMember {
 
     @Override
     Agent createAgent(Environment environment) {
-        matcher = new MatcherNode(getConfig(), id.index(), environment, plan.matcherOptions(), this::createLog);
+        matcher = new MatcherNode(getConfig(), id.index(), environment, plan.matcherOptions(), this);
         addMetrics(matcher.getMetrics());
         return matcher;
     }
@@ -55,10 +56,16 @@ final class MatcherMember extends ClusterMember {
         matcher.requestShutdown(onDone);
     }
 
-    private ReplicatedLog createLog(
+    @Override
+    public StateMachine decorateReplica(int index, StateMachine replica) {
+        stateMachine = new ObservedStateMachine(replica, entryHashes);
+        return stateMachine;
+    }
+
+    @Override
+    public ReplicatedLog createLog(
             RaftConfig config, Environment environment, Transport transport, StateMachine target) {
-        stateMachine = new ObservedStateMachine(target, entryHashes);
-        log = new RaftLog(config, environment, transport, stateMachine);
+        log = new RaftLog(config, environment, transport, target);
         return log;
     }
 }

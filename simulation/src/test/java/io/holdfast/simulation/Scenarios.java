@@ -114,6 +114,7 @@ final class Scenarios {
                 engine,
                 new RaftConfig.Sizes(sizes.maxEntryLength(), 8 * MIB, MIB, 8 * MIB, sizes.snapshotBytesPerSecond()),
                 LinkTransport.Options.DEFAULT,
-                DeliveryLimits.DEFAULT);
+                DeliveryLimits.DEFAULT,
+                new MatcherOptions.Threading(/* isSingleThreaded= */ false, MIB / 2));
     }
 }

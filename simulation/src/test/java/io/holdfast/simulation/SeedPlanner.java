@@ -32,6 +32,7 @@ final class SeedPlanner {
     private static final List<Integer> MATCHER_COUNTS = List.of(1, 3, 3, 3, 3, 5, 5, 5);
 
     private static final List<Integer> FAILURE_TIMEOUTS_MS = List.of(10, 25, 50, 50, 50, 50);
+    private static final List<Integer> RING_SIZES = List.of(256, 2048, 16_384);
     private static final List<Long> SEQUENCE_LEASES = List.of(64L, 256L, 4096L, 1L << 22);
     private static final Duration PROGRESS_TIMEOUT = Duration.ofSeconds(20);
 
@@ -54,7 +55,7 @@ final class SeedPlanner {
         reclaimsReports = !closesDay && random.nextInt(8) == 0;
     }
 
-    ClusterPlan createClusterPlan() {
+    ClusterPlan createClusterPlan(long seed) {
         GatewaySettings defaults = GatewaySettings.DEFAULT;
         GatewaySettings gatewaySettings = new GatewaySettings(
                 defaults.logonTimeout(),
@@ -72,7 +73,7 @@ final class SeedPlanner {
                                 .mapToObj(this::createSession)
                                 .toList(),
                         ClusterPlan.createInstruments(random.nextInt(1, 4)));
-        return new ClusterPlan(config, createMachines(), createMatcherOptions(), 256);
+        return new ClusterPlan(config, createMachines(), createMatcherOptions(seed), 256);
     }
 
     LoadOptions createLoad(ClusterPlan plan) {
@@ -127,7 +128,7 @@ final class SeedPlanner {
     }
 
     /** A slow snapshot install lasts long enough for a fault to interrupt it. */
-    private MatcherOptions createMatcherOptions() {
+    private MatcherOptions createMatcherOptions(long seed) {
         MatcherOptions small = MatcherOptions.createForSimulation();
         RaftConfig.Sizes sizes = small.logSizes();
         return new MatcherOptions(
@@ -139,7 +140,9 @@ final class SeedPlanner {
                         sizes.snapshotThresholdBytes(),
                         Draws.drawValue(random, List.of(1L << 20, sizes.snapshotBytesPerSecond()))),
                 small.linkOptions(),
-                small.deliveryLimits());
+                small.deliveryLimits(),
+                new MatcherOptions.Threading(
+                        /* isSingleThreaded= */ seed % 5 == 0, RING_SIZES.get(Math.floorMod(seed, RING_SIZES.size()))));
     }
 
     private Simulator.Options createMachines() {

@@ -54,7 +54,7 @@ final class Simulation {
     static Simulation runSeed(long seed, boolean printsTrace) {
         RandomGenerator random = new SplittableRandom(seed).split();
         SeedPlanner planner = new SeedPlanner(random, LateCopySchedule.isUsedBy(seed));
-        ClusterPlan plan = planner.createClusterPlan();
+        ClusterPlan plan = planner.createClusterPlan(seed);
         Simulation simulation = new Simulation(seed, plan, planner.createLoad(plan), printsTrace);
         simulation.runWithFaults(() -> {
             if (LateCopySchedule.isUsedBy(seed)) {

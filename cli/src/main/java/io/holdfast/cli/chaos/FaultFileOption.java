@@ -44,10 +44,7 @@ public final class FaultFileOption {
 
     /** Adds the work of the network that {@link #decorateEnvironment} has created to {@code agent}. */
     public Agent decorateAgent(Agent agent) {
-        FaultyNetwork faultyNetwork = network;
-        return faultyNetwork == null
-                ? agent
-                : nowNs -> agent.doWork(nowNs) + faultyNetwork.doWork(faultyNetwork.getNowNs());
+        return network == null ? agent : network.decorateAgent(agent);
     }
 
     private static Supplier<MachineFaults> startPolling(Path path) {

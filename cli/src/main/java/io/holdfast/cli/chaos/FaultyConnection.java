@@ -4,8 +4,9 @@ import static java.util.Objects.requireNonNull;
 
 import io.holdfast.platform.Connection;
 import io.holdfast.platform.ConnectionHandler;
-import io.holdfast.platform.Worker;
+import io.holdfast.platform.DetachedConnection;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Queue;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
@@ -77,8 +78,24 @@ final class FaultyConnection implements Connection, ConnectionHandler {
     }
 
     @Override
-    public void setWriteWorker(Worker worker) {
-        getSocket().setWriteWorker(worker);
+    public DetachedConnection detach() {
+        List<Packet> unsentPackets = List.copyOf(packets);
+        int unsentBytes = queuedBytes;
+        packets.clear();
+        isInputSuspended = false;
+        isClosed = true;
+        DetachedConnection detachedSocket = getSocket().detach();
+        return (target, acceptor) -> {
+            FaultyConnection successor = new FaultyConnection((FaultyNetwork) target, dialedPort);
+            successor.packets.addAll(unsentPackets);
+            successor.queuedBytes = unsentBytes;
+            successor.network.addPendingConnection(successor);
+            detachedSocket.attachTo(successor.network.getTargetNetwork(), attachedSocket -> {
+                successor.setSocket(attachedSocket);
+                successor.setHandler(acceptor.apply(successor));
+                return successor;
+            });
+        };
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.holdfast.cli.chaos;
 
+import io.holdfast.platform.ChildLoop;
 import io.holdfast.platform.Clock;
 import io.holdfast.platform.Disk;
 import io.holdfast.platform.Environment;
@@ -49,6 +50,30 @@ record FaultyEnvironment(Environment target, FaultyNetwork network, Supplier<Mac
     @Override
     public Worker createWorker(String name) {
         return target.createWorker(name);
+    }
+
+    @Override
+    public ChildLoop createLoop(String name) {
+        ChildLoop loop = target.createLoop(name);
+        FaultyNetwork loopNetwork = network.createForLoop(loop.environment());
+        return new ChildLoop(
+                new FaultyEnvironment(loop.environment(), loopNetwork, faults),
+                agent -> loop.setAgent(loopNetwork.decorateAgent(agent)));
+    }
+
+    @Override
+    public void execute(Runnable command) {
+        target.execute(command);
+    }
+
+    @Override
+    public void wakeUp() {
+        target.wakeUp();
+    }
+
+    @Override
+    public void setSpinEnabled(boolean isEnabled) {
+        target.setSpinEnabled(isEnabled);
     }
 
     @Override

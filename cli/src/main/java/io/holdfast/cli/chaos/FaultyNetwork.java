@@ -10,6 +10,7 @@ import java.net.InetSocketAddress;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
@@ -29,12 +30,17 @@ final class FaultyNetwork implements Network, Agent {
     /** The connections with queued output or suspended input, in round-robin order. */
     private final SequencedSet<FaultyConnection> pendingConnections = new LinkedHashSet<>();
 
-    private long nextSendNs;
+    /** Shared by the loops of a node, as its network interface is. */
+    private final AtomicLong nextSendNs;
 
     FaultyNetwork(Environment environment, Supplier<NetworkFaults> faults) {
+        this(environment, faults, new AtomicLong(environment.getClock().getNanoTime()));
+    }
+
+    private FaultyNetwork(Environment environment, Supplier<NetworkFaults> faults, AtomicLong nextSendNs) {
         this.environment = environment;
         this.faults = faults;
-        this.nextSendNs = getNowNs();
+        this.nextSendNs = nextSendNs;
     }
 
     @Override
@@ -59,7 +65,7 @@ final class FaultyNetwork implements Network, Agent {
     @Override
     public int doWork(long nowNs) {
         int packetCount = 0;
-        for (int idleCount = 0; idleCount < pendingConnections.size() && nextSendNs <= nowNs; ) {
+        for (int idleCount = 0; idleCount < pendingConnections.size() && nextSendNs.get() <= nowNs; ) {
             FaultyConnection connection = pendingConnections.removeFirst();
             connection.resumeInputIfUnblocked();
             int byteCount = connection.sendDuePacket(nowNs);
@@ -79,6 +85,20 @@ final class FaultyNetwork implements Network, Agent {
         return packetCount;
     }
 
+    /** Creates the network of another event loop of the same node. */
+    FaultyNetwork createForLoop(Environment loop) {
+        return new FaultyNetwork(loop, faults, nextSendNs);
+    }
+
+    /** Adds the work of this network to {@code agent}. */
+    Agent decorateAgent(Agent agent) {
+        return nowNs -> agent.doWork(nowNs) + doWork(getNowNs());
+    }
+
+    Network getTargetNetwork() {
+        return environment.getNetwork();
+    }
+
     NetworkFaults getFaults() {
         return faults.get();
     }
@@ -94,8 +114,8 @@ final class FaultyNetwork implements Network, Agent {
     private void consumeBandwidth(int byteCount, long nowNs) {
         long bitsPerSecond = getFaults().sendBitsPerSecond();
         if (bitsPerSecond != NetworkFaults.UNLIMITED) {
-            nextSendNs = Math.max(nextSendNs, nowNs - MAX_BURST_NS)
-                    + TimeUnit.SECONDS.toNanos((long) byteCount * Byte.SIZE) / bitsPerSecond;
+            long durationNs = TimeUnit.SECONDS.toNanos((long) byteCount * Byte.SIZE) / bitsPerSecond;
+            nextSendNs.updateAndGet(timeNs -> Math.max(timeNs, nowNs - MAX_BURST_NS) + durationNs);
         }
     }
 }

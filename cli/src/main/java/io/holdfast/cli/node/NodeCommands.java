@@ -10,6 +10,7 @@ import io.holdfast.engine.Engine;
 import io.holdfast.fix.codec.FixMessage;
 import io.holdfast.gateway.GatewayNode;
 import io.holdfast.gateway.metrics.GatewayMetrics;
+import io.holdfast.matcher.DataDirectories;
 import io.holdfast.matcher.MatcherNode;
 import io.holdfast.platform.Environment;
 import io.holdfast.platform.FileDisk;
@@ -31,7 +32,7 @@ public final class NodeCommands {
 
     public static void formatDirectory(ClusterConfig config, NodeId node, Path dataDirectory) {
         try (FileDisk disk = new FileDisk(dataDirectory)) {
-            MatcherNode.formatDataDirectory(config, node, disk, FormatIds.generateId(new SecureRandom()));
+            DataDirectories.formatDirectory(config, node, disk, FormatIds.generateId(new SecureRandom()));
         }
     }
 
@@ -110,7 +111,8 @@ public final class NodeCommands {
             ClassPreloader.loadModules(
                     List.of(Environment.class, Messages.class, RaftLog.class, Engine.class, MatcherNode.class));
             return NodeRunner.runNode(config, nodeId, options.dataDirectory, environment -> {
-                MatcherNode node = new MatcherNode(config, index, faults.decorateEnvironment(environment));
+                MatcherNode node =
+                        MatcherNode.createForProduction(config, index, faults.decorateEnvironment(environment));
                 WarmUpThread.startForMatcher(config);
                 return new NodeRunner.Node(faults.decorateAgent(node), node.getMetrics(), node::requestShutdown);
             });

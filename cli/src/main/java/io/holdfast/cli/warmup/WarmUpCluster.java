@@ -11,6 +11,7 @@ import io.holdfast.config.Secret;
 import io.holdfast.config.SessionDefinition;
 import io.holdfast.consensus.raft.RaftLog;
 import io.holdfast.engine.WarmUpRequestGenerator;
+import io.holdfast.matcher.DataDirectories;
 import io.holdfast.matcher.MatcherNode;
 import io.holdfast.matcher.MatcherOptions;
 import io.holdfast.platform.Agent;
@@ -62,7 +63,7 @@ final class WarmUpCluster {
     /** Starts a node on a formatted disk. */
     SimulatedNode startNode(NodeId nodeId, Function<Environment, Agent> factory) {
         SimulatedNode node = simulator.addNode(nodeId.toString(), factory);
-        MatcherNode.formatDataDirectory(config, nodeId, node.getDisk(), FormatIds.generateId(simulator.getRandom()));
+        DataDirectories.formatDirectory(config, nodeId, node.getDisk(), FormatIds.generateId(simulator.getRandom()));
         node.start();
         return node;
     }

@@ -38,7 +38,8 @@ public record ClusterFile(Path path, ClusterConfig config, Path sessionsPath, Pa
             "sessions_file",
             "instruments_file",
             "metrics_bind_host",
-            "spin_time_us");
+            "spin_time_us",
+            "single_threaded_matcher");
     private static final List<String> TABLE_NAMES =
             List.of("matcher", "gateway", "replication", "fix", "trading_day", "storage", "fix_tls", "link_tls");
 
@@ -61,6 +62,7 @@ public record ClusterFile(Path path, ClusterConfig config, Path sessionsPath, Pa
                 root.getHost("metrics_bind_host", ClusterConfig.LOOPBACK_HOST),
                 readSpinTime(root, profile.getSpinTime(NodeId.Kind.MATCHER)),
                 readSpinTime(root, profile.getSpinTime(NodeId.Kind.GATEWAY)),
+                root.getBoolean("single_threaded_matcher", !profile.hasCoresForMatcherThreads()),
                 SettingTables.readTlsSettings(document, "fix_tls"),
                 SettingTables.readTlsSettings(document, "link_tls"),
                 SettingTables.readMatcherSettings(document, profile.getMinFailureTimeout()),

@@ -137,6 +137,7 @@ public final class RaftLog implements ReplicatedLog {
         return handoverPolicy.getHandoverCount(reason);
     }
 
+    @Override
     public long getLastIndex() {
         return log.getLastIndex();
     }

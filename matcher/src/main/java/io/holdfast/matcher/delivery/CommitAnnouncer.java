@@ -1,7 +1,6 @@
 package io.holdfast.matcher.delivery;
 
-import io.holdfast.consensus.ReplicatedLog;
-import io.holdfast.consensus.Role;
+import io.holdfast.matcher.channel.LogProxy;
 import io.holdfast.platform.link.Link;
 import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.CommitPositionEncoder;
@@ -14,19 +13,19 @@ final class CommitAnnouncer {
             new UnsafeBuffer(new byte[Messages.HEADER_LENGTH + CommitPositionEncoder.BLOCK_LENGTH]);
     private final CommitPositionEncoder position = new CommitPositionEncoder();
     private final Link link;
-    private final ReplicatedLog log;
+    private final LogProxy log;
     private long announcedIndex;
 
-    CommitAnnouncer(Link link, ReplicatedLog log) {
+    CommitAnnouncer(Link link, LogProxy log) {
         this.link = link;
         this.log = log;
         position.wrapAndApplyHeader(message, 0, new MessageHeaderEncoder());
     }
 
-    /** Returns false if the link is full. A recovering replica shows no state, so it has nothing to announce. */
+    /** Returns false if the link is full. The commit changes only between two steps of the engine. */
     boolean announceCommit() {
         long commitIndex = log.getCommitIndex();
-        if (commitIndex == announcedIndex || log.getRole() == Role.RECOVERING) {
+        if (commitIndex == announcedIndex) {
             return true;
         }
         position.term(log.getCommitTerm()).index(commitIndex);

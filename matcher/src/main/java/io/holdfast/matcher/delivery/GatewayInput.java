@@ -1,35 +1,28 @@
 package io.holdfast.matcher.delivery;
 
-import io.holdfast.consensus.ReplicatedLog;
+import io.holdfast.matcher.channel.LogProxy;
 import io.holdfast.matcher.replica.GatewayLiveness;
 import io.holdfast.matcher.replica.MessageChecker;
-import io.holdfast.matcher.replica.Proposer;
-import io.holdfast.matcher.replica.Replica;
 import io.holdfast.platform.link.Link;
 import io.holdfast.platform.link.LinkHandler;
 import io.holdfast.protocol.sbe.CommitHeldCopiesDecoder;
 import io.holdfast.protocol.sbe.FetchOpenOrdersDecoder;
 import io.holdfast.protocol.sbe.FetchResendDecoder;
-import io.holdfast.protocol.sbe.Flag;
 import io.holdfast.protocol.sbe.GatewayStatusDecoder;
 import io.holdfast.protocol.sbe.HeldCopiesDecoder;
 import io.holdfast.protocol.sbe.MessageHeaderDecoder;
 import io.holdfast.protocol.sbe.QueryHeldProgressDecoder;
 import io.holdfast.protocol.sbe.QuerySessionDecoder;
-import io.holdfast.protocol.sbe.RegisterClientDecoder;
-import io.holdfast.protocol.sbe.RequestBatchDecoder;
 import io.holdfast.protocol.sbe.SubscribeDecoder;
 import java.util.Objects;
 import org.agrona.DirectBuffer;
 
-/** Checks and dispatches the messages from gateways. */
+/** Checks and dispatches the messages from gateways that reach the engine loop, which are all but their commands. */
 public final class GatewayInput implements LinkHandler {
     /** Bounds the tables that are indexed by a gateway's sessionId, which a lagging replica cannot yet validate. */
     private static final int MAX_SESSION_ID = (1 << 20) - 1;
 
     private final MessageChecker checker = new MessageChecker()
-            .allowMessage(RequestBatchDecoder.class)
-            .allowMessage(RegisterClientDecoder.class)
             .allowMessage(GatewayStatusDecoder.class)
             .allowMessage(SubscribeDecoder.class)
             .allowMessage(HeldCopiesDecoder.class)
@@ -39,29 +32,17 @@ public final class GatewayInput implements LinkHandler {
             .allowMessage(FetchResendDecoder.class)
             .allowMessage(FetchOpenOrdersDecoder.class);
     private final MessageHeaderDecoder header = new MessageHeaderDecoder();
-    private final RequestBatchDecoder requestBatch = new RequestBatchDecoder();
-    private final RegisterClientDecoder registerClient = new RegisterClientDecoder();
     private final GatewayStatusDecoder gatewayStatus = new GatewayStatusDecoder();
     private final SubscribeDecoder subscribe = new SubscribeDecoder();
     private final QuerySessionDecoder querySession = new QuerySessionDecoder();
     private final GatewayOutput output;
-    private final Replica replica;
-    private final ReplicatedLog log;
-    private final Proposer proposer;
+    private final LogProxy log;
     private final GatewayLiveness liveness;
     private final LinkHandler heldCopies;
 
-    public GatewayInput(
-            GatewayOutput output,
-            Replica replica,
-            ReplicatedLog log,
-            Proposer proposer,
-            GatewayLiveness liveness,
-            LinkHandler heldCopies) {
+    public GatewayInput(GatewayOutput output, LogProxy log, GatewayLiveness liveness, LinkHandler heldCopies) {
         this.output = output;
-        this.replica = replica;
         this.log = log;
-        this.proposer = proposer;
         this.liveness = liveness;
         this.heldCopies = heldCopies;
     }
@@ -77,14 +58,6 @@ public final class GatewayInput implements LinkHandler {
         liveness.recordMessage(gateway.clientId);
         int templateId = checker.checkMessage(buffer, offset, length);
         switch (templateId) {
-            case RequestBatchDecoder.TEMPLATE_ID -> {
-                requestBatch.wrapAndApplyHeader(buffer, offset, header);
-                return submitCommand(gateway, requestBatch.clientId(), buffer, offset, length);
-            }
-            case RegisterClientDecoder.TEMPLATE_ID -> {
-                registerClient.wrapAndApplyHeader(buffer, offset, header);
-                return submitCommand(gateway, registerClient.clientId(), buffer, offset, length);
-            }
             case GatewayStatusDecoder.TEMPLATE_ID -> onGatewayStatus(gateway, buffer, offset);
             case SubscribeDecoder.TEMPLATE_ID -> onSubscribe(gateway, buffer, offset);
             case QuerySessionDecoder.TEMPLATE_ID -> {
@@ -110,33 +83,12 @@ public final class GatewayInput implements LinkHandler {
         liveness.setReachable(gateway.clientId, false);
     }
 
-    /** A follower drops the command: the gateway resubmits it to the next candidate or leader. */
-    private boolean submitCommand(GatewayLink gateway, int clientId, DirectBuffer buffer, int offset, int length) {
-        MessageChecker.requireInRange("clientId", clientId, gateway.clientId, gateway.clientId);
-        MessageChecker.requireInRange("command length", length, 0, proposer.getMaxCommandLength());
-        if (!replica.isLeaderOrCandidate() || proposer.appendGatewayCommand(buffer, offset, length)) {
-            return true;
-        }
-        // The next GatewayStatus waits behind this message, which is no fault of the network.
-        liveness.setReachable(clientId, liveness.isReachable(clientId));
-        return false;
-    }
-
+    /** The echo leaves from this loop, so that the gateway's round trip includes a stalled engine. */
     private void onGatewayStatus(GatewayLink gateway, DirectBuffer buffer, int offset) {
         gatewayStatus.wrapAndApplyHeader(buffer, offset, header);
-        MessageChecker.requireInRange("directoryVersion", gatewayStatus.directoryVersion(), 0, Long.MAX_VALUE);
-        MessageChecker.requireInRange("witnessedTerm", gatewayStatus.witnessedTerm(), 0, ReplicatedLog.MAX_TERM);
-        MessageChecker.requireInRange("fenceTerm", gatewayStatus.fenceTerm(), 0, ReplicatedLog.MAX_TERM);
         gateway.raiseDirectoryVersion(gatewayStatus.directoryVersion());
-        liveness.setReachable(gateway.clientId, gatewayStatus.hearsMatcher() == Flag.TRUE);
-        liveness.recordRoundTrip(gateway.clientId, gatewayStatus.roundTripNs(), gatewayStatus.intervalNs());
+        liveness.recordStatus(gateway.clientId, gatewayStatus);
         gateway.requestEcho(gatewayStatus.sentTimeNs());
-        log.onClientWitness(
-                gateway.clientId,
-                gatewayStatus.witnessedTerm(),
-                gatewayStatus.witnessedIndex(),
-                gatewayStatus.fenceTerm(),
-                gatewayStatus.isRegistered() == Flag.TRUE);
     }
 
     private void onSubscribe(GatewayLink gateway, DirectBuffer buffer, int offset) {

@@ -42,7 +42,6 @@ final class GatewayLink {
     private final IntArrayQueue pendingStateQueue = new IntArrayQueue();
     private final BitSet pendingStateSet = new BitSet();
     private long directoryVersion = UNKNOWN_DIRECTORY_VERSION;
-    private boolean wasSocketFull;
 
     GatewayLink(
             Link link, CommitAnnouncer announcer, IntPredicate isGatewayReachable, DeliveryLimits limits, long nowNs) {
@@ -66,12 +65,7 @@ final class GatewayLink {
 
     /** Bulk traffic yields as soon as the socket refuses bytes. This iteration's live reports do not count. */
     boolean hasCapacityForBulk() {
-        return hasCapacityForReport() && !(wasSocketFull && link.getQueuedBytes() > 0) && link.isOpen();
-    }
-
-    void flushLink() {
-        link.flush();
-        wasSocketFull = link.getQueuedBytes() > 0;
+        return hasCapacityForReport() && !link.isSocketFull() && link.isOpen();
     }
 
     void requestEcho(long sentTimeNs) {

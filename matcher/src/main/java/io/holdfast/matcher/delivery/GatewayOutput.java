@@ -4,7 +4,6 @@ import io.holdfast.engine.Engine;
 import io.holdfast.matcher.replica.Replica;
 import io.holdfast.platform.Agent;
 import io.holdfast.platform.Environment;
-import io.holdfast.platform.Worker;
 import io.holdfast.platform.link.Link;
 import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.NodeState;
@@ -25,7 +24,6 @@ public final class GatewayOutput implements Agent {
     private final FetchServer fetchServer;
     private final FairRateController fairRate;
     private final StateSender stateSender;
-    private final Worker writeWorker;
     private int firstBulkClientId;
 
     public GatewayOutput(
@@ -34,7 +32,6 @@ public final class GatewayOutput implements Agent {
         this.engine = engine;
         this.replica = replica;
         this.limits = limits;
-        writeWorker = environment.createWorker("gateway-writer");
         gateways = new GatewayLink[gatewayCount];
         subscriptions = new Subscriptions(engine, replica);
         catchUpSender = new CatchUpSender(environment, engine, subscriptions);
@@ -52,7 +49,7 @@ public final class GatewayOutput implements Agent {
             if (gateway != null) {
                 workCount += stateSender.sendSessionStates(gateway);
                 stateSender.sendStatusIfDue(gateway, nowNs);
-                gateway.flushLink();
+                gateway.link.flush();
             }
         }
         return workCount;
@@ -65,7 +62,7 @@ public final class GatewayOutput implements Agent {
             if (gateway != null) {
                 gateway.isStatusDue = true;
                 stateSender.sendStatusIfDue(gateway, nowNs);
-                gateway.flushLink();
+                gateway.link.flush();
                 if (gateway.isStatusDue) {
                     // The gateway resubmits only if it learns that this replica has dropped its requests.
                     gateway.link.close("the send buffer is full");
@@ -146,7 +143,6 @@ public final class GatewayOutput implements Agent {
     }
 
     void addGateway(Link link, CommitAnnouncer announcer, IntPredicate isGatewayReachable) {
-        link.setWriteWorker(writeWorker);
         gateways[link.getPeer().index()] = new GatewayLink(
                 link,
                 announcer,

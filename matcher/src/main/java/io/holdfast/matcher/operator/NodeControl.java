@@ -2,10 +2,12 @@ package io.holdfast.matcher.operator;
 
 import io.holdfast.consensus.ReplicatedLog;
 import io.holdfast.consensus.Role;
+import io.holdfast.matcher.channel.LogProxy;
 import io.holdfast.matcher.replica.Replica;
 import io.holdfast.protocol.sbe.CommandOutcome;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -22,10 +24,11 @@ public final class NodeControl {
     private final int selfIndex;
     private final int matcherCount;
     private final Replica replica;
-    private final ReplicatedLog log;
+    private final LogProxy log;
     private final AddressBook addressBook;
+    private boolean isBusy;
 
-    public NodeControl(int selfIndex, int matcherCount, Replica replica, ReplicatedLog log, AddressBook addressBook) {
+    public NodeControl(int selfIndex, int matcherCount, Replica replica, LogProxy log, AddressBook addressBook) {
         this.selfIndex = selfIndex;
         this.matcherCount = matcherCount;
         this.replica = replica;
@@ -33,31 +36,38 @@ public final class NodeControl {
         this.addressBook = addressBook;
     }
 
+    /** Tells whether an answer of the consensus loop is pending. No request is read meanwhile, so replies keep their order. */
+    boolean isBusy() {
+        return isBusy;
+    }
+
     /** OK means that the handover has started, or that this node is the target. */
-    CommandOutcome transferLeadership(int targetIndex) {
+    void transferLeadership(int targetIndex, Consumer<CommandOutcome> onOutcome) {
         if (targetIndex != ReplicatedLog.NO_NODE && !isMatcherIndex(targetIndex)) {
-            return CommandOutcome.INVALID;
+            onOutcome.accept(CommandOutcome.INVALID);
+        } else if (!replica.isLeader()) {
+            onOutcome.accept(CommandOutcome.NOT_LEADER);
+        } else {
+            isBusy = true;
+            log.executeQuery(replicatedLog -> replicatedLog.transferLeadership(targetIndex), hasStarted -> {
+                isBusy = false;
+                onOutcome.accept(hasStarted ? CommandOutcome.OK : CommandOutcome.CONFLICT);
+            });
         }
-        if (!replica.isLeader()) {
-            return CommandOutcome.NOT_LEADER;
-        }
-        return targetIndex == selfIndex || log.transferLeadership(targetIndex)
-                ? CommandOutcome.OK
-                : CommandOutcome.CONFLICT;
     }
 
     CommandOutcome confirmDisk() {
         LOG.info("an operator states that this data directory was not restored from a backup");
-        log.confirmDisk();
+        log.executeCommand(ReplicatedLog::confirmDisk);
         return CommandOutcome.OK;
     }
 
     CommandOutcome forceRecovery() {
-        if (log.getRole() != Role.RECOVERING) {
+        if (replica.getRole() != Role.RECOVERING) {
             return CommandOutcome.CONFLICT;
         }
         LOG.warn("an operator opens the recovery gate");
-        log.forceRecovery();
+        log.executeCommand(ReplicatedLog::forceRecovery);
         return CommandOutcome.OK;
     }
 
@@ -65,7 +75,7 @@ public final class NodeControl {
         if (!replica.isServing()) {
             return CommandOutcome.CONFLICT;
         }
-        log.requestSnapshot();
+        log.executeCommand(ReplicatedLog::requestSnapshot);
         return CommandOutcome.OK;
     }
 

@@ -1,8 +1,8 @@
 package io.holdfast.matcher.operator;
 
-import io.holdfast.consensus.ReplicatedLog;
 import io.holdfast.engine.Engine;
 import io.holdfast.engine.MessageValidator;
+import io.holdfast.matcher.channel.LogProxy;
 import io.holdfast.matcher.replica.MessageChecker;
 import io.holdfast.matcher.replica.Proposer;
 import io.holdfast.matcher.replica.Replica;
@@ -71,7 +71,7 @@ public final class OperatorService implements LinkHandler {
             Engine engine,
             Replica replica,
             StatusReporter status,
-            ReplicatedLog log,
+            LogProxy log,
             Proposer proposer,
             NodeControl control,
             RandomGenerator random) {
@@ -88,7 +88,7 @@ public final class OperatorService implements LinkHandler {
 
     @Override
     public boolean onMessage(Link link, DirectBuffer buffer, int offset, int length) {
-        if (link.getQueuedBytes() > MAX_QUEUED_REPLY_BYTES) {
+        if (link.getQueuedBytes() > MAX_QUEUED_REPLY_BYTES || control.isBusy()) {
             return false;
         }
         int templateId = checker.checkMessage(buffer, offset, length);
@@ -152,13 +152,14 @@ public final class OperatorService implements LinkHandler {
 
     private void controlNode(Link link, int templateId, DirectBuffer buffer, int offset) {
         switch (templateId) {
-            case TransferLeadershipDecoder.TEMPLATE_ID ->
-                OperatorReplies.sendResult(
-                        link,
-                        transferLeadership
-                                .wrapAndApplyHeader(buffer, offset, header)
-                                .commandId(),
-                        control.transferLeadership(transferLeadership.targetIndex()));
+            case TransferLeadershipDecoder.TEMPLATE_ID -> {
+                long commandId = transferLeadership
+                        .wrapAndApplyHeader(buffer, offset, header)
+                        .commandId();
+                control.transferLeadership(
+                        transferLeadership.targetIndex(),
+                        outcome -> OperatorReplies.sendResult(link, commandId, outcome));
+            }
             case ConfirmDiskDecoder.TEMPLATE_ID ->
                 OperatorReplies.sendResult(
                         link,
@@ -193,9 +194,8 @@ public final class OperatorService implements LinkHandler {
             return true;
         }
         if (replica.isLeader()) {
-            return engine.isVersionServed()
-                    && pendingCommands.submitCommand(
-                            link, commandId, replica.getTerm(), MessageChecker.copyMessage(buffer, offset, length));
+            return pendingCommands.submitCommand(
+                    link, commandId, replica.getTerm(), MessageChecker.copyMessage(buffer, offset, length));
         }
         OperatorReplies.sendResult(link, commandId, CommandOutcome.NOT_LEADER);
         return true;

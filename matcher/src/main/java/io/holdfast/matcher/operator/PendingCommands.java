@@ -1,6 +1,6 @@
 package io.holdfast.matcher.operator;
 
-import io.holdfast.consensus.ReplicatedLog;
+import io.holdfast.matcher.channel.LogProxy;
 import io.holdfast.matcher.replica.Proposer;
 import io.holdfast.platform.link.Link;
 import io.holdfast.protocol.Messages;
@@ -26,14 +26,14 @@ final class PendingCommands {
     private final Map<Long, PendingCommand> commandsById = new LinkedHashMap<>();
     private final OperatorCommandEncoder encoder = new OperatorCommandEncoder();
     private final Queue<Result> results = new ArrayDeque<>();
-    private final ReplicatedLog log;
+    private final LogProxy log;
     private final Proposer proposer;
     private long nextCommandId;
     private long entryNumber;
     private int entryCommandCount;
 
     /** Operators choose their IDs independently, so the log gets other ones, from a random {@code firstCommandId}. */
-    PendingCommands(ReplicatedLog log, Proposer proposer, long firstCommandId) {
+    PendingCommands(LogProxy log, Proposer proposer, long firstCommandId) {
         this.log = log;
         this.proposer = proposer;
         nextCommandId = firstCommandId;

@@ -2,8 +2,9 @@ package io.holdfast.matcher.operator;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.holdfast.consensus.ReplicatedLog;
 import io.holdfast.engine.Engine;
+import io.holdfast.matcher.channel.LogProxy;
+import io.holdfast.matcher.channel.LogStatus;
 import io.holdfast.matcher.replica.Replica;
 import io.holdfast.platform.link.Link;
 import io.holdfast.protocol.sbe.MessageHeaderEncoder;
@@ -30,10 +31,10 @@ public final class StatusReporter {
     private final List<NoteSource> noteSources = new ArrayList<>();
     private final Engine engine;
     private final Replica replica;
-    private final ReplicatedLog log;
+    private final LogProxy log;
     private final int maxVersion;
 
-    public StatusReporter(Engine engine, Replica replica, ReplicatedLog log, int maxVersion) {
+    public StatusReporter(Engine engine, Replica replica, LogProxy log, int maxVersion) {
         this.engine = engine;
         this.replica = replica;
         this.log = log;
@@ -51,18 +52,19 @@ public final class StatusReporter {
                 .filter(Objects::nonNull)
                 .collect(Collectors.joining("; "))
                 .getBytes(UTF_8);
+        LogStatus logStatus = log.getStatus();
         status.wrapAndApplyHeader(buffer, 0, header)
                 .state(replica.getState())
-                .term(log.getTerm())
-                .leaderIndex(log.getLeaderIndex())
-                .commitIndex(log.getCommitIndex())
-                .appliedIndex(log.getAppliedIndex())
+                .term(replica.getTerm())
+                .leaderIndex(logStatus.leaderIndex())
+                .commitIndex(logStatus.commitIndex())
+                .appliedIndex(logStatus.appliedIndex())
                 .sessionCount(engine.getSessions().countLoggedOnSessions())
                 .requestCount(engine.getVenue().getCounters().orderRequestCount())
                 .maxVersion(maxVersion)
                 .activeVersion(engine.getActiveVersion())
-                .durableIndex(log.getDurableIndex())
-                .clockSkewNs(log.getClockSkewNs())
+                .durableIndex(logStatus.durableIndex())
+                .clockSkewNs(logStatus.clockSkewNs())
                 .putNote(note, 0, note.length);
         OperatorReplies.sendReply(link, buffer, status.limit());
     }

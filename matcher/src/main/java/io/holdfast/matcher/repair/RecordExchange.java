@@ -25,6 +25,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
@@ -53,11 +54,20 @@ public final class RecordExchange implements LinkHandler {
     private final int selfIndex;
     private final List<NodeId> members;
     private final boolean stopsOnLoss;
+    private final Consumer<String> stopAfterFlush;
     private @Nullable Round round;
     private @Nullable String waitReason;
     private long nextWarningNs = Long.MIN_VALUE;
 
-    public RecordExchange(Environment environment, Engine engine, int selfIndex, int memberCount, boolean stopsOnLoss) {
+    /** {@code stopAfterFlush} stops the node once its links have been written. */
+    public RecordExchange(
+            Environment environment,
+            Engine engine,
+            int selfIndex,
+            int memberCount,
+            boolean stopsOnLoss,
+            Consumer<String> stopAfterFlush) {
+        this.stopAfterFlush = stopAfterFlush;
         this.environment = environment;
         this.engine = engine;
         this.repairer = engine.getStoreRepairer();
@@ -161,7 +171,7 @@ public final class RecordExchange implements LinkHandler {
         waitReason = reason;
         if (awaitedMembers.isEmpty() && stopsOnLoss) {
             announceLoss(ended.missing.range().start());
-            environment.stopNode(reason);
+            stopAfterFlush.accept(reason);
         } else if (nowNs >= nextWarningNs) {
             nextWarningNs = nowNs + WARNING_INTERVAL_NS;
             LOG.warn("A report cannot be read: {}", reason);
@@ -176,7 +186,6 @@ public final class RecordExchange implements LinkHandler {
                 .limit();
         for (Peer peer : connectedPeers.values()) {
             peer.link.offer(output, 0, length);
-            peer.link.flush();
         }
     }
 

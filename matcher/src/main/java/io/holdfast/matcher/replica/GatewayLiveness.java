@@ -1,5 +1,7 @@
 package io.holdfast.matcher.replica;
 
+import io.holdfast.protocol.sbe.Flag;
+import io.holdfast.protocol.sbe.GatewayStatusDecoder;
 import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
 
@@ -57,10 +59,12 @@ public final class GatewayLiveness {
         return gatewayCount;
     }
 
-    /** A release whose GatewayStatus lacks these fields passes negative values, and then adds no delay. */
-    public void recordRoundTrip(int clientId, long roundTripNs, long statusIntervalNs) {
-        roundTripsNs[clientId] = Math.clamp(roundTripNs, 0, MAX_ROUND_TRIP_NS);
-        statusIntervalsNs[clientId] = statusIntervalNs > 0 ? statusIntervalNs : REACHABLE_TIMEOUT_NS;
+    /** A release whose status lacks the round trip and the interval gives negative values, and then adds no delay. */
+    public void recordStatus(int clientId, GatewayStatusDecoder status) {
+        recordMessage(clientId);
+        setReachable(clientId, status.hearsMatcher() == Flag.TRUE);
+        roundTripsNs[clientId] = Math.clamp(status.roundTripNs(), 0, MAX_ROUND_TRIP_NS);
+        statusIntervalsNs[clientId] = status.intervalNs() > 0 ? status.intervalNs() : REACHABLE_TIMEOUT_NS;
     }
 
     /** Returns the longest round trip to a reachable gateway. An overdue status counts like an unfinished one. */

@@ -1,5 +1,6 @@
 package io.holdfast.matcher.replica;
 
+import io.holdfast.engine.MessageValidator;
 import io.holdfast.platform.link.Link;
 import io.holdfast.platform.link.MalformedMessageException;
 import io.holdfast.protocol.ClusterVersion;
@@ -19,6 +20,10 @@ public final class MessageChecker {
         MessageLayout layout = new MessageLayout(decoderClass);
         layouts.put(layout.getTemplateId(), layout);
         return this;
+    }
+
+    public boolean isAllowed(int templateId) {
+        return layouts.containsKey(templateId);
     }
 
     /**
@@ -42,6 +47,14 @@ public final class MessageChecker {
                     "the fields of templateId " + header.templateId() + " do not match the message length " + length);
         }
         return header.templateId();
+    }
+
+    /** Throws a {@link MalformedMessageException} for a command that would stop every replica once committed. */
+    public static void checkCommand(DirectBuffer buffer, int offset, int length) {
+        if (!MessageValidator.isValidCommand(buffer, offset, length)) {
+            throw new MalformedMessageException(
+                    "the engine cannot apply the command with templateId " + Messages.getTemplateId(buffer, offset));
+        }
     }
 
     /** Returns a copy of a message that outlives the link's receive buffer. */

@@ -40,6 +40,10 @@ public final class Replica implements StateMachine {
         return state;
     }
 
+    public Role getRole() {
+        return role;
+    }
+
     public boolean isLeader() {
         return state == NodeState.LEADER;
     }

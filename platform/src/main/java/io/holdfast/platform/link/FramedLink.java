@@ -9,7 +9,6 @@ import io.holdfast.platform.Connection;
 import io.holdfast.platform.ConnectionHandler;
 import io.holdfast.platform.Environment;
 import io.holdfast.platform.NodeId;
-import io.holdfast.platform.Worker;
 import java.util.zip.CRC32C;
 import org.agrona.BitUtil;
 import org.agrona.DirectBuffer;
@@ -125,8 +124,8 @@ final class FramedLink implements Link, ConnectionHandler {
     }
 
     @Override
-    public void setWriteWorker(Worker worker) {
-        connection.setWriteWorker(worker);
+    public boolean isSocketFull() {
+        return isWriteBlocked;
     }
 
     @Override
@@ -204,9 +203,7 @@ final class FramedLink implements Link, ConnectionHandler {
     }
 
     private boolean startFrame(int length) {
-        if (length < 0 || length > MAX_MESSAGE_LENGTH) {
-            throw new IllegalArgumentException("message length is " + length + ", expected 0 to " + MAX_MESSAGE_LENGTH);
-        }
+        Frames.checkMessageLength(length);
         if (!isOpen() || !sendQueue.reserveBytes(OVERHEAD_LENGTH + length)) {
             return false;
         }

@@ -27,6 +27,13 @@ final class Frames {
 
     private Frames() {}
 
+    static void checkMessageLength(int length) {
+        if (length < 0 || length > Link.MAX_MESSAGE_LENGTH) {
+            throw new IllegalArgumentException(
+                    "message length is " + length + ", expected 0 to " + Link.MAX_MESSAGE_LENGTH);
+        }
+    }
+
     static int encodePrefix(int length) {
         return length | ((length ^ (length >>> PARITY_BITS) ^ PARITY_SEED) << LENGTH_BITS);
     }

@@ -30,7 +30,8 @@ final class Handshake implements ConnectionHandler {
 
     /** Gets exactly one call. */
     interface Listener {
-        /** Returns the handler of the connection's further events. */
+        /** Returns the handler of the connection's further events, or null if it has detached the connection. */
+        @Nullable
         ConnectionHandler onAuthenticated(Connection connection, PeerHello peer);
 
         /** {@code isRefusal} tells a mismatch of configuration from a network failure. */
@@ -116,7 +117,7 @@ final class Handshake implements ConnectionHandler {
     public void onWritable() {
         if (successor != null) {
             successor.onWritable();
-        } else {
+        } else if (!isFinished) {
             flushOutput();
         }
     }

@@ -1,7 +1,6 @@
 package io.holdfast.platform.link;
 
 import io.holdfast.platform.NodeId;
-import io.holdfast.platform.Worker;
 import org.agrona.DirectBuffer;
 
 /** One authenticated, ordered message connection. A reconnection is a new {@code Link}. */
@@ -30,8 +29,10 @@ public interface Link {
     /** Writes the queued messages now, ahead of {@link Transport#flushLinks}. */
     void flush();
 
-    /** See {@link io.holdfast.platform.Connection#setWriteWorker}. */
-    default void setWriteWorker(Worker worker) {}
+    /** Tells whether queued bytes wait because the socket has refused some. */
+    default boolean isSocketFull() {
+        return false;
+    }
 
     /** Closes the link. {@code onLinkClosed} follows from {@link Transport#doWork}, never from inside this call. */
     void close(String reason);

@@ -13,15 +13,13 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 
 /** The {@link Transport} over an {@link Environment}'s network. It keeps at most one link per matcher or gateway. */
 public final class LinkTransport implements Transport {
     static final int MAX_UNAUTHENTICATED_CONNECTIONS = 256;
-
-    /** Timers need no wake-up request, because an idle loop iterates every 10 ms. */
-    private static final long TIMER_INTERVAL_NS = 5_000_000;
 
     private static final long REDIAL_DELAY_NS = 15_000_000;
     private static final long REDIAL_DELAY_AFTER_REFUSAL_NS = 500_000_000;
@@ -51,9 +49,11 @@ public final class LinkTransport implements Transport {
     private final Authenticator authenticator;
     private final PeerFilter filter;
     private final RefusalLog refusalLog;
-    private final List<FramedLink> links = new ArrayList<>();
+    private final ClusterCredentials credentials;
+    private final LinkGroup links;
     private final List<Dialer> dialers = new ArrayList<>();
     private final Deque<Handshake> inboundHandshakes = new ArrayDeque<>();
+    private @Nullable LinkMover matcherLinkMover;
     private long nextTimerNs = Long.MIN_VALUE;
 
     public LinkTransport(Environment environment, NodeId localId, ClusterCredentials credentials) {
@@ -72,8 +72,9 @@ public final class LinkTransport implements Transport {
             PeerFilter filter) {
         this.filter = filter;
         this.environment = environment;
-        SSLContext sslContext = credentials.sslContext();
-        this.network = sslContext == null ? environment.getNetwork() : new TlsNetwork(environment, sslContext, true);
+        this.credentials = credentials;
+        this.network = createNetwork(environment, credentials);
+        this.links = new LinkGroup(environment, options, _ -> {});
         this.options = options;
         this.authenticator = new Authenticator(localId, credentials, environment.getRandom());
         this.refusalLog = new RefusalLog(environment.getClock());
@@ -97,6 +98,23 @@ public final class LinkTransport implements Transport {
         environment.requestWakeUp(getNanoTime());
     }
 
+    /** Changes the address of {@code peer}, if this end is the one that dials. */
+    public void changeAddress(NodeId peer, InetSocketAddress address) {
+        Dialer dialer = findDialer(peer);
+        if (dialer != null) {
+            dial(peer, address, dialer.handler);
+        }
+    }
+
+    /**
+     * Opens every link to a matcher on the loop of {@code target}, with {@code handler} in place of the one that was given
+     * to {@link #listen} or {@link #dial}. The handshakes stay on this loop. The target loop must run the returned agent.
+     */
+    public LinkGroup moveMatcherLinks(Environment target, LinkHandler handler) {
+        matcherLinkMover = new LinkMover(environment, target, createNetwork(target, credentials), options, handler);
+        return matcherLinkMover.getTargetLinks();
+    }
+
     /** Returns why the last attempt to dial {@code peer} failed, or nothing if it succeeded or none has ended. */
     public Optional<String> getDialFailure(NodeId peer) {
         return Optional.ofNullable(findDialer(peer)).map(dialer -> dialer.lastFailure);
@@ -105,38 +123,34 @@ public final class LinkTransport implements Transport {
     @Override
     public int doWork(long nowNs) {
         if (nowNs >= nextTimerNs) {
-            nextTimerNs = nowNs + TIMER_INTERVAL_NS;
+            nextTimerNs = nowNs + LinkGroup.TIMER_INTERVAL_NS;
             checkTimers(nowNs);
         }
-        int workCount = 0;
-        for (int i = 0; i < links.size(); i++) {
-            FramedLink link = links.get(i);
-            workCount += link.retryStalledInput();
-            if (link.reportIfClosed()) {
-                links.remove(i--);
-                workCount++;
-            }
-        }
-        return workCount;
+        return links.doWork(nowNs);
     }
 
     @Override
     public void flushLinks() {
-        for (int i = 0; i < links.size(); i++) {
-            links.get(i).flush();
-        }
+        links.flushLinks();
+    }
+
+    private static Network createNetwork(Environment environment, ClusterCredentials credentials) {
+        SSLContext sslContext = credentials.sslContext();
+        return sslContext == null ? environment.getNetwork() : new TlsNetwork(environment, sslContext, true);
     }
 
     private void closeMatcherLinks() {
-        links.stream()
-                .filter(link -> link.getPeer().kind() == NodeId.Kind.MATCHER)
-                .forEach(link -> link.close("the format IDs of this node have changed"));
+        closeLinks(peer -> peer.kind() == NodeId.Kind.MATCHER, "the format IDs of this node have changed");
+    }
+
+    private void closeLinks(Predicate<NodeId> isSelected, String reason) {
+        links.closeLinks(isSelected, reason);
+        if (matcherLinkMover != null) {
+            matcherLinkMover.closeLinks(isSelected, reason);
+        }
     }
 
     private void checkTimers(long nowNs) {
-        for (int i = 0; i < links.size(); i++) {
-            links.get(i).checkTimers(nowNs);
-        }
         for (int i = 0; i < dialers.size(); i++) {
             dialers.get(i).checkTimers(nowNs);
         }
@@ -162,27 +176,16 @@ public final class LinkTransport implements Transport {
         return handshake;
     }
 
-    private FramedLink openLink(Connection connection, PeerHello hello, LinkHandler handler) {
-        NodeId peer = hello.nodeId();
-        FramedLink olderLink = peer.kind() == NodeId.Kind.OPERATOR ? null : findLink(peer);
-        if (olderLink != null) {
-            links.remove(olderLink);
-            olderLink.close("replaced by a new link");
-            olderLink.reportIfClosed();
+    private @Nullable ConnectionHandler openLink(Connection connection, PeerHello hello, LinkHandler handler) {
+        if (matcherLinkMover == null || hello.nodeId().kind() != NodeId.Kind.MATCHER) {
+            return links.openLink(connection, hello, handler);
         }
-        FramedLink link = new FramedLink(environment, connection, hello, handler, options);
-        links.add(link);
-        handler.onLinkOpened(link);
-        return link;
+        matcherLinkMover.moveConnection(connection, hello);
+        return null;
     }
 
-    private @Nullable FramedLink findLink(NodeId peer) {
-        for (int i = 0; i < links.size(); i++) {
-            if (links.get(i).getPeer().equals(peer)) {
-                return links.get(i);
-            }
-        }
-        return null;
+    private boolean hasLink(NodeId peer) {
+        return links.hasLink(peer) || (matcherLinkMover != null && matcherLinkMover.hasLink(peer));
     }
 
     private @Nullable Dialer findDialer(NodeId peer) {
@@ -207,7 +210,7 @@ public final class LinkTransport implements Transport {
         }
 
         @Override
-        public ConnectionHandler onAuthenticated(Connection connection, PeerHello peer) {
+        public @Nullable ConnectionHandler onAuthenticated(Connection connection, PeerHello peer) {
             return openLink(connection, peer, handler);
         }
 
@@ -243,23 +246,20 @@ public final class LinkTransport implements Transport {
             if (handshake != null) {
                 handshake.abort("address changed");
             }
-            FramedLink link = findLink(peer);
-            if (link != null) {
-                link.close("address changed");
-            }
+            closeLinks(peer::equals, "address changed");
         }
 
         void checkTimers(long nowNs) {
             if (handshake != null) {
                 handshake.checkTimeout(nowNs);
-            } else if (nowNs >= nextDialNs && findLink(peer) == null) {
+            } else if (nowNs >= nextDialNs && !hasLink(peer)) {
                 handshake = new Handshake(authenticator, filter, peer, this, nowNs);
                 handshake.setConnection(network.connect(address, handshake));
             }
         }
 
         @Override
-        public ConnectionHandler onAuthenticated(Connection connection, PeerHello authenticatedPeer) {
+        public @Nullable ConnectionHandler onAuthenticated(Connection connection, PeerHello authenticatedPeer) {
             finishAttempt(null, REDIAL_DELAY_NS);
             return openLink(connection, authenticatedPeer, handler);
         }

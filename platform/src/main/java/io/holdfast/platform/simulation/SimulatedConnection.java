@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.holdfast.platform.Connection;
 import io.holdfast.platform.ConnectionHandler;
+import io.holdfast.platform.DetachedConnection;
 import java.util.Arrays;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
@@ -21,6 +22,7 @@ final class SimulatedConnection implements Connection {
     private final SimulatedProcess process;
     private final String remoteHost;
     private final Runnable dispatcher = this::dispatchEvents;
+    private SimulatedLoop loop;
     private @Nullable SimulatedConnection peer;
     private @Nullable TcpSender sender;
     private @Nullable ConnectionHandler handler;
@@ -48,9 +50,10 @@ final class SimulatedConnection implements Connection {
     private boolean isSilenced;
     private boolean isClosed;
 
-    SimulatedConnection(Simulator simulator, SimulatedProcess process, String remoteHost) {
+    SimulatedConnection(Simulator simulator, SimulatedLoop loop, String remoteHost) {
         this.simulator = simulator;
-        this.process = process;
+        this.loop = loop;
+        this.process = loop.getProcess();
         this.remoteHost = remoteHost;
         this.sendBufferBytes = simulator.getOptions().socketBufferBytes();
     }
@@ -102,6 +105,16 @@ final class SimulatedConnection implements Connection {
     @Override
     public void setSendBufferSize(int byteCount) {
         sendBufferBytes = Math.min(byteCount, simulator.getOptions().socketBufferBytes());
+    }
+
+    @Override
+    public DetachedConnection detach() {
+        handler = null;
+        return (network, acceptor) -> {
+            loop = (SimulatedLoop) network;
+            isReadEnabled = true;
+            setHandler(acceptor.apply(this));
+        };
     }
 
     @Override
@@ -281,12 +294,16 @@ final class SimulatedConnection implements Connection {
     private void queueDispatch() {
         if (!isDispatchQueued && handler != null && (isConnectEventDue || isReadable() || isWritable())) {
             isDispatchQueued = true;
-            process.execute(dispatcher);
+            loop.execute(dispatcher);
         }
     }
 
     private void dispatchEvents() {
-        ConnectionHandler handler = requireNonNull(this.handler);
+        ConnectionHandler handler = this.handler;
+        if (handler == null) {
+            isDispatchQueued = false;
+            return;
+        }
         if (isConnectEventDue) {
             isConnectEventDue = false;
             if (!isClosed) {
@@ -297,7 +314,7 @@ final class SimulatedConnection implements Connection {
             isWriteBlocked = false;
             handler.onWritable();
         }
-        if (isReadable()) {
+        if (isReadable() && this.handler != null) {
             handler.onReadable();
         }
         isDispatchQueued = false;

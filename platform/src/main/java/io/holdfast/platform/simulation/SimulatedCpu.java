@@ -1,7 +1,10 @@
 package io.holdfast.platform.simulation;
 
+import java.util.Arrays;
+
 /**
- * The processor time of a node's event loop, which by default is free and always available. Work that an iteration is
+ * The processor time of a node's event loops, which have a core each. By default it is free and always available.
+ * Work that an iteration is
  * charged for delays the iteration's later writes and the next iteration. The clock stands still within an iteration.
  */
 public final class SimulatedCpu {
@@ -18,7 +21,11 @@ public final class SimulatedCpu {
 
     private final Simulator simulator;
     private Cost cost = Cost.ZERO;
-    private long busyUntilNs;
+    private long[] busyUntilNs = new long[1];
+
+    /** The loop that is being run, or else the main loop. */
+    private int loopIndex;
+
     private long contentionStartNs;
     private long timeSliceNs;
     private long waitNs;
@@ -54,13 +61,22 @@ public final class SimulatedCpu {
         if (workNs == 0) {
             return;
         }
-        long startNs = findRunnableTimeNs(Math.max(busyUntilNs, simulator.getNowNs()));
+        long startNs = findRunnableTimeNs(Math.max(busyUntilNs[loopIndex], simulator.getNowNs()));
         long preemptionCount = waitNs == 0 ? 0 : (getPeriodOffsetNs(startNs) - waitNs + workNs - 1) / timeSliceNs;
-        busyUntilNs = startNs + workNs + preemptionCount * waitNs;
+        busyUntilNs[loopIndex] = startNs + workNs + preemptionCount * waitNs;
     }
 
-    void chargeIteration() {
+    void ensureCoreCount(int coreCount) {
+        busyUntilNs = Arrays.copyOf(busyUntilNs, Math.max(coreCount, busyUntilNs.length));
+    }
+
+    void startIteration(int runningLoopIndex) {
+        loopIndex = runningLoopIndex;
         chargeWork(cost.iterationNs());
+    }
+
+    void finishIteration() {
+        loopIndex = 0;
     }
 
     void chargeRead(int byteCount) {
@@ -73,16 +89,16 @@ public final class SimulatedCpu {
 
     /** Returns the time until the work charged so far is done. */
     long getBacklogNs() {
-        return Math.max(0, busyUntilNs - simulator.getNowNs());
+        return Math.max(0, busyUntilNs[loopIndex] - simulator.getNowNs());
     }
 
     void clearBacklog() {
-        busyUntilNs = 0;
+        Arrays.fill(busyUntilNs, 0);
     }
 
     /** Returns when an iteration that is due at {@code dueNs} can start. */
-    long findIterationTimeNs(long dueNs) {
-        return findRunnableTimeNs(Math.max(dueNs, busyUntilNs));
+    long findIterationTimeNs(int dueLoopIndex, long dueNs) {
+        return findRunnableTimeNs(Math.max(dueNs, busyUntilNs[dueLoopIndex]));
     }
 
     /** Returns the first time from {@code dueNs} at which no other process has the CPU. */

@@ -30,7 +30,11 @@ public final class SimulatedNetwork {
 
     private record Endpoint(String host, int port) {}
 
-    private record Listener(SimulatedProcess process, Function<Connection, ConnectionHandler> acceptor) {}
+    private record Listener(SimulatedLoop loop, Function<Connection, ConnectionHandler> acceptor) {
+        SimulatedProcess getProcess() {
+            return loop.getProcess();
+        }
+    }
 
     private final Simulator simulator;
     private final Map<Endpoint, Listener> listeners = new HashMap<>();
@@ -119,14 +123,14 @@ public final class SimulatedNetwork {
     }
 
     ListeningSocket addListener(
-            SimulatedProcess process, InetSocketAddress address, Function<Connection, ConnectionHandler> acceptor) {
+            SimulatedLoop loop, InetSocketAddress address, Function<Connection, ConnectionHandler> acceptor) {
         boolean isWildcard = address.getHostString().equals("0.0.0.0")
                 || (!address.isUnresolved() && address.getAddress().isAnyLocalAddress());
-        Listener listener = new Listener(process, acceptor);
-        Endpoint endpoint =
-                new Endpoint(isWildcard ? process.getNode().getName() : address.getHostString(), address.getPort());
+        Listener listener = new Listener(loop, acceptor);
+        Endpoint endpoint = new Endpoint(
+                isWildcard ? loop.getProcess().getNode().getName() : address.getHostString(), address.getPort());
         Listener previous = listeners.get(endpoint);
-        if (previous != null && !previous.process().hasEnded()) {
+        if (previous != null && !previous.getProcess().hasEnded()) {
             throw new UncheckedIOException(new BindException("address " + address + " is already in use"));
         }
         listeners.put(endpoint, listener);
@@ -139,14 +143,14 @@ public final class SimulatedNetwork {
         };
     }
 
-    Connection openConnection(SimulatedProcess process, InetSocketAddress address, ConnectionHandler handler) {
-        SimulatedConnection client = createConnection(process, address.getHostString());
+    Connection openConnection(SimulatedLoop loop, InetSocketAddress address, ConnectionHandler handler) {
+        SimulatedConnection client = createConnection(loop, address.getHostString());
         client.setHandler(handler);
         Endpoint endpoint = new Endpoint(address.getHostString(), address.getPort());
         Listener listener = findListener(endpoint);
         NetworkPath path = listener == null
                 ? null
-                : getPath(process.getNode(), listener.process().getNode());
+                : getPath(loop.getProcess().getNode(), listener.getProcess().getNode());
         long delayNs = path == null || path.isIdeal() ? sampleLatencyNs() : path.getDelayNs();
         simulator.schedule(delayNs, () -> deliverConnectRequest(client, endpoint));
         return client;
@@ -191,10 +195,10 @@ public final class SimulatedNetwork {
         return simulator.sampleNs(simulator.getOptions().networkDelay());
     }
 
-    private SimulatedConnection createConnection(SimulatedProcess process, String remoteHost) {
-        SimulatedConnection connection = new SimulatedConnection(simulator, process, remoteHost);
+    private SimulatedConnection createConnection(SimulatedLoop loop, String remoteHost) {
+        SimulatedConnection connection = new SimulatedConnection(simulator, loop, remoteHost);
         connections.add(connection);
-        process.addConnection(connection);
+        loop.getProcess().addConnection(connection);
         return connection;
     }
 
@@ -231,16 +235,15 @@ public final class SimulatedNetwork {
             return;
         }
         SimulatedNode source = client.getNode();
-        SimulatedNode target = listener.process().getNode();
+        SimulatedNode target = listener.getProcess().getNode();
         if (isBlocked(source, target) || isBlocked(target, source) || !target.isPoweredOn()) {
             simulator.schedule(RETRANSMISSION_DELAY.maxNs(), () -> deliverConnectRequest(client, endpoint));
-        } else if (listener.process().hasEnded()) {
-            sendPacket(listener.process().getNode(), client.getNode(), client::reset);
+        } else if (listener.getProcess().hasEnded()) {
+            sendPacket(listener.getProcess().getNode(), client.getNode(), client::reset);
         } else {
-            SimulatedConnection server = createConnection(listener.process(), source.getName());
+            SimulatedConnection server = createConnection(listener.loop(), source.getName());
             server.acceptClient(client);
-            listener.process()
-                    .execute(() -> server.setHandler(listener.acceptor().apply(server)));
+            listener.loop().execute(() -> server.setHandler(listener.acceptor().apply(server)));
         }
     }
 }

@@ -77,10 +77,10 @@ public final class SimulatedNode {
         }
         isPoweredOn = true;
         stopReason = null;
-        SimulatedProcess newProcess = new SimulatedProcess(simulator, this);
-        process = newProcess;
+        process = new SimulatedProcess(simulator, this);
+        SimulatedLoop mainLoop = process.getLoops().getFirst();
         try {
-            newProcess.setAgent(simulator.callNodeCode(() -> agentFactory.apply(newProcess)));
+            mainLoop.setAgent(simulator.callNodeCode(() -> agentFactory.apply(mainLoop)));
         } catch (RuntimeException e) {
             endProcess(true);
             throw e;
@@ -108,16 +108,29 @@ public final class SimulatedNode {
         }
     }
 
+    /** Returns the count of the process's event loops, or 0 without a process. */
+    public int getLoopCount() {
+        return process == null ? 0 : process.getLoops().size();
+    }
+
+    /** Stops one event loop for {@code durationNs}, or until {@link #resume}. The main loop has index 0. */
+    public void pauseLoop(int loopIndex, long durationNs) {
+        if (process != null && loopIndex < getLoopCount()) {
+            process.getLoops().get(loopIndex).extendPause(simulator.getNowNs() + durationNs);
+        }
+    }
+
     public void resume() {
         if (process != null) {
+            process.getLoops().forEach(SimulatedLoop::endPause);
             process.setPaused(false);
         }
     }
 
-    /** Runs {@code command} in the process's next iteration. It is dropped if the process ends first. */
+    /** Runs {@code command} in the main loop's next iteration. It is dropped if the process ends first. */
     public void execute(Runnable command) {
         if (process != null) {
-            process.execute(command);
+            process.getLoops().getFirst().execute(command);
         }
     }
 

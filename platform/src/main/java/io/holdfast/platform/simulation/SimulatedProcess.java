@@ -1,38 +1,24 @@
 package io.holdfast.platform.simulation;
 
-import io.holdfast.platform.Agent;
 import io.holdfast.platform.Clock;
-import io.holdfast.platform.Connection;
-import io.holdfast.platform.ConnectionHandler;
-import io.holdfast.platform.Disk;
-import io.holdfast.platform.Environment;
-import io.holdfast.platform.ListeningSocket;
-import io.holdfast.platform.Network;
 import io.holdfast.platform.Worker;
-import java.net.InetSocketAddress;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Queue;
 import java.util.Set;
-import java.util.function.Function;
 import java.util.random.RandomGenerator;
 
-/** The event loop of one run of a node, from its start to its end. */
-final class SimulatedProcess implements Environment, Clock, Network {
-    private static final long MAX_IDLE_NS = 10_000_000;
+/** One run of a node, from its start to its end: its event loops, workers and sockets. */
+final class SimulatedProcess implements Clock {
     private static final long MAX_CLOCK_ORIGIN_NS = 1_000_000_000_000L;
 
     private final Simulator simulator;
     private final SimulatedNode node;
     private final RandomGenerator random;
     private final long clockOriginNs;
-    private final Queue<Runnable> callbacks = new ArrayDeque<>();
+    private final List<SimulatedLoop> loops = new ArrayList<>();
     private final List<SimulatedWorker> workers = new ArrayList<>();
     private final Set<SimulatedConnection> connections = new LinkedHashSet<>();
-    private Agent agent = _ -> 0;
-    private long nextIterationNs;
     private boolean isPaused;
     private boolean hasEnded;
 
@@ -41,55 +27,7 @@ final class SimulatedProcess implements Environment, Clock, Network {
         this.node = node;
         this.random = simulator.splitRandom();
         this.clockOriginNs = random.nextLong(1, MAX_CLOCK_ORIGIN_NS);
-        this.nextIterationNs = simulator.getNowNs();
-    }
-
-    @Override
-    public Clock getClock() {
-        return this;
-    }
-
-    @Override
-    public Network getNetwork() {
-        return this;
-    }
-
-    @Override
-    public Disk getDisk() {
-        return node.getDisk();
-    }
-
-    @Override
-    public RandomGenerator getRandom() {
-        return random;
-    }
-
-    @Override
-    public long getMaxHeapBytes() {
-        return node.getMaxHeapBytes().orElse(Environment.super.getMaxHeapBytes());
-    }
-
-    @Override
-    public Worker createWorker(String name) {
-        SimulatedWorker worker = new SimulatedWorker(simulator, this, name);
-        workers.add(worker);
-        return worker;
-    }
-
-    @Override
-    public void requestWakeUp(long deadlineNs) {
-        if (deadlineNs <= getNanoTime()) {
-            wakeUp();
-        } else {
-            nextIterationNs = Math.min(nextIterationNs, deadlineNs - clockOriginNs);
-        }
-    }
-
-    @Override
-    public void stopNode(String reason) {
-        if (!hasEnded) {
-            node.onProcessStopped(reason);
-        }
+        addLoop();
     }
 
     @Override
@@ -102,45 +40,57 @@ final class SimulatedProcess implements Environment, Clock, Network {
         return node.getEpochNanos();
     }
 
-    @Override
-    public ListeningSocket listen(InetSocketAddress address, Function<Connection, ConnectionHandler> acceptor) {
-        return simulator.getNetwork().addListener(this, address, acceptor);
-    }
-
-    @Override
-    public Connection connect(InetSocketAddress address, ConnectionHandler handler) {
-        return simulator.getNetwork().openConnection(this, address, handler);
+    long toSimulatorTimeNs(long processTimeNs) {
+        return processTimeNs - clockOriginNs;
     }
 
     SimulatedNode getNode() {
         return node;
     }
 
-    void setAgent(Agent agent) {
-        this.agent = agent;
+    RandomGenerator getRandom() {
+        return random;
+    }
+
+    SimulatedLoop addLoop() {
+        loops.add(new SimulatedLoop(simulator, this, loops.size()));
+        node.getCpu().ensureCoreCount(loops.size());
+        return loops.getLast();
+    }
+
+    /** Returns the loops in the order of their creation, so the main loop is the first. */
+    List<SimulatedLoop> getLoops() {
+        return loops;
+    }
+
+    Worker createWorker(SimulatedLoop loop, String name) {
+        workers.add(new SimulatedWorker(simulator, loop, name));
+        return workers.getLast();
+    }
+
+    void stopNode(String reason) {
+        if (!hasEnded) {
+            node.onProcessStopped(reason);
+        }
     }
 
     long getNextIterationNs() {
-        return isPaused ? Long.MAX_VALUE : node.getCpu().findIterationTimeNs(nextIterationNs);
-    }
-
-    /** Queues {@code callback} for the next iteration. */
-    void execute(Runnable callback) {
-        if (!hasEnded) {
-            callbacks.add(callback);
-            wakeUp();
+        long earliestNs = Long.MAX_VALUE;
+        for (int i = 0; i < loops.size() && !isPaused; i++) {
+            earliestNs = Math.min(earliestNs, loops.get(i).getNextIterationNs());
         }
+        return earliestNs;
     }
 
+    /** Runs the loop that is due first. */
     void runIteration() {
-        nextIterationNs = simulator.getNowNs() + MAX_IDLE_NS;
-        node.getCpu().chargeIteration();
-        for (int remaining = callbacks.size(); remaining > 0 && !hasEnded; remaining--) {
-            callbacks.remove().run();
+        SimulatedLoop dueLoop = loops.getFirst();
+        for (int i = 1; i < loops.size(); i++) {
+            if (loops.get(i).getNextIterationNs() < dueLoop.getNextIterationNs()) {
+                dueLoop = loops.get(i);
+            }
         }
-        if (!hasEnded && agent.doWork(getNanoTime()) > 0) {
-            wakeUp();
-        }
+        dueLoop.runIteration();
     }
 
     boolean isPaused() {
@@ -180,10 +130,5 @@ final class SimulatedProcess implements Environment, Clock, Network {
 
     void abandonConnections() {
         List.copyOf(connections).forEach(SimulatedConnection::closeSilently);
-    }
-
-    private void wakeUp() {
-        long delayNs = simulator.sampleNs(simulator.getOptions().iterationDelay());
-        nextIterationNs = Math.min(nextIterationNs, simulator.getNowNs() + delayNs);
     }
 }

@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 /** Runs each task at the end of its simulated duration, so that a crash before then loses or interrupts it. */
 final class SimulatedWorker implements Worker {
     private final Simulator simulator;
+    private final SimulatedLoop loop;
     private final SimulatedProcess process;
     private final SimulatedDisk disk;
     private final String name;
@@ -18,9 +19,10 @@ final class SimulatedWorker implements Worker {
 
     private boolean isScheduled;
 
-    SimulatedWorker(Simulator simulator, SimulatedProcess process, String name) {
+    SimulatedWorker(Simulator simulator, SimulatedLoop loop, String name) {
         this.simulator = simulator;
-        this.process = process;
+        this.loop = loop;
+        this.process = loop.getProcess();
         this.disk = process.getNode().getDisk();
         this.name = name;
     }
@@ -69,7 +71,7 @@ final class SimulatedWorker implements Worker {
         } else if (!runUntilHang(tasks.element())) {
             return;
         }
-        process.execute(tasks.remove()::onComplete);
+        loop.execute(tasks.remove()::onComplete);
         scheduleNextTask();
     }
 

@@ -31,7 +31,7 @@ final class TlsCodec {
     private final SSLContext sslContext;
     private final boolean isClient;
     private final boolean requiresClientCertificate;
-    private final TlsBuffers.Pool pool;
+    private TlsBuffers.Pool pool;
     private @Nullable TlsBuffers buffers;
     private @Nullable SSLEngine engine;
     private boolean isRecordIncomplete;
@@ -42,6 +42,10 @@ final class TlsCodec {
         this.sslContext = sslContext;
         this.isClient = isClient;
         this.requiresClientCertificate = requiresClientCertificate;
+    }
+
+    void setBufferPool(TlsBuffers.Pool newPool) {
+        pool = newPool;
     }
 
     /** Returns the connection's buffers, from the pool if it holds none. Only the loop may call it. */

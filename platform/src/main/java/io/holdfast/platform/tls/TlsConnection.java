@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.holdfast.platform.Connection;
 import io.holdfast.platform.ConnectionHandler;
-import io.holdfast.platform.Worker;
+import io.holdfast.platform.DetachedConnection;
 import io.holdfast.platform.tls.TlsCodec.HandshakeResult;
 import javax.net.ssl.SSLException;
 import org.agrona.DirectBuffer;
@@ -99,8 +99,16 @@ final class TlsConnection implements Connection, ConnectionHandler {
     }
 
     @Override
-    public void setWriteWorker(Worker worker) {
-        getSocket().setWriteWorker(worker);
+    public DetachedConnection detach() {
+        State detachedState = state;
+        state = State.CLOSED;
+        DetachedConnection detachedSocket = getSocket().detach();
+        return (target, acceptor) -> {
+            TlsConnection successor = ((TlsNetwork) target).adoptSocket(detachedSocket, codec);
+            successor.setState(detachedState);
+            successor.flushOutput();
+            successor.setHandler(acceptor.apply(successor));
+        };
     }
 
     @Override

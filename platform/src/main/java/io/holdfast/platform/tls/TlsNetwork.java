@@ -3,6 +3,7 @@ package io.holdfast.platform.tls;
 import io.holdfast.platform.CallbackTask;
 import io.holdfast.platform.Connection;
 import io.holdfast.platform.ConnectionHandler;
+import io.holdfast.platform.DetachedConnection;
 import io.holdfast.platform.Environment;
 import io.holdfast.platform.ListeningSocket;
 import io.holdfast.platform.Network;
@@ -60,6 +61,17 @@ public final class TlsNetwork implements Network {
         TlsConnection connection = createConnection(true);
         connection.setHandler(handler);
         connection.setSocket(network.connect(address, connection));
+        return connection;
+    }
+
+    /** Creates the connection that continues another loop's {@code socket} and {@code codec}. */
+    TlsConnection adoptSocket(DetachedConnection socket, TlsCodec codec) {
+        codec.setBufferPool(bufferPool);
+        TlsConnection connection = new TlsConnection(this, codec);
+        socket.attachTo(network, attachedSocket -> {
+            connection.setSocket(attachedSocket);
+            return connection;
+        });
         return connection;
     }
 

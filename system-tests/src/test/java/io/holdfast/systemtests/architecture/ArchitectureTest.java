@@ -98,12 +98,14 @@ class ArchitectureTest {
                 "gateway: admission: ''",
                 "gateway: session: admission broker buffer cancel cluster journal metrics order",
                 "gateway: logon: admission broker buffer cluster journal metrics session",
-                "matcher: replica: ''",
-                "matcher: delivery: replica",
+                "matcher: channel: ''",
+                "matcher: replica: channel",
+                "matcher: log: channel repair replica",
+                "matcher: delivery: channel replica",
                 "matcher: cancel: replica",
                 "matcher: budget: replica",
                 "matcher: leader: replica",
-                "matcher: operator: replica"
+                "matcher: operator: channel replica"
             })
     void packageUsesOnlyLowerPackages(String module, String packageName, String allowedPackages) {
         checkDependencies(ROOT_PACKAGE + module + ".", packageName, allowedPackages);

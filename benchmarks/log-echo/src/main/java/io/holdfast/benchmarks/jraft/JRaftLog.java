@@ -150,6 +150,11 @@ public final class JRaftLog implements ReplicatedLog {
     }
 
     @Override
+    public long getLastIndex() {
+        throw new UnsupportedOperationException("JRaft assigns indexes on another thread");
+    }
+
+    @Override
     public long getDurableIndex() {
         throw new UnsupportedOperationException("JRaft does not expose its writes");
     }

@@ -1,5 +1,7 @@
 package io.holdfast.benchmarks.micro;
 
+import io.holdfast.platform.CallbackTask;
+import io.holdfast.platform.ChildLoop;
 import io.holdfast.platform.Clock;
 import io.holdfast.platform.Disk;
 import io.holdfast.platform.Environment;
@@ -51,6 +53,19 @@ final class DeferredEnvironment implements Environment, AutoCloseable {
     public Worker createWorker(String name) {
         return tasks::add;
     }
+
+    @Override
+    public ChildLoop createLoop(String name) {
+        throw new UnsupportedOperationException("a microbenchmark cannot run the loop " + name);
+    }
+
+    @Override
+    public void execute(Runnable command) {
+        tasks.add(new CallbackTask(() -> {}, command));
+    }
+
+    @Override
+    public void wakeUp() {}
 
     @Override
     public void requestWakeUp(long deadlineNs) {}

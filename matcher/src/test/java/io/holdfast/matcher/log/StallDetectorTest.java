@@ -1,4 +1,4 @@
-package io.holdfast.matcher.replica;
+package io.holdfast.matcher.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,4 +1,4 @@
-package io.holdfast.matcher;
+package io.holdfast.matcher.log;
 
 import io.holdfast.consensus.ReplicatedLog;
 import io.holdfast.consensus.Role;

@@ -1,11 +1,11 @@
-package io.holdfast.matcher.replica;
+package io.holdfast.matcher.log;
 
 import io.holdfast.consensus.ReplicatedLog;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Finds a replica that has a role in the cluster but does none of its work. */
-public final class StallDetector {
+final class StallDetector {
     private static final long TIMEOUT_NS = TimeUnit.SECONDS.toNanos(1);
 
     private final ReplicatedLog log;
@@ -15,17 +15,18 @@ public final class StallDetector {
     private long leaderKnownNs;
     private @Nullable String stallReason;
 
-    public StallDetector(ReplicatedLog log, long nowNs) {
+    StallDetector(ReplicatedLog log, long nowNs) {
         this.log = log;
         leaderKnownNs = nowNs;
     }
 
     /** Returns null while the replica makes progress. */
-    public @Nullable String getStallReason() {
+    @Nullable
+    String getStallReason() {
         return stallReason;
     }
 
-    public void pollLog(long nowNs) {
+    void pollLog(long nowNs) {
         boolean isSampleLate = nowNs - sampleTimeNs > TIMEOUT_NS;
         isEngineBehind |= isSampleLate;
         if (log.getAppliedIndex() >= sampledCommitIndex) {

@@ -1,10 +1,15 @@
-package io.holdfast.matcher.replica;
+package io.holdfast.matcher.log;
 
 import io.holdfast.consensus.ReplicatedLog;
 import java.lang.reflect.Proxy;
+import java.util.ArrayList;
+import java.util.List;
 
-/** A log that accepts every proposal and reports the values that a test sets. */
+/** A log that records its proposals and reports the values that a test sets. */
 final class StubLog {
+    final List<Integer> entryLengths = new ArrayList<>();
+    boolean isAccepting = true;
+    long term;
     long commitIndex;
     long appliedIndex;
     long writeAgeNs;
@@ -14,8 +19,10 @@ final class StubLog {
         return (ReplicatedLog) Proxy.newProxyInstance(
                 getClass().getClassLoader(),
                 new Class<?>[] {ReplicatedLog.class},
-                (_, method, _) -> switch (method.getName()) {
-                    case "propose" -> true;
+                (_, method, arguments) -> switch (method.getName()) {
+                    case "propose" -> isAccepting && entryLengths.add((Integer) arguments[2]);
+                    case "getLastIndex" -> (long) entryLengths.size();
+                    case "getTerm" -> term;
                     case "getCommitIndex" -> commitIndex;
                     case "getAppliedIndex" -> appliedIndex;
                     case "getWriteAgeNs" -> writeAgeNs;

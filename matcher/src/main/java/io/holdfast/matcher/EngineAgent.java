@@ -1,0 +1,306 @@
+package io.holdfast.matcher;
+
+import io.holdfast.config.ClusterConfig;
+import io.holdfast.config.Metrics;
+import io.holdfast.consensus.ReplicatedLog;
+import io.holdfast.consensus.StateMachine;
+import io.holdfast.engine.Engine;
+import io.holdfast.engine.EngineListener;
+import io.holdfast.matcher.budget.BudgetMonitor;
+import io.holdfast.matcher.cancel.HeldCopyService;
+import io.holdfast.matcher.channel.EngineProxy;
+import io.holdfast.matcher.channel.LogProxy;
+import io.holdfast.matcher.delivery.GatewayInput;
+import io.holdfast.matcher.delivery.GatewayOutput;
+import io.holdfast.matcher.leader.LeaderTasks;
+import io.holdfast.matcher.operator.NodeControl;
+import io.holdfast.matcher.operator.OperatorService;
+import io.holdfast.matcher.operator.StatusReporter;
+import io.holdfast.matcher.repair.RecordExchange;
+import io.holdfast.matcher.replica.ChecksumGuard;
+import io.holdfast.matcher.replica.GatewayLiveness;
+import io.holdfast.matcher.replica.Proposer;
+import io.holdfast.matcher.replica.Replica;
+import io.holdfast.platform.Agent;
+import io.holdfast.platform.Environment;
+import io.holdfast.platform.NodeId;
+import io.holdfast.platform.link.LinkBridge;
+import io.holdfast.platform.link.LinkForwarder;
+import io.holdfast.protocol.sbe.ChecksumVoteDecoder;
+import io.holdfast.protocol.sbe.CommandOutcome;
+import io.holdfast.protocol.sbe.CommitHeldCopiesDecoder;
+import io.holdfast.protocol.sbe.HeldCopiesCommittedDecoder;
+import io.holdfast.protocol.sbe.MatcherBudgetDecoder;
+import io.holdfast.protocol.sbe.NodeState;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+import org.agrona.DirectBuffer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The engine and the services that read its state: delivery, operators, the leader's tasks, budgets and repair. */
+final class EngineAgent implements Agent {
+    private static final Logger LOG = LoggerFactory.getLogger(EngineAgent.class);
+
+    private final NodeId nodeId;
+    private final Environment environment;
+    private final Consumer<NodeState> stateListener;
+    private final LinkBridge clientBridge;
+    private final LinkBridge memberBridge;
+    private final Engine engine;
+    private final Replica replica;
+    private final LogProxy log;
+    private final Proposer proposer;
+    private final GatewayLiveness liveness;
+    private final ChecksumGuard checksumGuard;
+    private final RecordExchange recordExchange;
+    private final LeaderTasks leaderTasks;
+    private final GatewayOutput gatewayOutput;
+    private final HeldCopyService heldCopies;
+    private final OperatorService operators;
+    private final EngineMetrics engineMetrics;
+    private final BudgetMonitor budgetMonitor;
+    private long lastLeaderTerm = -1;
+
+    /** What this loop reaches on the others. {@code replicaDecorator} is that of {@link LogFactory#decorateReplica}. */
+    record Connections(
+            Environment ioLoop,
+            Environment consensusLoop,
+            UnaryOperator<StateMachine> replicaDecorator,
+            NodeControl.AddressBook addressBook,
+            Consumer<NodeState> stateListener) {}
+
+    EngineAgent(
+            ClusterConfig config,
+            int index,
+            Environment environment,
+            MatcherOptions options,
+            long hostMemoryBytes,
+            Connections connections,
+            Metrics metrics) {
+        this.environment = environment;
+        nodeId = NodeId.ofMatcher(index);
+        stateListener = connections.stateListener();
+        int matcherCount = config.matchers().size();
+        int gatewayCount = config.gateways().size();
+        PeerVersions peerVersions = new PeerVersions(config);
+        engine = new Engine(
+                environment,
+                options.engineConfig().withMaxClusterVersion(config.maxClusterVersion()),
+                new EngineEvents());
+        replica = new Replica(engine, new ReplicaEvents());
+        int ringBytes = options.threading().ringBytes();
+        LinkRouter router = new LinkRouter(config, index, environment.getClock());
+        clientBridge = new LinkBridge(connections.ioLoop(), environment, ringBytes, options.linkOptions(), router);
+        memberBridge =
+                new LinkBridge(connections.consensusLoop(), environment, ringBytes, options.linkOptions(), router);
+        log = new LogProxy(
+                connections.consensusLoop(),
+                environment,
+                ringBytes,
+                options.logSizes().maxEntryLength(),
+                connections.replicaDecorator().apply(replica));
+        proposer = new Proposer(log, options.logSizes().maxEntryLength(), engine::isVersionServed);
+        liveness = new GatewayLiveness(gatewayCount, environment.getClock().getNanoTime());
+        recordExchange = new RecordExchange(
+                environment,
+                engine,
+                index,
+                matcherCount,
+                config.matcherSettings().storage().stopsOnLostReport(),
+                reason -> memberBridge.executeAfterFlush(() -> environment.stopNode(reason)));
+        checksumGuard = new ChecksumGuard(index, matcherCount, environment::stopNode);
+        leaderTasks = new LeaderTasks(
+                config,
+                environment,
+                engine,
+                proposer,
+                liveness,
+                peerVersions::getCommonVersion,
+                () -> log.getStatus().agreedTimeNs());
+        gatewayOutput = new GatewayOutput(gatewayCount, options.deliveryLimits(), environment, engine, replica);
+        NodeControl control = new NodeControl(index, matcherCount, replica, log, connections.addressBook());
+        StatusReporter status = new StatusReporter(engine, replica, log, config.maxClusterVersion());
+        status.addNoteSource(recordExchange::getWaitReason);
+        status.addNoteSource(() -> log.getStatus().damage());
+        status.addNoteSource(() -> log.getStatus().waitReason());
+        status.addNoteSource(() -> replica.isServing() ? log.getStatus().stallReason() : null);
+        budgetMonitor = new BudgetMonitor(
+                config,
+                index,
+                new BudgetMonitor.Limits(hostMemoryBytes, options.logSizes()),
+                environment,
+                engine,
+                replica,
+                proposer,
+                gatewayOutput::broadcastMessage,
+                metrics);
+        status.addNoteSource(budgetMonitor::findNote);
+        operators = new OperatorService(engine, replica, status, log, proposer, control, environment.getRandom());
+        engineMetrics = new EngineMetrics(metrics, engine, replica, log, environment.getClock());
+
+        MatcherLinks matcherLinks = new MatcherLinks();
+        matcherLinks.addService(recordExchange, RecordExchange.getMessageTypes());
+        matcherLinks.addService(checksumGuard, ChecksumVoteDecoder.class);
+        matcherLinks.addService(budgetMonitor.getPeerHandler(), MatcherBudgetDecoder.class);
+        heldCopies = new HeldCopyService(
+                environment,
+                gatewayCount,
+                engine,
+                replica,
+                proposer,
+                liveness,
+                () -> log.getStatus().leaderIndex());
+        matcherLinks.addService(heldCopies, CommitHeldCopiesDecoder.class, HeldCopiesCommittedDecoder.class);
+        router.setHandler(NodeId.Kind.MATCHER, peerVersions.observeLinks(matcherLinks));
+        router.setHandler(
+                NodeId.Kind.GATEWAY,
+                peerVersions.observeLinks(new GatewayInput(gatewayOutput, log, liveness, heldCopies)));
+        router.setHandler(NodeId.Kind.OPERATOR, operators);
+    }
+
+    EngineProxy getProxy() {
+        return log.getEngineProxy();
+    }
+
+    /** Returns the handler through which the I/O loop passes the links of gateways and operators. */
+    LinkForwarder getClientForwarder() {
+        return clientBridge.getForwarder();
+    }
+
+    /** Returns the handler through which the consensus loop passes the links to other matchers. */
+    LinkForwarder getMemberForwarder() {
+        return memberBridge.getForwarder();
+    }
+
+    /** The steps are in the order of an order's path, so that nothing else delays it. */
+    @Override
+    public int doWork(long nowNs) {
+        liveness.advanceClock(nowNs);
+        int workCount = log.readEvents();
+        workCount += proposer.proposeEntry(replica.getTerm());
+        if (replica.isLeader()) {
+            // Before the stalled links refill the entry, so that a saturated leader still runs its tasks.
+            leaderTasks.pollTasks(nowNs);
+        }
+        budgetMonitor.pollTimer(nowNs);
+        workCount += clientBridge.doWork(nowNs) + memberBridge.doWork(nowNs);
+        workCount += log.applyEntries();
+        log.publishEngineState(engine.isVersionServed(), measureReadStallNs(nowNs));
+        log.flush();
+        workCount += gatewayOutput.doWork(nowNs);
+        workCount += engine.doWork(nowNs);
+        recordExchange.doWork(nowNs);
+        operators.sendResults();
+        heldCopies.doWork(nowNs);
+        checksumGuard.pollTimer(nowNs, replica.isServing());
+        engineMetrics.pollTimer(nowNs);
+        clientBridge.flushLinks();
+        memberBridge.flushLinks();
+        log.flush();
+        return proposer.isReadyToPropose() ? workCount + 1 : workCount;
+    }
+
+    /** Only a leader's damage blocks a session, and a follower must keep its part in elections meanwhile. */
+    private long measureReadStallNs(long nowNs) {
+        long damageStallNs = replica.isLeader() ? engine.measureDamageStallNs(nowNs) : 0;
+        return Math.max(engine.getReports().measureReadStallNs(nowNs), damageStallNs);
+    }
+
+    private void startLeadership(long nowNs) {
+        if (replica.getTerm() == lastLeaderTerm) {
+            // Commands may have been dropped in between, and a client resubmits only on a new term or a new link.
+            String reason = "the matcher leads again in term " + lastLeaderTerm;
+            gatewayOutput.closeLinks(reason);
+            operators.abandonCommands(reason);
+        }
+        lastLeaderTerm = replica.getTerm();
+        leaderTasks.restartTasks(nowNs);
+    }
+
+    private final class ReplicaEvents implements Replica.Listener {
+        @Override
+        public void onStateChanged(NodeState previousState) {
+            long nowNs = environment.getClock().getNanoTime();
+            if (replica.hasLostLeadership(previousState)) {
+                proposer.onLeadershipLost();
+                heldCopies.onLeadershipLost();
+            }
+            if (replica.isLeader()) {
+                startLeadership(nowNs);
+            } else if (!replica.isServing()) {
+                operators.abandonCommands("the matcher is recovering");
+            }
+            gatewayOutput.onStateChanged(previousState, nowNs);
+            engineMetrics.onStateChanged(previousState);
+            stateListener.accept(replica.getState());
+            LOG.debug("{} is {} in term {}", nodeId, replica.getState(), replica.getTerm());
+        }
+
+        @Override
+        public void onEntryApplied(long index, long term, DirectBuffer buffer, int offset, int length) {
+            proposer.onEntryApplied(index);
+            operators.onEntryApplied(term);
+            if (ChecksumGuard.isCheckpoint(buffer, offset, length)) {
+                checksumGuard.onCheckpointApplied(index, engine.getChecksum());
+            }
+        }
+    }
+
+    private final class EngineEvents implements EngineListener {
+        @Override
+        public void onReportAppended(int sessionId, long reportIndex, DirectBuffer buffer, int offset, int length) {
+            gatewayOutput.onReportAppended(sessionId, reportIndex, buffer, offset, length);
+        }
+
+        @Override
+        public void onReportsExpected(int[] sessionIds, int sessionCount) {
+            gatewayOutput.prefetchSubscriptions(sessionIds, sessionCount);
+        }
+
+        @Override
+        public void onLogonApplied(int sessionId, int clientId, int previousOwnerClientId) {
+            gatewayOutput.onLogonApplied(sessionId, clientId, previousOwnerClientId);
+        }
+
+        @Override
+        public void onLogoutRequired(int sessionId, int ownerClientId) {
+            gatewayOutput.onLogoutRequired(sessionId, ownerClientId);
+        }
+
+        @Override
+        public void onSequenceViolation(int sessionId, String description) {
+            LOG.error("session {} has an inconsistent sequence record: {}", sessionId, description);
+        }
+
+        @Override
+        public void onClientRegistered(int clientId) {
+            gatewayOutput.onClientChanged(clientId);
+        }
+
+        @Override
+        public void onBatchApplied(int clientId) {
+            gatewayOutput.onClientChanged(clientId);
+        }
+
+        @Override
+        public void onCommandApplied(long commandId, CommandOutcome outcome) {
+            operators.onCommandApplied(commandId, outcome);
+        }
+
+        @Override
+        public void onChecksumMismatch(long logIndex, long expected, long actual) {
+            checksumGuard.onChecksumMismatch(logIndex, expected, actual);
+        }
+
+        @Override
+        public void onSnapshotDamaged() {
+            log.executeCommand(ReplicatedLog::requestSnapshot);
+        }
+
+        @Override
+        public void onDayReclaimed() {
+            log.executeCommand(ReplicatedLog::requestSnapshot);
+        }
+    }
+}

@@ -1,0 +1,66 @@
+package io.holdfast.matcher;
+
+import io.holdfast.config.Metrics;
+import io.holdfast.engine.Engine;
+import io.holdfast.engine.EngineCounters;
+import io.holdfast.matcher.channel.LogProxy;
+import io.holdfast.matcher.channel.LogStatus;
+import io.holdfast.matcher.repair.ScrubMetrics;
+import io.holdfast.matcher.replica.MetricSamplers;
+import io.holdfast.matcher.replica.Replica;
+import io.holdfast.platform.Clock;
+import io.holdfast.protocol.sbe.NodeState;
+import java.util.concurrent.TimeUnit;
+
+/** The metrics of the engine loop, and the state on which the readiness endpoint decides. */
+final class EngineMetrics {
+    /** An older status means that the consensus loop has stalled. */
+    private static final long MAX_STATUS_AGE_NS = TimeUnit.SECONDS.toNanos(1);
+
+    private final MetricSamplers samplers;
+    private final Metrics metrics;
+    private final Replica replica;
+    private final Metrics.Counter electionCount;
+    private EngineCounters counters;
+    private long countedTerm;
+
+    EngineMetrics(Metrics metrics, Engine engine, Replica replica, LogProxy log, Clock clock) {
+        this.metrics = metrics;
+        this.replica = replica;
+        counters = engine.getVenue().getCounters();
+        electionCount = metrics.addCounter("elections", "Term changes seen while not recovering.");
+        samplers = new MetricSamplers(metrics);
+        samplers.addSampler(() -> {
+            counters = engine.getVenue().getCounters();
+            LogStatus status = log.getStatus();
+            metrics.setServing(
+                    status.stallReason() == null && clock.getNanoTime() - status.sampleTimeNs() < MAX_STATUS_AGE_NS);
+        });
+        samplers.addSampler(
+                new ScrubMetrics(metrics, "reports", engine.getStorageCounters().reports())::updateMetrics);
+        samplers.addSampler(new ScrubMetrics(
+                metrics, "snapshot", engine.getStorageCounters().image())::updateMetrics);
+        samplers.addGauge("leader", "1 if this matcher is the leader.", () -> replica.isLeader() ? 1 : 0);
+        samplers.addGauge("cluster_version", "The cluster version in force.", engine::getActiveVersion);
+        samplers.addGauge("resting_orders", "Orders in the books.", () -> counters.restingOrderCount());
+        samplers.addGauge("cl_ord_ids", "ClOrdIDs in use.", () -> counters.clOrdIdCount());
+        samplers.addGauge("state_bytes", "Memory of the replicated state.", () -> counters.stateBytes());
+        samplers.addGauge("report_store_bytes", "Disk space of the report store.", () -> counters.storeBytes());
+        samplers.addCounter("order_requests", "Order requests applied.", () -> counters.orderRequestCount());
+        samplers.addCounter("reports", "Reports computed.", () -> counters.reportCount());
+        samplers.addCounter(
+                "malformed_commands", "Log commands that were skipped.", () -> counters.malformedMessageCount());
+    }
+
+    void onStateChanged(NodeState previousState) {
+        metrics.setNodeState(replica.getState());
+        if (previousState != NodeState.RECOVERING && replica.getTerm() > countedTerm) {
+            electionCount.increment();
+        }
+        countedTerm = replica.getTerm();
+    }
+
+    void pollTimer(long nowNs) {
+        samplers.pollTimer(nowNs);
+    }
+}

@@ -1,0 +1,119 @@
+package io.holdfast.matcher.log;
+
+import io.holdfast.config.ClusterConfig;
+import io.holdfast.config.Metrics;
+import io.holdfast.consensus.ReplicatedLog;
+import io.holdfast.matcher.channel.CommandChannel;
+import io.holdfast.matcher.channel.EngineProxy;
+import io.holdfast.matcher.channel.LogStatus;
+import io.holdfast.matcher.replica.GatewayLiveness;
+import io.holdfast.matcher.replica.MetricSamplers;
+import io.holdfast.platform.Agent;
+import io.holdfast.platform.Environment;
+import io.holdfast.platform.link.LinkHandler;
+import io.holdfast.platform.ring.MessageRing;
+import io.holdfast.protocol.sbe.Flag;
+import io.holdfast.protocol.sbe.GatewayStatusDecoder;
+import io.holdfast.protocol.sbe.MessageHeaderDecoder;
+import org.agrona.DirectBuffer;
+
+/** Runs the log between the gateways' I/O and the engine, and waits for neither. */
+public final class ConsensusAgent implements Agent {
+    private static final long STATUS_INTERVAL_NS = 5_000_000;
+
+    private final Environment environment;
+    private final ReplicatedLog log;
+    private final EngineProxy engine;
+    private final EntryProposer proposer;
+    private final MessageRing.Reader gatewayReader;
+    private final GatewayLiveness liveness;
+    private final StallDetector stallDetector;
+    private final MetricSamplers samplers;
+    private final Shutdown shutdown;
+    private long nextStatusNs = Long.MIN_VALUE;
+    private int publishedLeaderIndex;
+
+    public ConsensusAgent(
+            ClusterConfig config,
+            int index,
+            Environment environment,
+            ReplicatedLog log,
+            int maxEntryLength,
+            EngineProxy engine,
+            CommandChannel commands,
+            Metrics metrics) {
+        this.environment = environment;
+        this.log = log;
+        this.engine = engine;
+        long nowNs = environment.getClock().getNanoTime();
+        proposer = new EntryProposer(log, maxEntryLength, engine::confirmProposal, commands::releaseBytes, metrics);
+        engine.attachLog(log, proposer);
+        gatewayReader = commands.createReader(new GatewayEvents());
+        liveness = new GatewayLiveness(config.gateways().size(), nowNs);
+        stallDetector = new StallDetector(log, nowNs);
+        samplers = LogMetrics.createSamplers(metrics, config.matchers().size(), log, liveness);
+        shutdown = new Shutdown(log, index, config.matchers().size());
+    }
+
+    /** Returns the handler of the links between matchers. {@code services} gets the messages that are not the log's. */
+    public LinkHandler createLinkHandler(LinkHandler services) {
+        return new MemberLinks(log, services);
+    }
+
+    /** Calls {@code onDone} from a later {@link #doWork}, once the process may exit. */
+    public void requestShutdown(Runnable onDone) {
+        shutdown.startShutdown(onDone, environment.getClock().getNanoTime());
+    }
+
+    /** Commits go to the engine before a proposal costs its system calls. */
+    @Override
+    public int doWork(long nowNs) {
+        liveness.advanceClock(nowNs);
+        int workCount = engine.readEvents() + gatewayReader.readMessages();
+        log.setReachableClientCount(liveness.countReachableGateways());
+        log.setClientDelayNs(liveness.findLongestRoundTripNs());
+        log.setReadStallNs(engine.getReadStallNs());
+        workCount += log.doWork(nowNs);
+        publishStatusIfDue(nowNs);
+        engine.flush(nowNs);
+        workCount += proposer.proposeEntries(engine.isVersionServed(), nowNs);
+        samplers.pollTimer(nowNs);
+        shutdown.pollShutdown(nowNs);
+        return workCount;
+    }
+
+    private void publishStatusIfDue(long nowNs) {
+        if (nowNs >= nextStatusNs || log.getLeaderIndex() != publishedLeaderIndex) {
+            nextStatusNs = nowNs + STATUS_INTERVAL_NS;
+            publishedLeaderIndex = log.getLeaderIndex();
+            stallDetector.pollLog(nowNs);
+            engine.publishStatus(LogStatus.sampleLog(log, stallDetector.getStallReason(), nowNs));
+        }
+    }
+
+    private final class GatewayEvents implements CommandChannel.Handler {
+        private final MessageHeaderDecoder header = new MessageHeaderDecoder();
+        private final GatewayStatusDecoder status = new GatewayStatusDecoder();
+
+        @Override
+        public void onCommand(DirectBuffer buffer, int offset, int length) {
+            proposer.addGatewayCommand(buffer, offset, length);
+        }
+
+        @Override
+        public void onLinkClosed(int clientId) {
+            liveness.setReachable(clientId, false);
+        }
+
+        @Override
+        public void onGatewayStatus(int clientId, DirectBuffer buffer, int offset) {
+            liveness.recordStatus(clientId, status.wrapAndApplyHeader(buffer, offset, header));
+            log.onClientWitness(
+                    clientId,
+                    status.witnessedTerm(),
+                    status.witnessedIndex(),
+                    status.fenceTerm(),
+                    status.isRegistered() == Flag.TRUE);
+        }
+    }
+}

@@ -1,0 +1,149 @@
+package io.holdfast.matcher.log;
+
+import io.holdfast.config.Metrics;
+import io.holdfast.consensus.ReplicatedLog;
+import io.holdfast.consensus.Role;
+import io.holdfast.matcher.channel.EngineProxy;
+import io.holdfast.platform.ring.MessageQueue;
+import java.util.function.IntConsumer;
+import org.agrona.DirectBuffer;
+import org.agrona.collections.LongArrayQueue;
+import org.agrona.collections.LongLongConsumer;
+
+/**
+ * Turns the gateways' commands into log entries. An entry from the engine, with the commands of operators and of the
+ * leader, overtakes them. A refused entry stays, so neither a campaign nor an aborted handover loses a command.
+ */
+final class EntryProposer implements EngineProxy.Listener {
+    /** In full entries. Matching them takes far longer than a commit, so the engine never waits for the log. */
+    private static final int MAX_BACKLOG_ENTRY_COUNT = 8;
+
+    private final ReplicatedLog log;
+    private final int maxEntryLength;
+    private final LongLongConsumer onEngineEntryProposed;
+    private final IntConsumer onBytesReleased;
+    private final Metrics.Histogram commitLatency;
+
+    /** Its layout is that of an entry's payload. */
+    private final MessageQueue commands = new MessageQueue();
+
+    private final MessageQueue engineEntry = new MessageQueue();
+
+    // One element for each entry of this leadership that is not yet applied.
+    private final LongArrayQueue unappliedIndexes = new LongArrayQueue();
+    private final LongArrayQueue unappliedLengths = new LongArrayQueue();
+    private final LongArrayQueue proposalTimesNs = new LongArrayQueue();
+
+    private Role role = Role.RECOVERING;
+    private long engineEntryNumber;
+    private long unappliedBytes;
+
+    EntryProposer(
+            ReplicatedLog log,
+            int maxEntryLength,
+            LongLongConsumer onEngineEntryProposed,
+            IntConsumer onBytesReleased,
+            Metrics metrics) {
+        this.log = log;
+        this.maxEntryLength = maxEntryLength;
+        this.onEngineEntryProposed = onEngineEntryProposed;
+        this.onBytesReleased = onBytesReleased;
+        commitLatency = metrics.addHistogram("commit_latency_seconds", "From the proposal of an entry to its apply.");
+    }
+
+    /** The engine later tells the gateways of the same change, and so they resubmit what is dropped here. */
+    @Override
+    public void onRoleChanged(Role newRole) {
+        if (role != Role.CANDIDATE || newRole != Role.LEADER) {
+            releaseCommands(commands.getByteCount());
+            engineEntry.clear();
+            unappliedIndexes.clear();
+            unappliedLengths.clear();
+            proposalTimesNs.clear();
+            unappliedBytes = 0;
+        }
+        role = newRole;
+    }
+
+    /** The engine sends one entry at a time, so an earlier one is of a leadership that it has given up. */
+    @Override
+    public void onProposal(long term, long entryNumber, DirectBuffer buffer, int offset, int length) {
+        if (role == Role.LEADER && term == log.getTerm()) {
+            engineEntry.clear();
+            engineEntry.appendMessage(buffer, offset, length);
+            engineEntryNumber = entryNumber;
+        }
+    }
+
+    /** A follower drops the command: the gateway resubmits it to the next candidate or leader. */
+    void addGatewayCommand(DirectBuffer buffer, int offset, int length) {
+        if (role == Role.LEADER || role == Role.CANDIDATE) {
+            commands.appendMessage(buffer, offset, length);
+        } else {
+            onBytesReleased.accept(MessageQueue.PREFIX_LENGTH + length);
+        }
+    }
+
+    /** Returns the count of entries proposed. */
+    int proposeEntries(boolean isVersionServed, long nowNs) {
+        removeAppliedEntries(nowNs);
+        int entryCount = 0;
+        if (!engineEntry.isEmpty()
+                && proposeEntry(
+                        engineEntry.getBuffer(), engineEntry.getFirstOffset(), engineEntry.getFirstLength(), nowNs)) {
+            engineEntry.clear();
+            onEngineEntryProposed.accept(engineEntryNumber, log.getLastIndex());
+            entryCount++;
+        }
+        if (!commands.isEmpty() && engineEntry.isEmpty() && isVersionServed && !isEngineBehind()) {
+            int length = measureEntry();
+            if (proposeEntry(commands.getBuffer(), commands.getHeadOffset(), length, nowNs)) {
+                releaseCommands(length);
+                entryCount++;
+            }
+        }
+        return entryCount;
+    }
+
+    private boolean isEngineBehind() {
+        return unappliedBytes > (long) MAX_BACKLOG_ENTRY_COUNT * maxEntryLength
+                && log.getCommitIndex() > log.getAppliedIndex();
+    }
+
+    /** Returns the length of the first commands that fit in one entry. */
+    private int measureEntry() {
+        if (commands.getByteCount() <= maxEntryLength) {
+            return commands.getByteCount();
+        }
+        int length = 0;
+        for (int nextLength = 0; nextLength <= maxEntryLength; ) {
+            length = nextLength;
+            nextLength += MessageQueue.PREFIX_LENGTH + commands.getLengthAt(commands.getHeadOffset() + length);
+        }
+        return length;
+    }
+
+    private boolean proposeEntry(DirectBuffer buffer, int offset, int length, long nowNs) {
+        if (!log.propose(buffer, offset, length)) {
+            return false;
+        }
+        unappliedIndexes.addLong(log.getLastIndex());
+        unappliedLengths.addLong(length);
+        proposalTimesNs.addLong(nowNs);
+        unappliedBytes += length;
+        return true;
+    }
+
+    private void removeAppliedEntries(long nowNs) {
+        while (!unappliedIndexes.isEmpty() && unappliedIndexes.peekLong() <= log.getAppliedIndex()) {
+            unappliedIndexes.pollLong();
+            unappliedBytes -= unappliedLengths.pollLong();
+            commitLatency.recordDuration(nowNs - proposalTimesNs.pollLong());
+        }
+    }
+
+    private void releaseCommands(int byteCount) {
+        commands.removeBytes(byteCount);
+        onBytesReleased.accept(byteCount);
+    }
+}

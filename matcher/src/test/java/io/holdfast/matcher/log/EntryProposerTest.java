@@ -1,0 +1,88 @@
+package io.holdfast.matcher.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.holdfast.config.Metrics;
+import io.holdfast.consensus.Role;
+import io.holdfast.protocol.Messages;
+import java.util.HashMap;
+import java.util.Map;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.junit.jupiter.api.Test;
+
+class EntryProposerTest {
+    private static final int MAX_ENTRY_LENGTH = 1024;
+    private static final int ITEM_LENGTH = 100;
+    private static final int ENGINE_ENTRY_LENGTH = 12;
+
+    private final UnsafeBuffer bytes = new UnsafeBuffer(new byte[ITEM_LENGTH]);
+    private final StubLog log = new StubLog();
+    private final Map<Long, Long> indexesByEntryNumber = new HashMap<>();
+    private int releasedBytes;
+    private final EntryProposer proposer = new EntryProposer(
+            log.toLog(),
+            MAX_ENTRY_LENGTH,
+            indexesByEntryNumber::put,
+            byteCount -> releasedBytes += byteCount,
+            new Metrics());
+
+    @Test
+    void keepsGatewayBacklogOutOfTheLogOnlyWhileTheEngineIsBehind() {
+        proposer.onRoleChanged(Role.LEADER);
+        addCommands(200);
+        proposeAll();
+        assertThat(log.entryLengths).hasSize(20).containsOnly(10 * ITEM_LENGTH);
+
+        log.commitIndex = 20;
+        addCommands(1);
+        proposer.onProposal(log.term, 7, bytes, 0, ENGINE_ENTRY_LENGTH);
+        proposeAll();
+        assertThat(log.entryLengths).hasSize(21).endsWith(ENGINE_ENTRY_LENGTH);
+        assertThat(indexesByEntryNumber).isEqualTo(Map.of(7L, 21L));
+
+        log.appliedIndex = 15;
+        proposeAll();
+        assertThat(log.entryLengths).hasSize(22).endsWith(ITEM_LENGTH);
+    }
+
+    @Test
+    void proposesWhatItGatheredAsCandidate() {
+        log.isAccepting = false;
+        proposer.onRoleChanged(Role.CANDIDATE);
+        addCommands(3);
+        proposeAll();
+
+        log.isAccepting = true;
+        proposer.onRoleChanged(Role.LEADER);
+        proposeAll();
+
+        assertThat(log.entryLengths).containsExactly(3 * ITEM_LENGTH);
+    }
+
+    @Test
+    void dropsCommandsAndProposalsOfAnEarlierLeadership() {
+        proposer.onRoleChanged(Role.LEADER);
+        addCommands(2);
+        proposer.onProposal(log.term, 1, bytes, 0, ENGINE_ENTRY_LENGTH);
+        proposer.onRoleChanged(Role.FOLLOWER);
+        addCommands(1);
+
+        log.term++;
+        proposer.onRoleChanged(Role.LEADER);
+        proposer.onProposal(log.term - 1, 2, bytes, 0, ENGINE_ENTRY_LENGTH);
+        proposeAll();
+
+        assertThat(log.entryLengths).isEmpty();
+        assertThat(releasedBytes).isEqualTo(3 * ITEM_LENGTH);
+    }
+
+    private void addCommands(int commandCount) {
+        for (int i = 0; i < commandCount; i++) {
+            proposer.addGatewayCommand(bytes, 0, ITEM_LENGTH - Messages.LENGTH_PREFIX_SIZE);
+        }
+    }
+
+    private void proposeAll() {
+        while (proposer.proposeEntries(/* isVersionServed= */ true, 0) > 0) {}
+    }
+}
