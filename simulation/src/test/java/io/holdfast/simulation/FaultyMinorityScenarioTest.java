@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.holdfast.config.GatewaySettings;
 import io.holdfast.config.MatcherSettings;
+import io.holdfast.consensus.Role;
 import io.holdfast.consensus.raft.RaftConfig;
 import io.holdfast.loadgen.broker.Phase;
 import io.holdfast.loadgen.options.AuditSettings;
@@ -22,7 +23,9 @@ import io.holdfast.platform.simulation.SimulatedNetwork;
 import io.holdfast.platform.simulation.SimulatedNode;
 import io.holdfast.protocol.sbe.NodeState;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -40,15 +43,18 @@ class FaultyMinorityScenarioTest {
     private SimulatedNetwork network;
 
     @Test
-    void replacesLeaderWithHungStateFilesAlthoughReadsOfItsSuccessorHang() {
+    void replacesLeaderWithHungStateFilesAndThenItsSuccessorWhoseReadsHang() {
         createSimulation(5, 25);
-        // matcher-1 is the successor, because it has the fastest disk.
-        IntStream.of(2, 3, 4).forEach(index -> getNode(index).getDisk().setExtraLatencyNs(4 * MILLISECOND_NS));
+        List<MatcherMember> followers = simulation.cluster.matchers.subList(1, 5);
 
-        runFaults(
-                () -> hangDisk(0, "raft/", READ),
-                () -> hangDisk(1, "", READ),
-                () -> hangDisk(0, "state/", READ, WRITE, SYNC));
+        runFaults(() -> hangDisk(0, "raft/", READ), () -> {
+            hangDisk(0, "state/", READ, WRITE, SYNC);
+            Supplier<Optional<MatcherMember>> findCandidate = () -> followers.stream()
+                    .filter(matcher -> matcher.getLog().getRole() == Role.CANDIDATE)
+                    .findFirst();
+            simulation.simulator.runUntil(() -> findCandidate.get().isPresent(), FAULT_INTERVAL_NS);
+            hangDisk(findCandidate.get().orElseThrow().id.index(), "", READ);
+        });
     }
 
     @Test
@@ -152,6 +158,9 @@ class FaultyMinorityScenarioTest {
             hangDisk(1, "", WRITE, SYNC);
             simulation.cluster.waitUntil("matcher-1 campaigns", () -> candidate.hasState(NodeState.CANDIDATE));
         });
+
+        // The count covers both gateways, during the 200 ms until the disk counts as stalled.
+        assertThat(simulation.report.sumCounts("log FailoverLog")).isBetween(2L, 20L);
     }
 
     @Test

@@ -166,8 +166,15 @@ class HeldOutcomeScenarioTest {
         assertThat(broker.listMessages("150=4")).isEmpty();
     }
 
-    @Test
-    void rejectsWithTheStateOfAFinishedOrderAlthoughTheRecordOfARefusedReplaceIsLost() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void rejectsWithTheStateOfAFinishedOrderAlthoughTheRecordOfARefusedReplaceIsLost(boolean isOrderOfEarlierDay) {
+        if (isOrderOfEarlierDay) {
+            listOtherNodes().forEach(SimulatedNode::start);
+            cluster.waitUntilLive();
+            closeDay();
+            stopOtherNodes();
+        }
         listOtherNodes().getLast().start();
         holdRequest("G", "11=R|41=1|38=200" + TERMS, "380=4");
         holdRequest("F", "11=C1|41=1" + INSTRUMENT, "150=6");
@@ -218,16 +225,6 @@ class HeldOutcomeScenarioTest {
         simulator.runFor(2 * SECOND_NS);
 
         assertThat(broker.listMessages("150=6")).singleElement().asString().contains("|11=D|");
-    }
-
-    @Test
-    void rejectsWithTheStateOfAnEarlierDaysOrderThatHasFinishedToday() {
-        listOtherNodes().forEach(SimulatedNode::start);
-        cluster.waitUntilLive();
-        closeDay();
-        stopOtherNodes();
-
-        rejectsWithTheStateOfAFinishedOrderAlthoughTheRecordOfARefusedReplaceIsLost();
     }
 
     @Test

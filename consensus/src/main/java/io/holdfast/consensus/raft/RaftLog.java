@@ -408,7 +408,9 @@ public final class RaftLog implements ReplicatedLog {
         if (leader.isEstablished()) {
             return Role.LEADER;
         }
-        return replica.isLeading() || replica.getState() == Replica.State.CAMPAIGNING ? Role.CANDIDATE : Role.FOLLOWER;
+        // A campaign does not time out before its vote is durable, and a candidate draws the gateways from the leader.
+        boolean mayWin = replica.getState() == Replica.State.CAMPAIGNING && !replica.diskMonitor.isStalled();
+        return replica.isLeading() || mayWin ? Role.CANDIDATE : Role.FOLLOWER;
     }
 
     private void requestWakeUp(long nowNs) {

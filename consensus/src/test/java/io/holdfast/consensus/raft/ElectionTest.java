@@ -66,7 +66,7 @@ class ElectionTest {
         network.isolate(cluster.getNode(follower));
         network.partition(cluster.getNode(leader), cluster.getNode(cutOffFollower));
 
-        assertThat(cluster.waitForLeaderOtherThan(leader)).isLessThan(500 * MS);
+        assertThat(cluster.waitForLeaderOtherThan(leader)).isBetween(200 * MS, 400 * MS);
         int newLeader = cluster.findLeader();
         cluster.runFor(3000 * MS);
         network.healAll();
@@ -93,9 +93,12 @@ class ElectionTest {
 
     @Test
     void raisesTimeoutAboveFrequentStallsAndLowersItAgain() {
-        IntStream.range(0, 5).forEach(_ -> stallLeader(20 * MS));
+        stallLeader(20 * MS);
+        assertThat(cluster.getLog(follower).getTerm()).isEqualTo(term + 1);
+
+        IntStream.range(0, 3).forEach(_ -> stallLeader(20 * MS));
         long adaptedTerm = cluster.getLog(follower).getTerm();
-        assertThat(adaptedTerm).isBetween(term + 1, term + 5);
+        assertThat(adaptedTerm).isLessThanOrEqualTo(term + 4);
 
         IntStream.range(0, 10).forEach(_ -> stallLeader(20 * MS));
         assertThat(cluster.getLog(follower).getTerm()).isEqualTo(adaptedTerm);
@@ -200,8 +203,11 @@ class ElectionTest {
         stateMachine.maxAppliedIndex = cluster.getLog(leader).getAppliedIndex();
 
         applySlowly(stateMachine, 2);
+        int newLeader = cluster.findLeader();
+        assertThat(newLeader).isNotIn(leader, ReplicatedLog.NO_NODE);
 
-        assertThat(cluster.findLeader()).isNotIn(leader, ReplicatedLog.NO_NODE);
+        applySlowly(stateMachine, 10);
+        assertLeader(newLeader, term + 1);
     }
 
     @Test

@@ -40,6 +40,13 @@ class FailureDetectorTest {
     }
 
     @Test
+    void limitsTimeoutWhateverJitterTheMembersShare() {
+        detector.setSharedJitterNs(Long.MAX_VALUE);
+
+        assertThat(detector.getTimeoutNs()).isEqualTo(400 * MS);
+    }
+
+    @Test
     void countsGapThatEndedInSuspicion() {
         detector.setLeaderBusy(true);
 
