@@ -103,5 +103,8 @@ batch is full, so under overload all holders forwarded what the gateway was subm
   order with a reused ClOrdID got none: 4 of 3,000 seeds.
 - **Every held request should outlive its epoch.** If the broker has left before the notice, it may gap-fill the cancel and
   trust a status answer. Such a cancel stays bound to its epoch.
+- **Every copy stands for a notice.** A gateway can fail after it has sent a copy and before its journal has the request. The
+  broker gap-filled such a cancel, and the copy overtook later orders (seeds 3000121, 5002439). A Logon after the replay of an
+  intact journal now ends all copies of the earlier connection.
 - **One failure count serves all disk work.** On real processes, a node that could not write for 14 s then skipped two
   intact blocks as unreadable.

@@ -154,6 +154,10 @@ These limit checks that did not exist at fbf729a. The last two go beyond the int
 | A day order that was acknowledged before the close time is filled after it | A matcher outside the minority had a wrong clock | A majority of wrong clocks closed the day early and then stepped back, so the order belongs to the next day. | 3009080 |
 | A notice has 37=NONE, 14=0 and 151=0 | The order has ended | A true 37 and 14 would need every ClOrdID of the day on the gateway. Before, a notice for a finished order was not checked at all. | |
 
+A second model reviewed this table against the interface and `ClOrdIdChains`. It accepts the first row. It accepts the second
+only across a close: on the same day the reuse is a duplicate, so a held cancel that follows it ends the wrong order. The third
+contradicts "the order's true 37". Those two are limits of the product.
+
 ### Outside the interface's assumptions
 
 No sentence covers these. Each limits the faults under which a promise can hold.
@@ -171,7 +175,7 @@ No sentence covers these. Each limits the faults under which a promise can hold.
 | A node stops | Its device fails; both identity files are damaged; or it was rolled back after every node had the next release | It must stop then. | 13977 |
 | The operator forces a recovery | The logs of a majority were damaged, and `status` advises it | Nothing proves that the remaining log is complete. | |
 | The operator confirms the disks | A matcher is a replacement, and `status` advises it | Its earlier disk may have the only current log. | |
-| A healthy majority gives late responses | The broker delays itself; one of that majority restarts; or one was cut off from the leader and needs a snapshot | The broker is the cause, or there is no current majority. | 2923, 1130004, 1335400 |
+| A healthy majority gives late responses | The broker delays itself, or one of that majority restarts | The broker is the cause, or there is no current majority. | 2923 |
 | The newer rules are not checked | The record has an earlier format version | Version 1 has no TransactTime and its venue had the old rules. Version 2 has no TransactTime of fills. | |
 
 ## What the planted bugs showed
@@ -191,22 +195,30 @@ No sentence covers these. Each limits the faults under which a promise can hold.
 | A late copy is never rejected | 32 |
 | A late copy cancels a later order | 6 |
 
+## A faulty leader that stayed
+
+At fbf729a, two seeds failed although a majority was healthy, and two exceptions hid more: for a matcher that needs a
+snapshot, and for a cluster that its faulty minority leads. Both are deleted. Seeds change with every timing, so
+`FaultyMinorityScenarioTest` has each one's essential faults as a script. All eight fail on fbf729a.
+
+| seed | the leader | then | the script on fbf729a |
+| --- | --- | --- | --- |
+| 1631120 | Its state files hang | Its successor's reads hang | 142 pending notices |
+| 2076722 | Is cut off from two of four followers | Its links corrupt frames, and one of the two restarts | That one never serves |
+| 1130004 | Cannot send to a follower | Another is isolated, and its fsync hangs | 216 pending notices |
+| 1147856 | Is cut off from a follower | Its log hangs | 138 pending notices |
+| 1335400 | The same | It receives nothing | 148 pending notices |
+| 1531177 | Cannot send to a follower | Its writes fail | 50 pending notices |
+| 1592840 | Cannot hear a follower | Another stops, and its fsync hangs | 333 pending notices |
+| 1611 | Is cut off from a follower | That one restarts | It never serves |
+
+A leader now hands over to a follower that reaches more members, so nobody falls behind unnoticed. The first seven scripts
+pass with the handover rule. The last also needed the [fence after 5 s](recovery-gate.md#a-fence-against-a-serving-leader).
+
 ## What stays open
 
 The old gateway disk that no mark detects (sequence-numbers.md) has no sound fix inside the venue: during an outage
 nothing but that disk knows what was sent. The schedule reads the mark from the journal and skips exactly those images.
-
-Seed 1631120 fails, the only one of its kind in several hundred thousand. Of five matchers, the leader's state files hang,
-and it hands over to a follower whose reads hang too. That shows only once the follower leads, so two leaders fail in a
-row and brokers get pending notices. Counting a hung read of the scrub as a stalled disk did not help. The likely reason,
-not proven, is that the read-back of a new image hangs first, on the same worker.
-
-Seed 2076722 is the one failure of the seeds 2,000,000 to 2,099,999 at 9565490. The leader is cut off from two of its four
-followers, which fall 4 MB behind. Then its remaining links corrupt frames. The third healthy matcher keeps following it, so
-the healthy majority never elects, and 6,621 requests are refused. The seeds excused for a snapshot download (1130004,
-1147856, 1335400, 1531177, 1592840) begin the same way. Two cures, neither built: hand over to a follower that reaches more
-members, or let a follower that is cut off from the leader catch up from another. The first contradicts
-`ElectionTest.keepsLeaderWhenPartitionedFollowersReturn`.
 
 | commit | new seeds | failed |
 | --- | --- | --- |
