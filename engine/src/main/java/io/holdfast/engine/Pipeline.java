@@ -207,6 +207,7 @@ final class Pipeline {
         }
         listener.onReportsExpected(sessionIds, next.getSize());
         prefetchSessionRecords(next, 0);
+        state.store.prefetchEnd(next.getSize(), queue);
 
         state.matching.startGroup(next, queue);
         prefetchSessionRecords(next, 1);

@@ -19,13 +19,19 @@ final class BookVisits {
         fields = new long[capacity * FIELD_COUNT];
     }
 
-    void addVisit(Request request, Instrument instrument) {
+    static long packBooks(Instrument instrument) {
+        return (long) instrument.askBook() << Integer.SIZE | instrument.bidBook();
+    }
+
+    /** {@code books} is a result of {@link #packBooks}. */
+    void addVisit(Request request, long books, long tickSize) {
+        long ticks = request.price / tickSize;
         boolean isBuy = request.side == FixCodes.BUY;
         int first = count++ * FIELD_COUNT;
-        fields[first + BOOKS] = (long) instrument.getBook(!isBuy) << Integer.SIZE | instrument.getBook(isBuy);
-        fields[first + OWN_KEY] = instrument.toLevelKey(isBuy, request.price);
+        fields[first + BOOKS] = Long.rotateLeft(books, isBuy ? 0 : Integer.SIZE);
+        fields[first + OWN_KEY] = Instrument.toKeyOfTicks(isBuy, ticks);
         fields[first + MAX_MAKER_KEY] =
-                request.orderType == OrderType.MARKET ? Long.MAX_VALUE : instrument.toLevelKey(!isBuy, request.price);
+                request.orderType == OrderType.MARKET ? Long.MAX_VALUE : Instrument.toKeyOfTicks(!isBuy, ticks);
         fields[first + SESSION_AND_QUANTITY] = (long) request.sessionId << Integer.SIZE | request.quantity;
     }
 

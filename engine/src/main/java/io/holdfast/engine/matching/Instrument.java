@@ -22,7 +22,10 @@ record Instrument(
 
     /** Returns the non-negative key of a price in one side's book. The best price has the lowest key. */
     long toLevelKey(boolean isBuy, long price) {
-        long ticks = price / tickSize;
+        return toKeyOfTicks(isBuy, price / tickSize);
+    }
+
+    static long toKeyOfTicks(boolean isBuy, long ticks) {
         return isBuy ? Long.MAX_VALUE - ticks : ticks;
     }
 

@@ -1,6 +1,7 @@
 package io.holdfast.engine.matching;
 
 import io.holdfast.engine.matching.table.ByteArrays;
+import io.holdfast.engine.matching.table.TextMap;
 import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.RequestType;
 import io.holdfast.protocol.sbe.SequenceRecordDecoder;
@@ -13,8 +14,12 @@ public final class RequestDecoder {
     /** How many bytes of its array must follow a message. */
     public static final int PADDING_SIZE = Math.max(Request.PADDING_SIZE, BitUtil.CACHE_LINE_LENGTH);
 
+    // The values of a symbol.
+    private static final int BOOKS = 0;
+    private static final int TICK_SIZE = 1;
+
     private final Queue<Instrument> newDefinitions = new ConcurrentLinkedQueue<>();
-    private final SymbolTable symbols = new SymbolTable();
+    private final TextMap symbols = new TextMap();
     private final Request request = new Request();
     private final RequestGroupRing ring;
     private long hashSeed;
@@ -31,9 +36,10 @@ public final class RequestDecoder {
     /** Requires {@link #hasFreeGroup}. The group's messages must stay in {@code bytes} until they are matched. */
     public RequestGroup startGroup(byte[] bytes) {
         for (Instrument instrument; (instrument = newDefinitions.poll()) != null; ) {
-            symbols.putInstrument(instrument);
+            symbols.putText(
+                    instrument.symbol(), instrument.index(), BookVisits.packBooks(instrument), instrument.tickSize());
         }
-        symbols.compactInstruments();
+
         RequestGroup group = ring.getGroup(ring.decodedCount.getValue());
         group.bytes = bytes;
         group.size = 0;
@@ -48,16 +54,12 @@ public final class RequestDecoder {
     public void addOrder(RequestGroup group, int offset, int orderOffset) {
         request.decodeRequest(group.bytes, orderOffset);
         group.hasHeldRequest |= offset != orderOffset;
-        Instrument instrument = symbols.findInstrument(request.symbol);
+        int slot = symbols.findSlot(request.symbol);
         ClOrdIds.hashRequest(request, hashSeed);
-        group.addRequest(
-                offset,
-                request.sessionId,
-                instrument == null ? 0 : instrument.index(),
-                request.clOrdIdHash,
-                request.origClOrdIdHash);
-        if (instrument != null && (request.type == RequestType.NEW_ORDER || request.type == RequestType.REPLACE)) {
-            group.bookVisits.addVisit(request, instrument);
+        group.addRequest(offset, request.sessionId, symbols.getId(slot), request.clOrdIdHash, request.origClOrdIdHash);
+        if (symbols.getId(slot) != 0
+                && (request.type == RequestType.NEW_ORDER || request.type == RequestType.REPLACE)) {
+            group.bookVisits.addVisit(request, symbols.getValue(slot, BOOKS), symbols.getValue(slot, TICK_SIZE));
         }
     }
 

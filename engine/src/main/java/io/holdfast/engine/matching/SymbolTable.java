@@ -1,18 +1,16 @@
 package io.holdfast.engine.matching;
 
 import io.holdfast.engine.matching.table.Text;
+import io.holdfast.engine.matching.table.TextMap;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
-/** The heap copies of the instruments, by index and by symbol. A lookup probes one small array of primitives. */
+/** The heap copies of the instruments, by index and by symbol.  */
 final class SymbolTable {
-    private static final int SLOTS_PER_INSTRUMENT = 4;
+    private final TextMap indexes = new TextMap();
 
     /** The length is a power of two. Index 0 holds a placeholder, so that {@link #readInstruments} needs no test. */
     private Instrument[] instruments = {new Instrument(0, new Text(), 0, 1, 1, 0, 0, 0, true, 0, 0)};
-
-    /** Open addressing. A slot holds an instrument's index, or 0. */
-    private int[] slots = new int[SLOTS_PER_INSTRUMENT];
 
     private int count;
     private int scatteredCount;
@@ -27,7 +25,7 @@ final class SymbolTable {
 
     @Nullable
     Instrument findInstrument(Text symbol) {
-        int index = slots[findSlot(symbol, symbol.hashCode())];
+        int index = indexes.getId(indexes.findSlot(symbol));
         return index == 0 ? null : instruments[index];
     }
 
@@ -48,13 +46,9 @@ final class SymbolTable {
     void putInstrument(Instrument instrument) {
         if (instrument.index() == instruments.length) {
             instruments = Arrays.copyOf(instruments, 2 * instruments.length);
-            slots = new int[SLOTS_PER_INSTRUMENT * instruments.length];
-            for (int index = 1; index <= count; index++) {
-                addToSlots(instruments[index]);
-            }
         }
         instruments[instrument.index()] = instrument;
-        addToSlots(instrument);
+        indexes.putText(instrument.symbol(), instrument.index(), 0, 0);
         count = Math.max(count, instrument.index());
         scatteredCount++;
     }
@@ -67,18 +61,5 @@ final class SymbolTable {
                 instruments[index] = instruments[index].createCopy();
             }
         }
-    }
-
-    private void addToSlots(Instrument instrument) {
-        slots[findSlot(instrument.symbol(), instrument.symbol().hashCode())] = instrument.index();
-    }
-
-    /** Returns the slot of {@code symbol}, or the empty one at which it belongs. */
-    private int findSlot(Text symbol, int hash) {
-        int slot = hash & (slots.length - 1);
-        while (slots[slot] != 0 && !getInstrument(slots[slot]).symbol().equals(symbol)) {
-            slot = (slot + 1) & (slots.length - 1);
-        }
-        return slot;
     }
 }

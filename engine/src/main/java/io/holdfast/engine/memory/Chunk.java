@@ -2,6 +2,7 @@ package io.holdfast.engine.memory;
 
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import org.agrona.BitUtil;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /** One unit of allocation, zero-filled when it is taken from a {@link ChunkAllocator}. */
@@ -23,6 +24,14 @@ public final class Chunk {
     /** Returns a view whose position and limit one thread at a time may change. */
     public ByteBuffer getCursor() {
         return cursor;
+    }
+
+    /** Queues the cache lines of a range, up to the chunk's end. Does nothing for a heap chunk. */
+    public void prefetchRange(int offset, int length, PrefetchQueue queue) {
+        int end = byteBuffer.isDirect() ? Math.min(offset + length, buffer.capacity()) : 0;
+        for (int position = offset; position < end; position += BitUtil.CACHE_LINE_LENGTH) {
+            queue.addNativeAddress(buffer.addressOffset() + position);
+        }
     }
 
     /** Returns a view for disk I/O. It is block-aligned if the chunk is off-heap and {@code offset} is aligned. */

@@ -2,6 +2,7 @@ package io.holdfast.engine.store;
 
 import io.holdfast.engine.memory.Chunk;
 import io.holdfast.engine.memory.ChunkAllocator;
+import io.holdfast.engine.memory.PrefetchQueue;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -89,6 +90,12 @@ final class MemoryTail {
     void appendAfterGap(int gapLength, DirectBuffer source, int offset, int length) {
         lastChunk.putBytes(toChunkOffset(endPosition) + gapLength, source, offset, length);
         endPosition += gapLength + length;
+    }
+
+    void prefetchEnd(int length, PrefetchQueue queue) {
+        if (fitsLastChunk(1)) {
+            chunks.getLast().prefetchRange(toChunkOffset(endPosition), length, queue);
+        }
     }
 
     void getBytes(long position, MutableDirectBuffer target, int offset, int length) {

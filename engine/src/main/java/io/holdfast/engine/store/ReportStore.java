@@ -1,6 +1,7 @@
 package io.holdfast.engine.store;
 
 import io.holdfast.engine.memory.ChunkAllocator;
+import io.holdfast.engine.memory.PrefetchQueue;
 import io.holdfast.engine.memory.StateMemory;
 import io.holdfast.engine.pipeline.Stage;
 import io.holdfast.platform.Disk;
@@ -93,6 +94,11 @@ public final class ReportStore {
         segmentBytesLeft -= recordSize;
         segments.setEndPosition(tail.getEndPosition());
         return locator;
+    }
+
+    /** Queues the memory of about the next {@code messageCount} messages. */
+    public void prefetchEnd(int messageCount, PrefetchQueue queue) {
+        tail.prefetchEnd(messageCount * RecordFormat.MAX_SIZE * 3 / 8, queue);
     }
 
     /** Passes {@code tag} to the {@link ChecksumListener} after the checksums of the records so far. */
