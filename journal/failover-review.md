@@ -20,7 +20,7 @@ It found no fault.
 | --- | --- | --- |
 | A campaign does not time out before its vote is durable. A candidate with a hung disk, unheard by the other matchers, drew the gateways from a healthy leader every 70 ms, without end. | Reading, then a test | Fixed: with a stalled disk it reports itself as a follower. |
 | A follower with a saturated network loses the link of whoever leads. So the leader always reached fewer members, and handed over every 10 s. | Seed 10101795 | The author added a back-off, which this review does not cover. |
-| A replica that answered slowly, but before the timeout, kept its share of the resend batches. A resend of 6,000 messages was unfinished after 400 s. This predates the commits. | The same seed | Fixed: after a reply that took over 100 ms, the replica is avoided 20 times as long. In the scripted test, the audit took 0.7 s instead of 64 s of simulated time. |
+| A replica that answered slowly, but before the timeout, kept its share of the resend batches. A resend of 6,000 messages was unfinished after 400 s. This predates the commits. | The same seed | Fixed: after a reply that took over 100 ms, the replica is avoided 20 times as long. In the scripted test, the audit took under 1 s instead of over 60 s of simulated time. |
 
 Both tests are in `FaultyMinorityScenarioTest`.
 

@@ -154,9 +154,9 @@ These limit checks that did not exist at fbf729a. The last two go beyond the int
 | A day order that was acknowledged before the close time is filled after it | A matcher outside the minority had a wrong clock | A majority of wrong clocks closed the day early and then stepped back, so the order belongs to the next day. | 3009080 |
 | A notice has 37=NONE, 14=0 and 151=0 | The order has ended | A true 37 and 14 would need every ClOrdID of the day on the gateway. Before, a notice for a finished order was not checked at all. | |
 
-A second model reviewed this table against the interface and `ClOrdIdChains`. It accepts the first row. It accepts the second
-only across a close: on the same day the reuse is a duplicate, so a held cancel that follows it ends the wrong order. The third
-contradicts "the order's true 37". Those two are limits of the product.
+A second model reviewed this table against the interface and `ClOrdIdChains`. It accepts the rows on the rate limit and on wrong
+clocks. It accepts the reused ClOrdID only across a close: on the same day the reuse is a duplicate, so a held cancel that
+follows it ends the wrong order. 37=NONE contradicts "the order's true 37". Those two are limits of the product.
 
 ### Outside the interface's assumptions
 
