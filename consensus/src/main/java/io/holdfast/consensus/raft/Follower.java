@@ -6,6 +6,8 @@ import io.holdfast.consensus.snapshot.SnapshotInstaller;
 import io.holdfast.consensus.storage.Entries;
 import io.holdfast.consensus.storage.LogStore;
 import io.holdfast.platform.link.MalformedMessageException;
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
 
@@ -122,11 +124,23 @@ final class Follower {
                     ? log.getLastIndex()
                     : Math.max(log.getCommitIndex(), log.getTermStartIndex(previousIndex) - 1);
             if (previousIndex == append.baseIndex()) {
-                installer.requestInstall(matchLeader, previousIndex, nowNs);
+                installer.requestInstall(matchLeader, findLatestSnapshotHolder(nowNs), previousIndex, nowNs);
             }
         }
         resetMatch();
         replica.outbox.sendAppendRejected(matchLeader, matchTerm, hintIndex, append.streamId());
+    }
+
+    /** Returns the follower whose snapshot leaves the shortest replay, or NO_NODE. */
+    private int findLatestSnapshotHolder(long nowNs) {
+        return Arrays.stream(replica.peers)
+                .filter(peer -> peer.isHeard(nowNs)
+                        && !peer.isDiskStalled
+                        && peer.index != matchLeader
+                        && peer.snapshotIndex > 0)
+                .max(Comparator.comparingLong(peer -> peer.snapshotIndex))
+                .map(peer -> peer.index)
+                .orElse(ReplicatedLog.NO_NODE);
     }
 
     private boolean storeEntries(DirectBuffer buffer, int start, int end) {

@@ -20,6 +20,10 @@ final class Peer {
     final LogPosition required = new LogPosition();
     long term;
     long appliedIndex;
+
+    /** Negative for a release that does not send it. */
+    long snapshotIndex;
+
     int clientCount;
     int linkEpoch;
     int heardSet;
@@ -70,6 +74,7 @@ final class Peer {
         durable.set(status.durableTerm(), status.durableIndex());
         required.set(status.requiredTerm(), status.requiredIndex());
         appliedIndex = status.appliedIndex();
+        snapshotIndex = status.snapshotIndex();
         clientCount = status.clientCount();
         linkEpoch = status.linkEpoch();
         leaderIndex = status.leaderIndex();

@@ -74,6 +74,7 @@ final class StatusBroadcaster {
                 .requiredTerm(required.getTerm())
                 .requiredIndex(required.getIndex())
                 .appliedIndex(applier.getAppliedIndex())
+                .snapshotIndex(replica.log.getSnapshot().index())
                 .clientCount(replica.clientCount)
                 .linkEpoch(replica.getLinkEpoch())
                 .leaderIndex((byte) getSupportedLeader())

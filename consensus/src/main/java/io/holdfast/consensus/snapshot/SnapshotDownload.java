@@ -19,6 +19,8 @@ import org.jspecify.annotations.Nullable;
 
 /** One transfer of a snapshot's extents into the staging area, with a window of chunks in flight and a rate limit. */
 final class SnapshotDownload {
+    static final int BUFFER_COUNT = SnapshotServer.WINDOW_CHUNKS / SnapshotServer.CHUNKS_PER_DISK_ACCESS;
+
     private final long transferId;
     private final Snapshot snapshot;
     private final StagingArea stagingArea;
@@ -47,7 +49,7 @@ final class SnapshotDownload {
         this.snapshot = snapshot;
         this.stagingArea = stagingArea;
         this.worker = worker;
-        chunkBytes = buffers.getFirst().capacity();
+        chunkBytes = buffers.getFirst().capacity() / SnapshotServer.CHUNKS_PER_DISK_ACCESS;
         for (ByteBuffer bytes : buffers) {
             freeTasks.add(new WriteTask(bytes));
         }
@@ -75,22 +77,26 @@ final class SnapshotDownload {
     }
 
     boolean isComplete() {
-        return nextExtentIndex == snapshot.extents().size() && freeTasks.size() == SnapshotServer.WINDOW_CHUNKS;
+        return nextExtentIndex == snapshot.extents().size() && freeTasks.size() == BUFFER_COUNT;
     }
 
-    boolean canRequestChunk() {
+    boolean canRequestChunks() {
         return nextExtentIndex < snapshot.extents().size() && !freeTasks.isEmpty();
     }
 
-    /** Requests the next chunk and returns its length. An empty extent has one empty chunk. */
-    int requestChunk(Outbox outbox, int source) {
+    /** Requests the chunks of the next write and returns their length. An empty extent has one empty chunk. */
+    int requestChunks(Outbox outbox, int source) {
         long extentLength = snapshot.extents().get(nextExtentIndex).length();
         WriteTask task = freeTasks.remove();
         task.extentIndex = nextExtentIndex;
         task.position = nextPosition;
-        task.length = (int) Math.min(chunkBytes, extentLength - nextPosition);
+        task.length = (int) Math.min(task.bytes.capacity(), extentLength - nextPosition);
+        task.receivedChunkCount = 0;
         requestedTasks.add(task);
-        outbox.sendChunkRequest(source, transferId, task.extentIndex, task.position, task.length);
+        for (int index = 0; index < task.getChunkCount(); index++) {
+            outbox.sendChunkRequest(
+                    source, transferId, task.extentIndex, task.getChunkPosition(index), task.getChunkLength(index));
+        }
         nextPosition += task.length;
         if (nextPosition == extentLength) {
             nextExtentIndex++;
@@ -101,17 +107,19 @@ final class SnapshotDownload {
     }
 
     void onChunk(ChunkDecoder chunk, DirectBuffer buffer, int offset, int length) {
-        WriteTask task = requestedTasks.poll();
+        WriteTask task = requestedTasks.peek();
         if (task == null
                 || task.extentIndex != chunk.extentIndex()
-                || task.position != chunk.position()
-                || task.length != length) {
+                || task.getChunkPosition(task.receivedChunkCount) != chunk.position()
+                || task.getChunkLength(task.receivedChunkCount) != length) {
             hasFailed = true;
             return;
         }
-        task.expectedChecksum = chunk.checksum();
-        task.buffer.putBytes(0, buffer, offset, length);
-        worker.submit(task);
+        task.expectedChecksums[task.receivedChunkCount] = chunk.checksum();
+        task.buffer.putBytes(task.receivedChunkCount * chunkBytes, buffer, offset, length);
+        if (++task.receivedChunkCount == task.getChunkCount()) {
+            worker.submit(requestedTasks.remove());
+        }
     }
 
     /** Runs on the worker. */
@@ -138,7 +146,8 @@ final class SnapshotDownload {
         private int extentIndex;
         private long position;
         private int length;
-        private int expectedChecksum;
+        private final int[] expectedChecksums = new int[SnapshotServer.CHUNKS_PER_DISK_ACCESS];
+        private int receivedChunkCount;
         private boolean isIntact;
 
         WriteTask(ByteBuffer bytes) {
@@ -146,10 +155,27 @@ final class SnapshotDownload {
             buffer = new UnsafeBuffer(bytes);
         }
 
+        int getChunkCount() {
+            return Math.max(1, Math.ceilDiv(length, chunkBytes));
+        }
+
+        long getChunkPosition(int index) {
+            return position + (long) index * chunkBytes;
+        }
+
+        int getChunkLength(int index) {
+            return Math.min(chunkBytes, length - index * chunkBytes);
+        }
+
         /** Direct writes reach the disk one by one, where buffered ones would reach it in a burst at the sync. */
         @Override
         public void run() {
-            isIntact = checksum.computeChecksum(bytes, 0, length) == expectedChecksum;
+            isIntact = true;
+            for (int index = 0; index < getChunkCount(); index++) {
+                int start = index * chunkBytes;
+                isIntact &= checksum.computeChecksum(bytes, start, start + getChunkLength(index))
+                        == expectedChecksums[index];
+            }
             if (openFile == null) {
                 openFile = stagingArea.openFile(transferId, extentIndex);
             }

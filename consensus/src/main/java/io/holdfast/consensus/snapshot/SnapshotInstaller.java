@@ -1,5 +1,6 @@
 package io.holdfast.consensus.snapshot;
 
+import io.holdfast.consensus.ReplicatedLog;
 import io.holdfast.consensus.StateMachine;
 import io.holdfast.consensus.sbe.ChunkDecoder;
 import io.holdfast.consensus.storage.LogStore;
@@ -57,6 +58,7 @@ public final class SnapshotInstaller {
     private @Nullable SnapshotDownload download;
     private int source;
     private int attemptCount;
+    private boolean hasAskedPreferredSource;
     private long transferId;
     private long lastProgressNs;
     private boolean isRepair;
@@ -82,14 +84,23 @@ public final class SnapshotInstaller {
         pacer = new IoPacer(environment, bytesPerSecond);
         lastProgressNs = environment.getClock().getNanoTime();
         stagingArea = new StagingArea(environment.getDisk());
-        for (int i = 0; i < SnapshotServer.WINDOW_CHUNKS; i++) {
-            buffers.add(limits.allocateBuffer(limits.getChunkBytes()));
+        for (int i = 0; i < SnapshotDownload.BUFFER_COUNT; i++) {
+            buffers.add(limits.allocateBuffer(SnapshotServer.CHUNKS_PER_DISK_ACCESS * limits.getChunkBytes()));
         }
     }
 
-    /** Starts to fetch a snapshot at or after {@code minIndex}, from the followers in turn and from the leader last. */
-    public void requestInstall(int leaderIndex, long minIndex, long nowNs) {
-        if (phase == Phase.IDLE && !manager.isLoading()) {
+    /**
+     * Starts to fetch a snapshot at or after {@code minIndex}. The first attempt asks {@code preferredSource}, unless that is
+     * NO_NODE. Further ones ask the followers in turn, and the leader last.
+     */
+    public void requestInstall(int leaderIndex, int preferredSource, long minIndex, long nowNs) {
+        if (phase != Phase.IDLE || manager.isLoading()) {
+            return;
+        }
+        if (!hasAskedPreferredSource && preferredSource != ReplicatedLog.NO_NODE) {
+            hasAskedPreferredSource = true;
+            requestSnapshot(preferredSource, minIndex, false, nowNs);
+        } else {
             // The rotation continues after a completed download, because its source may hold a damaged copy.
             requestSnapshot((leaderIndex + 1 + attemptCount) % memberCount, minIndex, false, nowNs);
             attemptCount = (attemptCount + 1) % memberCount;
@@ -226,8 +237,8 @@ public final class SnapshotInstaller {
             worker.submit(
                     new CallbackTask(stagingArea::sync, () -> onStaged(current.getSnapshot(), current.listPaths())));
         } else {
-            while (current.canRequestChunk() && pacer.isDue(nowNs)) {
-                pacer.onTransferred(current.requestChunk(outbox, source), nowNs);
+            while (current.canRequestChunks() && pacer.isDue(nowNs)) {
+                pacer.onTransferred(current.requestChunks(outbox, source), nowNs);
             }
         }
     }
@@ -247,6 +258,7 @@ public final class SnapshotInstaller {
             case SnapshotCheck.Intact _
             when isNeeded(snapshot) -> {
                 download = null;
+                hasAskedPreferredSource = false;
                 manager.endDownload();
                 manager.replaceState(snapshot, transferId);
             }

@@ -15,6 +15,7 @@ import io.holdfast.platform.link.MalformedMessageException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.List;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.slf4j.Logger;
@@ -23,7 +24,10 @@ import org.slf4j.LoggerFactory;
 /** Serves the current snapshot to members that download it, one requested chunk at a time. */
 public final class SnapshotServer {
     /** How many chunks a member may request before the first of them has arrived. */
-    static final int WINDOW_CHUNKS = 6;
+    static final int WINDOW_CHUNKS = 16;
+
+    /** With one chunk per access, the disk's latency would limit a transfer. */
+    static final int CHUNKS_PER_DISK_ACCESS = 4;
 
     /** Either side abandons a transfer that is idle for this long. */
     static final long IDLE_TIMEOUT_NS = 2_000_000_000L;
@@ -33,13 +37,14 @@ public final class SnapshotServer {
     private final LogStore log;
     private final SnapshotManager manager;
     private final Outbox outbox;
-    private final Disk disk;
+
     private final Worker worker;
     private final StorageLimits limits;
     private final long[] transferIds;
     private final long[] offeredIndexes;
     private final ArrayDeque<ReadTask> freeTasks = new ArrayDeque<>();
     private final Checksum checksum = new Checksum();
+    private final ReadAhead[] readAheads;
     private int taskCount;
     private long lastRequestNs;
     private boolean isServing;
@@ -55,11 +60,13 @@ public final class SnapshotServer {
         this.log = log;
         this.manager = manager;
         this.outbox = outbox;
-        this.disk = disk;
+
         this.worker = worker;
         this.limits = limits;
         transferIds = new long[memberCount];
         offeredIndexes = new long[memberCount];
+        readAheads = new ReadAhead[memberCount];
+        Arrays.setAll(readAheads, _ -> new ReadAhead(disk, limits));
     }
 
     public boolean isServing(long nowNs) {
@@ -138,10 +145,9 @@ public final class SnapshotServer {
         @Override
         public void run() {
             isComplete = false;
-            // The read-ahead of a buffered read would delay the log's fsync by milliseconds.
-            try (DiskFile file = disk.openExistingDirectFile(path)) {
-                isComplete = length == 0
-                        || file.read(bytes.clear().limit(StorageLimits.alignToBlock(length)), position) >= length;
+            try {
+                isComplete = readAheads[member].copyChunk(
+                        transferId, path, position, bytes.clear().limit(length));
             } catch (UncheckedIOException e) {
                 LOG.warn("A read of the snapshot failed: {}", e.getMessage());
             }
