@@ -24,7 +24,7 @@ final class DecodeStage extends Stage {
     /** Bounds the search among other requests and commands. */
     private static final int MAX_ITEMS_PER_GROUP = 2 * RequestGroup.MAX_SIZE;
 
-    private final EntryQueue entries;
+    private final PreviewQueue entries;
     private final RequestDecoder decoder;
     private int itemCount;
     private volatile long entrySequence;
@@ -34,7 +34,7 @@ final class DecodeStage extends Stage {
     private int requestOffset;
     private int requestsEnd;
 
-    DecodeStage(EntryQueue entries, RequestDecoder decoder) {
+    DecodeStage(PreviewQueue entries, RequestDecoder decoder) {
         this.entries = entries;
         this.decoder = decoder;
     }

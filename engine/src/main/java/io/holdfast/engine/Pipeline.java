@@ -32,7 +32,7 @@ final class Pipeline {
     private final EngineState state;
     private final EngineListener listener;
     private final int minBacklogBytes;
-    private final EntryQueue entries;
+    private final PreviewQueue entries;
     private final RequestStages requestStages;
     private final DecodeStage decodeStage;
     private final List<Stage> stages;
@@ -57,7 +57,7 @@ final class Pipeline {
         this.state = state;
         this.listener = listener;
         minBacklogBytes = config.minBacklogBytes();
-        entries = new EntryQueue(2 * QUEUED_BACKLOG_FACTOR * minBacklogBytes);
+        entries = new PreviewQueue(2 * QUEUED_BACKLOG_FACTOR * minBacklogBytes);
         requestStages = state.matching.getStages();
         decodeStage = padding.createPadded(() -> new DecodeStage(entries, requestStages.getDecoder()));
         stages = List.of(decodeStage, requestStages.getIndexStage(), state.store.getChecksumStage());

@@ -9,7 +9,7 @@ import org.agrona.concurrent.UnsafeBuffer;
  * Copies of the entry being applied and of the next ones, which the match thread adds and removes and the decode stage
  * reads. Entries are numbered from 0 as they are added.
  */
-final class EntryQueue {
+final class PreviewQueue {
     /** A power of two. */
     private static final int MAX_ENTRY_COUNT = 1024;
 
@@ -21,7 +21,7 @@ final class EntryQueue {
     private final int[] startOffsets = new int[MAX_ENTRY_COUNT];
     private final int[] endOffsets = new int[MAX_ENTRY_COUNT];
 
-    EntryQueue(int capacity) {
+    PreviewQueue(int capacity) {
         buffer = new UnsafeBuffer(new byte[capacity + RequestDecoder.PADDING_SIZE]);
     }
 
