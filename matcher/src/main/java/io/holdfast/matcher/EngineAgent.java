@@ -119,7 +119,7 @@ final class EngineAgent implements Agent {
                 peerVersions::getCommonVersion,
                 () -> log.getStatus().agreedTimeNs());
         gatewayOutput = new GatewayOutput(gatewayCount, options.deliveryLimits(), environment, engine, replica);
-        NodeControl control = new NodeControl(index, matcherCount, replica, log, connections.addressBook());
+        NodeControl control = new NodeControl(matcherCount, replica, log, connections.addressBook());
         StatusReporter status = new StatusReporter(engine, replica, log, config.maxClusterVersion());
         status.addNoteSource(recordExchange::getWaitReason);
         status.addNoteSource(() -> log.getStatus().damage());

@@ -21,15 +21,13 @@ public final class NodeControl {
         void setMatcherAddress(int matcherIndex, InetSocketAddress address);
     }
 
-    private final int selfIndex;
     private final int matcherCount;
     private final Replica replica;
     private final LogProxy log;
     private final AddressBook addressBook;
     private boolean isBusy;
 
-    public NodeControl(int selfIndex, int matcherCount, Replica replica, LogProxy log, AddressBook addressBook) {
-        this.selfIndex = selfIndex;
+    public NodeControl(int matcherCount, Replica replica, LogProxy log, AddressBook addressBook) {
         this.matcherCount = matcherCount;
         this.replica = replica;
         this.log = log;
