@@ -56,12 +56,8 @@ final class SnapshotLoader {
     void startLoad(List<FileExtent> snapshot, Worker mainWorker, List<Worker> partWorkers, Consumer<Result> onLoaded) {
         StateMemory memory = new StateMemory(allocator);
         if (snapshot.isEmpty()) {
-            mainWorker.submit(new ResultTask<>(
-                    () -> {
-                        SnapshotReader.loadCompressionLibrary();
-                        return new Result(SnapshotCheck.INTACT, stateFactory.apply(memory));
-                    },
-                    onLoaded));
+            mainWorker.submit(
+                    new ResultTask<>(() -> new Result(SnapshotCheck.INTACT, stateFactory.apply(memory)), onLoaded));
         } else {
             new Load(snapshot, memory).startSteps(mainWorker, partWorkers, onLoaded);
         }
@@ -143,10 +139,7 @@ final class SnapshotLoader {
             };
             IntConsumer startPart = index ->
                     submitStep(partWorkers.get(index), () -> reader.readPart(index, partWorkers.size()), onPartLoaded);
-            Step readFirstGroup = () -> {
-                SnapshotReader.loadCompressionLibrary();
-                layouts = reader.readFirstGroup();
-            };
+            Step readFirstGroup = () -> layouts = reader.readFirstGroup();
             submitStep(
                     mainWorker,
                     readFirstGroup,

@@ -5,6 +5,7 @@ import io.holdfast.engine.memory.StateMemory;
 import io.holdfast.engine.session.RetainedReportScan;
 import io.holdfast.engine.snapshot.BlockPool;
 import io.holdfast.engine.snapshot.SnapshotFiles;
+import io.holdfast.engine.snapshot.SnapshotReader;
 import io.holdfast.engine.snapshot.SnapshotWriter;
 import io.holdfast.engine.store.DownloadPlanner;
 import io.holdfast.engine.store.RecordSource;
@@ -90,6 +91,7 @@ final class StateLifecycle implements Agent {
         this.compressionWorkers = IntStream.range(0, COMPRESSION_WORKER_COUNT)
                 .mapToObj(index -> workerFactory.apply("snapshot-compressor-" + index))
                 .toList();
+        submitTask(snapshotWorker, SnapshotReader::loadCompressionLibrary, () -> {});
         this.recordSource = new RecordSource(disk, config.store(), workerFactory.apply("report-repair"));
         this.repairer =
                 new StoreRepairer(environment, config.store(), recordSource, snapshotWorker, counters.reports());
