@@ -273,6 +273,25 @@ class HeldOutcomeScenarioTest {
         assertThat(broker.listMessages("11=C")).singleElement().asString().contains("|150=4|");
     }
 
+    @Test
+    void answersAResentStatusRequestWithoutTheClOrdIdOfALaterCancel() {
+        listOtherNodes().getLast().start();
+        holdRequest("H", "11=C" + INSTRUMENT, "380=4");
+        holdRequest("F", "11=C|41=1" + INSTRUMENT, "150=6");
+        failOver();
+        logOnAtBackup(false);
+
+        broker.resendMessage(5, "H", "11=C" + INSTRUMENT);
+        broker.resendMessage(6, "4", "123=Y|36=8");
+        broker.sendMessage("H", "11=C" + INSTRUMENT);
+        simulator.runFor(SECOND_NS);
+
+        assertThat(broker.listMessages("150=I"))
+                .satisfiesExactly(
+                        earlier -> assertThat(earlier).contains("|37=NONE|"),
+                        later -> assertThat(later).contains("|37=1|", "|39=4|"));
+    }
+
     private void stopOtherNodes() {
         simulator.runFor(SECOND_NS);
         listOtherNodes().forEach(SimulatedNode::kill);

@@ -294,7 +294,11 @@ final class RequestHandler {
 
     /** It ignores a gateway's refusal, whose 39=8 would be false for a live order and no cheaper than the truth. */
     private void handleStatus(Request request) {
-        int order = findOrder(request, request.clOrdId);
+        int clOrdId = request.isTruncated
+                ? 0
+                : findOrderClOrdId(
+                        request.sessionId, request.clOrdId, clOrdIds.computeHash(request.sessionId, request.clOrdId));
+        int order = clOrdId == 0 || isFromLaterHeldRequest(request, clOrdId) ? 0 : clOrdIds.getOrder(clOrdId);
         if (order != 0 && request.namesOtherOrderId(orders.getOrderId(order))) {
             reports.reportAnswer(request, 0, FixCodes.EXEC_ORDER_STATUS, Reason.ORDER_ID_MISMATCH);
         } else {

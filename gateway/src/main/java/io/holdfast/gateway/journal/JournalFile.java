@@ -9,6 +9,7 @@ import io.holdfast.platform.UnsupportedVersionException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.util.concurrent.atomic.AtomicReference;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -41,7 +42,7 @@ final class JournalFile {
     private final ByteBuffer header = ChunkFile.allocateBuffer(DiskFile.BLOCK_SIZE);
 
     /** Opened by its first use, because a gateway must start on a full disk. */
-    private @Nullable DiskFile file;
+    private final AtomicReference<@Nullable DiskFile> file = new AtomicReference<>();
 
     record Header(long mark, long endOffset) {}
 
@@ -121,26 +122,32 @@ final class JournalFile {
 
     /** Keeps a damaged journal for the operator. The next write starts a new file. */
     void setFileAside() {
-        if (file != null) {
-            file.close();
-            file = null;
+        DiskFile current = file.getAndSet(null);
+        if (current != null) {
+            current.close();
         }
         disk.renameFile(PATH, DAMAGED_PATH);
     }
 
-    /** A read may run beside a write. */
-    private synchronized DiskFile openFile() {
-        if (file == null) {
-            DiskFile opened = disk.openFile(PATH);
-            try {
-                disk.syncDirectory("");
-            } catch (UncheckedIOException e) {
-                opened.close();
-                throw e;
-            }
-            file = opened;
+    /** A read may run beside a write. No lock is held, because a disk call may hang. */
+    private DiskFile openFile() {
+        DiskFile current = file.get();
+        if (current != null) {
+            return current;
         }
-        return file;
+        DiskFile opened = disk.openFile(PATH);
+        try {
+            disk.syncDirectory("");
+        } catch (UncheckedIOException e) {
+            opened.close();
+            throw e;
+        }
+        current = file.compareAndExchange(null, opened);
+        if (current == null) {
+            return opened;
+        }
+        opened.close();
+        return current;
     }
 
     private static int findChunkEnd(DirectBuffer entries, int start, int length) {
