@@ -26,5 +26,9 @@
       <groupId>io.holdfast</groupId>
       <artifactId>holdfast-engine</artifactId>
     </dependency>
+    <dependency>
+      <groupId>com.github.luben</groupId>
+      <artifactId>zstd-jni</artifactId>
+    </dependency>
   </dependencies>
 </project>

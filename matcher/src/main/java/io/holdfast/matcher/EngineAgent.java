@@ -186,7 +186,7 @@ final class EngineAgent implements Agent {
         budgetMonitor.pollTimer(nowNs);
         workCount += clientBridge.doWork(nowNs) + memberBridge.doWork(nowNs);
         workCount += log.applyEntries();
-        log.publishEngineState(engine.isVersionServed(), measureReadStallNs(nowNs));
+        log.publishEngineState(engine.isVersionServed(), engine.getActiveVersion(), measureReadStallNs(nowNs));
         log.flush();
         workCount += gatewayOutput.doWork(nowNs);
         workCount += engine.doWork(nowNs);

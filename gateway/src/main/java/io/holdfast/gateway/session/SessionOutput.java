@@ -8,7 +8,6 @@ final class SessionOutput {
     private static final int PAUSE_BACKLOG_BYTES = 128 * 1024;
     private static final int RESUME_BACKLOG_BYTES = 32 * 1024;
     private static final int MAX_INPUT_BACKLOG_BYTES = 1024 * 1024;
-    private static final int MAX_HELD_MESSAGES = 1024;
     private static final int LEASE_RESERVE_DIVISOR = 16;
 
     private final RecordStream records;
@@ -44,7 +43,6 @@ final class SessionOutput {
         return !logonGate.isClosed()
                 && !resender.isFull()
                 && !records.isFull()
-                && queue.getHoldCount() < MAX_HELD_MESSAGES
                 && queue.isBacklogBelow(MAX_INPUT_BACKLOG_BYTES)
                 && sequenceLease - outbound.getUncommittedLocalCount() > sequenceLease / LEASE_RESERVE_DIVISOR;
     }

@@ -29,6 +29,7 @@ public final class EngineProxy implements StateMachine {
     private final UnsafeBuffer pair = new UnsafeBuffer(new byte[LogChannel.PAIR_LENGTH]);
     private final UnsafeBuffer entryHeader = new UnsafeBuffer(new byte[LogChannel.ENTRY_HEADER_LENGTH]);
     private final Environment environment;
+    private final EntryCodec codec = new EntryCodec();
     private final LogChannel channel;
     private final MessageRing.Reader reader;
     private final int maxQueuedBytes;
@@ -103,6 +104,10 @@ public final class EngineProxy implements StateMachine {
         return channel.isVersionServed;
     }
 
+    public int getActiveVersion() {
+        return channel.activeVersion;
+    }
+
     public long getReadStallNs() {
         return channel.readStallNs;
     }
@@ -118,9 +123,10 @@ public final class EngineProxy implements StateMachine {
         entryHeader.putLong(0, index);
         entryHeader.putLong(Long.BYTES, term);
         entryHeader.putLong(2 * Long.BYTES, timestampNs);
-        channel.toEngine.writeMessage(LogChannel.ENTRY_TYPE, entryHeader, buffer, offset, length);
+        DirectBuffer entry = codec.expandEntry(buffer, offset, length);
+        channel.toEngine.writeMessage(LogChannel.ENTRY_TYPE, entryHeader, entry, 0, entry.capacity());
         sentCount++;
-        sentBytes += EntryQueue.computeQueuedBytes(length);
+        sentBytes += EntryQueue.computeQueuedBytes(entry.capacity());
         return true;
     }
 

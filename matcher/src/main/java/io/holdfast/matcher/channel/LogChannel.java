@@ -34,6 +34,7 @@ final class LogChannel {
 
     // The engine loop writes these.
     volatile boolean isVersionServed;
+    volatile int activeVersion;
     volatile long readStallNs;
     volatile long awaitedIndex;
 

@@ -70,8 +70,11 @@ public final class LogProxy {
     }
 
     /** No gateway's command enters the log unless {@code isVersionServed}. */
-    public void publishEngineState(boolean isVersionServed, long readStallNs) {
-        if (channel.isVersionServed != isVersionServed || channel.readStallNs != readStallNs) {
+    public void publishEngineState(boolean isVersionServed, int activeVersion, long readStallNs) {
+        if (channel.isVersionServed != isVersionServed
+                || channel.activeVersion != activeVersion
+                || channel.readStallNs != readStallNs) {
+            channel.activeVersion = activeVersion;
             channel.isVersionServed = isVersionServed;
             channel.readStallNs = readStallNs;
         }

@@ -76,7 +76,7 @@ public final class ConsensusAgent implements Agent {
         workCount += log.doWork(nowNs);
         publishStatusIfDue(nowNs);
         engine.flush(nowNs);
-        workCount += proposer.proposeEntries(engine.isVersionServed(), nowNs);
+        workCount += proposer.proposeEntries(engine.isVersionServed(), engine.getActiveVersion(), nowNs);
         samplers.pollTimer(nowNs);
         shutdown.pollShutdown(nowNs);
         return workCount;

@@ -4,7 +4,9 @@ import io.holdfast.config.Metrics;
 import io.holdfast.consensus.ReplicatedLog;
 import io.holdfast.consensus.Role;
 import io.holdfast.matcher.channel.EngineProxy;
+import io.holdfast.matcher.channel.EntryCodec;
 import io.holdfast.platform.ring.MessageQueue;
+import io.holdfast.protocol.ClusterVersion;
 import java.util.function.IntConsumer;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.LongArrayQueue;
@@ -18,6 +20,12 @@ final class EntryProposer implements EngineProxy.Listener {
     /** In full entries. Matching them takes far longer than a commit, so the engine never waits for the log. */
     private static final int MAX_BACKLOG_ENTRY_COUNT = 8;
 
+    /** In full entries. A failover's backlog is smaller, so only that of an outage or an overload is compressed. */
+    private static final int MIN_COMPRESSED_BACKLOG_ENTRY_COUNT = 4;
+
+    private static final int MIN_COMPRESSED_LENGTH = 512;
+
+    private final EntryCodec codec = new EntryCodec();
     private final ReplicatedLog log;
     private final int maxEntryLength;
     private final LongLongConsumer onEngineEntryProposed;
@@ -37,6 +45,8 @@ final class EntryProposer implements EngineProxy.Listener {
     private Role role = Role.RECOVERING;
     private long engineEntryNumber;
     private long unappliedBytes;
+    private boolean mayCompress;
+    private boolean wasRefused;
 
     EntryProposer(
             ReplicatedLog log,
@@ -85,7 +95,8 @@ final class EntryProposer implements EngineProxy.Listener {
     }
 
     /** Returns the count of entries proposed. */
-    int proposeEntries(boolean isVersionServed, long nowNs) {
+    int proposeEntries(boolean isVersionServed, int activeVersion, long nowNs) {
+        mayCompress = activeVersion >= ClusterVersion.V3;
         removeAppliedEntries(nowNs);
         int entryCount = 0;
         if (!engineEntry.isEmpty()
@@ -124,7 +135,8 @@ final class EntryProposer implements EngineProxy.Listener {
     }
 
     private boolean proposeEntry(DirectBuffer buffer, int offset, int length, long nowNs) {
-        if (!log.propose(buffer, offset, length)) {
+        wasRefused = !appendToLog(buffer, offset, length);
+        if (wasRefused) {
             return false;
         }
         unappliedIndexes.addLong(log.getLastIndex());
@@ -132,6 +144,18 @@ final class EntryProposer implements EngineProxy.Listener {
         proposalTimesNs.addLong(nowNs);
         unappliedBytes += length;
         return true;
+    }
+
+    /** A backlog drains at the bandwidth of one link to a follower. A retry is not compressed, because it may be in vain. */
+    private boolean appendToLog(DirectBuffer buffer, int offset, int length) {
+        if (mayCompress
+                && !wasRefused
+                && length >= MIN_COMPRESSED_LENGTH
+                && unappliedBytes > (long) MIN_COMPRESSED_BACKLOG_ENTRY_COUNT * maxEntryLength) {
+            DirectBuffer entry = codec.compressEntry(buffer, offset, length);
+            return log.propose(entry, 0, entry.capacity());
+        }
+        return log.propose(buffer, offset, length);
     }
 
     private void removeAppliedEntries(long nowNs) {

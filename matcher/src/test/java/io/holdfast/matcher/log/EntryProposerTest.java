@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.holdfast.config.Metrics;
 import io.holdfast.consensus.Role;
+import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.Messages;
 import java.util.HashMap;
 import java.util.Map;
@@ -19,6 +20,7 @@ class EntryProposerTest {
     private final StubLog log = new StubLog();
     private final Map<Long, Long> indexesByEntryNumber = new HashMap<>();
     private int releasedBytes;
+    private int activeVersion = ClusterVersion.V2;
     private final EntryProposer proposer = new EntryProposer(
             log.toLog(),
             MAX_ENTRY_LENGTH,
@@ -43,6 +45,19 @@ class EntryProposerTest {
         log.appliedIndex = 15;
         proposeAll();
         assertThat(log.entryLengths).hasSize(22).endsWith(ITEM_LENGTH);
+    }
+
+    @Test
+    void compressesOnlyTheEntriesBehindABacklog() {
+        activeVersion = ClusterVersion.V3;
+        proposer.onRoleChanged(Role.LEADER);
+        addCommands(200);
+        proposeAll();
+
+        assertThat(log.entryLengths).hasSize(20);
+        assertThat(log.entryLengths.subList(0, 5)).containsOnly(10 * ITEM_LENGTH);
+        assertThat(log.entryLengths.subList(5, 20)).allMatch(length -> length < ITEM_LENGTH);
+        assertThat(releasedBytes).isEqualTo(200 * ITEM_LENGTH);
     }
 
     @Test
@@ -83,6 +98,6 @@ class EntryProposerTest {
     }
 
     private void proposeAll() {
-        while (proposer.proposeEntries(/* isVersionServed= */ true, 0) > 0) {}
+        while (proposer.proposeEntries(/* isVersionServed= */ true, activeVersion, 0) > 0) {}
     }
 }
