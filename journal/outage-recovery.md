@@ -33,14 +33,42 @@ and links of 60 MB/s. The figures are the seconds from the first answer to the l
 A saturated leader is bound by its own CPU, and no change at the gateway helps. Why read-ahead alone was slower there was
 not examined.
 
+## At the venue's size
+
+All figures are the seconds from the end of the outage to the last refusal or notice, at 150,000 requests/s.
+
+On one 32-core machine, three alternating runs took 7.2, 5.5 and 3.8 s before the read-ahead, and 5.4, 4.2 and 4.1 s with it.
+The engine was the limit there, and the leader handed over about once a second because of its own backlog.
+
+On separate virtual machines, with a round trip of about 5 ms:
+
+| build | outage | recovery | responses after more than 2 s |
+| --- | --- | --- | --- |
+| The four changes above, with 56 to 668 sessions per gateway | 4 s | 11.1 | Over 60,000 |
+| The same with 333 sessions on each, and a profiler on the gateways | 4 s | 2.3 | 96 |
+| Compressed entries, no limit on held messages, and the matcher's three threads; a cluster's first outage | 4 s | 2.7 | 0 |
+| Its second outage | 4 s | 1.6 | 0 |
+| Its third outage | 4 s | 1.9 | 0 |
+| The same build | 60 s | 16.8 | 0 |
+
+- **The first row** was a fault of the experiment: the brokers started before the cluster had a majority, and many moved to
+  their backups. It still shows a limit. A gateway on four virtual cores that carries twice its share, about 30,000
+  requests/s, is saturated, and misses the response deadline in an outage.
+- **In the second row** each follower received 60 to 67 MB/s, which is all that a link carries. The backlog was 85 MB and
+  grew by 27 MB/s, so a minute's outage would have needed about 50 s. The leader now compresses entries with Zstandard while
+  more than 1 MiB is unapplied. It does so once per entry; compressing on each link would cost four times as much. The gain
+  of compression was not measured apart from the threads.
+- **The 96 late responses** were of a busy session, which probably reached the limit of 1,024 held messages while its gateway
+  waited 300 ms for the paused holders. Its input was then suspended, and the deadline restarted. The limit is gone, because
+  the 1 MiB of output bounds the same memory.
+- **A first outage** misses the 2 s. It had two elections after 0.7 s, and its gateways had not finished their warm-up.
+
 ## Not kept
 
 - **Oldest request first**, in place of round-robin among the sessions, gained a tenth with a saturated leader. It would let
   a session that floods during an election delay its neighbours afterwards.
 - **Orders ahead of the refusals' records** was not built. An order raises its session's next inbound number, so a crash
   could leave an earlier request with no answer and no resend.
-- **Compressing the records** was not built. The simulation at the venue's size with links of 60 MB/s and disks of 1 ms ended
-  the refusals after 1.0 s without it.
 
 ## No Logout for a valid message
 
