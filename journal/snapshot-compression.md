@@ -58,6 +58,7 @@ These were not timed alone:
 - A download asks the follower with the latest snapshot, at 500 MiB/s, with 2 MiB in flight and disk accesses of 512 KiB.
   Accesses of 128 KiB read 500 MB/s from an idle disk, and those of 4 MiB read 2,000.
 - A downloaded segment that replaces no local file is not read again. That read could only leave its damage to the scrub.
+- A restarted matcher often became due during its replay, and copied pages for the last 4 s of it. It now waits until it has recovered.
 - A matcher starts from an ahead-of-time cache.
 - The copy-on-write blocks stay in a pool, whose surplus over 64 MiB is freed at 40 MiB/s.
 

@@ -29,6 +29,9 @@ public final class SnapshotManager {
 
     private static final long MAX_DOWNLOAD_RETENTION_BYTES = 64 << 20;
 
+    /** A recovering member takes a snapshot only once its log has grown by this many thresholds. */
+    private static final int RECOVERY_CYCLES = 2;
+
     /** The wait after a snapshot that failed its read-back. */
     private static final long RETRY_DELAY_NS = 1_000_000_000;
 
@@ -56,6 +59,7 @@ public final class SnapshotManager {
     private long loadStartNs;
     private long writeDurationNs;
     private boolean isSnapshotRequested;
+    private boolean isRecovering;
     private boolean isDownloading;
     private boolean isVerifying;
     private Snapshot written = Snapshot.EMPTY;
@@ -181,6 +185,11 @@ public final class SnapshotManager {
         return Math.max(cycleBytes, Math.min(downloadBytes, MAX_DOWNLOAD_RETENTION_BYTES));
     }
 
+    /** A snapshot would slow the replay of a member that the cluster is waiting for. */
+    public void setRecovering(boolean isRecovering) {
+        this.isRecovering = isRecovering;
+    }
+
     public boolean isWritingSnapshot() {
         return phase == Phase.WRITING_SNAPSHOT;
     }
@@ -189,6 +198,9 @@ public final class SnapshotManager {
         long snapshotIndex = log.getSnapshot().index();
         // Without any snapshot, every member would replay the whole log after a restart.
         long dueBytes = snapshotIndex == 0 ? thresholdBytes / 2 : thresholdBytes;
+        if (isRecovering) {
+            dueBytes = RECOVERY_CYCLES * thresholdBytes;
+        }
         return phase == Phase.IDLE
                 && !isDownloading
                 && applier.getAppliedIndex() > 0
