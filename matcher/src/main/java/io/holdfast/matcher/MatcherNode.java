@@ -37,6 +37,7 @@ public final class MatcherNode implements Agent {
     private final Environment consensusLoop;
     private final Environment ioLoop;
     private final List<Agent> localAgents = new ArrayList<>();
+    private final boolean sharesFollowerThread;
     private final ClusterBinding binding;
     private final LinkTransport transport;
     private final ConsensusAgent consensus;
@@ -55,6 +56,8 @@ public final class MatcherNode implements Agent {
             LogFactory logFactory,
             long hostMemoryBytes) {
         engineLoop = environment;
+        // Gateways spin only where every node has cores to spare.
+        sharesFollowerThread = config.gatewaySpinTime().isZero();
         ChildLoop ioChild = createLoop("gateway-io", options);
         ChildLoop consensusChild = createLoop("consensus", options);
         ioLoop = ioChild.environment();
@@ -169,11 +172,16 @@ public final class MatcherNode implements Agent {
         };
     }
 
-    /** Runs on the engine loop. No order waits for a follower's engine or I/O, so they leave their cores to others. */
+    /**
+     * Runs on the engine loop. No order waits for a follower's engine or I/O, so they spin on no core of their own: they
+     * block, or share the thread of consensus.
+     */
     private void onStateChanged(NodeState state) {
         boolean isSpinEnabled =
                 state == NodeState.LEADER || state == NodeState.CANDIDATE || engineLoop.equals(consensusLoop);
-        engineLoop.setSpinEnabled(isSpinEnabled);
+        engineLoop.setThreadShared(sharesFollowerThread && !isSpinEnabled);
+        engineLoop.setSpinEnabled(sharesFollowerThread || isSpinEnabled);
+        consensusLoop.execute(() -> consensusLoop.setSpinEnabled(true));
         ioLoop.execute(() -> {
             ioLoop.setSpinEnabled(isSpinEnabled);
             if (state != NodeState.RECOVERING) {

@@ -37,6 +37,9 @@ public interface Environment {
     /** Tells whether this loop may spin while it is busy, as it initially may. Enabling it counts as being busy. */
     default void setSpinEnabled(boolean isEnabled) {}
 
+    /** Tells whether this loop's thread also runs the child loops while any of them spins, so that all use one core. */
+    default void setThreadShared(boolean isShared) {}
+
     /**
      * Asks for an event loop iteration no later than {@code deadlineNs}. A request lasts until the next iteration, so
      * an agent repeats it in every {@code doWork}. Without any request an idle loop still iterates every 10 ms.

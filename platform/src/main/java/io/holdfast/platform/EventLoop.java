@@ -54,6 +54,11 @@ public final class EventLoop implements Environment, Executor, AutoCloseable {
     private final @Nullable EventLoop parent;
     private final List<EventLoop> children = new ArrayList<>();
     private final List<Thread> childThreads = new ArrayList<>();
+    private final LoopLease lease = new LoopLease();
+    private final Runnable wakeUpAction = this::wakeUp;
+    private Agent agent = _ -> 0;
+    private boolean isThreadShared;
+    private volatile boolean isSpinning;
     private volatile boolean isWakeUpRequested;
     private volatile boolean isStopRequested;
     private long wakeUpDeadlineNs;
@@ -86,9 +91,10 @@ public final class EventLoop implements Environment, Executor, AutoCloseable {
      * @throws NodeStoppedException after {@link #stopNode} or a failed worker task
      */
     public void run(Agent agent) {
+        this.agent = agent;
         childThreads.forEach(Thread::start);
         try {
-            runIterations(agent);
+            runIterations();
         } finally {
             stopChildren();
         }
@@ -98,26 +104,77 @@ public final class EventLoop implements Environment, Executor, AutoCloseable {
         }
     }
 
-    private void runIterations(Agent agent) {
+    private void runIterations() {
         long timeoutMs = 0;
         long lastWorkNs = clock.getNanoTime();
         while (!isStopRequested) {
-            wakeUpDeadlineNs = Long.MAX_VALUE;
-            int workCount = pollNetwork(timeoutMs) + pollWorkers() + runCommands();
-            if (isStopRequested) {
-                break;
+            if (lease.isRequested()) {
+                isSpinning = false;
+                lease.grantAndWait();
+                timeoutMs = 0;
+                continue;
             }
-            if (isWakeUpRequested) {
-                isWakeUpRequested = false;
-            }
+            int workCount = pollEvents(timeoutMs);
             long startNs = clock.getNanoTime();
-            workCount += agent.doWork(startNs);
+            workCount += runAgent(startNs) + runLeasedChildren(startNs);
             long nowNs = clock.getNanoTime();
             if (workCount > 0) {
                 lastWorkNs = nowNs;
                 spinPolicy.recordWork(nowNs - startNs, nowNs);
+                publishSpinning(spinPolicy.getSpinNs() > 0);
             }
             timeoutMs = workCount > 0 || nowNs - lastWorkNs < spinPolicy.getSpinNs() ? 0 : computeTimeoutMs(nowNs);
+            if (timeoutMs > 0) {
+                publishSpinning(false);
+                releaseChildren();
+            }
+        }
+    }
+
+    private int pollEvents(long timeoutMs) {
+        wakeUpDeadlineNs = Long.MAX_VALUE;
+        return pollNetwork(timeoutMs) + pollWorkers() + runCommands();
+    }
+
+    private int runAgent(long nowNs) {
+        if (isWakeUpRequested) {
+            isWakeUpRequested = false;
+        }
+        return isStopRequested ? 0 : agent.doWork(nowNs);
+    }
+
+    /** A thread can block on one selector only, so it is shared only while it spins. */
+    private int runLeasedChildren(long nowNs) {
+        for (int i = 0; i < children.size() && isThreadShared && !isSpinning; i++) {
+            if (children.get(i).isSpinning) {
+                spinPolicy.markBusy(nowNs);
+                isSpinning = true;
+            }
+        }
+        if (!isThreadShared || !isSpinning) {
+            releaseChildren();
+            return 0;
+        }
+        int workCount = 0;
+        for (int i = 0; i < children.size() && !isStopRequested; i++) {
+            EventLoop child = children.get(i);
+            // Waiting for the lease counts as work, because blocking would withdraw the request.
+            workCount += child.lease.tryAcquire(child.wakeUpAction)
+                    ? child.pollEvents(0) + child.runAgent(clock.getNanoTime())
+                    : 1;
+        }
+        return workCount;
+    }
+
+    private void releaseChildren() {
+        for (int i = 0; i < children.size(); i++) {
+            children.get(i).lease.release();
+        }
+    }
+
+    private void publishSpinning(boolean spins) {
+        if (isSpinning != spins) {
+            isSpinning = spins;
         }
     }
 
@@ -207,6 +264,14 @@ public final class EventLoop implements Environment, Executor, AutoCloseable {
     }
 
     @Override
+    public void setThreadShared(boolean isShared) {
+        isThreadShared = isShared;
+        if (!isShared) {
+            releaseChildren();
+        }
+    }
+
+    @Override
     public void requestWakeUp(long deadlineNs) {
         wakeUpDeadlineNs = Math.min(wakeUpDeadlineNs, deadlineNs);
     }
@@ -230,6 +295,7 @@ public final class EventLoop implements Environment, Executor, AutoCloseable {
 
     private void stopChildren() {
         children.forEach(EventLoop::stop);
+        releaseChildren();
         try {
             for (Thread thread : childThreads) {
                 thread.join();

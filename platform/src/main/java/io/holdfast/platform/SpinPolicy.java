@@ -23,11 +23,13 @@ final class SpinPolicy {
     }
 
     void setEnabled(boolean enabled, long nowNs) {
-        if (enabled && !isEnabled) {
-            wasBusy = true;
-            windowStartNs = nowNs;
-        }
         isEnabled = enabled;
+        markBusy(nowNs);
+    }
+
+    void markBusy(long nowNs) {
+        wasBusy = true;
+        windowStartNs = nowNs;
     }
 
     void recordWork(long durationNs, long nowNs) {

@@ -77,6 +77,11 @@ record FaultyEnvironment(Environment target, FaultyNetwork network, Supplier<Mac
     }
 
     @Override
+    public void setThreadShared(boolean isShared) {
+        target.setThreadShared(isShared);
+    }
+
+    @Override
     public void requestWakeUp(long deadlineNs) {
         target.requestWakeUp(deadlineNs);
     }

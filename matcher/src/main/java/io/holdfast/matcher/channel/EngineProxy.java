@@ -145,7 +145,7 @@ public final class EngineProxy implements StateMachine {
     public void onRoleChanged(Role newRole, long term) {
         role = newRole;
         Objects.requireNonNull(listener).onRoleChanged(newRole);
-        sendTask(() -> target.onRoleChanged(newRole, term));
+        sendTask(() -> entries.onRoleChanged(newRole, term));
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.holdfast.matcher.channel;
 
+import io.holdfast.consensus.Role;
 import io.holdfast.consensus.StateMachine;
 import io.holdfast.platform.Clock;
 import io.holdfast.platform.FileExtent;
@@ -14,6 +15,9 @@ final class EntryQueue {
     private static final int MAX_ENTRIES_PER_STEP = 64;
     private static final long MAX_STEP_NS = 200_000;
 
+    /** A preview starts the engine's helper threads, whose cores a follower takes only when it falls well behind. */
+    private static final int MIN_FOLLOWER_PREVIEW_BYTES = 512 * 1024;
+
     private record PendingSnapshot(long index, long entryCount, Consumer<List<FileExtent>> onDurable) {}
 
     private final MessageQueue entries = new MessageQueue();
@@ -25,6 +29,7 @@ final class EntryQueue {
     private long receivedBytes;
     private long finishedCount;
     private long nextPreviewCount;
+    private int minPreviewBytes;
 
     EntryQueue(LogChannel channel, StateMachine stateMachine, Clock clock) {
         this.channel = channel;
@@ -34,6 +39,11 @@ final class EntryQueue {
 
     static int computeQueuedBytes(int payloadLength) {
         return MessageQueue.PREFIX_LENGTH + LogChannel.ENTRY_HEADER_LENGTH + payloadLength;
+    }
+
+    void onRoleChanged(Role role, long term) {
+        minPreviewBytes = role == Role.FOLLOWER ? MIN_FOLLOWER_PREVIEW_BYTES : 0;
+        stateMachine.onRoleChanged(role, term);
     }
 
     void addEntry(DirectBuffer buffer, int offset, int length) {
@@ -50,7 +60,9 @@ final class EntryQueue {
         long startNs = clock.getNanoTime();
         int stepCount = 0;
         do {
-            if (finishedCount >= nextPreviewCount && receivedCount - finishedCount > 1) {
+            if (finishedCount >= nextPreviewCount
+                    && receivedCount - finishedCount > 1
+                    && entries.getByteCount() >= minPreviewBytes) {
                 previewEntries();
             }
             applyFirstEntry();

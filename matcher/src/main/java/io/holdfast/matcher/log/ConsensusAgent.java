@@ -77,6 +77,7 @@ public final class ConsensusAgent implements Agent {
         publishStatusIfDue(nowNs);
         engine.flush(nowNs);
         workCount += proposer.proposeEntries(engine.isVersionServed(), engine.getActiveVersion(), nowNs);
+        environment.requestWakeUp(proposer.getWakeUpNs(nowNs));
         samplers.pollTimer(nowNs);
         shutdown.pollShutdown(nowNs);
         return workCount;

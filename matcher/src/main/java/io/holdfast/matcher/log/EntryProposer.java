@@ -26,6 +26,9 @@ final class EntryProposer implements EngineProxy.Listener {
     private static final int MIN_COMPRESSED_LENGTH = 512;
 
     private final EntryCodec codec = new EntryCodec();
+    /** An entry costs every member several system calls, and one that follows another closely waits for the same fsync. */
+    private static final long MIN_ENTRY_INTERVAL_NS = 200_000;
+
     private final ReplicatedLog log;
     private final int maxEntryLength;
     private final LongLongConsumer onEngineEntryProposed;
@@ -47,6 +50,7 @@ final class EntryProposer implements EngineProxy.Listener {
     private long unappliedBytes;
     private boolean mayCompress;
     private boolean wasRefused;
+    private long nextEntryNs = Long.MIN_VALUE;
 
     EntryProposer(
             ReplicatedLog log,
@@ -106,7 +110,7 @@ final class EntryProposer implements EngineProxy.Listener {
             onEngineEntryProposed.accept(engineEntryNumber, log.getLastIndex());
             entryCount++;
         }
-        if (!commands.isEmpty() && engineEntry.isEmpty() && isVersionServed && !isEngineBehind()) {
+        if (!commands.isEmpty() && engineEntry.isEmpty() && isVersionServed && !isEngineBehind() && isEntryDue(nowNs)) {
             int length = measureEntry();
             if (proposeEntry(commands.getBuffer(), commands.getHeadOffset(), length, nowNs)) {
                 releaseCommands(length);
@@ -114,6 +118,17 @@ final class EntryProposer implements EngineProxy.Listener {
             }
         }
         return entryCount;
+    }
+
+    /** Returns when commands that wait only for the end of the interval become due. */
+    long getWakeUpNs(long nowNs) {
+        return commands.isEmpty() || nowNs >= nextEntryNs ? Long.MAX_VALUE : nextEntryNs;
+    }
+
+    private boolean isEntryDue(long nowNs) {
+        return nowNs >= nextEntryNs
+                || commands.getByteCount() >= maxEntryLength / 2
+                || log.getCommitIndex() == log.getLastIndex();
     }
 
     private boolean isEngineBehind() {
@@ -142,6 +157,7 @@ final class EntryProposer implements EngineProxy.Listener {
         unappliedIndexes.addLong(log.getLastIndex());
         unappliedLengths.addLong(length);
         proposalTimesNs.addLong(nowNs);
+        nextEntryNs = nowNs + MIN_ENTRY_INTERVAL_NS;
         unappliedBytes += length;
         return true;
     }

@@ -19,6 +19,7 @@ class EntryProposerTest {
     private final UnsafeBuffer bytes = new UnsafeBuffer(new byte[ITEM_LENGTH]);
     private final StubLog log = new StubLog();
     private final Map<Long, Long> indexesByEntryNumber = new HashMap<>();
+    private long nowNs;
     private int releasedBytes;
     private int activeVersion = ClusterVersion.V2;
     private final EntryProposer proposer = new EntryProposer(
@@ -91,6 +92,20 @@ class EntryProposerTest {
         assertThat(releasedBytes).isEqualTo(3 * ITEM_LENGTH);
     }
 
+    @Test
+    void gathersCommandsThatCloselyFollowAnUncommittedEntry() {
+        proposer.onRoleChanged(Role.LEADER);
+        for (int i = 0; i < 3; i++) {
+            addCommands(1);
+            proposer.proposeEntries(/* isVersionServed= */ true, activeVersion, nowNs);
+        }
+        assertThat(log.entryLengths).containsExactly(ITEM_LENGTH);
+
+        proposer.proposeEntries(/* isVersionServed= */ true, activeVersion, proposer.getWakeUpNs(nowNs));
+
+        assertThat(log.entryLengths).containsExactly(ITEM_LENGTH, 2 * ITEM_LENGTH);
+    }
+
     private void addCommands(int commandCount) {
         for (int i = 0; i < commandCount; i++) {
             proposer.addGatewayCommand(bytes, 0, ITEM_LENGTH - Messages.LENGTH_PREFIX_SIZE);
@@ -98,6 +113,8 @@ class EntryProposerTest {
     }
 
     private void proposeAll() {
-        while (proposer.proposeEntries(/* isVersionServed= */ true, activeVersion, 0) > 0) {}
+        do {
+            nowNs += 1_000_000;
+        } while (proposer.proposeEntries(/* isVersionServed= */ true, activeVersion, nowNs) > 0);
     }
 }

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.holdfast.platform.ChildLoop;
 import io.holdfast.platform.EventLoop;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.SplittableRandom;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -19,6 +21,7 @@ class MessageRingTest {
     private static final int MESSAGE_COUNT = 100_000;
     private static final int MAX_IN_FLIGHT_COUNT = 50;
     private static final int MAX_BODY_LENGTH = 300;
+    private static final int MESSAGES_PER_THREAD_CHANGE = 500;
     private static final int TASK_INTERVAL = 7;
 
     private final UnsafeBuffer pattern = new UnsafeBuffer(new byte[2 * MAX_BODY_LENGTH]);
@@ -44,6 +47,7 @@ class MessageRingTest {
             });
 
             loop.run(_ -> {
+                loop.setThreadShared(returnedCount / MESSAGES_PER_THREAD_CHANGE % 2 == 1);
                 int recordCount = replyReader.readMessages();
                 while (sentCount < Math.min(MESSAGE_COUNT, returnedCount + MAX_IN_FLIGHT_COUNT)) {
                     sendRequest(sentCount++, requests, replies);
@@ -57,6 +61,27 @@ class MessageRingTest {
         }
 
         assertThat(returnedCount).isEqualTo(MESSAGE_COUNT);
+    }
+
+    @Test
+    void runsABusyChildLoopOnTheSharedThreadUntilSharingEnds() {
+        Thread parentThread = Thread.currentThread();
+        List<Boolean> sharingHistory = new ArrayList<>(List.of(false));
+        try (EventLoop loop = new EventLoop(new EventLoop.Options(20_000, 0))) {
+            loop.setThreadShared(true);
+            loop.createLoop("busy").setAgent(_ -> {
+                boolean isShared = Thread.currentThread().equals(parentThread);
+                if (isShared != sharingHistory.getLast()) {
+                    sharingHistory.add(isShared);
+                    loop.execute(isShared ? () -> loop.setThreadShared(false) : loop::stop);
+                }
+                return 1;
+            });
+
+            loop.run(_ -> 0);
+        }
+
+        assertThat(sharingHistory).containsExactly(false, true, false);
     }
 
     @Test
