@@ -25,10 +25,10 @@ final class EntryProposer implements EngineProxy.Listener {
 
     private static final int MIN_COMPRESSED_LENGTH = 512;
 
-    private final EntryCodec codec = new EntryCodec();
     /** An entry costs every member several system calls, and one that follows another closely waits for the same fsync. */
     private static final long MIN_ENTRY_INTERVAL_NS = 200_000;
 
+    private final EntryCodec codec = new EntryCodec();
     private final ReplicatedLog log;
     private final int maxEntryLength;
     private final LongLongConsumer onEngineEntryProposed;
