@@ -21,8 +21,8 @@ Five system tests failed in that run. In two, a leader change interrupted the de
 now repeats. Two missed a timeout, and one lost a race between a pause and an order. The modules without real clusters
 now run at a lower priority.
 
-That was not enough. In a second run, with ten system test classes at once and a load average of 280, five tests failed
-because a process got no CPU for 1 to 2 s. Linux shares the CPU among sessions first, and each node has its own, so the
+That was not enough. In a second run, with ten system test classes at once and a load average of 280, four tests missed
+timeouts of 1 to 60 s. Linux shares the CPU among sessions first, and each node has its own, so the
 priorities act only among the test JVMs. The system tests now get one JVM per 6 cores instead of 3.
 
 ## Maven's JVM

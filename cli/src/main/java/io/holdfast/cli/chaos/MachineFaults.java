@@ -67,7 +67,7 @@ public record MachineFaults(
     }
 
     /** Replaces {@code path} atomically. */
-    void writeFile(Path path) {
+    public void writeFile(Path path) {
         Path temporaryPath = path.resolveSibling(path.getFileName() + ".tmp");
         String text = Stream.<Object>of(
                         deviceState,
@@ -90,11 +90,11 @@ public record MachineFaults(
         }
     }
 
-    MachineFaults withDeviceState(DeviceState state) {
+    public MachineFaults withDeviceState(DeviceState state) {
         return new MachineFaults(state, clockOffsetNs, maxClusterVersion, syncDelayNs, network, startEpochNs);
     }
 
-    MachineFaults withClockOffset(Duration offset) {
+    public MachineFaults withClockOffset(Duration offset) {
         return new MachineFaults(deviceState, offset.toNanos(), maxClusterVersion, syncDelayNs, network, startEpochNs);
     }
 

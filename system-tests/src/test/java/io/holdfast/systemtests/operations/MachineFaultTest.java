@@ -5,16 +5,14 @@ import static io.holdfast.systemtests.fixture.Orders.formatBuy;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import io.holdfast.cli.chaos.MachineFaults;
+import io.holdfast.cli.chaos.MachineFaults.DeviceState;
 import io.holdfast.cli.local.LocalCluster;
 import io.holdfast.platform.NodeId;
-import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.sbe.NodeState;
 import io.holdfast.systemtests.fixture.FixClient;
 import io.holdfast.systemtests.fixture.TestCluster;
-import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneOffset;
@@ -31,12 +29,12 @@ class MachineFaultTest {
             DateTimeFormatter.ofPattern("yyyyMMdd-HH:mm:ss.SSS").withZone(ZoneOffset.UTC);
 
     @Test
-    void tradesThroughWrongClockHungDiskAndBareMajority() throws IOException {
+    void tradesThroughWrongClockHungDiskAndBareMajority() {
         try (TestCluster cluster = TestCluster.startCluster(3, 1, "");
                 FixClient broker = cluster.logOnNewSession(0)) {
             LocalCluster nodes = cluster.getNodes();
             Path faultFile = cluster.getDirectory().resolve("faults");
-            writeFaults(faultFile, "HEALTHY");
+            writeFaults(faultFile, DeviceState.HEALTHY);
             nodes.setExtraOptions(
                     node -> node.equals(FAULTY) ? List.of("--chaos-fault-file", faultFile.toString()) : List.of());
             nodes.killNode(FAULTY);
@@ -48,7 +46,7 @@ class MachineFaultTest {
                     .isCloseTo(SKEW.toNanos(), within(TestCluster.TIMEOUT.toNanos()));
 
             transferLeadership(cluster, HEALTHY);
-            writeFaults(faultFile, "HUNG_SYNC");
+            writeFaults(faultFile, DeviceState.HUNG_SYNC);
             assertOrderHasTrueTime(broker, "HUNG-DISK");
             restartHealthyMatcher(nodes);
             assertOrderHasTrueTime(broker, "RESTARTED-LEADER");
@@ -83,9 +81,7 @@ class MachineFaultTest {
                 .isCloseTo(Instant.now(), within(TestCluster.TIMEOUT));
     }
 
-    private static void writeFaults(Path faultFile, String deviceState) throws IOException {
-        Path temporaryFile = faultFile.resolveSibling("faults.tmp");
-        Files.writeString(temporaryFile, deviceState + " " + SKEW.toNanos() + " " + ClusterVersion.LATEST);
-        Files.move(temporaryFile, faultFile, StandardCopyOption.ATOMIC_MOVE);
+    private static void writeFaults(Path faultFile, DeviceState deviceState) {
+        MachineFaults.NONE.withClockOffset(SKEW).withDeviceState(deviceState).writeFile(faultFile);
     }
 }
