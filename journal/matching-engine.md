@@ -124,7 +124,7 @@ The rest of the factor is not explained by any one method: the leader's profile 
 In the last profile, the prefetch reads were 23% of `applyEntry`, stalls at other loads about 16%, and the rest was spread
 over the code with no hot instruction. Memory alone would allow about 300 ns. Not tried:
 
-1. A hash index from book and price to level, which would replace three trie nodes and their branches.
+1. A hash index from book and price to level, which would replace three trie nodes and their branches. (Tried later, without gain: engine-pipeline.md.)
 2. Validating and decoding a request in one pass, and encoding a report in the store's tail: about 5% each in the profile.
 3. Prefetching an entry while it waits for its fsync. It could hide about 10 µs of a 700 µs round trip, but decodes each
    request twice on the thread that limits the rate.

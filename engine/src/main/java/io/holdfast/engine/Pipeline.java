@@ -4,7 +4,6 @@ import io.holdfast.engine.matching.MatchingEngine;
 import io.holdfast.engine.matching.RequestGroup;
 import io.holdfast.engine.matching.RequestStages;
 import io.holdfast.engine.memory.PrefetchQueue;
-import io.holdfast.engine.pipeline.HeapPadding;
 import io.holdfast.engine.pipeline.PipelineConfig;
 import io.holdfast.engine.pipeline.SharedCounter;
 import io.holdfast.engine.pipeline.Stage;
@@ -28,7 +27,6 @@ final class Pipeline {
     /** The queue takes no more entries beyond this multiple of the backlog that wakes the helpers. */
     private static final int QUEUED_BACKLOG_FACTOR = 6;
 
-    private final HeapPadding padding = new HeapPadding();
     private final EngineState state;
     private final EngineListener listener;
     private final int minBacklogBytes;
@@ -59,7 +57,7 @@ final class Pipeline {
         minBacklogBytes = config.minBacklogBytes();
         entries = new PreviewQueue(2 * QUEUED_BACKLOG_FACTOR * minBacklogBytes);
         requestStages = state.matching.getStages();
-        decodeStage = padding.createPadded(() -> new DecodeStage(entries, requestStages.getDecoder()));
+        decodeStage = new DecodeStage(entries, requestStages.getDecoder());
         stages = List.of(decodeStage, requestStages.getIndexStage(), state.store.getChecksumStage());
         helpers = IntStream.range(0, workers.size())
                 .mapToObj(index -> new StageHelper(

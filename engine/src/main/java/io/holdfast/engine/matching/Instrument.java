@@ -36,19 +36,4 @@ record Instrument(
     boolean isValidQuantity(long quantity) {
         return quantity > 0 && quantity <= maxQuantity && quantity % lotSize == 0;
     }
-
-    Instrument createCopy() {
-        return new Instrument(
-                index,
-                symbol.createCopy(),
-                fileFingerprint,
-                tickSize,
-                lotSize,
-                minPrice,
-                maxPrice,
-                maxQuantity,
-                halted,
-                bidBook,
-                askBook);
-    }
 }

@@ -36,8 +36,7 @@ final class MatchingState {
     MatchingState(StateMemory memory, int minDeepOrderCount, RequestStages stages) {
         TextPool clOrdIdTexts = new TextPool(memory, "matching.clOrdIds.texts");
         RecordTable sessionRecords = new RecordTable(memory, "matching.sessions", SessionRecord.SIZE);
-        levels = new PriceLevels(
-                memory, new LevelCache(memory.getCacheMemory(), "matching.levelCache", memory.getChunkSize() / 2));
+        levels = new PriceLevels(memory);
         counters = new Counters(memory);
         texts = new TextPool(memory, "matching.texts");
         policies = new SessionPolicies(sessionRecords);

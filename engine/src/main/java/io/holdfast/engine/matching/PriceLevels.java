@@ -36,15 +36,12 @@ final class PriceLevels {
     private static final int BEST_LEVEL = 4;
     private static final int BEST_KEY = 8;
 
-    final LevelCache cache;
-
     private final RecordPool levels;
     private final RecordPool nodes;
     private final PrefetchQueue childLines = new PrefetchQueue(1 << DIGIT_BITS);
     private boolean isRemovalStopped;
 
-    PriceLevels(StateMemory memory, LevelCache cache) {
-        this.cache = cache;
+    PriceLevels(StateMemory memory) {
         levels = new RecordPool(memory, "matching.levels", LEVEL_SIZE);
         nodes = new RecordPool(memory, "matching.levelNodes", NODE_SIZE);
     }
@@ -96,15 +93,6 @@ final class PriceLevels {
     }
 
     int findOrCreateLevel(int book, long key) {
-        int level = cache.findLevel(book, key);
-        if (level == 0 || getKey(level) != key) {
-            level = findOrCreateInTrie(book, key);
-            cache.putLevel(book, key, level);
-        }
-        return level;
-    }
-
-    private int findOrCreateInTrie(int book, long key) {
         int parent = book;
         int slot = ROOT;
         int child = getRoot(book);
@@ -134,7 +122,6 @@ final class PriceLevels {
 
     /** Puts {@code successor}, which has the same key, where {@code level} is. */
     void replaceLevel(int book, int level, int successor) {
-        cache.removeLevel(book, getKey(level));
         int parent = book;
         int slot = ROOT;
         for (int child; (child = nodes.getInt(parent, slot)) != -level; parent = child) {
@@ -149,7 +136,6 @@ final class PriceLevels {
     /** The caller frees the level's record. */
     void removeLevel(int book, int level) {
         long key = getKey(level);
-        cache.removeLevel(book, key);
         int parent = book;
         int slot = ROOT;
         int node = getRoot(book);
@@ -175,7 +161,7 @@ final class PriceLevels {
         int root = getRoot(book);
         if (root != 0) {
             isRemovalStopped = false;
-            root = removeFromSubtree(book, root, minKey, isRemovable);
+            root = removeFromSubtree(root, minKey, isRemovable);
             nodes.putInt(book, ROOT, root);
             setBestLevel(book, findFirstLevel(root));
         }
@@ -222,12 +208,11 @@ final class PriceLevels {
     }
 
     /** Returns what replaces {@code subtree} in its parent, which is 0 if no level remains. */
-    private int removeFromSubtree(int book, int subtree, long minKey, IntPredicate isRemovable) {
+    private int removeFromSubtree(int subtree, long minKey, IntPredicate isRemovable) {
         if (subtree < 0) {
             if (getKey(-subtree) < minKey) {
                 return subtree;
             }
-            cache.removeLevel(book, getKey(-subtree));
             isRemovalStopped = !isRemovable.test(-subtree);
             return isRemovalStopped ? subtree : 0;
         }
@@ -240,7 +225,7 @@ final class PriceLevels {
         prefetchChildren(subtree, pendingMask);
         for (; pendingMask != 0 && !isRemovalStopped; pendingMask &= pendingMask - 1) {
             int slot = Integer.numberOfTrailingZeros(pendingMask);
-            int child = removeFromSubtree(book, nodes.getInt(subtree, slot), minKey, isRemovable);
+            int child = removeFromSubtree(nodes.getInt(subtree, slot), minKey, isRemovable);
             nodes.putInt(subtree, slot, child);
             if (child == 0) {
                 childMask -= 1 << slot;

@@ -10,7 +10,6 @@ import org.agrona.collections.IntArrayList;
  */
 final class QuantityTries {
     private static final int NODE_SUM = PriceLevels.UNUSED_NODE_OFFSET;
-    private static final int CACHED_ENTRY_COUNT = 128;
     private static final int ENTRY_QUANTITY = 8;
     private static final int ENTRY_NESTED_TRIE = 16;
 
@@ -23,7 +22,7 @@ final class QuantityTries {
     private final IntArrayList discardedTries = new IntArrayList();
 
     QuantityTries(StateMemory memory) {
-        tries = new PriceLevels(memory, new LevelCache(memory, "matching.depth.levelCache", CACHED_ENTRY_COUNT));
+        tries = new PriceLevels(memory);
         entries = tries.getLevelRecords();
         nodes = tries.getNodeRecords();
     }

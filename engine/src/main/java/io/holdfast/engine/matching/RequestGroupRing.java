@@ -1,6 +1,5 @@
 package io.holdfast.engine.matching;
 
-import io.holdfast.engine.pipeline.HeapPadding;
 import io.holdfast.engine.pipeline.PipelineConfig;
 import io.holdfast.engine.pipeline.SharedCounter;
 import java.util.Arrays;
@@ -11,12 +10,11 @@ final class RequestGroupRing {
     final SharedCounter resolvedCount = new SharedCounter();
     final SharedCounter matchedCount = new SharedCounter();
 
-    private final HeapPadding padding = new HeapPadding();
     private final RequestGroup[] groups;
 
     RequestGroupRing(PipelineConfig config) {
         groups = new RequestGroup[config.groupCount()];
-        Arrays.setAll(groups, _ -> padding.createPadded(() -> new RequestGroup(config.groupSize())));
+        Arrays.setAll(groups, _ -> new RequestGroup(config.groupSize()));
     }
 
     RequestGroup getGroup(long sequence) {

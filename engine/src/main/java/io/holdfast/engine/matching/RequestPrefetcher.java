@@ -99,7 +99,7 @@ final class RequestPrefetcher {
             state.heldCancelTargets.prefetchSession(group.getSessionIds()[index], queue);
         }
         for (int index = 0; index < group.bookVisits.count; index++) {
-            levels.cache.prefetchSlot(group.bookVisits.getOwnBook(index), group.bookVisits.getOwnKey(index), queue);
+            levels.prefetchChild(group.bookVisits.getOwnBook(index), queue);
             levels.prefetchChild(group.bookVisits.getMakerBook(index), queue);
         }
         state.clOrdIds.prefetchNewTexts(group.size, queue);
@@ -113,19 +113,8 @@ final class RequestPrefetcher {
             levels.prefetchChild(-level, queue);
             makerLevels.addChain(level, visits.getQuantity(index));
         } else if (state.policies.isDefined(visits.getSessionId(index))) {
-            startLevelChain(visits.getOwnBook(index), visits.getOwnKey(index), queue);
+            addTrieChild(levels.getRoot(visits.getOwnBook(index)), visits.getOwnKey(index), queue);
             orders.prefetchOrder(state.sessionOrders.getLastOrder(visits.getSessionId(index)), queue);
-        }
-    }
-
-    private void startLevelChain(int book, long key, PrefetchQueue queue) {
-        int level = levels.cache.findLevel(book, key);
-        if (level != 0) {
-            levels.prefetchChild(-level, queue);
-            joinedLevels.addChain(level, 0);
-        } else {
-            levels.prefetchChild(book, queue);
-            books.addChain(book, key);
         }
     }
 

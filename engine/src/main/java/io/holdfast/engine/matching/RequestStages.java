@@ -1,7 +1,6 @@
 package io.holdfast.engine.matching;
 
 import io.holdfast.engine.memory.StateMemory;
-import io.holdfast.engine.pipeline.HeapPadding;
 import io.holdfast.engine.pipeline.PipelineConfig;
 import io.holdfast.engine.pipeline.Stage;
 import io.holdfast.platform.SpinWait;
@@ -11,7 +10,6 @@ import java.util.function.BooleanSupplier;
 public final class RequestStages {
     final ClOrdIdIndex clOrdIdIndex;
 
-    private final HeapPadding padding = new HeapPadding();
     private final RequestGroupRing ring;
     private final RequestDecoder decoder;
     private final IndexStage indexStage;
@@ -20,9 +18,9 @@ public final class RequestStages {
     private boolean isIndexBeingCaptured;
 
     RequestStages(StateMemory memory, PipelineConfig config) {
-        ring = padding.createPadded(() -> new RequestGroupRing(config));
-        decoder = padding.createPadded(() -> new RequestDecoder(ring));
-        indexStage = padding.createPadded(() -> new IndexStage(memory, ring));
+        ring = new RequestGroupRing(config);
+        decoder = new RequestDecoder(ring);
+        indexStage = new IndexStage(memory, ring);
         clOrdIdIndex = new ClOrdIdIndex(indexStage);
     }
 

@@ -13,7 +13,6 @@ final class SymbolTable {
     private Instrument[] instruments = {new Instrument(0, new Text(), 0, 1, 1, 0, 0, 0, true, 0, 0)};
 
     private int count;
-    private int scatteredCount;
 
     int getCount() {
         return count;
@@ -31,7 +30,6 @@ final class SymbolTable {
 
     /** Loads a group's instruments into the CPU cache, with no branch on what it reads. The result is meaningless. */
     long readInstruments(RequestGroup group) {
-        compactInstruments();
         long sum = 0;
         for (int index = 0; index < group.size; index++) {
             Instrument instrument = instruments[group.getInstrumentIndex(index)];
@@ -50,16 +48,5 @@ final class SymbolTable {
         instruments[instrument.index()] = instrument;
         indexes.putText(instrument.symbol(), instrument.index(), 0, 0);
         count = Math.max(count, instrument.index());
-        scatteredCount++;
-    }
-
-    /** Objects that were created between other commands lie on a page each. Copies that are made together share a few. */
-    void compactInstruments() {
-        if (scatteredCount > count / 4) {
-            scatteredCount = 0;
-            for (int index = 1; index <= count; index++) {
-                instruments[index] = instruments[index].createCopy();
-            }
-        }
     }
 }

@@ -37,11 +37,6 @@ public final class StateMemory {
         return List.copyOf(regionsByName.keySet());
     }
 
-    /** Returns the unit of allocation, which is small where memory is scarce. */
-    public int getChunkSize() {
-        return allocator.getChunkSize();
-    }
-
     /** Returns the memory for data that its owner recomputes after a restore. No snapshot holds it. */
     public StateMemory getCacheMemory() {
         if (cacheMemory == null) {

@@ -13,6 +13,10 @@ package io.holdfast.engine.pipeline;
 public record PipelineConfig(
         int threadCount, int groupSize, int groupCount, int minBacklogBytes, int maxStepsPerTask, int maxIdlePolls) {
     public static final int MAX_THREAD_COUNT = 4;
+
+    /** One helper keeps up with all stages. More gain nothing until matching is twice as fast; see journal/engine-pipeline.md. */
+    public static final int MAX_USEFUL_THREAD_COUNT = 2;
+
     public static final PipelineConfig SINGLE_THREAD =
             new PipelineConfig(1, 128, 4, 32 * 1024, Integer.MAX_VALUE, 4_000);
 

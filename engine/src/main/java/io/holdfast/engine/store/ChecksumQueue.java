@@ -1,14 +1,12 @@
 package io.holdfast.engine.store;
 
 import io.holdfast.engine.memory.Chunk;
-import io.holdfast.engine.pipeline.HeapPadding;
 import io.holdfast.platform.SpinWait;
 import org.jspecify.annotations.Nullable;
 
 /** The match thread's end of the {@link ChecksumStage}. It passes the results to a listener, in the order of the items. */
 final class ChecksumQueue {
-    private final HeapPadding padding = new HeapPadding();
-    final ChecksumStage stage = padding.createPadded(ChecksumStage::new);
+    final ChecksumStage stage = new ChecksumStage();
 
     private final long[] tags = new long[ChecksumStage.BATCH_COUNT * ChecksumStage.BATCH_SIZE];
     private ChecksumListener listener = (_, _) -> {};

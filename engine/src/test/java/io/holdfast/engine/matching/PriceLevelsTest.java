@@ -16,8 +16,7 @@ class PriceLevelsTest {
     @Property(seed = "1", tries = 15, shrinking = ShrinkingMode.OFF)
     void agreesWithSortedMapOnKeysOfEveryMagnitude(@ForAll long seed) {
         Random random = new Random(seed);
-        StateMemory memory = StateMemory.onHeap(4096);
-        PriceLevels levels = new PriceLevels(memory, new LevelCache(memory, "cache", 64));
+        PriceLevels levels = new PriceLevels(StateMemory.onHeap(4096));
         int book = levels.createBook();
         TreeMap<Long, Integer> expected = new TreeMap<>();
         for (int step = 0; step < 2000; step++) {

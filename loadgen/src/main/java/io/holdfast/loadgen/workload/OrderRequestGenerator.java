@@ -97,6 +97,12 @@ public final class OrderRequestGenerator {
                 PASSIVE_SHARE + Math.clamp(CORRECTION_GAIN * deficit, -MAX_PASSIVE_CORRECTION, MAX_PASSIVE_CORRECTION);
     }
 
+    /** Makes every request a passive order again. */
+    public void selectPassiveOrders() {
+        aggressiveShare = 0;
+        passiveShare = 1;
+    }
+
     /** Keeps later cancels and replaces away from an order that {@code report} shows as filled. */
     public void onReport(ReportDecoder report) {
         if (report.ordStatus() == Codes.FILLED) {

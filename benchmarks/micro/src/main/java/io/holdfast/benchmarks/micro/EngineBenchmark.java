@@ -40,6 +40,10 @@ public class EngineBenchmark {
     public void fillBooks() throws IOException {
         driver = new FlowDriver(requestsPerEntry, restingOrderCount, _ -> {});
         driver.applyEntries();
+        for (int step = 0; step < FlowDriver.FIRST_MIXED_STEP_COUNT; step++) {
+            driver.writeMixedRequests();
+            driver.applyEntries();
+        }
         while (!driver.isBookFull()) {
             driver.writePassiveOrders();
             driver.applyEntries();

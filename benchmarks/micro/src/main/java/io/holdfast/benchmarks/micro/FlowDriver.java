@@ -15,6 +15,9 @@ import org.agrona.IoUtil;
 final class FlowDriver implements AutoCloseable {
     static final int REQUESTS_PER_STEP = 8192;
 
+    /** The JIT keeps its first decisions, so the mix precedes the passive orders, as a matcher's warm-up does. */
+    static final int FIRST_MIXED_STEP_COUNT = 16;
+
     private final EntryWriter writer = new EntryWriter(REQUESTS_PER_STEP * Messages.MAX_REQUEST_LENGTH);
     private final int requestsPerEntry;
     private final int restingOrderCount;
@@ -43,8 +46,8 @@ final class FlowDriver implements AutoCloseable {
         return engine.getChecksum();
     }
 
-    /** Must precede the first {@link #writeMixedRequests}. */
     void writePassiveOrders() {
+        flow.selectPassiveOrders();
         writeEntries();
     }
 

@@ -44,6 +44,10 @@ public final class FlowRecorder {
     private void recordFlow(int measuredRequestCount, int requestsPerEntry) throws IOException {
         try (FlowDriver driver = new FlowDriver(requestsPerEntry, RESTING_ORDER_COUNT, this::writeOrder)) {
             applyAndWriteEntries(driver);
+            for (int step = 0; step < FlowDriver.FIRST_MIXED_STEP_COUNT; step++) {
+                driver.writeMixedRequests();
+                applyAndWriteEntries(driver);
+            }
             while (!driver.isBookFull()) {
                 driver.writePassiveOrders();
                 applyAndWriteEntries(driver);

@@ -42,6 +42,10 @@ final class OrderFlow implements EngineListener {
         generator.setBookDeficit(deficit);
     }
 
+    void selectPassiveOrders() {
+        generator.selectPassiveOrders();
+    }
+
     /** Writes an entry with one batch for each gateway that has a request. */
     void writeEntry(int requestCount) {
         for (int count = 0; count < requestCount; count++) {

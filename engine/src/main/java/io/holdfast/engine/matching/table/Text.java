@@ -29,17 +29,6 @@ public final class Text {
         return length;
     }
 
-    public Text createCopy() {
-        Text copy = new Text();
-        copy.word0 = word0;
-        copy.word1 = word1;
-        copy.word2 = word2;
-        copy.word3 = word3;
-        copy.word4 = word4;
-        copy.length = length;
-        return copy;
-    }
-
     public boolean isEmpty() {
         return length == 0;
     }
