@@ -20,7 +20,7 @@ record BlankPattern(long word) {
 
     /** Returns one chunk of blank sectors. */
     ByteBuffer createChunk(StorageLimits limits) {
-        ByteBuffer chunk = limits.allocateBuffer(limits.getChunkBytes()).order(ByteOrder.LITTLE_ENDIAN);
+        ByteBuffer chunk = limits.allocateBuffer(limits.getBlankChunkBytes()).order(ByteOrder.LITTLE_ENDIAN);
         while (chunk.hasRemaining()) {
             chunk.putLong(word);
         }

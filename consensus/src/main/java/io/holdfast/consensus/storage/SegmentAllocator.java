@@ -23,6 +23,7 @@ final class SegmentAllocator implements Worker.Task {
     private final Worker worker;
     private final int segmentBytes;
     private final ByteBuffer blankChunk;
+    private final long writeIntervalNs;
     private final LongArrayQueue obsoleteNumbers = new LongArrayQueue();
     private long firstLiveNumber;
     private long nextNumber;
@@ -43,6 +44,7 @@ final class SegmentAllocator implements Worker.Task {
         worker = environment.createWorker("raft-allocator");
         segmentBytes = limits.segmentBytes();
         blankChunk = BlankPattern.ofLog(checkpoint.logId()).createChunk(limits);
+        writeIntervalNs = CHUNK_INTERVAL_NS * blankChunk.capacity() / limits.getChunkBytes();
         firstLiveNumber = checkpoint.startPosition() / segmentBytes;
         nextNumber = endPosition / segmentBytes;
         nextChunkNs = environment.getClock().getNanoTime();
@@ -84,7 +86,7 @@ final class SegmentAllocator implements Worker.Task {
             environment.requestWakeUp(nextChunkNs);
             return;
         }
-        nextChunkNs = nowNs + CHUNK_INTERVAL_NS;
+        nextChunkNs = nowNs + writeIntervalNs;
         boolean needsFile = isDeletion || filledBytes == 0;
         obsoleteNumber = needsFile && !obsoleteNumbers.isEmpty() ? obsoleteNumbers.pollLong() : NO_SEGMENT;
         isBusy = true;

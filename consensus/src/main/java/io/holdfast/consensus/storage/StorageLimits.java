@@ -37,6 +37,11 @@ public record StorageLimits(int maxEntryLength, int cacheBytes, int segmentBytes
         return Math.min(MAX_BACKGROUND_IO_BYTES, segmentBytes / 4);
     }
 
+    /** Returns the size of one write of blank space. A disk's cost is mostly per write; see journal/matcher-rate.md. */
+    int getBlankChunkBytes() {
+        return Math.min(4 * MAX_BACKGROUND_IO_BYTES, segmentBytes / 4);
+    }
+
     /** Returns a buffer that suits direct I/O. A small configuration uses the heap, which is cheaper to release. */
     public ByteBuffer allocateBuffer(int capacity) {
         return cacheBytes < MIN_DIRECT_CACHE_BYTES

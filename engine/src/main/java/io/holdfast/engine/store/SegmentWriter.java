@@ -8,7 +8,7 @@ import java.nio.ByteBuffer;
 import org.agrona.BitUtil;
 import org.jspecify.annotations.Nullable;
 
-/** Writes the memory tail to the segment files, one small write after another, and syncs only on request. */
+/** Writes the memory tail to the segment files, one write at a time, and syncs only on request. */
 final class SegmentWriter implements Worker.Task {
     private static final long NO_POSITION = -1;
 
@@ -113,10 +113,10 @@ final class SegmentWriter implements Worker.Task {
             firstOffset = DiskFile.BLOCK_SIZE;
             deferredBlock.clear().put(taskBytes.slice(0, firstOffset)).flip();
         }
-        for (int offset = firstOffset; offset < taskBytes.capacity(); offset += config.writeSize()) {
-            int length = Math.min(config.writeSize(), taskBytes.capacity() - offset);
+        // One write for the whole task, so that the cost per byte falls when the disk is behind.
+        if (firstOffset < taskBytes.capacity()) {
             openSegment(taskPosition / config.segmentSize())
-                    .write(taskBytes.slice(offset, length), taskPosition % config.segmentSize() + offset);
+                    .write(taskBytes.position(firstOffset), taskPosition % config.segmentSize() + firstOffset);
         }
         if (isSyncTask) {
             syncSegments();

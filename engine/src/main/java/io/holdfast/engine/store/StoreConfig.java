@@ -6,6 +6,6 @@ package io.holdfast.engine.store;
  * @param segmentSize a multiple of the chunk size; it determines record positions, so all replicas must agree on it
  * @param tailSize how much of the newest data stays in memory
  * @param maxUnwrittenSize the backlog at which applying waits for the disk
- * @param writeSize the largest single write, a multiple of the disk block size
+ * @param writeSize the unit of writes, verification and repair, a multiple of the disk block size
  */
 public record StoreConfig(int segmentSize, int tailSize, int maxUnwrittenSize, int writeSize) {}
