@@ -24,8 +24,11 @@ cluster from electing, and its journal and held cancels were meant for other ord
 - **Only a majority binds.** A draft let an empty directory adopt the IDs of the first peer, or of any peer after a
   timeout. A replacement and the old matcher would then be a majority that tells the last good disk to empty itself.
 - **Unbound matchers still link to a minority,** in memory only, because a forced recovery needs that. The gate cannot open
-  on such links by itself: a majority of intact logs is also a majority of IDs. Gateways get no link before both ends are
-  bound, since a witness report or a held cancel would outlast the link.
+  on such links by itself: a majority of intact logs is also a majority of IDs. A gateway gets no link to a matcher before
+  both ends are bound, since a witness report would outlast the link.
+- **An unbound gateway links to other gateways.** At first it did not, so one that started on an empty disk during an outage
+  held no copies, and seed 6104911 lost held cancels. A copy from another cluster has no effect, because it names the random
+  ID of a Logon that this cluster never saw.
 - **Released directories all have the same constant IDs.** So their identity files stay at version 2, a rollback works,
   and any cluster that is formatted from now on conflicts with them.
 - **The hello announces the IDs in four bytes of its nonce,** which keeps 96 random bits. A new wire version would have

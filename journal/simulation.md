@@ -220,10 +220,6 @@ pass with the handover rule. The last also needed the [fence after 5 s](recovery
 The old gateway disk that no mark detects (sequence-numbers.md) has no sound fix inside the venue: during an outage
 nothing but that disk knows what was sent. The schedule reads the mark from the journal and skips exactly those images.
 
-Seed 6104911 loses held cancels at commit 4d5efbc. One gateway starts on an empty disk while no majority runs. The other, cut off
-from the matchers, sends notices and then loses its disk. The likely reason, not proven, is that the first holds no copies,
-because it [accepts no link](format-ids.md) before it has met a majority.
-
 | commit | new seeds | failed |
 | --- | --- | --- |
 | e9b621d | 50,000 | 94 |

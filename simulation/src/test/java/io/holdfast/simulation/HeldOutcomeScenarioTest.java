@@ -292,6 +292,20 @@ class HeldOutcomeScenarioTest {
                         later -> assertThat(later).contains("|37=1|", "|39=4|"));
     }
 
+    @Test
+    void keepsACopyOnAGatewayThatStartsOnAnEmptyDiskDuringTheOutage() {
+        SimulatedNode holder = listOtherNodes().getLast();
+        holder.getDisk().wipe();
+        holder.start();
+        holdRequest("F", "11=C|41=1" + INSTRUMENT, "150=6");
+        failOver();
+
+        logOnAtBackup(true);
+        simulator.runFor(SECOND_NS);
+
+        assertThat(broker.listMessages("11=C")).singleElement().asString().contains("|150=4|");
+    }
+
     private void stopOtherNodes() {
         simulator.runFor(SECOND_NS);
         listOtherNodes().forEach(SimulatedNode::kill);

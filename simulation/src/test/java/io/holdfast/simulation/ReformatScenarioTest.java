@@ -111,6 +111,40 @@ class ReformatScenarioTest {
     }
 
     @Test
+    void appliesNoHeldCancelThatAGatewayWithOldDataHasCopiedToANewOne() {
+        String order = "11=X|55=SYM0|54=1|38=100|40=2|44=5";
+        ScriptedBroker broker = new ScriptedBroker(simulator, plan.createBroker(0));
+        startAndWait(members);
+        broker.logOn(true);
+        broker.sendMessage("D", order);
+        simulator.runFor(SECOND_NS);
+        List<ClusterMember> formatted = listAllExcept(gateways.getFirst());
+        formatted.forEach(member -> member.node.kill());
+        formatted.forEach(ClusterMember::formatDisk);
+        entryHashes.clear();
+        GatewayMember holder = gateways.getLast();
+        holder.startIfStopped();
+        broker.sendMessage("F", "11=OLD-CANCEL|41=X|55=SYM0|54=1");
+        simulator.runFor(3 * SECOND_NS);
+        broker.disconnect();
+        gateways.forEach(gateway -> gateway.node.kill());
+        assertThat(ScriptedVenue.readFiles(holder).values()).anyMatch(content -> content.contains("OLD-CANCEL"));
+        gateways.getFirst().formatDisk();
+        startAndWait(listAllExcept(holder));
+        broker.logOn(true);
+        broker.sendMessage("D", order);
+        simulator.runFor(SECOND_NS);
+
+        startAndWait(members);
+        simulator.runFor(SECOND_NS);
+        broker.sendMessage("H", "11=X|55=SYM0|54=1");
+        simulator.runFor(SECOND_NS);
+
+        assertThat(broker.listMessages("11=OLD-CANCEL")).isEmpty();
+        assertThat(broker.listMessages("150=I")).singleElement().asString().contains("|37=1|", "|39=0|");
+    }
+
+    @Test
     void admitsOneFormattedMatcherToRunningCluster() {
         startAndWait(members);
         oldMatcher.node.kill();

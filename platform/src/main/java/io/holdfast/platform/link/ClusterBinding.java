@@ -101,6 +101,10 @@ public final class ClusterBinding implements PeerFilter {
 
     /** Replacements link to a surviving minority, so that they can tell the operator what is lost, and be forced. */
     private Verdict checkProvisionally(NodeId peer, FormatIds peerIds) {
+        if (nodeId.kind() == NodeId.Kind.GATEWAY && peer.kind() == NodeId.Kind.GATEWAY) {
+            // Gateways exchange only copies of held requests, whose random logonId no other cluster knows.
+            return Verdict.ACCEPT;
+        }
         if (!isMatcher(nodeId) || !isMatcher(peer)) {
             return Verdict.RETRY;
         }
