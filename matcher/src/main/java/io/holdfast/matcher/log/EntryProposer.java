@@ -28,6 +28,12 @@ final class EntryProposer implements EngineProxy.Listener {
     /** An entry costs every member several system calls, and one that follows another closely waits for the same fsync. */
     private static final long MIN_ENTRY_INTERVAL_NS = 200_000;
 
+    /** On a slow network the interval follows the commit latency, since more segments only lengthen the round trip. */
+    private static final int ENTRIES_PER_COMMIT = 6;
+
+    private static final long MAX_ENTRY_INTERVAL_NS = 800_000;
+    private static final int SMOOTHING_DIVISOR = 64;
+
     private final EntryCodec codec = new EntryCodec();
     private final ReplicatedLog log;
     private final int maxEntryLength;
@@ -50,6 +56,7 @@ final class EntryProposer implements EngineProxy.Listener {
     private long unappliedBytes;
     private boolean mayCompress;
     private boolean wasRefused;
+    private long entryIntervalNs = MIN_ENTRY_INTERVAL_NS;
     private long nextEntryNs = Long.MIN_VALUE;
 
     EntryProposer(
@@ -157,7 +164,7 @@ final class EntryProposer implements EngineProxy.Listener {
         unappliedIndexes.addLong(log.getLastIndex());
         unappliedLengths.addLong(length);
         proposalTimesNs.addLong(nowNs);
-        nextEntryNs = nowNs + MIN_ENTRY_INTERVAL_NS;
+        nextEntryNs = nowNs + entryIntervalNs;
         unappliedBytes += length;
         return true;
     }
@@ -178,7 +185,10 @@ final class EntryProposer implements EngineProxy.Listener {
         while (!unappliedIndexes.isEmpty() && unappliedIndexes.peekLong() <= log.getAppliedIndex()) {
             unappliedIndexes.pollLong();
             unappliedBytes -= unappliedLengths.pollLong();
-            commitLatency.recordDuration(nowNs - proposalTimesNs.pollLong());
+            long latencyNs = nowNs - proposalTimesNs.pollLong();
+            commitLatency.recordDuration(latencyNs);
+            long targetNs = Math.clamp(latencyNs / ENTRIES_PER_COMMIT, MIN_ENTRY_INTERVAL_NS, MAX_ENTRY_INTERVAL_NS);
+            entryIntervalNs += (targetNs - entryIntervalNs) / SMOOTHING_DIVISOR;
         }
     }
 
