@@ -55,7 +55,6 @@ public final class EventLoop implements Environment, Executor, AutoCloseable {
     private final List<EventLoop> children = new ArrayList<>();
     private final List<Thread> childThreads = new ArrayList<>();
     private final LoopLease lease = new LoopLease();
-    private final Runnable wakeUpAction = this::wakeUp;
     private Agent agent = _ -> 0;
     private boolean isThreadShared;
     private volatile boolean isSpinning;
@@ -151,17 +150,22 @@ public final class EventLoop implements Environment, Executor, AutoCloseable {
                 isSpinning = true;
             }
         }
-        if (!isThreadShared || !isSpinning) {
-            releaseChildren();
-            return 0;
-        }
+        boolean needsLeases = isThreadShared && isSpinning;
         int workCount = 0;
         for (int i = 0; i < children.size() && !isStopRequested; i++) {
             EventLoop child = children.get(i);
-            // Waiting for the lease counts as work, because blocking would withdraw the request.
-            workCount += child.lease.tryAcquire(child.wakeUpAction)
-                    ? child.pollEvents(0) + child.runAgent(clock.getNanoTime())
-                    : 1;
+            if (child.lease.isLeased()) {
+                workCount += child.pollEvents(0) + child.runAgent(clock.getNanoTime());
+            } else if (needsLeases) {
+                // Waiting for the lease counts as work, because blocking would withdraw the request.
+                child.lease.request();
+                child.wakeUp();
+                workCount++;
+            }
+        }
+        if (!needsLeases) {
+            // Only now, so that what this iteration has sent to the children does not wait for their threads to wake.
+            releaseChildren();
         }
         return workCount;
     }
@@ -266,9 +270,6 @@ public final class EventLoop implements Environment, Executor, AutoCloseable {
     @Override
     public void setThreadShared(boolean isShared) {
         isThreadShared = isShared;
-        if (!isShared) {
-            releaseChildren();
-        }
     }
 
     @Override

@@ -15,12 +15,13 @@ final class LoopLease {
     private final AtomicReference<State> state = new AtomicReference<>(State.OWNED);
     private volatile @Nullable Thread owner;
 
-    /** For the parent. Returns true once it may run the loop. {@code wakeUpOwner} ends the owner's blocking poll. */
-    boolean tryAcquire(Runnable wakeUpOwner) {
-        if (state.get() == State.OWNED) {
-            state.set(State.REQUESTED);
-            wakeUpOwner.run();
-        }
+    /** For the parent, which then wakes the owner. */
+    void request() {
+        state.compareAndSet(State.OWNED, State.REQUESTED);
+    }
+
+    /** Tells whether the parent may run the loop. */
+    boolean isLeased() {
         return state.get() == State.LEASED;
     }
 

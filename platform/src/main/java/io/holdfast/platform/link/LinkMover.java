@@ -1,6 +1,7 @@
 package io.holdfast.platform.link;
 
 import io.holdfast.platform.Connection;
+import io.holdfast.platform.ConnectionHandler;
 import io.holdfast.platform.DetachedConnection;
 import io.holdfast.platform.Environment;
 import io.holdfast.platform.Network;
@@ -8,9 +9,11 @@ import io.holdfast.platform.NodeId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Opens the links of authenticated connections on another event loop. It runs on the loop of the handshakes. */
 final class LinkMover {
+    private final boolean isSameLoop;
     private final Environment target;
     private final Network targetNetwork;
     private final LinkHandler handler;
@@ -25,6 +28,7 @@ final class LinkMover {
             Network targetNetwork,
             LinkTransport.Options options,
             LinkHandler handler) {
+        isSameLoop = source.equals(target);
         this.target = target;
         this.targetNetwork = targetNetwork;
         this.handler = handler;
@@ -35,11 +39,17 @@ final class LinkMover {
         return targetLinks;
     }
 
-    void moveConnection(Connection connection, PeerHello hello) {
+    /** Returns the connection's next handler on this loop, or null if it has left. */
+    @Nullable
+    ConnectionHandler moveConnection(Connection connection, PeerHello hello) {
         linkedPeers.add(hello.nodeId());
+        if (isSameLoop) {
+            return targetLinks.openLink(connection, hello, handler);
+        }
         DetachedConnection detached = connection.detach();
         target.execute(
                 () -> detached.attachTo(targetNetwork, attached -> targetLinks.openLink(attached, hello, handler)));
+        return null;
     }
 
     boolean hasLink(NodeId peer) {

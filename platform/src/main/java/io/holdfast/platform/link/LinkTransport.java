@@ -180,8 +180,7 @@ public final class LinkTransport implements Transport {
         if (matcherLinkMover == null || hello.nodeId().kind() != NodeId.Kind.MATCHER) {
             return links.openLink(connection, hello, handler);
         }
-        matcherLinkMover.moveConnection(connection, hello);
-        return null;
+        return matcherLinkMover.moveConnection(connection, hello);
     }
 
     private boolean hasLink(NodeId peer) {
