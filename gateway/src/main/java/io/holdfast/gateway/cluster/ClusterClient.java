@@ -40,9 +40,6 @@ public final class ClusterClient implements LinkHandler, RecordStream.EntryConsu
     /** That window grows with the backlog, so that a busy or distant gateway drains it as fast as the others. */
     private static final int BACKLOG_ROUND_TRIP_COUNT = 32;
 
-    /** Each TCP segment costs the leader about as much as an order does, so a busy gateway gathers its requests. */
-    private static final long MIN_BATCH_INTERVAL_NS = 300_000L;
-
     private final int clientId;
     private final int maxClusterVersion;
     private final long incarnation;
@@ -56,6 +53,7 @@ public final class ClusterClient implements LinkHandler, RecordStream.EntryConsu
     private final int recordSlotCount;
     private final FailoverLog failoverLog;
     private final DurationSampler commitSampler;
+    private final BatchInterval batchInterval = new BatchInterval();
     private final MessageHeaderDecoder headerDecoder = new MessageHeaderDecoder();
     private final MatcherStatusDecoder statusDecoder = new MatcherStatusDecoder();
     private final CommitPositionDecoder positionDecoder = new CommitPositionDecoder();
@@ -101,7 +99,10 @@ public final class ClusterClient implements LinkHandler, RecordStream.EntryConsu
         inFlight = new InFlightRequests(options.maxInFlightCount(), options.maxBatchLength());
         recordSlotCount = options.maxInFlightCount() / 8;
         failoverLog = new FailoverLog(metrics);
-        commitSampler = new DurationSampler(metrics.commitLatency::recordDuration);
+        commitSampler = new DurationSampler(latencyNs -> {
+            metrics.commitLatency.recordDuration(latencyNs);
+            batchInterval.onCommit(latencyNs);
+        });
         new RegisterClientEncoder()
                 .wrapAndApplyHeader(registration, 0, new MessageHeaderEncoder())
                 .clientId(clientId)
@@ -244,8 +245,8 @@ public final class ClusterClient implements LinkHandler, RecordStream.EntryConsu
             registrationSent = registrationSent || link.offer(registration, 0, registration.capacity());
             return 0;
         }
-        if (inFlight.hasUnansweredBatch() && nowNs - lastBatchNs < MIN_BATCH_INTERVAL_NS) {
-            environment.requestWakeUp(lastBatchNs + MIN_BATCH_INTERVAL_NS);
+        if (inFlight.hasUnansweredBatch() && nowNs - lastBatchNs < batchInterval.getIntervalNs()) {
+            environment.requestWakeUp(lastBatchNs + batchInterval.getIntervalNs());
             return 0;
         }
         if (records.transmitEntries(this)) {
