@@ -66,3 +66,27 @@ The table then takes 103 MB, against 50 MB reserved for 512 sessions.
 
 A gateway does not learn of a close. So a pending or refused request takes over the ClOrdID of a finished order, which is
 right after a close, and is what the broker meant before one.
+
+## Revision: a refusal is a held request
+
+The `RefusedReplace` record and the copies of held cancels took different paths, and each failing seed added a rule that
+dated one against the other. The rewriting could even lead a cancel to another order (seed 6001039).
+
+Now a refused replace is a `HeldRequest` with the refusal `BUSINESS_REJECTED`. It is copied and ordered like a cancel, gets
+no report, and does not count as the answer to a resend. The record and the rewriting under version 3 are
+gone. It costs a whole request in the journal, the copies and the log, which has not been measured. A replace that gets 380=0
+at the storage limit is sent as an ordinary request with that refusal.
+
+The leader's status now has the start and the scheduled end of the day, so a cancel or a refused replace no longer takes over
+the ClOrdID of an order that finished today. A pending order or replace still hides that order, and the matchers resolve what
+names it: they may have accepted it after a close that the gateway has missed.
+
+The table keeps 980,000 entries in 79 MB, and loads the older finished orders after the Logon reply. `bench gateway-takeover`
+with 2 gateways, 666 sessions, 333,000 resting orders and 25,000 requests/s ran on 32 cores at a load average of 28 to 69,
+so its times are only indicative:
+
+| version | median takeover of three runs, s | highest resident memory, MiB |
+| --- | --- | --- |
+| fbf729a | 1.89, 1.36, 1.42 | 478 |
+| Aliases and 128 finished ClOrdIDs before the reply | 2.53, 1.97, 1.87 | 490 |
+| This revision, with other changes made meanwhile | 2.26, 1.56, 1.11 | 493 |

@@ -104,6 +104,7 @@
       <validValue name="TIME_IN_FORCE_MISMATCH" sinceVersion="2">33</validValue>
       <validValue name="MASS_STATUS_ABORTED" sinceVersion="2">34</validValue>
       <validValue name="ORDER_REPLACED_LATER" sinceVersion="3">35</validValue>
+      <validValue name="BUSINESS_REJECTED" sinceVersion="3" description="A replace that its gateway has answered. It gets no report, and its ClOrdID leads to its order but stays free for reuse">36</validValue>
     </enum>
     <!-- Why a gateway refused a message by itself. -->
     <enum name="BusinessRejectReason" encodingType="uint8">
@@ -243,7 +244,7 @@
   <sbe:message name="NoOperation" id="5">
   </sbe:message>
 
-  <!-- An OrderRequest that got a pending notice. It is applied once, whatever the session's epoch and whoever submits it. -->
+  <!-- An OrderRequest that got a pending notice, or a replace that got 380=4. It is applied once, whatever the session's epoch and whoever submits it. -->
   <sbe:message name="HeldRequest" id="6" sinceVersion="2">
     <field name="logonId" id="1" type="int64"
            description="Of the connection that received the request"/>
@@ -252,18 +253,6 @@
     <field name="orderId" id="4" type="int64" sinceVersion="3"
            description="OrderID(37) of the notice, or 0. The request reaches no other order"/>
     <data name="request" id="3" type="Payload"/>
-  </sbe:message>
-
-  <!-- A replace that got a BusinessReject. Its ClOrdID leads to its order and stays free for reuse, whatever the session's epoch. -->
-  <sbe:message name="RefusedReplace" id="7" sinceVersion="3">
-    <field name="sessionId" id="1" type="int32"/>
-    <field name="sessionEpoch" id="2" type="int32"/>
-    <field name="orderId" id="3" type="int64"
-           description="0 if the order may still be pending, -1 if the gateway knows all open and pending orders and origClOrdId names none"/>
-    <field name="transactTimeNs" id="4" type="int64"/>
-    <field name="inboundSeqNum" id="7" type="int64"/>
-    <data name="clOrdId" id="5" type="Text"/>
-    <data name="origClOrdId" id="6" type="Text"/>
   </sbe:message>
 
   <!-- ===== Commands: a log entry is a sequence of them, each behind an int32 length. ===== -->
@@ -544,6 +533,9 @@
            description="Reports per second that one session may cause before its gateway stops reading it. 0 means no limit"/>
     <field name="echoedTimeNs" id="20" type="int64" sinceVersion="3"
            description="The sentTimeNs of the latest GatewayStatus, or the null value"/>
+    <field name="dayStartNs" id="30" type="int64" sinceVersion="3"/>
+    <field name="dayEndNs" id="31" type="int64" sinceVersion="3"
+           description="The next scheduled close, or the maximum value"/>
   </sbe:message>
 
   <!-- Sent by the leader, in version order, for each session changed after the directoryVersion of the gateway. -->

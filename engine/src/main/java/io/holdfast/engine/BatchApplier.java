@@ -13,7 +13,6 @@ import io.holdfast.protocol.sbe.LogonDecoder;
 import io.holdfast.protocol.sbe.MessageHeaderDecoder;
 import io.holdfast.protocol.sbe.NoOperationDecoder;
 import io.holdfast.protocol.sbe.OrderRequestDecoder;
-import io.holdfast.protocol.sbe.RefusedReplaceDecoder;
 import io.holdfast.protocol.sbe.RequestBatchDecoder;
 import io.holdfast.protocol.sbe.SequenceRecordDecoder;
 import org.agrona.DirectBuffer;
@@ -34,7 +33,6 @@ final class BatchApplier {
     private final HeldRequestDecoder held = new HeldRequestDecoder();
     private final LogonDecoder logon = new LogonDecoder();
     private final SequenceRecordDecoder record = new SequenceRecordDecoder();
-    private final RefusedReplaceDecoder refusal = new RefusedReplaceDecoder();
     private final JournalMarkDecoder mark = new JournalMarkDecoder();
 
     // Progress in the unfinished batch.
@@ -122,7 +120,6 @@ final class BatchApplier {
                         clientId, logon.wrapAndApplyHeader(buffer, offset, header), state.venue.getSequenceLease());
             case SequenceRecordDecoder.TEMPLATE_ID ->
                 state.numbering.applyRecord(clientId, record.wrapAndApplyHeader(buffer, offset, header));
-            case RefusedReplaceDecoder.TEMPLATE_ID -> applyRefusedReplace(timestampNs, buffer, offset);
             case JournalMarkDecoder.TEMPLATE_ID ->
                 applyMark(
                         clientId,
@@ -183,19 +180,6 @@ final class BatchApplier {
         if (state.version.isAtLeast(ClusterVersion.V2) && state.clients.completeReplay(clientId, journalMark)) {
             state.numbering.onJournalReplayed(clientId);
         }
-    }
-
-    private void applyRefusedReplace(long timestampNs, DirectBuffer buffer, int offset) {
-        if (!state.version.isAtLeast(ClusterVersion.V3)) {
-            state.venue.recordMalformedMessage();
-            return;
-        }
-        refusal.wrapAndApplyHeader(buffer, offset, header);
-        state.matching.applyRefusedReplace(
-                refusal,
-                state.heldRequests.findMaxOrderId(refusal.sessionId(), refusal.sessionEpoch()),
-                refusal.transactTimeNs() <= state.venue.getLastDayCloseTimeNs(),
-                timestampNs);
     }
 
     private void onOrderProgress(boolean isFinished) {

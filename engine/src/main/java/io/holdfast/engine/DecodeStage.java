@@ -8,7 +8,6 @@ import io.holdfast.engine.matching.RequestGroup;
 import io.holdfast.engine.pipeline.Stage;
 import io.holdfast.protocol.sbe.HeldRequestDecoder;
 import io.holdfast.protocol.sbe.OrderRequestDecoder;
-import io.holdfast.protocol.sbe.RefusedReplaceDecoder;
 import io.holdfast.protocol.sbe.RequestBatchDecoder;
 import io.holdfast.protocol.sbe.SequenceRecordDecoder;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -114,7 +113,6 @@ final class DecodeStage extends Stage {
     private void decodeRequest(UnsafeBuffer buffer, RequestGroup group, int offset, int length) {
         switch (MessageValidator.getValidTemplateId(buffer, offset, length)) {
             case OrderRequestDecoder.TEMPLATE_ID -> decoder.addOrder(group, offset, offset);
-            case RefusedReplaceDecoder.TEMPLATE_ID -> decoder.addRefusedReplace(group, offset);
             case SequenceRecordDecoder.TEMPLATE_ID -> decoder.addSequenceRecord(group, offset);
             case HeldRequestDecoder.TEMPLATE_ID -> {
                 if (MessageValidator.holdsValidOrder(buffer, offset)) {

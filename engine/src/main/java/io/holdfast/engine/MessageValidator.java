@@ -20,7 +20,6 @@ import io.holdfast.protocol.sbe.MessageHeaderDecoder;
 import io.holdfast.protocol.sbe.NoOperationDecoder;
 import io.holdfast.protocol.sbe.OperatorCommandDecoder;
 import io.holdfast.protocol.sbe.OrderRequestDecoder;
-import io.holdfast.protocol.sbe.RefusedReplaceDecoder;
 import io.holdfast.protocol.sbe.RegisterClientDecoder;
 import io.holdfast.protocol.sbe.RequestBatchDecoder;
 import io.holdfast.protocol.sbe.SequenceRecordDecoder;
@@ -56,7 +55,6 @@ public final class MessageValidator {
                 LogonDecoder.class,
                 SequenceRecordDecoder.class,
                 JournalMarkDecoder.class,
-                RefusedReplaceDecoder.class,
                 NoOperationDecoder.class,
                 HeldRequestDecoder.class);
         addLayouts(

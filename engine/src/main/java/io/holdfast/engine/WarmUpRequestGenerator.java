@@ -6,7 +6,6 @@ import io.holdfast.protocol.sbe.LogonEncoder;
 import io.holdfast.protocol.sbe.MessageHeaderEncoder;
 import io.holdfast.protocol.sbe.OrderRequestEncoder;
 import io.holdfast.protocol.sbe.OrderType;
-import io.holdfast.protocol.sbe.RefusedReplaceEncoder;
 import io.holdfast.protocol.sbe.RequestType;
 import io.holdfast.protocol.sbe.SequenceRecordEncoder;
 import io.holdfast.protocol.sbe.TimeInForce;
@@ -74,24 +73,13 @@ public final class WarmUpRequestGenerator {
         }
         Order order = openOrders.get(random.nextInt(openOrders.size()));
         return switch (random.nextInt(3)) {
-            case 0 ->
+            case 0, 1 ->
                 new HeldRequestEncoder()
                         .wrapAndApplyHeader(buffer, 0, header)
                         .putRequest(payload, 0, encodeOrderRequest(payload))
                         .limit();
-            case 1 -> encodeRefusedReplace(buffer, order);
             default -> encodeSequenceRecord(buffer, order.sessionId());
         };
-    }
-
-    private int encodeRefusedReplace(MutableDirectBuffer buffer, Order order) {
-        return new RefusedReplaceEncoder()
-                .wrapAndApplyHeader(buffer, 0, header)
-                .sessionId(order.sessionId())
-                .sessionEpoch(SESSION_EPOCH)
-                .clOrdId("WARM-UP-REFUSED-" + ++requestCount)
-                .origClOrdId(order.clOrdId())
-                .limit();
     }
 
     /** The local messages follow the Logon reply, ahead of every report. Nobody reads their bodies. */

@@ -8,7 +8,7 @@ import io.holdfast.protocol.sbe.HeldRequestEncoder;
 import io.holdfast.protocol.sbe.MessageHeaderEncoder;
 import io.holdfast.protocol.sbe.OrderRequestEncoder;
 import io.holdfast.protocol.sbe.OrderType;
-import io.holdfast.protocol.sbe.RefusedReplaceEncoder;
+import io.holdfast.protocol.sbe.Reason;
 import io.holdfast.protocol.sbe.RequestType;
 import io.holdfast.protocol.sbe.TimeInForce;
 import java.util.ArrayList;
@@ -84,21 +84,13 @@ final class RandomLog {
         int sessionId = random.nextInt(SESSION_COUNT);
         long seqNum = ++lastSeqNums[sessionId];
         String clOrdId = random.nextInt(20) == 0 ? drawEarlierClOrdId(seqNum) : Long.toString(seqNum);
-        if (random.nextInt(50) == 0) {
-            return TestMessages.encodeMessage(buffer -> new RefusedReplaceEncoder()
-                    .wrapAndApplyHeader(buffer, 0, new MessageHeaderEncoder())
-                    .sessionId(sessionId)
-                    .sessionEpoch(EPOCH)
-                    .clOrdId(clOrdId)
-                    .origClOrdId(drawEarlierClOrdId(seqNum))
-                    .limit());
-        }
         byte[] order = TestMessages.encodeMessage(buffer -> new OrderRequestEncoder()
                 .wrapAndApplyHeader(buffer, 0, new MessageHeaderEncoder())
                 .sessionId(sessionId)
                 .sessionEpoch(EPOCH)
                 .inboundSeqNum(seqNum)
                 .requestType(TYPES.get(random.nextInt(TYPES.size())))
+                .refusal(random.nextInt(50) == 0 ? Reason.BUSINESS_REJECTED : Reason.NONE)
                 .side((byte) (sessionId == 0 ? '2' : '1'))
                 .orderType(OrderType.LIMIT)
                 .timeInForce(random.nextInt(8) == 0 ? TimeInForce.GOOD_TILL_CANCEL : TimeInForce.DAY)

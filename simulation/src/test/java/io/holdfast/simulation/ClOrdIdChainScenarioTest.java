@@ -247,6 +247,50 @@ class ClOrdIdChainScenarioTest {
     }
 
     @Test
+    void appliesTheCopiesOfRefusalsBeforeTheNextLogon() {
+        startVenue(ClusterVersion.LATEST);
+        startOutage();
+        refuseReplace("Y1", "X");
+        refuseReplace("Y2", "Y1");
+
+        moveToBackup(true);
+
+        assertResponse("F", "11=C|41=Y2" + BUY, "150=4|37=1|41=X");
+    }
+
+    @Test
+    void keepsTheClOrdIdsOfAFinishedOrderWhenAnOutageReusesThem() {
+        startVenue(ClusterVersion.LATEST);
+        assertResponse("D", "11=OTHER" + TERMS, "150=0|37=3");
+        assertResponse("F", "11=C|41=X" + BUY, "150=4");
+        startOutage();
+
+        refuseReplace("X", "OTHER");
+        assertResponse("F", "11=C|41=OTHER" + BUY, "150=6|37=3");
+
+        assertNotices("37=1|14=30|151=0", "X", "C");
+        endOutage();
+        assertResponse("H", "11=OTHER" + BUY, "150=I|37=3|39=0");
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"MANY_ORDERS", "MOVE"})
+    void showsTheFirstFinishedOrderOfTheDayInThePendingNotice(Event event) {
+        startVenue(ClusterVersion.LATEST);
+        assertResponse("F", "11=C|41=X" + BUY, "150=4");
+        for (int index = 0; index < 2000; index++) {
+            broker.sendMessage("D", "11=IOC" + index + TERMS.replace("59=1", "59=3"));
+        }
+        simulator.runFor(2 * SECOND_NS);
+        applyEvent(event);
+        simulator.runFor(2 * SECOND_NS);
+
+        startOutage();
+
+        assertNotices("37=1|14=30|151=0", "X", "C");
+    }
+
+    @Test
     void keepsTheClOrdIdsFromBeforeAnUpgrade() {
         startVenue(ClusterVersion.V2);
         extendChain(600);

@@ -11,7 +11,6 @@ import io.holdfast.protocol.sbe.DefineSessionDecoder;
 import io.holdfast.protocol.sbe.DefinitionConflict;
 import io.holdfast.protocol.sbe.OrderRequestDecoder;
 import io.holdfast.protocol.sbe.Reason;
-import io.holdfast.protocol.sbe.RefusedReplaceDecoder;
 
 /**
  * The deterministic matching state machine: the same calls on the same {@link StateMemory} give the same reports.
@@ -37,7 +36,6 @@ public final class MatchingEngine {
     private final Request groupRequest = new Request();
     private final Request heldRequest = new Request();
     private final Request version2HeldRequest = new Request();
-    private final Request refusedReplace = new Request();
     private final int quantum;
 
     private Request request = groupRequest;
@@ -181,27 +179,6 @@ public final class MatchingEngine {
         held.instrument = state.instruments.findInstrument(held.symbol);
         state.clOrdIds.hashRequest(held);
         return startRequest(held, timestampNs);
-    }
-
-    /**
-     * Makes the ClOrdID of a replace that a gateway refused lead to its order. It leaves the group as it is.
-     *
-     * @param maxOrderId from {@link #addHeldRequestBarrier}, or Long.MAX_VALUE unless the session has logged on again
-     * @param precedesClose whether a trading day has closed since the refusal
-     */
-    public void applyRefusedReplace(
-            RefusedReplaceDecoder decoder, long maxOrderId, boolean precedesClose, long timestampNs) {
-        requireFinishedRequest();
-        refusedReplace.decodeRefusedReplace(decoder);
-        refusedReplace.orderId = decoder.orderId();
-        refusedReplace.sessionEpoch = decoder.sessionEpoch();
-        refusedReplace.inboundSeqNum = decoder.inboundSeqNum();
-        boolean isLate = maxOrderId != Long.MAX_VALUE;
-        refusedReplace.maxOrderId =
-                isLate && precedesClose ? Math.min(maxOrderId, state.counters.getEndOfDayBarrier()) : maxOrderId;
-        state.clOrdIds.hashRequest(refusedReplace);
-        reports.setTimestamp(timestampNs);
-        handler.handleRefusedReplace(refusedReplace, isLate);
     }
 
     /** Called once cluster version 3 is active. From then on {@link #scanOpenOrders} lists every ClOrdID of an order. */

@@ -9,7 +9,6 @@ import io.holdfast.protocol.sbe.MessageHeaderDecoder;
 import io.holdfast.protocol.sbe.OrderRequestDecoder;
 import io.holdfast.protocol.sbe.OrderType;
 import io.holdfast.protocol.sbe.Reason;
-import io.holdfast.protocol.sbe.RefusedReplaceDecoder;
 import io.holdfast.protocol.sbe.RequestType;
 import io.holdfast.protocol.sbe.TimeInForce;
 import org.agrona.DirectBuffer;
@@ -98,20 +97,6 @@ final class Request {
             orderId = 0;
             attributes.clear();
         }
-    }
-
-    /** Sets only the type, the session and the two ClOrdIDs. */
-    void decodeRefusedReplace(RefusedReplaceDecoder decoder) {
-        decodeRefusedReplace(copyMessage(decoder.buffer(), decoder.offset(), decoder.limit()), 0);
-    }
-
-    void decodeRefusedReplace(byte[] bytes, int messageOffset) {
-        type = RequestType.REPLACE;
-        sessionId = ByteArrays.getInt(
-                bytes, messageOffset + Messages.HEADER_LENGTH + RefusedReplaceDecoder.sessionIdEncodingOffset());
-        isTruncated = false;
-        int offset = decodeText(clOrdId, bytes, findBlockEnd(bytes, messageOffset), Messages.MAX_CL_ORD_ID_LENGTH);
-        decodeText(origClOrdId, bytes, offset, Messages.MAX_CL_ORD_ID_LENGTH);
     }
 
     /** Tells whether the request has an OrderID(37) other than {@code actualOrderId}. */

@@ -63,12 +63,6 @@ public final class RequestDecoder {
         }
     }
 
-    public void addRefusedReplace(RequestGroup group, int offset) {
-        request.decodeRefusedReplace(group.bytes, offset);
-        ClOrdIds.hashRequest(request, hashSeed);
-        group.addRequest(offset, request.sessionId, 0, request.clOrdIdHash, request.origClOrdIdHash);
-    }
-
     public void addSequenceRecord(RequestGroup group, int offset) {
         int sessionId = ByteArrays.getInt(
                 group.bytes, offset + Messages.HEADER_LENGTH + SequenceRecordDecoder.sessionIdEncodingOffset());

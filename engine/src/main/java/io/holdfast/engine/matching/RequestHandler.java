@@ -44,45 +44,41 @@ final class RequestHandler {
     }
 
     /** Makes the ClOrdID of a replace that a gateway refused lead to its order. The latest such refusal decides. */
-    void handleRefusedReplace(Request request, boolean isLate) {
-        int order = findRefusedOrder(request);
-        if (order == 0
+    private void handleRefusedReplace(Request request) {
+        if (request.isTruncated
                 || clOrdIds.isFull()
                 || clOrdIds.getOrder(findClOrdId(request.sessionId, request.clOrdId, request.clOrdIdHash)) != 0) {
             return;
         }
-        int hash = ClOrdIds.toReusableHash(request.clOrdIdHash);
-        int previous = findClOrdId(request.sessionId, request.clOrdId, hash);
+        int order = findAmendedOrder(request);
+        int previous = findRefusal(request);
         if (previous != 0) {
-            if (isLate || clOrdIds.getOrder(previous) == order) {
+            int previousOrder = clOrdIds.getOrder(previous);
+            if (order == 0
+                    || order == previousOrder
+                    || (previousOrder != 0
+                            && state.heldCancelTargets.isStoredAfter(request, previous, previousOrder))) {
                 return;
             }
             clOrdIds.removeFromIndex(previous);
         }
-        storeClOrdId(request, hash, order);
-    }
-
-    /** The OrderID that the gateway knew decides only if OrigClOrdID has lost or changed its order since the refusal. */
-    private int findRefusedOrder(Request request) {
-        if (request.isTruncated || !state.policies.isDefined(request.sessionId)) {
-            return 0;
-        }
-        int origClOrdId = findOrderClOrdId(request.sessionId, request.origClOrdId, request.origClOrdIdHash);
-        int order = clOrdIds.getOrder(origClOrdId);
-        if (order != 0
-                && !isFromLaterHeldRequest(request, origClOrdId)
-                && (orders.getOrderId(order) == 0
-                        || !state.heldCancelTargets.isStoredAfter(request, origClOrdId, order))) {
-            return order;
-        }
-        return request.orderId > 0 ? state.heldCancelTargets.findOrder(request.sessionId, request.orderId) : 0;
+        storeClOrdId(request, request.clOrdIdHash, order);
     }
 
     private boolean isFromLaterHeldRequest(Request request, int clOrdId) {
         return state.clOrdIdChains.isHeld(clOrdId) && state.heldCancelTargets.isSentAfter(request, clOrdId);
     }
 
+    /** Returns the reusable ClOrdID with the text of the request's own, or 0. */
+    private int findRefusal(Request request) {
+        return findClOrdId(request.sessionId, request.clOrdId, ClOrdIds.toReusableHash(request.clOrdIdHash));
+    }
+
     private void handleUpdate(Request request) {
+        if (request.refusal == Reason.BUSINESS_REJECTED) {
+            handleRefusedReplace(request);
+            return;
+        }
         if (request.isTruncated || clOrdIds.isFull() || state.texts.isFull()) {
             handleUnstorableUpdate(request);
             return;
@@ -206,7 +202,8 @@ final class RequestHandler {
 
     /** Returns the ClOrdID's handle. One of an earlier day is reusable, and yields to a reusable one of today. */
     private int storeClOrdId(Request request, int hash, int order) {
-        int storedHash = request.isFromEarlierDay ? ClOrdIds.toReusableHash(hash) : hash;
+        boolean isReusable = request.isFromEarlierDay || request.refusal == Reason.BUSINESS_REJECTED;
+        int storedHash = isReusable ? ClOrdIds.toReusableHash(hash) : hash;
         boolean isHidden = request.isFromEarlierDay
                 && (order == 0 || findClOrdId(request.sessionId, request.clOrdId, storedHash) != 0);
         int clOrdId = clOrdIds.addClOrdId(request.sessionId, request.clOrdId, storedHash, order);

@@ -16,6 +16,7 @@ import io.holdfast.protocol.sbe.HeldRequestDecoder;
 import io.holdfast.protocol.sbe.MessageHeaderDecoder;
 import io.holdfast.protocol.sbe.OrderRequestDecoder;
 import io.holdfast.protocol.sbe.OrderRequestEncoder;
+import io.holdfast.protocol.sbe.Reason;
 import java.util.BitSet;
 import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
@@ -152,6 +153,10 @@ public final class HeldRequestTable {
                 return SETTLED;
             }
         }
+        if (request.refusalRaw() == Reason.BUSINESS_REJECTED.value()) {
+            // Its reject may be lost with its gateway, so a resend still needs an answer.
+            return maxOrderId;
+        }
         markApplied(request, held.logonId(), numbering);
         boolean isCurrentNumbering = request.sessionEpoch() > rows.getValue(sessionId, RESET_EPOCH);
         if (isCurrentNumbering) {
@@ -183,12 +188,6 @@ public final class HeldRequestTable {
             appliedSeqNums.addSeqNum(sessionId, order.inboundSeqNum(), rows.getValue(sessionId, UNRAISED_SEQ_NUM));
         }
         return !isRepeat;
-    }
-
-    /** Returns the highest OrderID that a request of {@code epoch} can name, or 0 if that is no longer known. */
-    public long findMaxOrderId(int sessionId, int epoch) {
-        int currentEpoch = sessions.getEpoch(sessionId);
-        return currentEpoch == 0 ? 0 : epoch == currentEpoch ? IN_ORDER : ranges.findMaxOrderId(sessionId, epoch);
     }
 
     /** Writes the data field {@code appliedSeqNums} of a SessionState, and returns its length with the prefix. */

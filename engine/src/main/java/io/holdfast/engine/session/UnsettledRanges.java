@@ -88,17 +88,6 @@ final class UnsettledRanges {
         return range;
     }
 
-    /** Returns the highest maxOrderId among the ranges of {@code epoch}, or 0. */
-    long findMaxOrderId(int sessionId, int epoch) {
-        long maxOrderId = 0;
-        for (long range = firstRanges.getValue(sessionId, 0); range != NONE; range = ranges.getValue(range, NEXT)) {
-            if (ranges.getValue(range, EPOCH) == epoch) {
-                maxOrderId = Math.max(maxOrderId, ranges.getValue(range, MAX_ORDER_ID));
-            }
-        }
-        return maxOrderId;
-    }
-
     /** Removes the numbers from {@code firstSeqNum} through {@code lastSeqNum}, and returns the range's maxOrderId. */
     long settleNumbers(int sessionId, long range, long firstSeqNum, long lastSeqNum) {
         long lowerSeqNum = ranges.getValue(range, FIRST_SEQ_NUM);

@@ -72,7 +72,7 @@ final class ReportTexts {
     /** Returns Text(58), which is empty for NONE. */
     private static String getText(Reason reason) {
         return switch (reason) {
-            case NONE, NULL_VAL, SBE_UNKNOWN -> "";
+            case NONE, BUSINESS_REJECTED, NULL_VAL, SBE_UNKNOWN -> "";
             case UNKNOWN_SYMBOL -> "Unknown Symbol(55)";
             case INSTRUMENT_HALTED -> "Instrument is halted";
             case INVALID_PRICE -> "Price(44) is missing, out of range or not in whole ticks";

@@ -8,7 +8,6 @@ import io.holdfast.gateway.journal.RecordStream;
 import io.holdfast.platform.link.Link;
 import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.HeldCopiesEncoder;
-import io.holdfast.protocol.sbe.HeldRequestEncoder;
 import io.holdfast.protocol.sbe.MessageHeaderEncoder;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -36,9 +35,7 @@ public final class CopySender {
     private final List<Holder> holders = new ArrayList<>();
     private final ArrayDeque<Batch> unconfirmedBatches = new ArrayDeque<>();
     private final ByteQueue unsent = new ByteQueue(1024);
-    private final ExpandableArrayBuffer heldBuffer = new ExpandableArrayBuffer();
     private final ExpandableArrayBuffer message = new ExpandableArrayBuffer();
-    private final HeldRequestEncoder held = new HeldRequestEncoder();
     private final HeldCopiesEncoder copies = new HeldCopiesEncoder();
     private final MessageHeaderEncoder header = new MessageHeaderEncoder();
 
@@ -82,15 +79,8 @@ public final class CopySender {
         sentNs = nowNs;
     }
 
-    /** Holds the OrderRequest at {@code offset}. The other arguments are the fields of a HeldRequest. */
-    public void holdRequest(
-            long logonId, long firstSeqNum, long orderId, DirectBuffer buffer, int offset, int length, long nowNs) {
-        int heldLength = held.wrapAndApplyHeader(heldBuffer, 0, header)
-                .logonId(logonId)
-                .firstSeqNum(firstSeqNum)
-                .orderId(orderId)
-                .putRequest(buffer, offset, length)
-                .limit();
+    /** Holds the HeldRequest at the start of {@code heldBuffer}. */
+    public void holdRequest(DirectBuffer heldBuffer, int heldLength, long nowNs) {
         if (unsent.getSize() + LENGTH_PREFIX_SIZE + heldLength > CopyStore.MAX_BATCH_LENGTH) {
             sendCopies(nowNs);
         }

@@ -69,6 +69,8 @@ public final class ClusterClient implements LinkHandler, RecordStream.EntryConsu
     private int windowBytes;
     private int activeVersion;
     private long sequenceLease;
+    private long dayStartNs;
+    private long dayEndNs;
     private long leaderDirectoryVersion;
     private long lastProgressNs;
     private long leaderHeardNs;
@@ -154,6 +156,11 @@ public final class ClusterClient implements LinkHandler, RecordStream.EntryConsu
     /** Returns how long there has been no leader, or 0 if there is one. */
     public long getLeaderlessNs() {
         return leader == null ? nowNs - leaderHeardNs : 0;
+    }
+
+    /** Returns the start of the trading day at {@code epochNs}, or Long.MAX_VALUE if the leader does not report it. */
+    public long getDayStartNs(long epochNs) {
+        return dayEndNs <= 0 ? Long.MAX_VALUE : epochNs >= dayEndNs ? dayEndNs : dayStartNs;
     }
 
     /** Returns the highest cluster version that a matcher has reported as active. */
@@ -316,6 +323,10 @@ public final class ClusterClient implements LinkHandler, RecordStream.EntryConsu
         activeVersion = Math.max(activeVersion, status.activeVersion());
         matchers.onStatus(matcher, status);
         followLeader();
+        if (matcher.equals(leader)) {
+            dayStartNs = status.dayStartNs();
+            dayEndNs = status.dayEndNs();
+        }
     }
 
     private void followLeader() {

@@ -9,7 +9,6 @@ import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.HeldRequestDecoder;
 import io.holdfast.protocol.sbe.JournalMarkEncoder;
 import io.holdfast.protocol.sbe.MessageHeaderEncoder;
-import io.holdfast.protocol.sbe.RefusedReplaceDecoder;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.slf4j.Logger;
@@ -195,8 +194,7 @@ public final class RecordStream {
     private boolean canReplay(DirectBuffer buffer, int offset) {
 
         return !journal.getRecovered().isAfterDamage(transmitPosition)
-                || Messages.getTemplateId(buffer, offset) == HeldRequestDecoder.TEMPLATE_ID
-                || Messages.getTemplateId(buffer, offset) == RefusedReplaceDecoder.TEMPLATE_ID;
+                || Messages.getTemplateId(buffer, offset) == HeldRequestDecoder.TEMPLATE_ID;
     }
 
     private void bypassJournal(long nowNs) {

@@ -15,7 +15,7 @@ final class OrderEntries {
     private static final int AVERAGE_PRICE = 3;
     private static final int QUANTITIES = 4;
 
-    /** The tick of the last update, OrdStatus, FINISHED_BIT, and LeavesQty or the AliasType. */
+    /** The tick of the last update, OrdStatus, FINISHED_BIT, and LeavesQty or the AliasType. A finished order has its finishTimeNs instead of the tick and LeavesQty. */
     private static final int STATUS = 5;
 
     private static final int TARGET_KEY = AVERAGE_PRICE;
@@ -25,7 +25,9 @@ final class OrderEntries {
     private static final byte ALIAS = -1;
 
     private static final int TICK_SHIFT = 20;
-    private static final long FINISHED_BIT = 1L << 31;
+    private static final int QUANTITY_BITS = 31;
+    private static final long FINISHED_BIT = 1L << QUANTITY_BITS;
+    private static final int FINISH_TIME_SHIFT = 8;
     private static final int ORD_STATUS_SHIFT = 32;
     private static final AliasType[] ALIAS_TYPES = AliasType.values();
 
@@ -71,12 +73,20 @@ final class OrderEntries {
                 & ((1L << TICK_BITS) - 1);
     }
 
+    static long getFinishTimeNs(long[] entries, int slot) {
+        long status = entries[slot + STATUS];
+        return ((status >>> (Long.SIZE - TICK_BITS)) << QUANTITY_BITS | (status & (FINISHED_BIT - 1)))
+                << FINISH_TIME_SHIFT;
+    }
+
     static void readState(long[] entries, int slot, OrderState state) {
         state.orderId = entries[slot + ORDER_ID];
         state.averagePrice = entries[slot + AVERAGE_PRICE];
         state.orderQuantity = (int) (entries[slot + QUANTITIES] >>> Integer.SIZE);
         state.cumulativeQuantity = (int) entries[slot + QUANTITIES];
-        state.leavesQuantity = (int) (entries[slot + STATUS] & (FINISHED_BIT - 1));
+        boolean isOpen = isOpenOrder(entries, slot);
+        state.leavesQuantity = isOpen ? (int) (entries[slot + STATUS] & (FINISHED_BIT - 1)) : 0;
+        state.finishTimeNs = isOpen ? 0 : getFinishTimeNs(entries, slot);
         state.ordStatus = (byte) (entries[slot + STATUS] >>> ORD_STATUS_SHIFT);
     }
 
@@ -93,8 +103,14 @@ final class OrderEntries {
     static void writeState(long[] entries, int slot, OrderState state, boolean isFinished, long nowNs) {
         entries[slot + AVERAGE_PRICE] = state.averagePrice;
         entries[slot + QUANTITIES] = (long) state.orderQuantity << Integer.SIZE | state.cumulativeQuantity;
-        entries[slot + STATUS] =
-                toStatus(state.ordStatus, nowNs) | (isFinished ? FINISHED_BIT : 0) | state.leavesQuantity;
+        if (isFinished) {
+            long time = Math.ceilDiv(state.finishTimeNs, 1 << FINISH_TIME_SHIFT);
+            entries[slot + STATUS] = toStatus(state.ordStatus, (time >>> QUANTITY_BITS) << TICK_SHIFT)
+                    | FINISHED_BIT
+                    | (time & (FINISHED_BIT - 1));
+        } else {
+            entries[slot + STATUS] = toStatus(state.ordStatus, nowNs) | state.leavesQuantity;
+        }
     }
 
     @SuppressWarnings("EnumOrdinal") // The value never leaves this process.

@@ -8,4 +8,7 @@ public final class OrderState {
     public int cumulativeQuantity;
     public int leavesQuantity;
     public byte ordStatus;
+
+    /** For a finished order: a log time within the trading day to which its ClOrdIDs belong. */
+    long finishTimeNs;
 }

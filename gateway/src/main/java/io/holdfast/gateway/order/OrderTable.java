@@ -13,12 +13,12 @@ import org.agrona.collections.IntHashSet;
  * is also the only way in which entries are removed. See journal/order-path.md and journal/clordid-aliases.md.
  */
 public final class OrderTable {
-    private static final int SHARD_BITS = 9;
+    private static final int SHARD_BITS = 10;
 
-    // A rebuilt shard holds at least 1,200 orders per owner, up to 630,000 in all, so that a usual day never grows it.
-    private static final int RESERVED_SLOTS_PER_OWNER = 4;
-    private static final int MIN_RESERVED_SLOTS = 32;
-    private static final int MAX_RESERVED_SLOTS = 2048;
+    // A rebuilt table holds at least 3,600 entries per owner, up to 980,000 in all, so that a usual day never grows it.
+    private static final int RESERVED_SLOTS_PER_OWNER = 6;
+    private static final int MIN_RESERVED_SLOTS = 16;
+    private static final int MAX_RESERVED_SLOTS = 1600;
     private static final int MIN_SLOTS = 8;
     private static final int SLOT_BITS = 24;
 
@@ -32,15 +32,23 @@ public final class OrderTable {
     private static final int OPEN_ORDER_LOAD = 5;
 
     /** A shard grows for at most this many entries besides open orders: in all, ten minutes of replaces at peak flow. */
-    private static final int MAX_EVICTABLE_COUNT = 2048;
+    private static final int MAX_EVICTABLE_COUNT = 1088;
 
-    // The eviction ranks, lowest first. A shard does not grow for an order that finished more than RECENT_TICKS ago.
-    private static final long OLD_RANK = 0;
-    private static final long RECENT_RANK = 1;
+    /** Finished orders fill a shard up to this many entries, which MAX_RESERVED_SLOTS hold. */
+    private static final int MAX_COUNT_WITH_FINISHED = MAX_RESERVED_SLOTS * MAX_LOAD / 10 - 2;
+
+    /** A shard keeps this many entries of finished orders however many orders are open. */
+    private static final int MIN_FINISHED_COUNT = 64;
+
+    // The eviction ranks, lowest first.
+    private static final long FINISHED_RANK = 0;
+    private static final long PENDING_CANCEL_RANK = 1;
     private static final long OPEN_ALIAS_RANK = 2;
     private static final long OPEN_ORDER_RANK = 3;
     private static final int RANK_SHIFT = 60;
-    private static final long RECENT_TICKS = 2_000;
+
+    /** Fits an epoch time between the rank and the index of a priority. */
+    private static final int FINISH_PRIORITY_SHIFT = 27;
 
     /** The longest path is from an alias to a superseded ClOrdID, to the OrderID, to the last accepted ClOrdID. */
     private static final int MAX_ALIAS_HOPS = 8;
@@ -184,9 +192,11 @@ public final class OrderTable {
         if (countFromRank(OPEN_ALIAS_RANK, validCount) > maxCount) {
             sortAliasesByOwner(validCount - countFromRank(OPEN_ALIAS_RANK, validCount), validCount - openCount);
         }
-        int requiredCount = Math.min(countFromRank(RECENT_RANK, validCount), maxCount);
-        long[] shard = clearOrResize(shards[shardIndex], requiredCount);
-        int keptCount = Math.clamp(getEntryLimit(shard, RESIZED_LOAD), requiredCount, validCount);
+        int unfinishedCount = Math.min(countFromRank(PENDING_CANCEL_RANK, validCount), maxCount);
+        int keptCount = Math.min(
+                Math.min(validCount, maxCount),
+                Math.max(unfinishedCount + MIN_FINISHED_COUNT, MAX_COUNT_WITH_FINISHED));
+        long[] shard = clearOrResize(shards[shardIndex], keptCount, maxCount);
         for (int index = 0; index < validCount; index++) {
             int source = (int) (priorities[index] & ((1 << SLOT_BITS) - 1)) * ENTRY_LONGS;
             int owner = OrderEntries.getOwner(scratch, source);
@@ -223,16 +233,16 @@ public final class OrderTable {
 
     /** The entry's order must be selected. */
     private long computePriority(long[] shard, int slot, long nowNs) {
-        AliasType type = OrderEntries.getAliasType(shard, slot);
-        boolean isOpen = OrderEntries.isOpenOrder(selectedShard, selectedSlot);
-        long ageTicks = isOpen
-                ? OrderEntries.getAgeTicks(shard, slot, nowNs)
-                : OrderEntries.getAgeTicks(selectedShard, selectedSlot, nowNs);
-        long rank = ageTicks > RECENT_TICKS ? OLD_RANK : RECENT_RANK;
-        // A pending cancel is about to finish its order.
-        if (isOpen && type != AliasType.PENDING_CANCEL) {
-            rank = type == AliasType.NONE ? OPEN_ORDER_RANK : OPEN_ALIAS_RANK;
+        if (!OrderEntries.isOpenOrder(selectedShard, selectedSlot)) {
+            long finishTimeNs = OrderEntries.getFinishTimeNs(selectedShard, selectedSlot);
+            return FINISHED_RANK << RANK_SHIFT | (finishTimeNs >>> FINISH_PRIORITY_SHIFT) << SLOT_BITS;
         }
+        long ageTicks = OrderEntries.getAgeTicks(shard, slot, nowNs);
+        long rank = switch (OrderEntries.getAliasType(shard, slot)) {
+            case NONE -> OPEN_ORDER_RANK;
+            case PENDING_CANCEL -> PENDING_CANCEL_RANK;
+            case COMMITTED, REUSABLE, PENDING_REPLACE -> OPEN_ALIAS_RANK;
+        };
         return rank << RANK_SHIFT | ((1L << TICK_BITS) - 1 - ageTicks) << SLOT_BITS;
     }
 
@@ -254,7 +264,7 @@ public final class OrderTable {
         Arrays.sort(priorities, startIndex, endIndex);
     }
 
-    private long[] clearOrResize(long[] shard, int entryCount) {
+    private long[] clearOrResize(long[] shard, int entryCount, int maxCount) {
         int reservedSlots = Math.min(
                 maxShardSlots,
                 Math.clamp((long) owners.size() * RESERVED_SLOTS_PER_OWNER, MIN_RESERVED_SLOTS, MAX_RESERVED_SLOTS));
@@ -262,7 +272,11 @@ public final class OrderTable {
         boolean isTooLarge =
                 entryCount < getEntryLimit(shard, MIN_LOAD) && shard.length > MAX_RESERVED_SLOTS * ENTRY_LONGS;
         if (isTooSmall || isTooLarge) {
-            int slotCount = Math.clamp(entryCount * 10L / RESIZED_LOAD, reservedSlots, maxShardSlots);
+            int usefulSlots = entryCount > MAX_COUNT_WITH_FINISHED
+                    ? (maxCount + MIN_FINISHED_COUNT) * 10 / MAX_LOAD
+                    : MAX_RESERVED_SLOTS;
+            int maxSlots = Math.min(maxShardSlots, usefulSlots);
+            int slotCount = Math.clamp(entryCount * 10L / RESIZED_LOAD, reservedSlots, maxSlots);
             // Open orders are never dropped, so a shard that has more than its share of them exceeds maxShardSlots.
             return new long[Math.max(slotCount, (entryCount + 2) * 10 / MAX_LOAD) * ENTRY_LONGS];
         }

@@ -11,18 +11,18 @@ import io.holdfast.protocol.sbe.Reason;
 import io.holdfast.protocol.sbe.ReportDecoder;
 import io.holdfast.protocol.sbe.ReportKind;
 import io.holdfast.protocol.sbe.RequestType;
+import java.util.function.LongSupplier;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /** Keeps an {@link OrderCache} in step with the reports sent, and writes pending notices from it. */
 public final class OrderTracker {
-    public static final long UNKNOWN_ORDER_ID = -1;
-
     private static final byte EXEC_TYPE_CANCELED = '4';
     private static final byte EXEC_TYPE_REPLACED = '5';
     private static final byte EXEC_TYPE_REJECTED = '8';
     private static final byte EXEC_TYPE_STATUS = 'I';
+    private static final byte STATUS_EXPIRED = 'C';
     private static final byte PENDING_NEW = 'A';
     static final byte PENDING_CANCEL = '6';
     static final byte PENDING_REPLACE = 'E';
@@ -35,6 +35,12 @@ public final class OrderTracker {
     private final UnsafeBuffer clOrdId = new UnsafeBuffer();
     private final UnsafeBuffer origClOrdId = new UnsafeBuffer();
     private final UnsafeBuffer text = new UnsafeBuffer();
+    private final LongSupplier dayStartNs;
+
+    /** {@code dayStartNs} supplies the start of the current trading day. */
+    public OrderTracker(LongSupplier dayStartNs) {
+        this.dayStartNs = dayStartNs;
+    }
 
     /** Records what {@code report}, of which no text has been read, says about its order. */
     public void trackReport(OrderCache cache, ReportDecoder report, long nowNs) {
@@ -84,24 +90,18 @@ public final class OrderTracker {
         request.sbeRewind().wrapClOrdId(clOrdId);
         request.wrapOrigClOrdId(origClOrdId);
         long key = computeKey(cache, clOrdId);
-        if (isInUse(cache, key)) {
+        if (isInUse(cache, key) || hasFinishedToday(cache, key)) {
             return false;
         }
-        long origKey = computeKey(cache, origClOrdId);
-        if (cache.findOrder(origKey, state) && state.leavesQuantity == 0) {
-            // An alias would end when another request takes over the ClOrdID of the finished order.
-            cache.putOrder(key, state, true, nowNs);
-        } else {
-            cache.addAlias(key, AliasType.REUSABLE, origKey, nowNs);
-        }
+        cache.addAlias(key, AliasType.REUSABLE, computeKey(cache, origClOrdId), nowNs);
         return true;
     }
 
-    /** Returns the OrderID that the OrigClOrdID leads to: 0 for a pending order, and {@link #UNKNOWN_ORDER_ID} for none. */
+    /** Returns the OrderID that the OrigClOrdID leads to, or 0 for a pending or unknown order. */
     public long findOrderId(OrderCache cache, OrderRequestDecoder request) {
         request.sbeRewind().skipClOrdId();
         request.wrapOrigClOrdId(origClOrdId);
-        return cache.findOrder(computeKey(cache, origClOrdId), state) ? state.orderId : UNKNOWN_ORDER_ID;
+        return cache.findOrder(computeKey(cache, origClOrdId), state) ? state.orderId : 0;
     }
 
     /** Tells whether {@code request} is a cancel or replace of an order that {@code cache} lacks. */
@@ -206,6 +206,13 @@ public final class OrderTracker {
         if (isRepeat ? cache.containsOrder(key) : isInUse(cache, key)) {
             return;
         }
+        if (hasFinishedToday(cache, key) && request.requestType() != RequestType.NEW_ORDER) {
+            // A matcher may have accepted an order or replace after a close that this gateway has missed.
+            if (request.requestType() == RequestType.REPLACE) {
+                cache.removeKey(key, nowNs);
+            }
+            return;
+        }
         switch (request.requestType()) {
             case NEW_ORDER -> {
                 setUnreportedState(request);
@@ -219,7 +226,14 @@ public final class OrderTracker {
         }
     }
 
-    /** The ClOrdID of a finished order counts as free, because a close, which no report shows, may have released it. */
+    private boolean hasFinishedToday(OrderCache cache, long key) {
+        return cache.findOrder(key, state)
+                && state.leavesQuantity == 0
+                && state.finishTimeNs >= dayStartNs.getAsLong()
+                && cache.getAliasType(key) != AliasType.REUSABLE;
+    }
+
+    /** Tells whether an open order has the ClOrdID. */
     private boolean isInUse(OrderCache cache, long key) {
         return cache.findOrder(key, state) && state.leavesQuantity > 0 && cache.getAliasType(key) != AliasType.REUSABLE;
     }
@@ -252,6 +266,8 @@ public final class OrderTracker {
         state.cumulativeQuantity = report.cumulativeQuantity();
         state.leavesQuantity = report.leavesQuantity();
         state.ordStatus = report.ordStatus();
+        // An expiry is reported after the close of its day.
+        state.finishTimeNs = report.ordStatus() == STATUS_EXPIRED ? 0 : report.transactTimeNs();
     }
 
     /** Consumes the report's next text field, a ClOrdID, and returns its key. */

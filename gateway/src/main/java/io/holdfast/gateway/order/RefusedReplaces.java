@@ -6,18 +6,15 @@ import io.holdfast.gateway.buffer.ByteBudget;
 import io.holdfast.protocol.sbe.MessageHeaderDecoder;
 import io.holdfast.protocol.sbe.OrderRequestDecoder;
 import io.holdfast.protocol.sbe.RequestType;
-import java.util.LinkedHashMap;
 import java.util.Objects;
-import java.util.SequencedMap;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One connection's replaces that got a BusinessMessageReject, for the two cases that a RefusedReplace record does not cover:
- * cluster version 3 is not active, or the copy of a held cancel has no OrderID and may overtake the record. A cancel or
- * replace that names one is rewritten to name what that replace named.
+ * One connection's replaces that got a BusinessMessageReject before cluster version 3, whose matchers record them. A cancel
+ * or replace that names one is rewritten to name what that replace named.
  */
 public final class RefusedReplaces {
     /** About twice the replaces that the busiest session sends while one waits for its response. */
@@ -26,16 +23,12 @@ public final class RefusedReplaces {
     /** The same limit while the budget of all sessions is exhausted. */
     private static final int MIN_COUNT_PER_GENERATION = 64;
 
-    /** An unknown order is finished at best, so only the fields of an OrderCancelReject depend on these. */
-    private static final int MAX_UNKNOWN_ORDER_COUNT = 256;
-
     private static final long BYTES_PER_REPLACE = 80;
 
     private final OrderCache cache;
     private final ByteBudget budget;
     private final OrderRequestDecoder request = new OrderRequestDecoder();
     private final MessageHeaderDecoder header = new MessageHeaderDecoder();
-    private final SequencedMap<Long, byte[]> unknownTargets = new LinkedHashMap<>();
     private Long2ObjectHashMap<byte[]> recentTargets = new Long2ObjectHashMap<>();
     private Long2ObjectHashMap<byte[]> olderTargets = new Long2ObjectHashMap<>();
     private long recentCount;
@@ -60,13 +53,6 @@ public final class RefusedReplaces {
         budget.addBytes(BYTES_PER_REPLACE);
     }
 
-    public void addReplaceOfUnknownOrder(String clOrdId, String origClOrdId) {
-        unknownTargets.putLast(computeKey(clOrdId.getBytes(ISO_8859_1)), followChain(origClOrdId.getBytes(ISO_8859_1)));
-        if (unknownTargets.size() > MAX_UNKNOWN_ORDER_COUNT) {
-            unknownTargets.pollFirstEntry();
-        }
-    }
-
     /** Ends the use of this instance. */
     public void releaseBudget() {
         budget.addBytes(-(recentCount + olderCount) * BYTES_PER_REPLACE);
@@ -81,7 +67,6 @@ public final class RefusedReplaces {
             // The broker uses the ClOrdID again, as it may after a BusinessMessageReject.
             recentTargets.remove(key);
             olderTargets.remove(key);
-            unknownTargets.remove(key);
         }
         int prefixLength = request.limit() - offset;
         byte[] firstTarget = findTarget(readKey(request));
@@ -103,8 +88,7 @@ public final class RefusedReplaces {
     }
 
     private byte @Nullable [] findTarget(long key) {
-        byte[] target = recentTargets.containsKey(key) ? recentTargets.get(key) : olderTargets.get(key);
-        return target != null ? target : unknownTargets.get(key);
+        return recentTargets.containsKey(key) ? recentTargets.get(key) : olderTargets.get(key);
     }
 
     private long computeKey(byte[] clOrdId) {

@@ -19,6 +19,7 @@ import io.holdfast.gateway.cluster.ClusterClient;
 import io.holdfast.gateway.metrics.GatewayMetrics;
 import io.holdfast.gateway.order.PendingAmendments;
 import io.holdfast.gateway.order.RequestSubmitter;
+import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.sbe.BusinessRejectReason;
 import io.holdfast.protocol.sbe.Flag;
 import io.holdfast.protocol.sbe.Reason;
@@ -169,9 +170,6 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
 
     public void onLocalMessageCommitted() {
         outbound.onLocalMessageCommitted();
-        if (outbound.getUncommittedLocalCount() == 0) {
-            orders.onRefusalsCommitted();
-        }
     }
 
     @Override
@@ -264,6 +262,7 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
             return;
         }
         protocol.onTimer(nowNs, socket.isInputSuspended() || logonGate.isClosed());
+        orders.loadOlderOrders();
         if (requiredLogout.awaitsExpiries()) {
             client.querySession(entry.getSessionId());
         }
@@ -355,6 +354,13 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
         }
         RequestType type = RequestTranslator.getRequestType(message.getMsgType());
         if (!admission.admitToStorage(type, clock.getNowNs())) {
+            if (type == RequestType.REPLACE && client.getActiveVersion() >= ClusterVersion.V3) {
+                // Its ClOrdID must lead to its order, because a cancel may name it.
+                if (!flow.addRequest(message, Reason.BUSINESS_REJECTED, socket.getArrivalNs(), protocol)) {
+                    return;
+                }
+                scheduler.scheduleTransmit(this);
+            }
             rejects.encodeRequestReject(message, BusinessRejectReason.STORAGE_EXHAUSTED, clock.getEpochNs());
             outbound.sendUnstoredMessage(rejects.getBuffer());
             onOutputQueued();

@@ -8,15 +8,19 @@ import io.holdfast.gateway.journal.RecordStream;
 import io.holdfast.gateway.metrics.GatewayMetrics;
 import io.holdfast.gateway.order.OrderTracker;
 import io.holdfast.gateway.order.RequestQueue;
+import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.Flag;
+import io.holdfast.protocol.sbe.HeldRequestEncoder;
 import io.holdfast.protocol.sbe.MessageHeaderDecoder;
+import io.holdfast.protocol.sbe.MessageHeaderEncoder;
 import io.holdfast.protocol.sbe.OrderRequestDecoder;
 import io.holdfast.protocol.sbe.OrderRequestEncoder;
 import io.holdfast.protocol.sbe.PendingNoticeDecoder;
 import io.holdfast.protocol.sbe.Reason;
 import io.holdfast.protocol.sbe.RequestType;
 import org.agrona.DirectBuffer;
+import org.agrona.ExpandableArrayBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
@@ -32,7 +36,6 @@ final class LateResponder {
     private final CopySender copySender;
     private final OrderTracker orderTracker;
     private final GatewayMetrics metrics;
-    private final RefusedReplaceWriter refusedReplaces;
     private final BusinessRejectWriter rejects = new BusinessRejectWriter();
     private final UnsafeBuffer notice = new UnsafeBuffer(new byte[Messages.MAX_REQUEST_LENGTH]);
     private final PendingNoticeDecoder noticeDecoder = new PendingNoticeDecoder();
@@ -40,6 +43,9 @@ final class LateResponder {
     private final OrderRequestDecoder request = new OrderRequestDecoder();
     private final OrderRequestEncoder requestEditor = new OrderRequestEncoder();
     private final MessageHeaderDecoder headerDecoder = new MessageHeaderDecoder();
+    private final MessageHeaderEncoder headerEncoder = new MessageHeaderEncoder();
+    private final ExpandableArrayBuffer heldBytes = new ExpandableArrayBuffer();
+    private final HeldRequestEncoder held = new HeldRequestEncoder();
 
     LateResponder(
             LoopClock clock,
@@ -54,7 +60,6 @@ final class LateResponder {
         this.copySender = copySender;
         this.orderTracker = orderTracker;
         this.metrics = metrics;
-        refusedReplaces = new RefusedReplaceWriter(clock, records, orderTracker);
     }
 
     /** Responds to a bounded number of one session's requests that are due. */
@@ -69,10 +74,13 @@ final class LateResponder {
             wrapHead(queue, orders);
             if (flow.isHeadCommitted() && client.getLeaderLink() != null && !isReportOverdue(output)) {
                 removeUnreportedHead(flow, orders);
+            } else if (request.refusal() == Reason.BUSINESS_REJECTED) {
+                holdRefusedReplace(orders, outbound, isConnected);
+                flow.removeHead(orders);
             } else if (canRefuse(queue.getHeadRequestNumber() != 0)) {
                 metrics.unavailableRejects.increment();
                 if (request.requestType() == RequestType.REPLACE) {
-                    refusedReplaces.recordRefusal(request, orders, client.getActiveVersion());
+                    holdRefusedReplace(orders, outbound, isConnected);
                 }
                 sendResponse(
                         flow,
@@ -116,9 +124,11 @@ final class LateResponder {
         request.wrapAndApplyHeader(requestBytes, 0, headerDecoder);
     }
 
-    /** A repeat has no report, and a notice would only add to the backlog of a broker that reads slowly. */
+    /** A repeat or a refused replace has no report, and a notice would only add to a slow reader's backlog. */
     private boolean isReportOverdue(SessionOutput output) {
-        return request.possDup() != Flag.TRUE && !output.isBrokerBehind(clock.getNowNs());
+        return request.possDup() != Flag.TRUE
+                && request.refusal() != Reason.BUSINESS_REJECTED
+                && !output.isBrokerBehind(clock.getNowNs());
     }
 
     /** A transmitted query is still answered: it uses up its inbound number, and a takeover may lose the reject. */
@@ -146,18 +156,38 @@ final class LateResponder {
             records.append(requestBytes, 0, requestBytes.capacity());
             return;
         }
-        long firstSeqNum = outbound.chainHeldRequest(request.inboundSeqNum());
         long orderId = noticeLength == 0
                 ? 0
                 : noticeDecoder.wrapAndApplyHeader(notice, 0, headerDecoder).orderId();
-        copySender.holdRequest(
-                outbound.getLogonId(),
-                firstSeqNum,
-                orderId,
-                requestBytes,
-                0,
-                requestBytes.capacity(),
-                clock.getNowNs());
+        copySender.holdRequest(heldBytes, encodeHeldRequest(orderId, outbound), clock.getNowNs());
+    }
+
+    /** Makes the replace's ClOrdID lead to its order. It precedes the reject's record, so it is durable before the reject. */
+    private void holdRefusedReplace(ReportedOrders orders, OutboundSequence outbound, boolean isConnected) {
+        if (!orderTracker.trackRefusedReplace(orders.getCache(), request, clock.getNowNs())) {
+            return;
+        }
+        if (client.getActiveVersion() < ClusterVersion.V3) {
+            orders.addRefusedReplace(request.sbeRewind().clOrdId(), request.origClOrdId());
+            return;
+        }
+        requestEditor.wrap(requestBytes, HEADER_LENGTH).refusal(Reason.BUSINESS_REJECTED);
+        int length = encodeHeldRequest(orderTracker.findOrderId(orders.getCache(), request), outbound);
+        if (isConnected) {
+            copySender.holdRequest(heldBytes, length, clock.getNowNs());
+        } else {
+            // A copy would overtake the requests before it, which have none.
+            records.append(heldBytes, 0, length);
+        }
+    }
+
+    private int encodeHeldRequest(long orderId, OutboundSequence outbound) {
+        return held.wrapAndApplyHeader(heldBytes, 0, headerEncoder)
+                .logonId(outbound.getLogonId())
+                .firstSeqNum(outbound.chainHeldRequest(request.inboundSeqNum()))
+                .orderId(orderId)
+                .putRequest(requestBytes, 0, requestBytes.capacity())
+                .limit();
     }
 
     /** Returns 0 if the order is not loaded yet. The request's outcome is then its first response. */

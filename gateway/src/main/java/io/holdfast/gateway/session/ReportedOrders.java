@@ -23,8 +23,11 @@ import org.jspecify.annotations.Nullable;
 
 /** A session's orders as its broker knows them: those of earlier connections, and those reported since. */
 final class ReportedOrders implements Fetch {
-    /** The load ends with the page that reaches this many ClOrdIDs of finished orders, because it delays the Logon reply. */
+    /** The Logon reply waits for the page that reaches this many ClOrdIDs of finished orders. */
     private static final int LOADED_FINISHED_COUNT = 128;
+
+    /** The order table keeps no more than this. */
+    private static final int MAX_FINISHED_COUNT = 980_000;
 
     private final LoopClock clock;
     private final FetchScheduler fetches;
@@ -39,10 +42,10 @@ final class ReportedOrders implements Fetch {
     /** Null until a replace is refused, so that the order path reads one field. */
     private @Nullable RefusedReplaces refusedReplaces;
 
-    private boolean hasUnrecordedRefusals;
     private long cursor;
     private int finishedCount;
     private boolean complete;
+    private boolean hasOlderOrders;
 
     /** The newest report whose effect the loaded orders may show. */
     private long lastReportIndex;
@@ -72,6 +75,14 @@ final class ReportedOrders implements Fetch {
         }
     }
 
+    /** Fetches one more page of the day's finished orders, unless a Logon or a resend would wait for it. */
+    void loadOlderOrders() {
+        if (hasOlderOrders && !fetches.hasWaitingFetches()) {
+            hasOlderOrders = false;
+            fetches.schedule(this);
+        }
+    }
+
     /** Tells whether the cache holds every order that is open after the report {@code sentReportIndex}. */
     boolean hasAllOrders(long sentReportIndex) {
         return complete && !cache.hasDroppedOrders() && sentReportIndex >= lastReportIndex;
@@ -85,21 +96,12 @@ final class ReportedOrders implements Fetch {
         return amendments;
     }
 
-    /** Makes later requests that name {@code clOrdId} name {@code origClOrdId}: until the commit if {@code hasRecord}. */
-    void addRefusedReplace(String clOrdId, String origClOrdId, boolean hasRecord) {
-        getOrCreateRefusedReplaces().addReplace(clOrdId, origClOrdId);
-        hasUnrecordedRefusals |= !hasRecord;
-    }
-
-    void addRefusedReplaceOfUnknownOrder(String clOrdId, String origClOrdId) {
-        getOrCreateRefusedReplaces().addReplaceOfUnknownOrder(clOrdId, origClOrdId);
-    }
-
-    /** Called when every BusinessMessageReject of the connection is committed. */
-    void onRefusalsCommitted() {
-        if (!hasUnrecordedRefusals) {
-            dropRefusedReplaces();
+    /** Makes later requests that name {@code clOrdId} name {@code origClOrdId}. */
+    void addRefusedReplace(String clOrdId, String origClOrdId) {
+        if (refusedReplaces == null) {
+            refusedReplaces = new RefusedReplaces(cache, refusalBudget);
         }
+        refusedReplaces.addReplace(clOrdId, origClOrdId);
     }
 
     /** See {@link RefusedReplaces#rewriteRequest}. */
@@ -111,7 +113,10 @@ final class ReportedOrders implements Fetch {
     void releaseOrders() {
         cache.releaseOrders();
         amendments.clearAmendments();
-        dropRefusedReplaces();
+        if (refusedReplaces != null) {
+            refusedReplaces.releaseBudget();
+            refusedReplaces = null;
+        }
     }
 
     boolean isComplete() {
@@ -146,7 +151,9 @@ final class ReportedOrders implements Fetch {
         if (reply.status() != FetchStatus.OK) {
             return false;
         }
-        lastReportIndex = Math.max(lastReportIndex, reply.lastReportIndex());
+        if (!complete) {
+            lastReportIndex = Math.max(lastReportIndex, reply.lastReportIndex());
+        }
         int position = reply.limit() + OpenOrdersDecoder.ordersHeaderLength();
         int limit = position + reply.ordersLength();
         for (; position < limit; position += LENGTH_PREFIX_SIZE + buffer.getInt(position)) {
@@ -159,21 +166,8 @@ final class ReportedOrders implements Fetch {
         if (!complete) {
             fetches.schedule(this);
         }
+        hasOlderOrders = complete && cursor != 0 && finishedCount < MAX_FINISHED_COUNT;
         session.onOpenOrdersLoaded();
         return true;
-    }
-
-    private RefusedReplaces getOrCreateRefusedReplaces() {
-        if (refusedReplaces == null) {
-            refusedReplaces = new RefusedReplaces(cache, refusalBudget);
-        }
-        return refusedReplaces;
-    }
-
-    private void dropRefusedReplaces() {
-        if (refusedReplaces != null) {
-            refusedReplaces.releaseBudget();
-            refusedReplaces = null;
-        }
     }
 }

@@ -41,7 +41,7 @@ public final class SessionFactory {
     private final ByteBudget totalQueued = new ByteBudget(MAX_TOTAL_QUEUED_BYTES);
     private final ByteBudget totalLogonBacklog = new ByteBudget(MAX_TOTAL_LOGON_BACKLOG_BYTES);
     private final ByteBudget totalRefusedReplaces = new ByteBudget(MAX_TOTAL_REFUSED_REPLACE_BYTES);
-    private final OrderTracker orderTracker = new OrderTracker();
+    private final OrderTracker orderTracker;
     private final RequestTranslator translator = new RequestTranslator();
     private final BusinessRejectWriter rejects = new BusinessRejectWriter();
     private final ReportEncoder reportEncoder = new ReportEncoder();
@@ -67,6 +67,7 @@ public final class SessionFactory {
         rules = new SessionRules(settings.sendingTimeTolerance().toNanos());
         slowReaderTimeoutNs = settings.slowReaderTimeout().toNanos();
         recordWriter = new RecordWriter(records);
+        orderTracker = new OrderTracker(() -> client.getDayStartNs(clock.getEpochNs()));
         lateResponder = new LateResponder(clock, client, records, copySender, orderTracker, metrics);
     }
 

@@ -15,11 +15,12 @@ class OrderCacheTest {
     private OrderCache cache = new OrderCache(table);
 
     @Test
-    void keepsOpenOrdersAndDropsFinishedOnesAfterTheirRetention() {
+    void keepsOpenOrdersAndDropsFinishedOnesOnlyAfterAWholeDayOfOthers() {
         IntStream.range(0, ORDER_COUNT).forEach(index -> putOrder(index, index % 2 == 1, 0));
+        IntStream.range(ORDER_COUNT, 750_000).forEach(index -> putOrder(index, true, 3 * SECOND_NS));
         assertThat(countKnown(1)).isEqualTo(ORDER_COUNT / 2);
 
-        IntStream.range(ORDER_COUNT, 4 * ORDER_COUNT).forEach(index -> putOrder(index, true, 3 * SECOND_NS));
+        IntStream.range(750_000, 2_000_000).forEach(index -> putOrder(index, true, 6 * SECOND_NS));
 
         assertThat(countKnown(0)).isEqualTo(ORDER_COUNT / 2);
         assertThat(countKnown(1)).isZero();
@@ -34,9 +35,16 @@ class OrderCacheTest {
         expected.cumulativeQuantity = Integer.MAX_VALUE - 1;
         expected.leavesQuantity = Integer.MAX_VALUE - 2;
         expected.ordStatus = 'E';
-        cache.putOrder(computeKey(1), expected, true, -1);
+        cache.putOrder(computeKey(1), expected, false, -1);
 
         OrderState actual = new OrderState();
+        assertThat(cache.findOrder(computeKey(1), actual)).isTrue();
+        assertThat(actual).usingRecursiveComparison().isEqualTo(expected);
+
+        expected.leavesQuantity = 0;
+        expected.finishTimeNs = Long.MAX_VALUE - 255;
+        cache.putOrder(computeKey(1), expected, true, -1);
+
         assertThat(cache.findOrder(computeKey(1), actual)).isTrue();
         assertThat(actual).usingRecursiveComparison().isEqualTo(expected);
     }
@@ -87,6 +95,7 @@ class OrderCacheTest {
     private void putOrder(int index, boolean finished, long nowNs) {
         OrderState state = new OrderState();
         state.orderId = index;
+        state.finishTimeNs = nowNs;
         cache.putOrder(computeKey(index), state, finished, nowNs);
     }
 

@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.holdfast.gateway.fixture.BrokerConnection;
 import io.holdfast.gateway.fixture.GatewayFixture;
 import io.holdfast.gateway.metrics.GatewayMetrics;
+import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.sbe.BudgetStateEncoder;
 import io.holdfast.protocol.sbe.Flag;
+import io.holdfast.protocol.sbe.MatcherStatusEncoder;
 import io.holdfast.protocol.sbe.OrderRequestDecoder;
 import io.holdfast.protocol.sbe.RequestType;
 import io.holdfast.protocol.sbe.SequenceRecordDecoder;
@@ -64,6 +66,17 @@ class FloodTranscriptTest {
                 .filteredOn(record -> record.sessionId() == 0 && record.seqNum() == 2)
                 .extracting(SequenceRecordDecoder::bodyLength)
                 .containsExactly(0);
+
+        venue.getLeader().sendMessage(new MatcherStatusEncoder(), status -> status.activeVersion(ClusterVersion.V3));
+        venue.getLeader().sendMessage(new BudgetStateEncoder(), state -> state.exhausted(Flag.TRUE));
+        venue.runFor(200);
+        broker.sendReplace("Y", "V");
+        broker.expectMessage("35=j|379=Y|380=0");
+        venue.runFor(50);
+        assertThat(venue.log.listRequests(OrderRequestDecoder::new))
+                .filteredOn(request -> request.requestType() == RequestType.REPLACE)
+                .extracting(request -> request.refusal().name())
+                .containsExactly("BUSINESS_REJECTED");
     }
 
     /** The last message waits in the socket for longer than the tolerance of SendingTime. */

@@ -51,6 +51,8 @@ final class StateSender {
                 .sessionWorkRate(fairRate.getSessionWorkRate())
                 .directoryVersion(engine.getSessions().getDirectoryVersion())
                 .sequenceLease(engine.getVenue().getSequenceLease())
+                .dayStartNs(engine.getVenue().getDayCloser().getLastCloseTimeNs())
+                .dayEndNs(engine.getVenue().getDayCloser().getNextCloseTimeNs())
                 .echoedTimeNs(gateway.echoedTimeNs)
                 .activeVersion(engine.getActiveVersion());
         gateway.isStatusDue = !gateway.link.offer(message, 0, Messages.HEADER_LENGTH + status.encodedLength());
