@@ -32,6 +32,10 @@ final class InterceptedLog implements LogFactory {
         return replica;
     }
 
+    ReplicatedLog getLog(int matcherIndex) {
+        return logs[matcherIndex];
+    }
+
     /** Tells one replica's state machine of a role in its current term, which the log itself does not take. */
     void reportRole(int matcherIndex, Role role) {
         stateMachines[matcherIndex].onRoleChanged(role, logs[matcherIndex].getTerm());
