@@ -57,6 +57,14 @@ The second series has no single-threaded row, because that variant crashed: it r
 that still held its cancelled key. The simulator has no selector, so `LinkMoverTest` now covers this on real sockets. The
 first series is the only comparison with one thread, and differs in size.
 
+## Idle CPU is a miss
+
+Each gateway's status now wakes three threads instead of one. With 12 idle gateways, on a machine that others loaded, the
+loops of a matcher used 10 to 13% of a core together, against 6 to 8% for the one loop at 22d23c3 (one sample of 4 s on each
+of three matchers). The target for the whole process is 10%. Not waking consensus for a status cut its wake-ups from about 570
+to 470 a second, but no CPU time that showed, so that change was dropped. The next thing to try is a longer status interval
+from an idle gateway.
+
 ## What the tests found
 
 - A matcher that stops over a lost report first tells its peers. The stop overtook that message in the ring, so it now runs
