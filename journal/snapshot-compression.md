@@ -74,3 +74,36 @@ has compacted stays, because it may hold the last copy of a report.
 A second write of one image now has another length, and a crash can leave it under the first one's extent. Parity then
 rebuilds the "last" block with the last-block flag set, and a prefix would load as the whole state. Images therefore end with a marker, and
 `CompressedImageTest` tries every shorter extent.
+
+Running `EngineWarmUp` on small pages did not shorten it beyond the noise: 0.32 to 0.37 s against 0.33 to 0.66.
+
+## Results
+
+`holdfast bench restarts --faults 1` at the venue's size on one 32-vCPU machine, with 3 to 4% of steal time. There was time for
+**one run a side**, not three. That of 063e478 was valid, with no violation. That of fbf729a was cut off before its check, so both
+columns are from the matchers' logs, from "starting" to "recovered". The JVM's start adds about 1.3 s.
+
+| measure | target | fbf729a | 063e478 | |
+| --- | --- | --- | --- | --- |
+| A killed matcher counts towards the majority, with the JVM's start | 2 s | not recorded | 3.4 s | missed |
+| It can lead | 8 s | 22.1 s | 22.3 s | missed |
+| The age of its snapshot | | about 40 s | 35 s | |
+| The interval between one matcher's snapshots | | 70 to 90 s | 25 to 32 s | |
+| An empty matcher can lead, after 16 million requests | 12 s | 57.4 s | 19.5 s | missed |
+| The worst second's p99: killed / empty / snapshots | 1.5 times the steady one | not recorded | 40 / 26 / 135 ms | missed |
+| The median second's p99 in those phases | | not recorded | 15 / 12 / 14 ms | |
+| The whole cluster serves again, at d8ba4b6 with 10% of steal time | 6 s | not run | 12.4 s | missed |
+
+- **The replay holds the killed matcher.** It ran at 0.43 million requests/s beside the loaded cluster, and fbf729a's at about 0.47,
+  where the engine alone reaches 1.28. With a start of 3.5 s, an age A and a rate R, the time is 3.5 + 0.15 (A + 3.5) / (R - 0.15).
+  For A = 35 the roofline is 8.6 s. The slow replay was not profiled. Only the worst age has halved.
+- **The empty matcher** spent 8 s on 3.2 GB, 1.8 s on the load and 8.7 s on the replay. At the rate limit and the engine's own rate that
+  would be 6, 1 and 2.5 s.
+- **The whole cluster** had a serving leader 4.5 s after its start: 1.1 s for the log's scan, 1.5 s for the load and 1.8 s for the
+  replay. The rest is mostly 4,000 Logons on cold gateways.
+- **From about 8 million requests on, one member is always writing a snapshot**, for 6 s each and later for 12. The scenario's
+  steady window (p99 28 ms) therefore held one too, and its ratios mean nothing. Some 6,000 accesses of 128 KiB to the busy disk are the
+  likely cause. The read-back now takes four blocks at a time, which was not measured.
+
+For the disk budget, one matcher with `disk_budget_mib = 15259` took 32.7 million requests at 150,000/s with no refusal and no violation. Its estimate
+peaked at 12.9 of 16 GB, and its files at 9.8 GB. `holdfast bench long-day`, which adds four matchers and the leader kills, has not been run.

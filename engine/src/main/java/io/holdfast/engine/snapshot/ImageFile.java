@@ -6,6 +6,7 @@ import io.holdfast.platform.FileExtent;
 import io.holdfast.platform.UnsupportedVersionException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -17,6 +18,9 @@ import org.slf4j.LoggerFactory;
 public final class ImageFile {
     /** From version 2 on, the last block of each group of this many, and of the file, is the XOR of the others. */
     static final int GROUP_BLOCK_COUNT = 33;
+
+    /** With one, the latency of a busy disk limits the read-back. */
+    private static final int BLOCKS_PER_READ = 4;
 
     private static final Logger LOG = LoggerFactory.getLogger(ImageFile.class);
 
@@ -65,9 +69,19 @@ public final class ImageFile {
     /** Checks every block of {@code image} on the device, and overwrites the damaged ones. */
     public void repairImage(FileExtent image, String filePath) throws IOException {
         selectImage(image, filePath);
-        try (DiskFile file = openFile()) {
-            for (int blockNumber = 0; blockNumber < blockCount; blockNumber++) {
-                repairBlock(file, blockNumber);
+        try (DiskFile file = openFile();
+                Arena arena = Arena.ofConfined()) {
+            ByteBuffer bytes = arena.allocate((long) BLOCKS_PER_READ * blockSize, DiskFile.BLOCK_SIZE)
+                    .asByteBuffer();
+            for (int first = 0; first < blockCount; first += BLOCKS_PER_READ) {
+                int count = Math.min(BLOCKS_PER_READ, blockCount - first);
+                boolean isRead = tryRead(file, bytes.slice(0, count * blockSize), first);
+                for (int index = 0; index < count; index++) {
+                    if (!isRead
+                            || !isIntact(new SnapshotBlock(bytes.slice(index * blockSize, blockSize)), first + index)) {
+                        repairBlock(file, first + index);
+                    }
+                }
             }
         }
     }
