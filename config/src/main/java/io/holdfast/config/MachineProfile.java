@@ -20,6 +20,7 @@ public record MachineProfile(int coreCount, int nodesPerHost) {
     private static final int BUSY_THREADS_PER_MATCHER = 2;
 
     private static final Duration DEDICATED_SPIN_TIME = Duration.ofMillis(1);
+    private static final Duration DEDICATED_FAILURE_TIMEOUT = Duration.ofMillis(5);
     private static final Duration SHARED_FAILURE_TIMEOUT_PER_NODE = Duration.ofMillis(40);
     private static final Duration MAX_SHARED_FAILURE_TIMEOUT = Duration.ofMillis(250);
 
@@ -69,7 +70,7 @@ public record MachineProfile(int coreCount, int nodesPerHost) {
     /** On shared cores a healthy leader is silent for as long as the scheduler runs the other nodes. */
     public Duration getMinFailureTimeout() {
         if (hasCorePerNode()) {
-            return MatcherSettings.DEFAULT.minFailureTimeout();
+            return DEDICATED_FAILURE_TIMEOUT;
         }
         Duration timeout =
                 SHARED_FAILURE_TIMEOUT_PER_NODE.multipliedBy(nodesPerHost).dividedBy(coreCount);

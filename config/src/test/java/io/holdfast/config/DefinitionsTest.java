@@ -98,7 +98,7 @@ class DefinitionsTest {
 
     @Test
     void spinsAndUsesShortestTimeoutOnlyWithCoresToSpare() {
-        assertThat(new MachineProfile(32, 17).getMinFailureTimeout()).hasMillis(10);
+        assertThat(new MachineProfile(32, 17).getMinFailureTimeout()).hasMillis(5);
         assertThat(new MachineProfile(4, 1).getSpinTime(NodeId.Kind.GATEWAY)).isPositive();
         assertThat(new MachineProfile(32, 17).getSpinTime(NodeId.Kind.GATEWAY)).isZero();
         assertThat(new MachineProfile(32, 17).getSpinTime(NodeId.Kind.MATCHER)).isPositive();
