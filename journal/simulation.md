@@ -215,10 +215,29 @@ snapshot, and for a cluster that its faulty minority leads. Both are deleted. Se
 A leader now hands over to a follower that reaches more members, so nobody falls behind unnoticed. The first seven scripts
 pass with the handover rule. The last also needed the [fence after 5 s](recovery-gate.md#a-fence-against-a-serving-leader).
 
+## The audit of a rate-limited session
+
+About 1 seed in 2,000 had responses after 2 to 14 s. In seed 7128105, a session with a limit of 20 orders a second sent 500
+requests a second for 19 s, and then its audit sent 5,000 status requests at once. That used up its allowance, and the
+gateway read the rest at the documented 120 a second.
+
+| option | result |
+| --- | --- |
+| Exempt such sessions from the 2 s check | Not tried: it weakens the check. |
+| Send the audit at the rate limit | Not tried: it takes 250 s for that seed. |
+| Send batches of 100, each after the answer to the last request of the previous one | Chosen. The requests and the checks are the same. `ThrottledAuditScenarioTest` waited 18.7 s before, and passes. |
+
 ## What stays open
 
 The old gateway disk that no mark detects (sequence-numbers.md) has no sound fix inside the venue: during an outage
-nothing but that disk knows what was sent. The schedule reads the mark from the journal and skips exactly those images.
+nothing but that disk knows what was sent. The schedule reads the mark from the journal and skips those images.
+It misses one case (seed 6200925 at 2028f4d): a gateway with a full disk overwrites its mark with 0, sends from memory and
+restarts, and an image with the last committed mark is restored in the same outage.
+
+With a retention of 0, two closes reclaim a BusinessMessageReject that the broker has not received, and a resend gap-fills
+it. In seed 7108165 that was the only outcome of a throttled status request. The schedule permits the closes because no
+session has a sequence gap, although responses wait for a majority. Keeping undelivered local messages, as undelivered
+reports are kept, would change the replicated reclaim rule.
 
 | commit | new seeds | failed |
 | --- | --- | --- |

@@ -17,10 +17,16 @@ final class SessionAudit {
     private static final int MAX_SCAN_COUNT = 2048;
     private static final long BARRIER_RETRY_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(200);
 
+    /** A gateway refuses only 100 requests per second of a session that has long exceeded its rate limit. */
+    private static final int RATE_LIMITED_BATCH_SIZE = 100;
+
     private final BrokerSession session;
     private final SessionHistory history;
     private final GroupContext context;
     private final AuditSettings settings;
+    private final int maxBatchSize;
+    private int batchSize;
+    private int lastStatusIndex;
     private int barrierIndex;
     private int scanIndex;
     private int scanLimit;
@@ -28,11 +34,12 @@ final class SessionAudit {
     /** The Logon in whose connection the replay was requested, or 0. */
     private int replayLogonCount;
 
-    SessionAudit(BrokerSession session, GroupContext context) {
+    SessionAudit(BrokerSession session, boolean hasOrderRateLimit, GroupContext context) {
         this.session = session;
         this.history = session.getTrader().history();
         this.context = context;
         this.settings = context.options.audit();
+        this.maxBatchSize = hasOrderRateLimit ? RATE_LIMITED_BATCH_SIZE : Integer.MAX_VALUE;
     }
 
     void startAudit() {
@@ -48,8 +55,7 @@ final class SessionAudit {
             if (outcome == Outcome.ACCEPTED || outcome == Outcome.REJECTED) {
                 return session.isSynchronized();
             }
-            boolean isInFlight = outcome == Outcome.UNANSWERED && !barrier.hasFlag(Event.GAP_FILLED);
-            if (isInFlight || nowNs - barrier.getTimeNs() < BARRIER_RETRY_DELAY_NS) {
+            if (isInFlight(barrier) || nowNs - barrier.getTimeNs() < BARRIER_RETRY_DELAY_NS) {
                 return false;
             }
         }
@@ -63,13 +69,18 @@ final class SessionAudit {
 
     /** Sends the next status requests, and returns how many events it scanned. */
     int requestStatuses(long nowNs) {
+        if (batchSize == maxBatchSize && !isInFlight(history.getEvent(lastStatusIndex, context.requestEvent))) {
+            batchSize = 0;
+        }
         int firstIndex = scanIndex;
         int limit = session.isActive() ? Math.min(scanLimit, scanIndex + MAX_SCAN_COUNT) : scanIndex;
-        while (scanIndex < limit && context.isWindowOpen()) {
+        while (scanIndex < limit && batchSize < maxBatchSize && context.isWindowOpen()) {
             Event request = history.getEvent(scanIndex++, context.requestEvent);
             if (request.getType().isOrderRequest() && needsStatus(request)) {
                 int clOrdId = request.getType() == EventType.NEW_ORDER ? request.getIndex() : request.getOrigClOrdId();
                 OrderGenerator.generateStatusRequest(session.getTrader(), history.getEvent(clOrdId, request), nowNs);
+                lastStatusIndex = history.getEventCount() - 1;
+                batchSize++;
             }
         }
         return scanIndex - firstIndex;
@@ -86,6 +97,10 @@ final class SessionAudit {
         replayLogonCount = session.getLogonCount();
         session.requestReplay(settings.resendMessageCount(), nowNs);
         return false;
+    }
+
+    private static boolean isInFlight(Event request) {
+        return request.getOutcome() == Outcome.UNANSWERED && !request.hasFlag(Event.GAP_FILLED);
     }
 
     private boolean needsStatus(Event request) {
