@@ -38,10 +38,6 @@ public record MachineProfile(int coreCount, int nodesPerHost) {
         return coreCount >= nodesPerHost + SPARE_CORE_COUNT;
     }
 
-    public boolean hasTwoCoresPerNode() {
-        return coreCount >= 2 * nodesPerHost;
-    }
-
     /**
      * A loop that spins on a shared core takes it from the node that it waits for, or from a worker. Matchers are few
      * and each order passes them three times, so they get spare cores first.

@@ -34,6 +34,7 @@ import io.holdfast.platform.link.Transport;
 import io.holdfast.platform.tls.TlsNetwork;
 import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.NodeState;
+import java.util.function.BooleanSupplier;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -45,6 +46,9 @@ public final class GatewayNode implements Agent {
     public static final int DEFAULT_MAX_IN_FLIGHT_COUNT = 8192;
     private static final long POLL_INTERVAL_NS = 1_000_000L;
     private static final long SHUTDOWN_TIMEOUT_NS = 3_000_000_000L;
+
+    /** A smaller venue's first load is light enough for cold code, and should not wait for the warm-up. */
+    private static final int MIN_WARM_UP_SESSION_COUNT = 1000;
 
     private final Environment environment;
     private final Transport transport;
@@ -65,6 +69,7 @@ public final class GatewayNode implements Agent {
     private final MatcherMessageRouter router;
     private @Nullable Runnable onShutdown;
     private long shutdownDeadlineNs;
+    private BooleanSupplier isWarmingUp = () -> false;
 
     public GatewayNode(ClusterConfig config, int index, Environment environment) {
         this(config, index, environment, DEFAULT_MAX_IN_FLIGHT_COUNT, Messages.MAX_BATCH_LENGTH);
@@ -144,6 +149,11 @@ public final class GatewayNode implements Agent {
         return metrics;
     }
 
+    /** While {@code isWarmingUp} holds, a large venue's gateway accepts Logons but does not report that it is ready. */
+    public void setWarmUpCondition(BooleanSupplier isWarmingUp) {
+        this.isWarmingUp = isWarmingUp;
+    }
+
     /** Logs every session out, and runs {@code onDone} once their closing records and the witness are durable, or time is up. */
     public void requestShutdown(Runnable onDone) {
         onShutdown = onDone;
@@ -190,7 +200,8 @@ public final class GatewayNode implements Agent {
         metrics.uncommittedBytes.setValue(records.getUncommittedBytes());
         NodeState state = NodeState.NO_LEADER;
         if (client.getLeaderLink() != null) {
-            state = client.isReady() ? NodeState.READY : NodeState.RECOVERING;
+            boolean isCold = isWarmingUp.getAsBoolean() && directory.findEntry(MIN_WARM_UP_SESSION_COUNT - 1) != null;
+            state = client.isReady() && !isCold ? NodeState.READY : NodeState.RECOVERING;
         }
         if (state != metrics.registry.getNodeState()) {
             metrics.registry.setNodeState(state);

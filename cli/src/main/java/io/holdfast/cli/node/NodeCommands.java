@@ -85,7 +85,8 @@ public final class NodeCommands {
                 GatewayNode node = new GatewayNode(config, index, faults.decorateEnvironment(environment));
                 SoftHeapLimit.startAdjusting();
                 GatewayMetrics metrics = node.getMetrics();
-                WarmUpThread.startForGateway(config, () -> metrics.loggedOnSessions.getValue() > 0);
+                node.setWarmUpCondition(
+                        WarmUpThread.startForGateway(config, () -> metrics.loggedOnSessions.getValue() > 0));
                 return new NodeRunner.Node(faults.decorateAgent(node), metrics.registry, node::requestShutdown);
             });
         }

@@ -26,19 +26,19 @@ public final class WarmUpThread {
         }
     }
 
-    /** Gateways are many, so without spare cores their warm-ups would cause a false election. */
-    public static void startForGateway(ClusterConfig config, BooleanSupplier hasSessions) {
-        if (detectProfile(config).hasTwoCoresPerNode()) {
-            startThread(GATEWAY_START_DELAY, () -> GatewayWarmUp.runWarmUp(hasSessions));
-        }
+    /** Returns a test of whether the warm-up is still running. */
+    public static BooleanSupplier startForGateway(ClusterConfig config, BooleanSupplier hasSessions) {
+        return detectProfile(config).hasCorePerNode()
+                ? startThread(GATEWAY_START_DELAY, () -> GatewayWarmUp.runWarmUp(hasSessions))::isAlive
+                : () -> false;
     }
 
     private static MachineProfile detectProfile(ClusterConfig config) {
         return MachineProfile.detectProfile(config.matchers(), config.gateways());
     }
 
-    private static void startThread(Duration delay, Supplier<Record> warmUp) {
-        Thread.ofPlatform().name("warm-up").daemon().start(() -> {
+    private static Thread startThread(Duration delay, Supplier<Record> warmUp) {
+        return Thread.ofPlatform().name("warm-up").daemon().start(() -> {
             LockSupport.parkNanos(delay.toNanos());
             long startNs = System.nanoTime();
             try {
