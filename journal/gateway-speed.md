@@ -38,3 +38,33 @@ A gateway gathered requests for a fixed 300 µs. With one gateway and one matche
 1.7 to 0.7 ms (medians of five seconds each), and raised the matcher's CPU use. On separate machines the opposite held: batches
 of 0.8 ms, together with longer log entries, lowered the p50 from 18.3 to 15.6 ms. The interval is now an eighth of the commit
 latency, up to 1 ms.
+
+## At the venue's size
+
+One run at 150,000/s changed its settings every second. The host stole about 9% of the time and the generator lagged, so the
+run is not valid, and only its CPU figures show an order. Each latency is the lowest of four seconds.
+
+| setting | p50, ms | p99, ms | gateways' cores | generator's cores |
+| --- | --- | --- | --- | --- |
+| Batches every 300 µs | 2.6 | 7.9 | 6.8 | 7.4 |
+| **An eighth of the commit latency** | 2.5 | 7.3 | 6.3 | 7.0 |
+| The same; idle gateways park for 70 µs and poll, instead of blocking | 2.9 | 12.2 | 7.1 | 7.9 |
+| The same; the generator parks instead of spinning | 2.8 | 11.1 | 7.0 | 5.2 |
+| Both park | 2.8 | 11.3 | 7.3 | 4.8 |
+
+Parking was meant to spare each sender the wake-up. It gained no latency, and was not kept. A gateway spends 46 µs per request
+at 150,000/s and 29 at 300,000/s, where the p99 was 80 ms. With 200 sessions, 400,000/s was not held: waits grew to 8 s, with
+rejects and responses after more than 2 s.
+
+## A cold start
+
+Gateways warmed up only with two cores per node, and reported ready before that. One run each of `holdfast bench cold-start`,
+both with a lagging generator:
+
+| | ready after, s | rejects | p99 of the worst second, ms | p99 of the eighth second, ms |
+| --- | --- | --- | --- | --- |
+| No warm-up | 3.7 | 354,424 | 7,111 | 1,453 |
+| Ready only after the warm-up | 16.1 | 0 | 347 | 15 |
+
+The warm-up runs on simulated sockets, so the code of real ones is probably what remains cold. A gateway's peak resident
+memory was 555 MB after a warm-up and an outage, and 471 MB with neither.

@@ -38,7 +38,8 @@ not examined.
 All figures are the seconds from the end of the outage to the last refusal or notice, at 150,000 requests/s.
 
 On one 32-core machine, three alternating runs took 7.2, 5.5 and 3.8 s before the read-ahead, and 5.4, 4.2 and 4.1 s with it.
-The engine was the limit there, and the leader handed over about once a second because of its own backlog.
+The engine was the limit there, and the leader handed over about once a second because of its own backlog. One run with
+all the changes below still took 3.8 s, on a host with about 5% of steal time. Its cause was not examined.
 
 On separate virtual machines, with a round trip of about 5 ms:
 
