@@ -8,8 +8,10 @@ import static org.assertj.core.api.Assertions.contentOf;
 
 import io.holdfast.cli.Polling;
 import io.holdfast.cli.local.LocalCluster;
+import io.holdfast.cli.operator.ClusterStatus;
 import io.holdfast.platform.DiskFile;
 import io.holdfast.platform.NodeId;
+import io.holdfast.protocol.sbe.NodeState;
 import io.holdfast.systemtests.fixture.CommandRun;
 import io.holdfast.systemtests.fixture.FixClient;
 import io.holdfast.systemtests.fixture.TestCluster;
@@ -46,6 +48,13 @@ class DamagedLogTest {
             for (TailDamage damage : TailDamage.values()) {
                 nodes.killNode(LAGGING);
                 broker.expectResponse(formatBuy(damage.name(), SYMBOL, 10, "5"), "150=0");
+                // INTACT must store the entries behind the order too, or the damage takes the only copy of one.
+                nodes.killNode(DAMAGED);
+                TestCluster.waitUntil("the last matcher has no leader", () -> {
+                    ClusterStatus status = nodes.getStatus();
+                    return status.nodes().getFirst().state() != null
+                            && status.listGateways().getFirst().state() == NodeState.NO_LEADER;
+                });
                 nodes.killAll();
                 damageTail(nodes.getDataDirectory(DAMAGED), damage, damage.name());
 
