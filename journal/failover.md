@@ -85,3 +85,51 @@ gateways re-point about 0.5 ms later, and the in-doubt orders settle about 3.5 m
 Nothing has been profiled or tried yet. The engine alone is 4 to 6% slower, 2% of it in `MessageLayout`. Other candidates
 are the leader's validation of each request before it proposes, a CRC per report frame, the gateways' admission
 accounting, the refill of reused log segments, and new code that the leader's warm-up does not reach.
+
+## Making a leader change cheap
+
+Separate virtual machines at 150,000/s with 2 million resting orders, one run of 8 to 12 pauses a row. These machines are
+noisy, so each row has the median worst wait of equally long windows without a fault. In the first two tables the load began
+before the gateways were ready, which left their shares of the sessions uneven.
+
+| change, cumulative | median / max, ms | without a fault | gateways re-pointed | in-doubt orders settled |
+| --- | --- | --- | --- | --- |
+| The handover rule, the successor and the quantile timeout | 104 / 155 | 56 | 26 | 53 |
+| Gateways resubmit to the candidate, which delivers inherited reports | 68 / 82 | 53 | 17 | 44 |
+| A returning follower's catch-up is paced | 59 / 70 | 44 | 14 | 35 |
+
+The second run had rejects during its preload, as had some below, so they rank the options and are no figures of the product.
+
+Resubmitting to a candidate had two faults at first. A candidate of the previous release drops the requests, and nothing
+sent them again once it led, so a gateway stalled during a rolling upgrade. And a candidate whose vote never became durable
+kept the gateways from a healthy leader.
+
+| tried on one thread, without a gain | median / max | without a fault | p50 of the run |
+| --- | --- | --- | --- |
+| Nothing | 65 / 125 | 58 | 14.6 |
+| CUBIC instead of BBR | 60 / 96 | 45 | 16.3 |
+| Batches every 1 ms | 61 / 104 | 45 | 13.6 |
+| Batches and entries every 1 ms | 60 / 75 | 43 | 14.9 |
+| The same, and gateways that do not spin | 63 / 101 | 42 | 13.1 |
+| Both intervals, and a minimum timeout of 3 ms | 67 / 81 | 48 | 15.1 |
+
+A lower minimum changed nothing there, because the jitter holds the timeout at 11 to 14 ms.
+
+**Three threads first made it worse.** The one thread had paced itself by being busy. Without that, the leader sent more
+and smaller segments into a network whose cost is per segment.
+
+| three threads | median / max | without a fault | p50 of the run |
+| --- | --- | --- | --- |
+| Entries every 0.2 ms, batches every 0.3 ms | 90 / 109 | 59 | 18.3 |
+| Entries every 0.7 ms, batches every 0.8 ms | 65 / 79 | 46 | 15.6 |
+| No interval for entries, and 128 KiB of padding a second on every link | 72 / 100 | 51 | 18.6 |
+
+So both intervals now follow the commit latency.
+
+**Warm links were not kept.** `experiments/link-padding.patch` is the padding above. Its run has no control of the same build,
+and lies between its neighbours. The sockets show why little can be gained on that network: with its 60,000-byte segments the
+congestion windows were above 1 MB, and the receive window had limited a sampled link for at most 12 ms of a whole run. A
+cluster's first failover, on links that had never carried orders, was no slower than the later ones. A network with 1,500-byte
+segments and a long round trip might differ.
+
+**Not tried:** mirroring requests to the successor, and reports from a second replica.

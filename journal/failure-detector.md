@@ -53,3 +53,28 @@ The cluster simulation, with a minority that stays faulty, found leaders that se
 | A disk that is slow by tens of milliseconds never lags by 200 ms, because the batches grow. The report store on it fell seconds behind. | The lags of consecutive writes are summed, if each is 10 ms or more. |
 | A partly cut-off leader needed a follower that could not catch up, and won each election again. | It steps down if a member that does not follow it is running, and ranks last in the next election. |
 | At a 50 ms timeout, 20 timeouts to a handover, or 16 to a step-down, outlasted the gateway's 1.1 s. | Those delays stop growing at 400 ms. |
+
+## A quantile instead of the largest gap
+
+The rules of the two sections above are gone: handover-rule.md replaces the last, and this one the back-off.
+
+Twice the largest gap let one stall of 30 ms lengthen every failover of the next seconds, and each follower had its own value,
+so the election waited for the slowest of a majority. The timeout is now 1.5 times the third-longest of the longest gaps of 64
+periods of 100 ms, at the value that a majority reports. Ranking periods makes it independent of the message rate.
+
+| separate machines, 150,000/s, medians of one run, ms | detection | agreement |
+| --- | --- | --- |
+| e4be452 | 16.5 | 5.3 |
+| The shared quantile, with the same minimum of 10 ms | 10.5 | 0.8 |
+
+A minimum below 10 ms needs more heartbeats than an idle leader can afford. So each Append says whether the leader is busy, and
+only then promises the shorter interval.
+
+| minimum, ms | detection | median worst wait of ten pauses | without a fault |
+| --- | --- | --- | --- |
+| 10 | 10.0 | 25.9 | 18.0 |
+| 5 | 7.4 | 20.9 | 18.8 |
+| 2 | 8.3 | 24.5 | 20.4 |
+
+That is one run each on one machine, before the matcher had three threads; the run at 3 ms was invalid. The jitter decides
+below 5 ms, so that is the default.
