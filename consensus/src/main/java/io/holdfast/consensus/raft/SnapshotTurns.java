@@ -56,7 +56,9 @@ final class SnapshotTurns {
         for (Peer peer : replica.peers) {
             if (peer.isHeard(nowNs) && peer.isWritingSnapshot) {
                 peerSnapshotDurationNs = Math.max(peerSnapshotDurationNs, nowNs - peersIdleNs);
-                lastWriterIndex = peer.index;
+                boolean isDistant = Cost.computeExcessNs(peer.cost.majorityDelayNs, replica.cost.majorityDelayNs)
+                        > replica.config.timing().getBaseTimeoutNs() / 2;
+                lastWriterIndex = isDistant ? lastWriterIndex : peer.index;
                 return;
             }
         }

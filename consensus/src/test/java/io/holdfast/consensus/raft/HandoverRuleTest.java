@@ -3,6 +3,7 @@ package io.holdfast.consensus.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.holdfast.consensus.HandoverReason;
+import io.holdfast.consensus.Role;
 import io.holdfast.platform.simulation.DiskFaults;
 import io.holdfast.platform.simulation.DiskOperation;
 import io.holdfast.platform.simulation.LinkConditions;
@@ -136,16 +137,31 @@ class HandoverRuleTest {
         cluster.runFor(100 * MS);
         assertThat(getTerm()).isEqualTo(term);
 
-        DiskFaults faults = cluster.getNode(cluster.findFollower(1)).getDisk().getFaults();
-        faults.hangOperations("state/", DiskOperation.SYNC);
-        cluster.getLog(cluster.findFollower(1)).requestSnapshot();
-        cluster.runFor(300 * MS);
-        cluster.getLog(leader).requestSnapshot();
-        faults.releaseOperations();
+        requestLeaderSnapshotAfterLongOne(cluster.findFollower(1));
         cluster.waitForLeaderOtherThan(leader);
 
         assertThat(cluster.getLog(leader).getHandoverCount(HandoverReason.SNAPSHOT))
                 .isOne();
+    }
+
+    @Test
+    void skipsDistantMemberInTheHandoverBeforeItsSnapshot() {
+        int distant = cluster.findFollower(1);
+        makeDistant(distant);
+
+        requestLeaderSnapshotAfterLongOne(distant);
+        cluster.waitUntil("a member campaigns", () -> getTerm() > term);
+
+        assertThat(cluster.getLog(distant).getRole()).isEqualTo(Role.FOLLOWER);
+    }
+
+    private void requestLeaderSnapshotAfterLongOne(int follower) {
+        DiskFaults faults = cluster.getNode(follower).getDisk().getFaults();
+        faults.hangOperations("state/", DiskOperation.SYNC);
+        cluster.getLog(follower).requestSnapshot();
+        cluster.runFor(300 * MS);
+        cluster.getLog(leader).requestSnapshot();
+        faults.releaseOperations();
     }
 
     private void makeDistant(int member) {
