@@ -9,12 +9,17 @@ import java.util.Collections;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.random.RandomGenerator;
+import java.util.regex.Pattern;
 
 /**
  * Draws and runs one episode. Nodes are drawn by role, because timing decides who leads. Disks are lost only where the
  * lost and the absent matchers together are a minority, which is the limit of the guarantees.
  */
 final class EpisodeScript {
+    /** An old release finds the later cluster version in a log entry, in a matcher's status or in its own snapshot. */
+    static final Pattern OLD_RELEASE_STOP_REASON =
+            Pattern.compile("upgrade this|the cluster state in .* has format version");
+
     private static final int MAX_ELECTION_DELAY_MS = 25;
     private static final int MAX_SNAPSHOT_DELAY_MS = 200;
     private static final int MAX_SHORT_OUTAGE_MS = 400;
@@ -148,7 +153,7 @@ final class EpisodeScript {
         injector.setDeviceState(node, state);
         Polling.sleepFor(drawDuration(MAX_OUTAGE_MS));
         if (state != DeviceState.FAILING_READS) {
-            injector.waitUntilStopped(node, "Input/output error");
+            injector.waitUntilStopped(node, Pattern.compile("Input/output error"));
         }
         injector.restartNode(node);
         Polling.sleepFor(drawDuration(MAX_OUTAGE_MS));
@@ -188,7 +193,7 @@ final class EpisodeScript {
         injector.waitUntilVersionActive(oldVersion + 1);
 
         injector.restartWithRelease(nodes.getFirst(), oldVersion);
-        injector.waitUntilStopped(nodes.getFirst(), "upgrade this");
+        injector.waitUntilStopped(nodes.getFirst(), OLD_RELEASE_STOP_REASON);
         injector.restartWithRelease(nodes.getFirst(), oldVersion + 1);
     }
 

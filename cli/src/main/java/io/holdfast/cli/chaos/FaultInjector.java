@@ -19,6 +19,7 @@ import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
+import java.util.regex.Pattern;
 
 /**
  * Injects, prints and marks each fault. After an episode it checks what the brokers' record cannot show: that no node
@@ -149,12 +150,12 @@ final class FaultInjector {
         }
     }
 
-    /** Waits until {@code node} has stopped itself, and checks that its log has {@code expectedReason}. */
-    void waitUntilStopped(NodeId node, String expectedReason) {
+    /** Waits until {@code node} has stopped itself, and checks that its log has a match of {@code expectedReason}. */
+    void waitUntilStopped(NodeId node, Pattern expectedReason) {
         if (!Polling.waitUntil(() -> cluster.getNodes().findProcess(node).isEmpty(), RECOVERY_TIMEOUT)) {
             throw new CommandException(node + " is still running; expected a stop with '" + expectedReason + "'");
         }
-        if (!cluster.readLog(node).contains(expectedReason)) {
+        if (!expectedReason.matcher(cluster.readLog(node)).find()) {
             throw new CommandException(node + " has stopped, but its log lacks '" + expectedReason + "'");
         }
         printEvent("  " + node + " has stopped itself");
