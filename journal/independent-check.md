@@ -393,3 +393,37 @@ These were read, not mutated. Changes that are not listed are as strict or stric
 
 Not checked: the venue's size and rate, power loss, partitions, TLS, full disks, a rolling upgrade, and Philadelphia itself,
 whose gap handling the client imitated.
+
+## Sixth check, on 5f29c4c and later
+
+By a model that had written none of the product, after the changes to held cancels, the recovery gate, the handover rule,
+the matcher's threads and compression. It ran real processes on one overloaded machine, so it gives no speed figure.
+The only checker was that of `holdfast load`. Outside `demo` and `chaos`, a cluster had two gateways and 20 sessions.
+
+| run | requests/s | commit | result |
+| --- | --- | --- | --- |
+| `demo` on 2 cores | 1,000 | 5f29c4c | Passed. |
+| 3 matchers on 2 cores: the leader killed, paused and emptied; a majority killed and restarted; a gateway killed and one emptied; `local down` and `local up` | 300 | 5f29c4c | Passed. No matcher fault ended a session. One session's audit trail was compared across the restart, and was identical. |
+| The same with 1 matcher, which was not emptied | 300 | 5f29c4c | Passed. |
+| The same with 7 matchers | 300 | 5f29c4c | Passed, but the load ended before the majority loss and the gateway faults were over. |
+| 7 matchers again, with a longer load on other cores | 300 | d850b22 | Passed, with every fault under load. |
+| The upgrade below, under the new `holdfast load` | 1,000 | 5f29c4c | **13 violations**: see the findings. The load ended before the rollback and one outage. |
+| The upgrade under the `holdfast load` of fbf729a, with the last gateway killed and upgraded during an outage; then an outage under the new one | 1,000 | d850b22 | Passed. Only the drain and the gateway's kill ended sessions. |
+| `chaos` for 2 minutes, seed 31 | 1,000 | 5f29c4c | Passed. |
+| Seed 32, with TLS | 1,000 | 5f29c4c | No violation, but **exit code 1**: see the findings. |
+
+The upgrade took three matchers of fbf729a, with snapshots and an outage behind them, through a rolling restart. While the
+releases were mixed, a leader of each was killed, an empty matcher of each downloaded a snapshot from the other, one matcher
+was rolled back, and the majority was paused. Eight operator commands of each release succeeded before and after the
+activation of cluster version 3. After it, a matcher of fbf729a stopped on its snapshot, and the new release opened that
+directory again.
+
+### Findings
+
+| symptom | cause | state |
+| --- | --- | --- |
+| `ORDER_LOST` 13 times: a status request by the ClOrdID of a replace that got 380=4 was answered as an unknown order. | Each refusal came under cluster version 2, whose log does not record it, also if the gateway is new. A cluster of fbf729a alone gave 10 in one outage. No refusal under version 3 did. | Not changed. The changelog says so. |
+| `chaos` failed its `upgrade` episode, although the rolled-back matcher had stopped as it must. | The matcher had a snapshot from after the activation, so it stopped with another message than the one that `chaos` expects. | `chaos` accepts both, as the simulation's `StopCause` does. Another model reviewed the change: it still requires a stop for an unknown version. A repeat of the seed passed, but stopped on the log entry. |
+| The version tables of `docs/architecture.md` lacked cluster version 3, and gave 2 for three formats that are at 3. | | Corrected. |
+
+Not checked: the venue's size and rate, power loss, separate machines, price-time priority, and an upgrade with TLS or five matchers.
