@@ -394,7 +394,7 @@ These were read, not mutated. Changes that are not listed are as strict or stric
 Not checked: the venue's size and rate, power loss, partitions, TLS, full disks, a rolling upgrade, and Philadelphia itself,
 whose gap handling the client imitated.
 
-## Sixth check, on 5f29c4c and later
+## Sixth check, on 5f29c4c to 8a5e313
 
 By a model that had written none of the product, after the changes to held cancels, the recovery gate, the handover rule,
 the matcher's threads and compression. It ran real processes on one overloaded machine, so it gives no speed figure.
@@ -411,6 +411,7 @@ The only checker was that of `holdfast load`. Outside `demo` and `chaos`, a clus
 | The upgrade under the `holdfast load` of fbf729a, with the last gateway killed and upgraded during an outage; then an outage under the new one | 1,000 | d850b22 | Passed. Only the drain and the gateway's kill ended sessions. |
 | `chaos` for 2 minutes, seed 31 | 1,000 | 5f29c4c | Passed. |
 | Seed 32, with TLS | 1,000 | 5f29c4c | No violation, but **exit code 1**: see the findings. |
+| Seed 33, with TLS and every kind of episode | 1,000 | 8a5e313 | Passed. |
 
 The upgrade took three matchers of fbf729a, with snapshots and an outage behind them, through a rolling restart. While the
 releases were mixed, a leader of each was killed, an empty matcher of each downloaded a snapshot from the other, one matcher
