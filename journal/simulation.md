@@ -239,9 +239,19 @@ it. In seed 7108165 that was the only outcome of a throttled status request. The
 session has a sequence gap, although responses wait for a majority. Keeping undelivered local messages, as undelivered
 reports are kept, would change the replicated reclaim rule.
 
+Seeds 8100391 at e57a710 and 9128711 at 6e0df75 fail in the same way. In an outage, a new order with 97=Y reuses a ClOrdID
+that a close frees, and gets 150=A. A replace Y of it gets 380=4. The order is then accepted, but a replace with 41=Y gets
+"unknown order". Both seeds have a close between that order's sending and its acknowledgement. The likely cause, not verified, is
+that the refusal is dated before the order that was sent ahead of it.
+
+`DamagedLogTest` now kills the matcher that it damages before the others. A second model reviewed that: the assertions are the
+same, and the old set-up could damage the only copy of an uncommitted entry, which is another case.
+
 | commit | new seeds | failed |
 | --- | --- | --- |
 | e9b621d | 50,000 | 94 |
 | 3997c60 | 60,000 | 53 |
 | bc19708 | 160,000 | 7 |
 | 9565490 | 100,000 | 1 |
+| e57a710 | 10,880 | 1 |
+| 6e0df75 | 20,800, of which 3,600 have slow links | 1 |
