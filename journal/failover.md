@@ -132,4 +132,7 @@ congestion windows were above 1 MB, and the receive window had limited a sampled
 cluster's first failover, on links that had never carried orders, was no slower than the later ones. A network with 1,500-byte
 segments and a long round trip might differ.
 
+**48 gateways** saturate the leader's tunnel at 150,000/s, on this code and on e4be452. With batches of up to 4 ms instead of 1,
+the p50 of quiet seconds was about 25 ms, but the run left no result, so the limit stays.
+
 **Not tried:** mirroring requests to the successor, and reports from a second replica.
