@@ -84,3 +84,9 @@ up to the number of its open orders. Garbled and invalid input has an allowance 
 
 Slow reading had one surprise: a message can wait in the socket for more than the 120 s that SendingTime tolerates, which was
 again a Logout. The check now adds the length of the current period of back pressure.
+
+## Two invalid runs on one machine
+
+`holdfast bench outage` ran twice at 6e0df75 at the venue's size. Neither run had a violation or a logout. Both are invalid,
+because the generator's lag had a p99 of 44 and 24 ms, at 7.3 and 3.5% of steal time. Their rejects ended 6.9 and 4.3 s after
+the pause of 4 s, with 6 and 4 elections, so the target of 2 s is probably missed on one machine.
