@@ -63,7 +63,7 @@ final class GatewayScenarios {
             });
             cluster.startAll();
         });
-        figures.addMaximum("serving_s", measurement.getDurationsS(RESTART), Target.atMost(15));
+        figures.addMaximum("serving_s", measurement.getDurationsS(RESTART), Target.atMost(6));
         new ResourceUsage(cluster).addStateFigures(figures);
     }
 
