@@ -863,4 +863,109 @@
     <field name="progress" id="3" type="int64"
            description="-1 if the sender has no uncommitted request of that gateway, else a number that each commit raises"/>
   </sbe:message>
+
+  <!-- ===== The archive of closed days, and what the audit trail needs besides reports. ===== -->
+
+  <!-- A command of the leader. Closed days are numbered from 0, and a count that is not higher changes nothing. -->
+  <sbe:message name="AdvanceArchive" id="200" sinceVersion="3">
+    <field name="sealedDayCount" id="1" type="int32"
+           description="These days get no further record"/>
+    <field name="archivedDayCount" id="2" type="int32"
+           description="A majority has the files of these days, so they may be reclaimed"/>
+  </sbe:message>
+
+  <!-- An operator's command: the first dayCount archived days have been copied, and the matchers delete them. -->
+  <sbe:message name="RemoveArchivedDays" id="201" sinceVersion="3">
+    <field name="dayCount" id="1" type="int32"/>
+  </sbe:message>
+
+  <!-- Between matchers: the sender has the file of every day below dayCount that the log does not yet call archived. -->
+  <sbe:message name="ArchiveProgress" id="202" sinceVersion="3">
+    <field name="dayCount" id="1" type="int32"/>
+  </sbe:message>
+
+  <!-- Asks a matcher for a ResultPage of ClosedDayInfo, oldest first. -->
+  <sbe:message name="ListClosedDays" id="203" sinceVersion="3">
+    <field name="commandId" id="1" type="int64"/>
+    <field name="cursor" id="2" type="int64"
+           description="The first dayNumber"/>
+  </sbe:message>
+
+  <!-- One closed day, as one matcher knows it. -->
+  <sbe:message name="ClosedDayInfo" id="204" sinceVersion="3">
+    <field name="dayNumber" id="1" type="int32"/>
+    <field name="closeTimeNs" id="2" type="int64"/>
+    <field name="epochDay" id="3" type="int32"
+           description="The trading date"/>
+    <field name="fileSize" id="4" type="int64"
+           description="0 if this matcher has no file of the day"/>
+    <field name="removed" id="5" type="Flag"/>
+  </sbe:message>
+
+  <!-- From an operator or a matcher. The items of the ResultPage are one archive block, or empty if there is no intact one. -->
+  <sbe:message name="ReadArchiveBlock" id="205" sinceVersion="3">
+    <field name="commandId" id="1" type="int64"/>
+    <field name="dayNumber" id="2" type="int32"/>
+    <field name="closeTimeNs" id="3" type="int64"/>
+    <field name="blockIndex" id="4" type="int32"/>
+    <field name="expectedOffset" id="5" type="int64"
+           description="Of the block in the file. A wrong value only costs a search"/>
+  </sbe:message>
+
+  <!-- In an archive: what a session was for the reports after lastExecId. -->
+  <sbe:message name="ArchivedSession" id="206" sinceVersion="3">
+    <field name="sessionId" id="1" type="int32"/>
+    <field name="lastExecId" id="2" type="int64"/>
+    <field name="fixVersion" id="3" type="FixVersion"/>
+    <field name="dropCopy" id="4" type="Flag"/>
+    <field name="venueWide" id="5" type="Flag"/>
+    <data name="senderCompId" id="6" type="Text"/>
+    <data name="targetCompId" id="7" type="Text"/>
+    <data name="firm" id="8" type="Text"/>
+  </sbe:message>
+
+  <!-- In the report store: reportCount reports of a session were numbered from firstSeqNum. With reportCount 0, the next record is for this session alone, and has firstSeqNum unless it is a report. -->
+  <sbe:message name="NumberedRun" id="207" sinceVersion="3">
+    <field name="sessionId" id="1" type="int32"/>
+    <field name="firstSeqNum" id="2" type="int64"/>
+    <field name="firstReportIndex" id="3" type="int64"/>
+    <field name="reportCount" id="4" type="int64"/>
+    <field name="possResend" id="5" type="Flag"/>
+    <field name="lastReportIndex" id="6" type="int64"
+           description="Of the session's last report before this record"/>
+  </sbe:message>
+
+  <!-- A request, which is stored as it is: a failover delayed what the gateway received between the two times. -->
+  <sbe:message name="FailoverDelay" id="208" sinceVersion="3">
+    <field name="gatewayIndex" id="1" type="int32"/>
+    <field name="firstReceivedTimeNs" id="2" type="int64"/>
+    <field name="endTimeNs" id="3" type="int64"/>
+    <field name="term" id="4" type="int64"/>
+  </sbe:message>
+
+  <!-- ===== Backup and forced recovery. ===== -->
+
+  <!-- The first entry of a leader whose election was forced. Entries after lastEntryTimeNs may have been lost. -->
+  <sbe:message name="RecordDataLoss" id="209" sinceVersion="3">
+    <field name="lastEntryTimeNs" id="1" type="int64"/>
+    <field name="recoveryTimeNs" id="2" type="int64"
+           description="By the leader's clock. The next IDs are derived from it"/>
+  </sbe:message>
+
+  <!-- An operator's command: accept new orders again after a RecordDataLoss. -->
+  <sbe:message name="ResumeTrading" id="210" sinceVersion="3">
+  </sbe:message>
+
+  <!-- Asks a matcher for a ResultPage whose items are the manifest of its snapshot. The snapshot stays while it is read. -->
+  <sbe:message name="ReadSnapshotManifest" id="211" sinceVersion="3">
+    <field name="commandId" id="1" type="int64"/>
+  </sbe:message>
+
+  <!-- Asks for a ResultPage whose items are the next bytes of one extent. CONFLICT: the snapshot has been replaced. -->
+  <sbe:message name="ReadSnapshotChunk" id="212" sinceVersion="3">
+    <field name="commandId" id="1" type="int64"/>
+    <field name="logIndex" id="2" type="int64"/>
+    <field name="extentIndex" id="3" type="int32"/>
+    <field name="position" id="4" type="int64"/>
+  </sbe:message>
 </sbe:messageSchema>
