@@ -36,7 +36,7 @@
       <validValue name="FIX_4_2">1</validValue>
       <validValue name="FIX_5_0_SP2">2</validValue>
     </enum>
-    <!-- NONE marks an unsolicited report. -->
+    <!-- NONE marks an unsolicited report on an order. MarketStatus.java says how the last three use the fields of OrderRequest and Report. -->
     <enum name="RequestType" encodingType="uint8">
       <validValue name="NONE">0</validValue>
       <validValue name="NEW_ORDER">1</validValue>
@@ -45,6 +45,9 @@
       <validValue name="STATUS">4</validValue>
       <validValue name="MASS_CANCEL">5</validValue>
       <validValue name="MASS_STATUS">6</validValue>
+      <validValue name="TRADING_SESSION_STATUS" sinceVersion="3">7</validValue>
+      <validValue name="SECURITY_STATUS" sinceVersion="3">8</validValue>
+      <validValue name="SECURITY_LIST" sinceVersion="3">9</validValue>
     </enum>
     <!-- OrdType(40). -->
     <enum name="OrderType" encodingType="uint8">
@@ -60,11 +63,12 @@
       <validValue name="FILL_OR_KILL">3</validValue>
       <validValue name="UNCHANGED" sinceVersion="2">4</validValue>
     </enum>
-    <!-- ExecutionReport, OrderCancelReject or OrderMassCancelReport. -->
+    <!-- ExecutionReport, OrderCancelReject, OrderMassCancelReport, or a message on no order, which its requestType selects. -->
     <enum name="ReportKind" encodingType="uint8">
       <validValue name="EXECUTION">0</validValue>
       <validValue name="CANCEL_REJECT">1</validValue>
       <validValue name="MASS_CANCEL">2</validValue>
+      <validValue name="MARKET_STATUS" sinceVersion="3">3</validValue>
     </enum>
     <!-- Why a request was refused or an order was cancelled. It selects the reject code and Text(58). -->
     <enum name="Reason" encodingType="uint8">
@@ -105,6 +109,13 @@
       <validValue name="MASS_STATUS_ABORTED" sinceVersion="2">34</validValue>
       <validValue name="ORDER_REPLACED_LATER" sinceVersion="3">35</validValue>
       <validValue name="BUSINESS_REJECTED" sinceVersion="3" description="A replace that its gateway has answered. It gets no report, and its ClOrdID leads to its order but stays free for reuse">36</validValue>
+      <validValue name="VENUE_CLOSED" sinceVersion="3">40</validValue>
+      <validValue name="OUTSIDE_PRICE_BAND" sinceVersion="3">41</validValue>
+      <validValue name="UNFILLED_IN_PRICE_BAND" sinceVersion="3">42</validValue>
+      <validValue name="FIRM_BLOCKED" sinceVersion="3">43</validValue>
+      <validValue name="FIRM_NOTIONAL_LIMIT" sinceVersion="3">44</validValue>
+      <validValue name="ATTRIBUTES_TOO_LONG" sinceVersion="3">45</validValue>
+      <validValue name="SIDE_NOT_BUY_OR_SELL" sinceVersion="3" description="UNSUPPORTED_SIDE, with a text that includes short sales">46</validValue>
     </enum>
     <!-- Why a gateway refused a message by itself. -->
     <enum name="BusinessRejectReason" encodingType="uint8">
@@ -162,6 +173,7 @@
       <validValue name="DROP_COPY_WITH_ORDERS">5</validValue>
       <validValue name="IDENTITY_WITH_ORDERS">6</validValue>
       <validValue name="IDENTITY_WHILE_LOGGED_ON">7</validValue>
+      <validValue name="FIRM_LETTER_CASE" sinceVersion="3">8</validValue>
     </enum>
   </types>
 
@@ -302,6 +314,8 @@
     <field name="maxOrderQuantity" id="11" type="int64"/>
     <field name="maxOrderNotional" id="12" type="int64"
            description="In whole currency units"/>
+    <field name="statusMessages" id="18" type="Flag" sinceVersion="3"
+           description="The session gets every open, close, halt and resumption without a subscription"/>
     <data name="senderCompId" id="13" type="Text"/>
     <data name="targetCompId" id="14" type="Text"/>
     <data name="firm" id="15" type="Text"/>
@@ -318,6 +332,10 @@
     <field name="maxPrice" id="5" type="int64"/>
     <field name="maxQuantity" id="6" type="int64"/>
     <field name="halted" id="7" type="Flag"/>
+    <field name="bandBasisPoints" id="9" type="int32" sinceVersion="3"
+           description="How far from the reference price an order may trade, or 0 for no band"/>
+    <field name="referencePrice" id="10" type="int64" sinceVersion="3"
+           description="A changed value replaces the price of the last trade"/>
     <data name="symbol" id="8" type="Text"/>
   </sbe:message>
 
@@ -385,6 +403,25 @@
   <sbe:message name="SetStorageQuota" id="35" sinceVersion="2">
     <field name="maxReportCount" id="1" type="int64"
            description="0 restricts every session, and the largest int64 none"/>
+  </sbe:message>
+
+  <!-- A row of a change set that sets a firm's limits. A limit of 0 means none. -->
+  <sbe:message name="DefineFirm" id="50" sinceVersion="3">
+    <field name="maxOpenNotional" id="1" type="int64"
+           description="In whole currency units"/>
+    <data name="firm" id="2" type="Text"/>
+  </sbe:message>
+
+  <!-- A row of a change set that replaces the opening hours. TradingCalendar.java lays out both fields. -->
+  <sbe:message name="DefineCalendar" id="51" sinceVersion="3">
+    <data name="periods" id="1" type="Payload"/>
+    <data name="utcOffsets" id="2" type="Payload"/>
+  </sbe:message>
+
+  <!-- The kill switch: refuses a firm's new orders and cancels its open ones, or accepts its orders again. -->
+  <sbe:message name="SetFirmBlocked" id="52" sinceVersion="3">
+    <field name="blocked" id="1" type="Flag"/>
+    <data name="firm" id="2" type="Text"/>
   </sbe:message>
 
   <!-- ===== Stored messages: all that is needed to encode a FIX application message. ===== -->
@@ -780,6 +817,21 @@
   <!-- Whether one row could be applied. -->
   <sbe:message name="DefinitionCheck" id="115" sinceVersion="2">
     <field name="conflict" id="1" type="DefinitionConflict"/>
+  </sbe:message>
+
+  <!-- Asks a matcher for a ResultPage of the DefineCalendar, if there is one, and then of each firm's FirmInfo. -->
+  <sbe:message name="ListControls" id="130" sinceVersion="3">
+    <field name="commandId" id="1" type="int64"/>
+    <field name="cursor" id="2" type="int64"/>
+  </sbe:message>
+
+  <!-- The committed state of one firm. Notionals are in whole currency units. -->
+  <sbe:message name="FirmInfo" id="131" sinceVersion="3">
+    <field name="blocked" id="1" type="Flag"/>
+    <field name="maxOpenNotional" id="2" type="int64"/>
+    <field name="openNotional" id="3" type="int64"
+           description="Rounded up, and 0 for a firm without a limit"/>
+    <data name="firm" id="4" type="Text"/>
   </sbe:message>
 
   <!-- ===== Matcher to matcher, beside the messages of the replicated log. ===== -->

@@ -6,7 +6,7 @@ import picocli.CommandLine.Option;
 
 /** The {@code --config} option. */
 public final class ConfigOption {
-    @Option(names = "--config", required = true, paramLabel = "FILE", description = "The cluster's cluster.toml.")
+    @Option(names = "--config", paramLabel = "FILE", description = "The cluster's cluster.toml.")
     private Path path = Path.of(ClusterFile.FILE_NAME);
 
     public void setPath(Path path) {

@@ -2,6 +2,7 @@ package io.holdfast.protocol;
 
 import io.holdfast.protocol.sbe.Flag;
 import io.holdfast.protocol.sbe.MessageHeaderDecoder;
+import io.holdfast.protocol.sbe.RequestType;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.List;
@@ -58,6 +59,11 @@ public final class Messages {
             offset += LENGTH_PREFIX_SIZE + length;
         }
         return views;
+    }
+
+    /** Tells whether a request of this type only asks for state, and so changes no order. */
+    public static boolean isQuery(RequestType type) {
+        return type == RequestType.STATUS || type == RequestType.MASS_STATUS || MarketStatus.isMarketRequest(type);
     }
 
     public static Flag toFlag(boolean value) {

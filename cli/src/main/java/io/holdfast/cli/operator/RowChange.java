@@ -72,6 +72,7 @@ public record RowChange(
             case DROP_COPY_WITH_ORDERS -> "drop_copy cannot become true while it has open orders";
             case IDENTITY_WITH_ORDERS -> "begin_string and target_comp_id cannot change while it has open orders";
             case IDENTITY_WHILE_LOGGED_ON -> "begin_string and target_comp_id cannot change while it is logged on";
+            case FIRM_LETTER_CASE -> "firm differs only in letter case from that of a committed session";
             case CAPACITY -> "the venue cannot hold more instruments";
             case INVALID, NONE, NULL_VAL, SBE_UNKNOWN -> "its values are invalid";
         };

@@ -109,6 +109,13 @@ final class ReportTexts {
             case TIME_IN_FORCE_MISMATCH -> "A replace cannot change TimeInForce";
             case MASS_STATUS_ABORTED -> "The mass status was aborted; request it again";
             case END_OF_DAY -> "Expired at the end of the trading day";
+            case VENUE_CLOSED -> "The venue is closed; cancels still work";
+            case OUTSIDE_PRICE_BAND -> "Price(44) is outside the price band";
+            case UNFILLED_IN_PRICE_BAND -> "Remainder cannot be filled within the price band";
+            case FIRM_BLOCKED -> "The firm is blocked by the venue operator";
+            case FIRM_NOTIONAL_LIMIT -> "Open notional would exceed the firm's limit";
+            case ATTRIBUTES_TOO_LONG -> "The order's routing and regulatory fields would be too long";
+            case SIDE_NOT_BUY_OR_SELL -> "Side(54) must be 1, 2, 5 or 6";
         };
     }
 }
