@@ -9,7 +9,7 @@ package io.holdfast.protocol.sbe;
 import java.util.List;
 import java.util.Map;
 
-public record MessageFields(int templateId, List&lt;FixedField&gt; fixedFields, List&lt;DataField&gt; dataFields) {
+public record MessageFields(int templateId, int sinceVersion, List&lt;FixedField&gt; fixedFields, List&lt;DataField&gt; dataFields) {
     public record FixedField(int sinceVersion, int offset, int length) {}
 
     public record DataField(String name, int sinceVersion, int prefixSize) {}
@@ -19,6 +19,7 @@ public record MessageFields(int templateId, List&lt;FixedField&gt; fixedFields, 
       <xsl:if test="position() > 1">,</xsl:if>
       Map.entry(<xsl:value-of select="@name"/>Decoder.class, new MessageFields(
           <xsl:value-of select="@name"/>Decoder.TEMPLATE_ID,
+          <xsl:value-of select="sum(@sinceVersion)"/>,
           List.of(<xsl:apply-templates select="field"/>),
           List.of(<xsl:apply-templates select="data"/>)))
     </xsl:for-each>);

@@ -208,7 +208,7 @@
     <data name="account" id="16" type="Text"
            description="At most 32 bytes"/>
     <data name="attributes" id="30" type="Attributes" sinceVersion="2"
-           description="FIX fields that the answers echo, opaque to the engine"/>
+           description="FIX fields that the answers echo, as AttributeFormat.java lays them out"/>
   </sbe:message>
 
   <!-- Takes ownership of a FIX session and reserves the MsgSeqNum of the reply. The result is read from SessionState. -->
@@ -386,7 +386,7 @@
     <field name="clusterVersion" id="1" type="int32"/>
   </sbe:message>
 
-  <!-- Adds DefineSession and DefineInstrument items to a change set, without effect. Row 0 starts a new set and drops the previous one. -->
+  <!-- Adds DefineSession, DefineInstrument, DefineFirm and DefineCalendar items to a change set, without effect. Row 0 starts a new set and drops the previous one. -->
   <sbe:message name="StageDefinitions" id="33" sinceVersion="2">
     <field name="changeSetId" id="1" type="int64"/>
     <field name="firstRowIndex" id="2" type="int32"/>
@@ -819,7 +819,7 @@
     <field name="conflict" id="1" type="DefinitionConflict"/>
   </sbe:message>
 
-  <!-- Asks a matcher for a ResultPage of the DefineCalendar, if there is one, and then of each firm's FirmInfo. -->
+  <!-- Asks a matcher for a ResultPage of each firm's FirmInfo, and then of the DefineCalendar if there is one. -->
   <sbe:message name="ListControls" id="130" sinceVersion="3">
     <field name="commandId" id="1" type="int64"/>
     <field name="cursor" id="2" type="int64"/>

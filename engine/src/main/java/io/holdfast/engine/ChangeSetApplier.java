@@ -1,9 +1,9 @@
 package io.holdfast.engine;
 
-import io.holdfast.engine.session.SessionDirectory;
 import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.CommandOutcome;
 import io.holdfast.protocol.sbe.CommitDefinitionsDecoder;
+import io.holdfast.protocol.sbe.DefineFirmDecoder;
 import io.holdfast.protocol.sbe.DefinitionConflict;
 import io.holdfast.protocol.sbe.StageDefinitionsDecoder;
 import org.agrona.DirectBuffer;
@@ -18,7 +18,10 @@ final class ChangeSetApplier {
     /** What checking or applying a row counts against the step budget, in orders. */
     private static final int OPERATIONS_PER_ROW = 8;
 
-    private final UnsafeBuffer row = new UnsafeBuffer(new byte[SessionDirectory.MAX_DEFINITION_LENGTH]);
+    /** A firm's row may take a pass over its orders. */
+    private static final int OPERATIONS_PER_FIRM = 1024;
+
+    private final UnsafeBuffer row = new UnsafeBuffer(new byte[Messages.MAX_ROW_LENGTH]);
     private final EngineState state;
     private final StagedDefinitions staged;
     private final StepBudget budget;
@@ -41,7 +44,7 @@ final class ChangeSetApplier {
     CommandOutcome stageRows(StageDefinitionsDecoder command) {
         DirectBuffer items = new UnsafeBuffer();
         command.wrapRows(items);
-        if (!DefinitionChecker.areWellFormedRows(items)) {
+        if (!checker.areWellFormedRows(items)) {
             return CommandOutcome.INVALID;
         }
         if (command.firstRowIndex() == 0) {
@@ -59,14 +62,14 @@ final class ChangeSetApplier {
 
     /** Returns null if the commit is unfinished and must be passed again. */
     @Nullable
-    CommandOutcome commitRows(CommitDefinitionsDecoder command) {
+    CommandOutcome commitRows(CommitDefinitionsDecoder command, long timestampNs) {
         if (!staged.hasExactly(command.changeSetId(), command.rowCount())) {
             return CommandOutcome.NOT_FOUND;
         }
         // Each call handles a row first, so that the commit advances however small the budget is.
         while (appliedLength < staged.getLength()) {
             if (checkedLength == staged.getLength()) {
-                applyNextRow();
+                applyNextRow(timestampNs);
             } else if (checkNextRow() != DefinitionConflict.NONE) {
                 return finishCommit(CommandOutcome.CONFLICT);
             }
@@ -84,10 +87,13 @@ final class ChangeSetApplier {
         return checker.checkRow(row, 0, length);
     }
 
-    private void applyNextRow() {
+    private void applyNextRow(long timestampNs) {
         int length = staged.readRow(appliedLength, row);
         appliedLength += Messages.LENGTH_PREFIX_SIZE + length;
-        definitions.applyRow(row, 0, length);
+        definitions.applyRow(timestampNs, row, 0, length);
+        if (Messages.getTemplateId(row, 0) == DefineFirmDecoder.TEMPLATE_ID) {
+            budget.chargeOperations(OPERATIONS_PER_FIRM);
+        }
     }
 
     private CommandOutcome finishCommit(CommandOutcome outcome) {

@@ -7,17 +7,22 @@ import io.holdfast.protocol.sbe.ClientLostDecoder;
 import io.holdfast.protocol.sbe.CloseDayDecoder;
 import io.holdfast.protocol.sbe.CommandOutcome;
 import io.holdfast.protocol.sbe.CommitDefinitionsDecoder;
+import io.holdfast.protocol.sbe.DefineCalendarDecoder;
+import io.holdfast.protocol.sbe.DefineFirmDecoder;
 import io.holdfast.protocol.sbe.DefineInstrumentDecoder;
 import io.holdfast.protocol.sbe.DefineSessionDecoder;
 import io.holdfast.protocol.sbe.DefineVenueDecoder;
+import io.holdfast.protocol.sbe.Flag;
 import io.holdfast.protocol.sbe.MessageHeaderDecoder;
 import io.holdfast.protocol.sbe.OperatorCommandDecoder;
 import io.holdfast.protocol.sbe.RegisterClientDecoder;
+import io.holdfast.protocol.sbe.SetFirmBlockedDecoder;
 import io.holdfast.protocol.sbe.SetSequenceNumbersDecoder;
 import io.holdfast.protocol.sbe.SetStorageQuotaDecoder;
 import io.holdfast.protocol.sbe.StageDefinitionsDecoder;
 import io.holdfast.protocol.sbe.TickDecoder;
 import io.holdfast.protocol.sbe.VerifyChecksumDecoder;
+import java.util.function.IntConsumer;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -46,6 +51,9 @@ final class CommandApplier {
 
     /** Applies what the time of an entry causes, before its commands. */
     void startEntry(long timestampNs, boolean hasCommands) {
+        if (hasCommands) {
+            state.matching.getControls().advanceTime(timestampNs);
+        }
         if (state.dayCloser.startEntry(timestampNs, hasCommands)) {
             budget.chargeOperations(OPERATIONS_PER_SCAN);
         }
@@ -93,18 +101,24 @@ final class CommandApplier {
     private @Nullable CommandOutcome applyAdminCommand(
             int templateId, long timestampNs, DirectBuffer buffer, int offset, int length) {
         return switch (templateId) {
-            case DefineSessionDecoder.TEMPLATE_ID, DefineInstrumentDecoder.TEMPLATE_ID ->
-                definitions.checkAndApplyRow(buffer, offset, length);
+            case DefineSessionDecoder.TEMPLATE_ID,
+                    DefineInstrumentDecoder.TEMPLATE_ID,
+                    DefineFirmDecoder.TEMPLATE_ID,
+                    DefineCalendarDecoder.TEMPLATE_ID ->
+                definitions.checkAndApplyRow(timestampNs, buffer, offset, length);
             case StageDefinitionsDecoder.TEMPLATE_ID ->
                 changeSets.stageRows(new StageDefinitionsDecoder().wrapAndApplyHeader(buffer, offset, header));
             case CommitDefinitionsDecoder.TEMPLATE_ID ->
-                changeSets.commitRows(new CommitDefinitionsDecoder().wrapAndApplyHeader(buffer, offset, header));
+                changeSets.commitRows(
+                        new CommitDefinitionsDecoder().wrapAndApplyHeader(buffer, offset, header), timestampNs);
             case DefineVenueDecoder.TEMPLATE_ID ->
                 defineVenue(new DefineVenueDecoder().wrapAndApplyHeader(buffer, offset, header), timestampNs);
             case CloseDayDecoder.TEMPLATE_ID ->
                 closeDay(new CloseDayDecoder().wrapAndApplyHeader(buffer, offset, header), timestampNs);
             case CancelFirmOrdersDecoder.TEMPLATE_ID ->
                 cancelFirmOrders(new CancelFirmOrdersDecoder().wrapAndApplyHeader(buffer, offset, header));
+            case SetFirmBlockedDecoder.TEMPLATE_ID ->
+                setFirmBlocked(new SetFirmBlockedDecoder().wrapAndApplyHeader(buffer, offset, header));
             case SetSequenceNumbersDecoder.TEMPLATE_ID ->
                 setSequenceNumbers(new SetSequenceNumbersDecoder().wrapAndApplyHeader(buffer, offset, header));
             default -> {
@@ -181,12 +195,22 @@ final class CommandApplier {
     }
 
     private CommandOutcome cancelFirmOrders(CancelFirmOrdersDecoder command) {
-        int firmId = state.directory.findFirmId(command.firm());
+        return applyToFirm(command.firm(), state.matching::cancelFirmOrders);
+    }
+
+    private CommandOutcome setFirmBlocked(SetFirmBlockedDecoder command) {
+        return applyToFirm(
+                command.firm(),
+                firmId -> state.matching.getControls().setFirmBlocked(firmId, command.blocked() == Flag.TRUE));
+    }
+
+    private CommandOutcome applyToFirm(String firm, IntConsumer action) {
+        int firmId = state.directory.findFirmId(firm);
         if (firmId == SessionDirectory.NOT_FOUND) {
             return CommandOutcome.NOT_FOUND;
         }
         budget.chargeOperations(OPERATIONS_PER_SCAN);
-        state.matching.cancelFirmOrders(firmId);
+        action.accept(firmId);
         return CommandOutcome.OK;
     }
 

@@ -1,15 +1,18 @@
 package io.holdfast.engine;
 
+import io.holdfast.engine.matching.VenueControls;
 import io.holdfast.engine.session.SessionDirectory;
 import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.CommandOutcome;
+import io.holdfast.protocol.sbe.DefineCalendarDecoder;
+import io.holdfast.protocol.sbe.DefineFirmDecoder;
 import io.holdfast.protocol.sbe.DefineInstrumentDecoder;
 import io.holdfast.protocol.sbe.DefineSessionDecoder;
 import io.holdfast.protocol.sbe.DefinitionConflict;
 import io.holdfast.protocol.sbe.MessageHeaderDecoder;
 import org.agrona.DirectBuffer;
 
-/** Applies one DefineSession or DefineInstrument. */
+/** Applies one row of a change set. */
 final class DefinitionApplier {
     private final MessageHeaderDecoder header = new MessageHeaderDecoder();
     private final DefineSessionDecoder session = new DefineSessionDecoder();
@@ -22,21 +25,29 @@ final class DefinitionApplier {
         this.listener = listener;
     }
 
-    CommandOutcome checkAndApplyRow(DirectBuffer buffer, int offset, int length) {
+    CommandOutcome checkAndApplyRow(long timestampNs, DirectBuffer buffer, int offset, int length) {
         DefinitionConflict conflict = new DefinitionChecker(state, 0).checkRow(buffer, offset, length);
         if (conflict != DefinitionConflict.NONE) {
             return conflict == DefinitionConflict.INVALID ? CommandOutcome.INVALID : CommandOutcome.CONFLICT;
         }
-        applyRow(buffer, offset, length);
+        applyRow(timestampNs, buffer, offset, length);
         return CommandOutcome.OK;
     }
 
     /** Applies a row that {@link DefinitionChecker} has passed. */
-    void applyRow(DirectBuffer buffer, int offset, int length) {
-        if (Messages.getTemplateId(buffer, offset) == DefineSessionDecoder.TEMPLATE_ID) {
-            defineSession(buffer, offset, length);
-        } else {
-            state.matching.defineInstrument(instrument.wrapAndApplyHeader(buffer, offset, header));
+    void applyRow(long timestampNs, DirectBuffer buffer, int offset, int length) {
+        VenueControls controls = state.matching.getControls();
+        switch (Messages.getTemplateId(buffer, offset)) {
+            case DefineSessionDecoder.TEMPLATE_ID -> defineSession(buffer, offset, length);
+            case DefineFirmDecoder.TEMPLATE_ID -> {
+                DefineFirmDecoder firm = new DefineFirmDecoder().wrapAndApplyHeader(buffer, offset, header);
+                controls.defineFirm(state.directory.findOrAddFirmId(firm.firm()), firm);
+            }
+            case DefineCalendarDecoder.TEMPLATE_ID -> {
+                controls.defineCalendar(buffer, offset, length);
+                controls.advanceTime(timestampNs);
+            }
+            default -> state.matching.defineInstrument(instrument.wrapAndApplyHeader(buffer, offset, header));
         }
     }
 

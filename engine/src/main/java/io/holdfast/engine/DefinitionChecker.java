@@ -3,6 +3,9 @@ package io.holdfast.engine;
 import io.holdfast.engine.session.SessionDirectory;
 import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.Messages;
+import io.holdfast.protocol.TradingCalendar;
+import io.holdfast.protocol.sbe.DefineCalendarDecoder;
+import io.holdfast.protocol.sbe.DefineFirmDecoder;
 import io.holdfast.protocol.sbe.DefineInstrumentDecoder;
 import io.holdfast.protocol.sbe.DefineSessionDecoder;
 import io.holdfast.protocol.sbe.DefinitionConflict;
@@ -12,8 +15,7 @@ import java.util.List;
 import org.agrona.DirectBuffer;
 
 /**
- * Decides whether the rows of one change set can be applied, and changes nothing. A row is a DefineSession or a
- * DefineInstrument. Applying one row changes the verdict on no other, except through the count of instruments.
+ * Decides whether the rows of one change set can be applied, and changes nothing. A row defines a session, an instrument, a firm or the calendar. Applying one row changes the verdict on no other, except through the count of instruments.
  */
 final class DefinitionChecker {
     private final MessageHeaderDecoder header = new MessageHeaderDecoder();
@@ -29,14 +31,19 @@ final class DefinitionChecker {
     }
 
     /** Tells whether {@code items} holds only well-formed rows, each behind its length. */
-    static boolean areWellFormedRows(DirectBuffer items) {
+    boolean areWellFormedRows(DirectBuffer items) {
         for (int position = 0; position < items.capacity(); ) {
             int length = MessageValidator.getItemLength(items, position, items.capacity());
             position += Messages.LENGTH_PREFIX_SIZE;
             int templateId = MessageValidator.getValidTemplateId(items, position, length);
-            if (length > SessionDirectory.MAX_DEFINITION_LENGTH
-                    || (templateId != DefineSessionDecoder.TEMPLATE_ID
-                            && templateId != DefineInstrumentDecoder.TEMPLATE_ID)) {
+            boolean isRow = switch (templateId) {
+                case DefineSessionDecoder.TEMPLATE_ID, DefineInstrumentDecoder.TEMPLATE_ID ->
+                    length <= SessionDirectory.MAX_DEFINITION_LENGTH;
+                case DefineFirmDecoder.TEMPLATE_ID, DefineCalendarDecoder.TEMPLATE_ID ->
+                    length <= Messages.MAX_ROW_LENGTH && state.version.isAtLeast(ClusterVersion.V3);
+                default -> false;
+            };
+            if (!isRow) {
                 return false;
             }
             position += length;
@@ -54,10 +61,27 @@ final class DefinitionChecker {
     }
 
     DefinitionConflict checkRow(DirectBuffer buffer, int offset, int length) {
-        if (Messages.getTemplateId(buffer, offset) == DefineSessionDecoder.TEMPLATE_ID) {
-            session.wrapAndApplyHeader(buffer, offset, header);
-            return length > SessionDirectory.MAX_DEFINITION_LENGTH ? DefinitionConflict.INVALID : checkSession();
-        }
+        return switch (Messages.getTemplateId(buffer, offset)) {
+            case DefineSessionDecoder.TEMPLATE_ID -> {
+                session.wrapAndApplyHeader(buffer, offset, header);
+                yield length > SessionDirectory.MAX_DEFINITION_LENGTH ? DefinitionConflict.INVALID : checkSession();
+            }
+            case DefineFirmDecoder.TEMPLATE_ID -> {
+                DefineFirmDecoder firm = new DefineFirmDecoder().wrapAndApplyHeader(buffer, offset, header);
+                yield firm.firmLength() == 0 || firm.maxOpenNotional() < 0
+                        ? DefinitionConflict.INVALID
+                        : DefinitionConflict.NONE;
+            }
+            case DefineCalendarDecoder.TEMPLATE_ID ->
+                TradingCalendar.decodeMessage(buffer, offset).hasValidDays()
+                        ? DefinitionConflict.NONE
+                        : DefinitionConflict.INVALID;
+            default -> checkInstrument(buffer, offset);
+        };
+    }
+
+    private DefinitionConflict checkInstrument(DirectBuffer buffer, int offset) {
+
         instrument.wrapAndApplyHeader(buffer, offset, header);
         DefinitionConflict conflict = state.matching.findInstrumentConflict(instrument, addedInstrumentCount);
         if (!state.matching.hasInstrument(instrument)) {
@@ -72,6 +96,9 @@ final class DefinitionChecker {
         String firm = session.firm();
         if (senderCompId.isEmpty() || firm.isEmpty()) {
             return DefinitionConflict.INVALID;
+        }
+        if (state.version.isAtLeast(ClusterVersion.V3) && state.directory.isLetterCaseVariant(firm)) {
+            return DefinitionConflict.FIRM_LETTER_CASE;
         }
         int sessionId = state.directory.findSessionId(senderCompId);
         if (sessionId == SessionDirectory.NOT_FOUND

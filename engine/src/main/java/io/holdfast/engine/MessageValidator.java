@@ -10,6 +10,8 @@ import io.holdfast.protocol.sbe.CancelFirmOrdersDecoder;
 import io.holdfast.protocol.sbe.ClientLostDecoder;
 import io.holdfast.protocol.sbe.CloseDayDecoder;
 import io.holdfast.protocol.sbe.CommitDefinitionsDecoder;
+import io.holdfast.protocol.sbe.DefineCalendarDecoder;
+import io.holdfast.protocol.sbe.DefineFirmDecoder;
 import io.holdfast.protocol.sbe.DefineInstrumentDecoder;
 import io.holdfast.protocol.sbe.DefineSessionDecoder;
 import io.holdfast.protocol.sbe.DefineVenueDecoder;
@@ -23,11 +25,13 @@ import io.holdfast.protocol.sbe.OrderRequestDecoder;
 import io.holdfast.protocol.sbe.RegisterClientDecoder;
 import io.holdfast.protocol.sbe.RequestBatchDecoder;
 import io.holdfast.protocol.sbe.SequenceRecordDecoder;
+import io.holdfast.protocol.sbe.SetFirmBlockedDecoder;
 import io.holdfast.protocol.sbe.SetSequenceNumbersDecoder;
 import io.holdfast.protocol.sbe.SetStorageQuotaDecoder;
 import io.holdfast.protocol.sbe.StageDefinitionsDecoder;
 import io.holdfast.protocol.sbe.TickDecoder;
 import io.holdfast.protocol.sbe.VerifyChecksumDecoder;
+import java.util.Objects;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -76,7 +80,10 @@ public final class MessageValidator {
                 CancelFirmOrdersDecoder.class,
                 SetSequenceNumbersDecoder.class,
                 StageDefinitionsDecoder.class,
-                CommitDefinitionsDecoder.class);
+                CommitDefinitionsDecoder.class,
+                DefineFirmDecoder.class,
+                DefineCalendarDecoder.class,
+                SetFirmBlockedDecoder.class);
     }
 
     private MessageValidator() {}
@@ -93,6 +100,12 @@ public final class MessageValidator {
                         buffer.getInt(offset + HEADER_LENGTH + RegisterClientDecoder.clientIdEncodingOffset()));
             default -> templateId != MALFORMED && KINDS[templateId] != Kind.REQUEST;
         };
+    }
+
+    /** Returns the cluster version that must be active before a leader proposes the valid OperatorCommand at {@code offset}. */
+    public static int getRequiredVersion(DirectBuffer buffer, int offset) {
+        int templateId = Messages.getTemplateId(buffer, getPayloadOffset(buffer, offset) + LENGTH_PREFIX_SIZE);
+        return Objects.requireNonNull(LAYOUTS[templateId]).getSinceVersion();
     }
 
     /** Returns the length in the prefix at {@code offset}, or {@link #MALFORMED} if the item passes {@code end}. */

@@ -2,8 +2,10 @@ package io.holdfast.engine;
 
 import io.holdfast.engine.budget.StorageQuota;
 import io.holdfast.protocol.Messages;
+import io.holdfast.protocol.TradingCalendar;
 import io.holdfast.protocol.sbe.DefineInstrumentEncoder;
 import io.holdfast.protocol.sbe.DefinitionConflict;
+import io.holdfast.protocol.sbe.FirmInfoEncoder;
 import io.holdfast.protocol.sbe.MessageHeaderEncoder;
 import java.util.List;
 import java.util.function.Supplier;
@@ -33,6 +35,30 @@ public final class VenueQueries {
                 new DefineInstrumentEncoder().wrapAndApplyHeader(buffer, offset, new MessageHeaderEncoder());
         getState().matching.encodeInstrument(index, encoder);
         return Messages.HEADER_LENGTH + encoder.encodedLength();
+    }
+
+    /** Counts the firms, and the calendar if there is one. */
+    public int getControlCount() {
+        return getState().directory.getFirmCount()
+                + (getState().matching.getControls().getCalendar() == null ? 0 : 1);
+    }
+
+    /** Writes a FirmInfo, or after the last firm the DefineCalendar. */
+    public int encodeControl(int index, MutableDirectBuffer buffer, int offset) {
+        EngineState state = getState();
+        TradingCalendar calendar = state.matching.getControls().getCalendar();
+        if (calendar != null && index == state.directory.getFirmCount()) {
+            return calendar.encodeCommand(buffer, offset);
+        }
+        FirmInfoEncoder encoder = new FirmInfoEncoder().wrapAndApplyHeader(buffer, offset, new MessageHeaderEncoder());
+        state.matching.getControls().encodeFirm(index, encoder);
+        return Messages.HEADER_LENGTH
+                + encoder.firm(state.directory.getFirmName(index)).encodedLength();
+    }
+
+    /** Returns the time from which an entry may open or close the venue. */
+    public long getNextHoursChangeNs() {
+        return getState().matching.getControls().getNextChangeNs();
     }
 
     public boolean isVenueDefined() {

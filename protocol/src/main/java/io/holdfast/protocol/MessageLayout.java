@@ -34,6 +34,7 @@ public final class MessageLayout {
     private record DataField(int sinceVersion, int prefixSize, int maxLength) {}
 
     private final int templateId;
+    private final int sinceVersion;
     private final int[] blockLengthsByVersion = new int[ClusterVersion.LATEST + 1];
     private final DataField[] dataFields;
 
@@ -43,6 +44,7 @@ public final class MessageLayout {
             throw new IllegalArgumentException("decoderClass " + decoderClass + " is no message of the schema");
         }
         templateId = fields.templateId();
+        sinceVersion = fields.sinceVersion();
         for (MessageFields.FixedField field : fields.fixedFields()) {
             for (int version = field.sinceVersion(); version <= ClusterVersion.LATEST; version++) {
                 blockLengthsByVersion[version] =
@@ -55,6 +57,11 @@ public final class MessageLayout {
                         field.prefixSize(),
                         MAX_DATA_LENGTHS.getOrDefault(field.name(), Integer.MAX_VALUE)))
                 .toArray(DataField[]::new);
+    }
+
+    /** Returns the schema version that added the message, or 0. */
+    public int getSinceVersion() {
+        return sinceVersion;
     }
 
     public int getTemplateId() {

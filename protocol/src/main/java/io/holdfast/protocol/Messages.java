@@ -20,6 +20,9 @@ public final class Messages {
     /** A price of 1 in the schema's fixed-point units. */
     public static final long PRICE_SCALE = 100_000_000L;
 
+    /** A price band of 100%. */
+    public static final int MAX_BAND_BASIS_POINTS = 10_000;
+
     public static final int MAX_CL_ORD_ID_LENGTH = 40;
     public static final int MAX_SYMBOL_LENGTH = 32;
     public static final int MAX_ACCOUNT_LENGTH = 32;
@@ -28,6 +31,9 @@ public final class Messages {
 
     /** Upper bound on an encoded request or stored message. */
     public static final int MAX_REQUEST_LENGTH = 504;
+
+    /** Upper bound on a row of a change set. A DefineCalendar is the longest. */
+    public static final int MAX_ROW_LENGTH = 3900;
 
     /** Upper bound on an encoded RequestBatch. */
     public static final int MAX_BATCH_LENGTH = 64 * 1024;

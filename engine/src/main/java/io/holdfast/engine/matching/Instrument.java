@@ -13,8 +13,13 @@ record Instrument(
         long maxPrice,
         long maxQuantity,
         boolean halted,
+        int bandBasisPoints,
         int bidBook,
         int askBook) {
+
+    boolean hasBand() {
+        return bandBasisPoints != 0;
+    }
 
     int getBook(boolean isBuy) {
         return isBuy ? bidBook : askBook;

@@ -4,6 +4,8 @@ import io.holdfast.engine.matching.table.RecordPool;
 import io.holdfast.engine.matching.table.Text;
 import io.holdfast.engine.matching.table.TextPool;
 import io.holdfast.engine.memory.StateMemory;
+import io.holdfast.engine.version.ActiveVersion;
+import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.CommandOutcome;
 import io.holdfast.protocol.sbe.DefineInstrumentDecoder;
@@ -30,10 +32,15 @@ final class Instruments {
     private final RecordPool records;
     private final TextPool texts;
     private final PriceLevels levels;
+    private final PriceBands bands;
+    private final ActiveVersion version;
     private final Consumer<Instrument> listener;
     private final SymbolTable symbols = new SymbolTable();
 
-    Instruments(StateMemory memory, TextPool texts, PriceLevels levels, Consumer<Instrument> listener) {
+    Instruments(
+            StateMemory memory, TextPool texts, PriceLevels levels, PriceBands bands, Consumer<Instrument> listener) {
+        this.bands = bands;
+        this.version = new ActiveVersion(memory);
         this.listener = listener;
         this.records = new RecordPool(memory, "matching.instruments", RECORD_SIZE);
         this.texts = texts;
@@ -56,18 +63,22 @@ final class Instruments {
         return symbols.findInstrument(symbol);
     }
 
-    long readInstruments(RequestGroup group) {
-        return symbols.readInstruments(group);
+    @Nullable
+    Instrument findInstrument(DefineInstrumentDecoder definition) {
+        return findInstrument(decodeSymbol(definition));
     }
 
-    boolean hasInstrument(DefineInstrumentDecoder definition) {
-        return findInstrument(decodeSymbol(definition)) != null;
+    long readInstruments(RequestGroup group) {
+        return symbols.readInstruments(group);
     }
 
     /** Checks {@code definition} as if {@code addedCount} new instruments had been defined before it. */
     DefinitionConflict findConflict(DefineInstrumentDecoder definition, int addedCount) {
         Text symbol = decodeSymbol(definition);
-        if (symbol.isEmpty() || definition.symbolLength() != symbol.getLength() || !hasValidLimits(definition)) {
+        if (symbol.isEmpty()
+                || definition.symbolLength() != symbol.getLength()
+                || !hasValidLimits(definition)
+                || !hasValidBand(definition)) {
             return DefinitionConflict.INVALID;
         }
         Instrument existing = findInstrument(symbol);
@@ -110,6 +121,8 @@ final class Instruments {
                 .maxPrice(instrument.maxPrice())
                 .maxQuantity(instrument.maxQuantity())
                 .halted(Messages.toFlag(instrument.halted()))
+                .bandBasisPoints(instrument.bandBasisPoints())
+                .referencePrice(bands.getDefinedPrice(index))
                 .putSymbol(symbolField, 1, instrument.symbol().getLength());
     }
 
@@ -135,6 +148,15 @@ final class Instruments {
                 && definition.maxQuantity() >= definition.lotSize();
     }
 
+    private boolean hasValidBand(DefineInstrumentDecoder definition) {
+        return !hasBand(definition)
+                || (definition.bandBasisPoints() <= Messages.MAX_BAND_BASIS_POINTS && definition.referencePrice() > 0);
+    }
+
+    private boolean hasBand(DefineInstrumentDecoder definition) {
+        return definition.bandBasisPoints() > 0 && version.isAtLeast(ClusterVersion.V3);
+    }
+
     private boolean hasRestingOrders(Instrument instrument) {
         return levels.getBestLevel(instrument.bidBook()) != 0 || levels.getBestLevel(instrument.askBook()) != 0;
     }
@@ -158,6 +180,8 @@ final class Instruments {
         records.putLong(index, MAX_PRICE, definition.maxPrice());
         records.putLong(index, MAX_QUANTITY, definition.maxQuantity());
         records.putInt(index, HALTED, definition.halted() == Flag.TRUE ? 1 : 0);
+        boolean hasBand = hasBand(definition);
+        bands.defineBand(index, hasBand ? definition.bandBasisPoints() : 0, hasBand ? definition.referencePrice() : 0);
         loadInstrument(index);
     }
 
@@ -172,6 +196,7 @@ final class Instruments {
                 records.getLong(index, MAX_PRICE),
                 records.getLong(index, MAX_QUANTITY),
                 records.getInt(index, HALTED) != 0,
+                bands.getBasisPoints(index),
                 records.getInt(index, BID_BOOK),
                 records.getInt(index, ASK_BOOK));
         symbols.putInstrument(instrument);

@@ -4,8 +4,9 @@ import io.holdfast.engine.matching.table.RecordPool;
 import io.holdfast.engine.matching.table.RecordTable;
 import io.holdfast.engine.matching.table.TextPool;
 import io.holdfast.engine.memory.StateMemory;
+import io.holdfast.protocol.sbe.RequestType;
 
-/** Each session's queue of unanswered mass status requests. A job is one request and the progress of its answer. */
+/** Each session's queue of unanswered mass status and SecurityList requests. A job is one request and the progress of its answer. */
 final class MassStatusJobs extends RecordPool {
     // The progress, which MassStatusSweeper reads and writes.
     static final int CURSOR = 20;
@@ -13,6 +14,12 @@ final class MassStatusJobs extends RecordPool {
     static final int SELECTED_ORDER = 24;
     /** The session whose orders the cursor is in, plus 1. It is 0 until version 2 starts or continues the job. */
     static final int LISTED_SESSION = 52;
+
+    /** How many instruments a SecurityList has reported. */
+    static final int LISTED_INSTRUMENT_COUNT = 56;
+
+    /** The index after the last instrument of a SecurityList, or 0 for a mass status. */
+    static final int LIST_END = 60;
 
     private static final int JOB_SIZE = 64;
     private static final int BARRIER = 0;
@@ -60,7 +67,11 @@ final class MassStatusJobs extends RecordPool {
         int job = allocateRecord();
         putLong(job, BARRIER, state.counters.allocateOrderId());
         putLong(job, INBOUND_SEQ_NUM, request.inboundSeqNum);
-        putInt(job, CURSOR, state.sessionOrders.getFirstOrder(sessionId));
+        if (request.type == RequestType.SECURITY_LIST) {
+            putInt(job, LIST_END, state.instruments.getCount() + 1);
+        } else {
+            putInt(job, CURSOR, state.sessionOrders.getFirstOrder(sessionId));
+        }
         putInt(job, INSTRUMENT, instrumentIndex);
         putInt(job, SIDE, request.side);
         putInt(job, REQUEST_ID, texts.addText(sessionId, request.origClOrdId, job));
@@ -95,6 +106,10 @@ final class MassStatusJobs extends RecordPool {
         return queues.getInt(sessionId, ABORTED_JOB_COUNT) != 0;
     }
 
+    boolean isSecurityList(int job) {
+        return getInt(job, LIST_END) != 0;
+    }
+
     boolean precedesRequest(int job, int order) {
         return state.orders.getOrderId(order) <= getLong(job, BARRIER);
     }
@@ -109,6 +124,7 @@ final class MassStatusJobs extends RecordPool {
     Request takeRequest(int sessionId, Request target) {
         int job = getFirstJob(sessionId);
         target.sessionId = sessionId;
+        target.type = isSecurityList(job) ? RequestType.SECURITY_LIST : RequestType.MASS_STATUS;
         target.inboundSeqNum = getLong(job, INBOUND_SEQ_NUM);
         target.side = (byte) getInt(job, SIDE);
         texts.loadText(getInt(job, REQUEST_ID), target.origClOrdId);

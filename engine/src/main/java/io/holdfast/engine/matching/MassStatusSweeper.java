@@ -6,9 +6,10 @@ import static io.holdfast.engine.matching.MassStatusJobs.SELECTED_ORDER;
 
 import io.holdfast.engine.memory.StateMemory;
 import io.holdfast.protocol.sbe.Reason;
+import io.holdfast.protocol.sbe.RequestType;
 
 /**
- * Answers each session's mass status requests in turn. A report shows its order's state when it is written. A request
+ * Answers each session's mass status and SecurityList requests in turn. A report shows its order's state when it is written. A request
  * whose turn comes while its session has no credit is refused, which bounds what a session can make the matchers write.
  */
 final class MassStatusSweeper {
@@ -49,7 +50,7 @@ final class MassStatusSweeper {
     /** Queues a valid request, or refuses it if the queue is full. {@code instrumentIndex} is 0 for all symbols. */
     void addJob(Request request, int instrumentIndex) {
         if (jobs.getJobCount(request.sessionId) == MAX_JOBS_PER_SESSION) {
-            reports.reportEmptyMassStatus(request, Reason.THROTTLED);
+            reportEmptyAnswer(request, Reason.THROTTLED);
         } else {
             jobs.addJob(request, instrumentIndex);
         }
@@ -81,6 +82,8 @@ final class MassStatusSweeper {
             finishWithoutOrder(sessionId, Reason.MASS_STATUS_ABORTED);
         } else if (jobs.getInt(job, LISTED_SESSION) == 0 && !startJob(sessionId, job)) {
             finishWithoutOrder(sessionId, Reason.THROTTLED);
+        } else if (jobs.isSecurityList(job)) {
+            listNextInstrument(sessionId, job);
         } else {
             chargeSteps(sessionId, 1);
             advanceJob(sessionId, job, jobs.getInt(job, LISTED_SESSION) - 1);
@@ -93,8 +96,10 @@ final class MassStatusSweeper {
         if (jobs.getInt(job, SELECTED_ORDER) != 0) {
             return true;
         }
-        // The order at which the job was queued may have been freed since.
-        moveToSession(sessionId, job, sessionId);
+        if (!jobs.isSecurityList(job)) {
+            // The order at which the job was queued may have been freed since.
+            moveToSession(sessionId, job, sessionId);
+        }
         long reportCount =
                 BURST_REPORT_COUNT + (long) BURST_REPORTS_PER_ORDER * state.sessionOrders.getOrderCount(sessionId);
         return credits.getCredit(sessionId, reportCount * (1 + STEPS_PER_REPORT), reports.getTimestamp()) > 0;
@@ -137,8 +142,34 @@ final class MassStatusSweeper {
     }
 
     private void finishWithoutOrder(int sessionId, Reason reason) {
-        reports.reportEmptyMassStatus(jobs.takeRequest(sessionId, storedRequest), reason);
+        reportEmptyAnswer(jobs.takeRequest(sessionId, storedRequest), reason);
         jobs.removeFirstJob(sessionId);
+    }
+
+    private void reportEmptyAnswer(Request request, Reason reason) {
+        if (request.type == RequestType.SECURITY_LIST) {
+            reports.refuseMarketRequest(request, reason);
+        } else {
+            reports.reportEmptyMassStatus(request, reason);
+        }
+    }
+
+    private void listNextInstrument(int sessionId, int job) {
+        int instrumentCount = jobs.getInt(job, MassStatusJobs.LIST_END) - 1;
+        if (instrumentCount == 0) {
+            finishWithoutOrder(sessionId, Reason.UNKNOWN_SYMBOL);
+            return;
+        }
+        int index = jobs.addInt(job, MassStatusJobs.LISTED_INSTRUMENT_COUNT, 1);
+        reports.reportListedInstrument(
+                jobs.takeRequest(sessionId, storedRequest),
+                state.instruments.getInstrument(index),
+                instrumentCount,
+                index == instrumentCount);
+        chargeSteps(sessionId, STEPS_PER_REPORT);
+        if (index == instrumentCount) {
+            jobs.removeFirstJob(sessionId);
+        }
     }
 
     private void reportSelectedOrder(int sessionId, boolean isLast) {

@@ -9,8 +9,10 @@ import io.holdfast.protocol.sbe.DefineInstrumentDecoder;
 import io.holdfast.protocol.sbe.DefineInstrumentEncoder;
 import io.holdfast.protocol.sbe.DefineSessionDecoder;
 import io.holdfast.protocol.sbe.DefinitionConflict;
+import io.holdfast.protocol.sbe.Flag;
 import io.holdfast.protocol.sbe.OrderRequestDecoder;
 import io.holdfast.protocol.sbe.Reason;
+import io.holdfast.protocol.sbe.RequestType;
 
 /**
  * The deterministic matching state machine: the same calls on the same {@link StateMemory} give the same reports.
@@ -28,7 +30,9 @@ public final class MatchingEngine {
     private final ReportWriter reports;
     private final OrderMatcher matcher;
     private final SweepScheduler sweeps;
+    private final StatusPublisher statusPublisher;
     private final RequestHandler handler;
+    private final VenueControls controls;
     private final MemoryReclaimer reclaimer;
     private final OpenOrderScanner scanner;
     private final RequestPrefetcher prefetcher;
@@ -55,7 +59,10 @@ public final class MatchingEngine {
         OrderCloser closer = new OrderCloser(state, reports);
         sweeps = new SweepScheduler(memory, state, closer, reports, quantum);
         matcher = new OrderMatcher(state, closer, sweeps, reports, limits.maxCountedMakers());
-        handler = new RequestHandler(state, new RequestValidator(state, quota), closer, matcher, sweeps, reports);
+        RequestValidator validator = new RequestValidator(state, quota);
+        statusPublisher = new StatusPublisher(memory, state, validator, sweeps, reports);
+        handler = new RequestHandler(state, validator, closer, matcher, sweeps, statusPublisher, reports);
+        controls = new VenueControls(state, statusPublisher, this::cancelFirmOrders);
         reclaimer = new MemoryReclaimer(memory, state);
         scanner = new OpenOrderScanner(state, reclaimer, reports);
         prefetcher = new RequestPrefetcher(state, sink);
@@ -67,12 +74,20 @@ public final class MatchingEngine {
             state.depthIndex.dropAllDepths();
         }
         state.policies.defineSession(sessionId, firmId, definition);
+        state.firms.updateSessionFlags(sessionId);
+        state.subscriptions.setConfigured(
+                sessionId, definition.statusMessages() == Flag.TRUE && state.isVersion3Active());
         state.clOrdIds.addSeedEntropy(definition.fileFingerprint());
     }
 
     /** Returns INVALID for inconsistent limits, and CONFLICT for a new tick size while orders rest. */
     public CommandOutcome defineInstrument(DefineInstrumentDecoder definition) {
+        Instrument previous = state.instruments.findInstrument(definition);
         CommandOutcome outcome = state.instruments.defineInstrument(definition);
+        Instrument current = state.instruments.findInstrument(definition);
+        if (current != null) {
+            statusPublisher.onInstrumentDefined(previous, current);
+        }
         state.depthIndex.dropDepthsWithOtherTickSize();
         return outcome;
     }
@@ -83,7 +98,7 @@ public final class MatchingEngine {
     }
 
     public boolean hasInstrument(DefineInstrumentDecoder definition) {
-        return state.instruments.hasInstrument(definition);
+        return state.instruments.findInstrument(definition) != null;
     }
 
     public int getInstrumentCount() {
@@ -93,6 +108,10 @@ public final class MatchingEngine {
     /** Encodes the definition with {@code index}, counted from 0, into an {@code encoder} that is already wrapped. */
     public void encodeInstrument(int index, DefineInstrumentEncoder encoder) {
         state.instruments.encodeInstrument(index + 1, encoder);
+    }
+
+    public VenueControls getControls() {
+        return controls;
     }
 
     public RequestStages getStages() {
@@ -170,6 +189,7 @@ public final class MatchingEngine {
     /** Notes that a reset gives out the inbound numbers of the epochs up to {@code lastEpoch} again. */
     public void onSequenceReset(int sessionId, int lastEpoch) {
         state.heldCancelTargets.setResetEpoch(sessionId, lastEpoch);
+        state.subscriptions.removeSubscriptions(sessionId);
     }
 
     private boolean startHeldRequest(Request held, OrderRequestDecoder decoder, long maxOrderId, long timestampNs) {
@@ -206,6 +226,9 @@ public final class MatchingEngine {
                 }
                 request.refusal = request.refusal == Reason.NONE ? Reason.THROTTLED : request.refusal;
             }
+            if (mayBeLimitedByUnsweptNotional() && sweeps.trySweepForFirmLimit(request)) {
+                return false;
+            }
             isRequestUnanswered = false;
             handler.handleRequest(request);
         }
@@ -228,12 +251,12 @@ public final class MatchingEngine {
     }
 
     public void cancelFirmOrders(int firmId) {
-        for (int sessionId = 0; state.policies.isDefined(sessionId); sessionId++) {
-            if (state.policies.getFirmId(sessionId) == firmId && hasRestingOrders(sessionId)) {
+        state.policies.forEachSession(firmId, sessionId -> {
+            if (hasRestingOrders(sessionId)) {
                 state.barriers.addOperatorBarrier(sessionId);
                 sweeps.scheduleSweep(sessionId);
             }
-        }
+        });
     }
 
     /** Expires the day orders and releases every ClOrdID except those of open GTC orders. */
@@ -252,12 +275,12 @@ public final class MatchingEngine {
     }
 
     public boolean hasBackgroundWork() {
-        return sweeps.hasWork() || reclaimer.hasWork() || state.clOrdIdChains.isScanning();
+        return hasPendingSweeps() || reclaimer.hasWork() || state.clOrdIdChains.isScanning();
     }
 
     /** Tells whether background steps still have reports to write. */
     public boolean hasPendingSweeps() {
-        return sweeps.hasWork();
+        return sweeps.hasWork() || statusPublisher.hasWork();
     }
 
     /** Tells whether the last close of the day is still being reported or reclaimed. */
@@ -265,15 +288,16 @@ public final class MatchingEngine {
         return reclaimer.hasWork();
     }
 
-    /** Tells whether expiry reports of the last close of the day may still follow for the session. */
+    /** Tells whether expiry reports or the TradingSessionStatus of the last close of the day may still follow for the session. */
     public boolean hasUnreportedExpiries(int sessionId) {
-        return sweeps.hasUnreportedExpiries(sessionId);
+        return sweeps.hasUnreportedExpiries(sessionId) || statusPublisher.mayHaveWork(sessionId);
     }
 
     /** Does one quantum of background work. Every replica must call it at the same positions in the log. */
     public void runBackgroundStep(long timestampNs) {
         boolean hadSweeps = sweeps.hasWork();
         reports.setTimestamp(timestampNs);
+        statusPublisher.publishChanges(quantum);
         sweeps.runQuantum();
         state.clOrdIdChains.linkStoredClOrdIds(quantum * RECLAIMED_RECORDS_PER_ORDER, state.counters.getDay());
         // A session can keep a sweep pending for ever, so reclaiming must not wait for an empty queue.
@@ -329,5 +353,13 @@ public final class MatchingEngine {
         return state.isAtOpenOrderLimit(request.sessionId)
                 && request.isRestingOrder()
                 && sweeps.hasUnreportedCancels(request.sessionId);
+    }
+
+    /** So does a firm's open notional. A replace counts as a new order here, because its order is not yet known. */
+    private boolean mayBeLimitedByUnsweptNotional() {
+        return state.policies.hasFirmLimit(request.sessionId)
+                && sweeps.hasWork()
+                && (request.isRestingOrder() || request.type == RequestType.REPLACE)
+                && state.firms.exceedsLimit(request, 0);
     }
 }

@@ -15,6 +15,10 @@ final class MatchingState {
 
     final AttributePool attributes;
     final SessionPolicies policies;
+    final Firms firms;
+    final TradingHours hours;
+    final PriceBands bands;
+    final StatusSubscriptions subscriptions;
     final Instruments instruments;
     final Orders orders;
     final ClOrdIds clOrdIds;
@@ -40,7 +44,9 @@ final class MatchingState {
         counters = new Counters(memory);
         texts = new TextPool(memory, "matching.texts");
         policies = new SessionPolicies(sessionRecords);
-        instruments = new Instruments(memory, texts, levels, stages.getDecoder()::onInstrumentDefined);
+        hours = new TradingHours(memory);
+        bands = new PriceBands(memory);
+        instruments = new Instruments(memory, texts, levels, bands, stages.getDecoder()::onInstrumentDefined);
         version = new ActiveVersion(memory);
         attributes = new AttributePool(memory, "matching.attributes");
         orders = new Orders(memory, clOrdIdTexts, texts, attributes);
@@ -48,6 +54,8 @@ final class MatchingState {
         clOrdIds = new ClOrdIds(memory, stages.clOrdIdIndex, clOrdIdTexts, clOrdIdChains, orders, counters);
         refusedClOrdIds = new RefusedClOrdIds(memory);
         sessionOrders = new SessionOrders(sessionRecords, orders, counters);
+        firms = new Firms(memory, policies, orders, sessionOrders);
+        subscriptions = new StatusSubscriptions(memory, texts, attributes);
         barriers = new CancelBarriers(memory, sessionRecords, orders, counters);
         heldCancelTargets = new HeldCancelTargets(memory, orders, sessionOrders, counters);
         depthIndex = new DepthIndex(memory.getCacheMemory(), orders, instruments, policies, barriers);

@@ -16,6 +16,7 @@ final class OrderCloser {
 
     /** Closes an open order. The caller reports it. */
     void closeOrder(int sessionId, int order, byte status, Reason reason) {
+        state.firms.removeOrder(sessionId, order);
         state.books.removeOrder(order);
         state.sessionOrders.removeOrder(sessionId, order);
         // A day order that is swept after the close still belongs to the day that ended.

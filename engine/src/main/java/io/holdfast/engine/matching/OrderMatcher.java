@@ -13,6 +13,8 @@ final class OrderMatcher {
     private static final int LEVELS_PER_VISIT = 8;
 
     private enum Phase {
+        /** The taker cancels the makers that it crosses beyond the price band, which only a change of the band leaves there. */
+        CLEARING,
         /** A fill-or-kill order counts its first makers one by one. */
         COUNTING,
         /** They did not decide it, so the {@link FillOrKillCheck} does. */
@@ -52,7 +54,7 @@ final class OrderMatcher {
         this.state = state;
         this.orders = state.orders;
         this.books = state.books;
-        this.taker = new Taker(orders, state.policies);
+        this.taker = new Taker(orders, state.policies, state.bands);
         this.levelRemover = new CancelledLevelRemover(state, taker);
         this.extender = new DepthExtender(state, taker);
         this.fillOrKillCheck = new FillOrKillCheck(state, taker, extender);
@@ -69,8 +71,16 @@ final class OrderMatcher {
     /** {@code order} is open and in no book. */
     void setTaker(int sessionId, int order, Instrument instrument) {
         taker.setOrder(sessionId, order, instrument);
+        if (taker.hasBand) {
+            phase = Phase.CLEARING;
+        } else {
+            startMatching();
+        }
+    }
+
+    private void startMatching() {
         phase = Phase.MATCHING;
-        if (orders.getTimeInForce(order) == TimeInForce.FILL_OR_KILL) {
+        if (orders.getTimeInForce(taker.order) == TimeInForce.FILL_OR_KILL) {
             phase = Phase.COUNTING;
             unconfirmedQuantity = taker.getQuantity();
             nextMakerToCount = books.getFirstOrder(taker.makerBook, taker.maxMakerKey);
@@ -87,11 +97,25 @@ final class OrderMatcher {
                 countNextMaker();
             } else if (phase == Phase.CHECKING) {
                 runCheckStep();
+            } else if (phase == Phase.CLEARING) {
+                clearNextMaker();
             } else if (extender.isRunning()) {
                 extender.runStep();
             } else {
                 taker.order = 0;
             }
+        }
+    }
+
+    private void clearNextMaker() {
+        int maker = books.getFirstOrder(taker.makerBook, taker.maxMakerKey);
+        Instrument instrument = state.instruments.getInstrument(orders.getInstrumentIndex(taker.order));
+        if (maker == 0 || !state.bands.isBeyondBand(instrument, taker.isMakerBuy, orders.getPrice(maker))) {
+            startMatching();
+        } else if (state.barriers.isCancelled(orders.getSessionId(maker), maker)) {
+            removeCancelledMakers(maker);
+        } else {
+            closer.cancelOrder(orders.getSessionId(maker), maker, Reason.OUTSIDE_PRICE_BAND);
         }
     }
 
@@ -175,6 +199,9 @@ final class OrderMatcher {
         int quantity = Math.min(orders.getLeavesQuantity(taker.order), orders.getLeavesQuantity(maker));
         long price = orders.getPrice(maker);
         long tradeId = state.counters.allocateTradeId();
+        if (taker.hasBand) {
+            state.bands.setReferencePrice(orders.getInstrumentIndex(maker), price);
+        }
         state.depthIndex.onQuantityLowered(maker, orders.getLeavesQuantity(maker) - quantity);
         fillOrder(taker.sessionId, taker.order, tradeId, quantity, price);
         fillOrder(makerSessionId, maker, tradeId, quantity, price);
@@ -185,6 +212,7 @@ final class OrderMatcher {
 
     private void fillOrder(int sessionId, int order, long tradeId, int quantity, long price) {
         orders.addFill(order, quantity, price);
+        state.firms.addFill(sessionId, order, quantity);
         if (orders.getLeavesQuantity(order) == 0) {
             closer.closeOrder(sessionId, order, FixCodes.STATUS_FILLED, Reason.NONE);
         }
@@ -249,7 +277,8 @@ final class OrderMatcher {
     }
 
     private void cancelTaker(Reason reason) {
-        closer.cancelOrder(taker.sessionId, taker.order, reason);
+        boolean isBoundedByBand = reason == Reason.UNFILLED_REMAINDER && taker.isMarketOrder && taker.hasBand;
+        closer.cancelOrder(taker.sessionId, taker.order, isBoundedByBand ? Reason.UNFILLED_IN_PRICE_BAND : reason);
         taker.order = 0;
     }
 

@@ -1,5 +1,6 @@
 package io.holdfast.engine.matching;
 
+import io.holdfast.engine.matching.table.AttributeMerger;
 import io.holdfast.engine.matching.table.AttributePool;
 import io.holdfast.engine.matching.table.Attributes;
 import io.holdfast.engine.matching.table.RecordPool;
@@ -47,6 +48,8 @@ final class Orders extends RecordPool {
     private final TextPool clOrdIdTexts;
     private final TextPool texts;
     private final AttributePool attributes;
+    private final Attributes storedAttributes = new Attributes();
+    private final AttributeMerger merger = new AttributeMerger();
 
     Orders(StateMemory memory, TextPool clOrdIdTexts, TextPool texts, AttributePool attributes) {
         super(memory, "matching.orders", RECORD_SIZE);
@@ -81,6 +84,12 @@ final class Orders extends RecordPool {
         if (!request.account.isEmpty() || !request.attributes.isEmpty()) {
             setAccountAndAttributes(order, request);
         }
+    }
+
+    /** Tells whether {@link #setTerms} could keep the order's attributes beside those of {@code request}. */
+    boolean canMergeAttributes(int order, Request request) {
+        return request.attributes.isEmpty()
+                || merger.canMerge(request.attributes, loadAttributes(order, storedAttributes));
     }
 
     /** Lowers the quantity to what has been filled. */
@@ -271,8 +280,9 @@ final class Orders extends RecordPool {
         }
         int attributesHandle = getAttributesHandle(order);
         if (!request.attributes.isEmpty()) {
+            Attributes merged = merger.mergeAttributes(request.attributes, loadAttributes(order, storedAttributes));
             attributes.freeAttributes(attributesHandle);
-            attributesHandle = attributes.addAttributes(request.attributes);
+            attributesHandle = attributes.addAttributes(merged);
         }
         if (attributesHandle != 0) {
             attributes.setUserValue(attributesHandle, accountHandle);

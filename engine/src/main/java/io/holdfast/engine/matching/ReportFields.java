@@ -6,6 +6,7 @@ import io.holdfast.engine.matching.table.Attributes;
 import io.holdfast.engine.matching.table.ByteArrays;
 import io.holdfast.engine.matching.table.Text;
 import io.holdfast.protocol.ClusterVersion;
+import io.holdfast.protocol.MarketStatus;
 import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.MessageHeaderEncoder;
 import io.holdfast.protocol.sbe.OrderType;
@@ -69,6 +70,12 @@ final class ReportFields {
         ByteArrays.putInt(bytes, HEADER_LENGTH + ReportEncoder.cumulativeQuantityEncodingOffset(), cumulativeQuantity);
         ByteArrays.putInt(bytes, HEADER_LENGTH + ReportEncoder.leavesQuantityEncodingOffset(), leavesQuantity);
         ByteArrays.putLong(bytes, HEADER_LENGTH + ReportEncoder.averagePriceEncodingOffset(), averagePrice);
+    }
+
+    /** Sets the fields that the getters of {@link MarketStatus} read. */
+    void setMarketValues(long firstValue, long secondValue, int instrumentCount) {
+        setTerms((byte) 0, OrderType.NONE, TimeInForce.DAY, firstValue, instrumentCount);
+        setFills(0, 0, secondValue);
     }
 
     void setExecution(long execId, long transactTimeNs) {

@@ -1,7 +1,10 @@
 package io.holdfast.engine.matching;
 
+import io.holdfast.engine.matching.table.AttributeMerger;
 import io.holdfast.engine.matching.table.Attributes;
 import io.holdfast.engine.matching.table.Text;
+import io.holdfast.protocol.MarketStatus;
+import io.holdfast.protocol.TradingCalendar;
 import io.holdfast.protocol.sbe.Reason;
 import io.holdfast.protocol.sbe.ReportKind;
 import io.holdfast.protocol.sbe.RequestType;
@@ -20,6 +23,7 @@ final class ReportWriter {
     private final Text orderAccount = new Text();
     private final Attributes orderAttributes = new Attributes();
 
+    private final AttributeMerger merger = new AttributeMerger();
     private long timestampNs;
     private Text symbol = EMPTY_TEXT;
     private Text account = EMPTY_TEXT;
@@ -84,6 +88,36 @@ final class ReportWriter {
                 request, orders.getSessionId(order), orders.loadClOrdId(order, orderClOrdId), request.origClOrdId);
     }
 
+    /** Reports whether the venue is open, in answer to a request or to the subscription that it made. */
+    void reportTradingSession(Request request) {
+        startMarketStatus(request, Reason.NONE, state.hours.isOpen() ? MarketStatus.OPEN : MarketStatus.CLOSED);
+        long nextChangeNs = state.hours.getNextChangeNs();
+        report.setMarketValues(nextChangeNs == TradingCalendar.NEVER ? 0 : nextChangeNs, 0, 0);
+        publishMarketStatus(request, EMPTY_TEXT);
+    }
+
+    void reportSecurityStatus(Request request, Instrument instrument) {
+        byte venueStatus = state.hours.isOpen() ? MarketStatus.OPEN : MarketStatus.CLOSED;
+        startMarketStatus(request, Reason.NONE, instrument.halted() ? MarketStatus.HALTED : venueStatus);
+        if (instrument.hasBand()) {
+            report.setMarketValues(state.bands.getLimit(instrument, false), state.bands.getLimit(instrument, true), 0);
+        }
+        publishMarketStatus(request, instrument.symbol());
+    }
+
+    /** Reports one of the {@code instrumentCount} instruments of a SecurityList. */
+    void reportListedInstrument(Request request, Instrument instrument, int instrumentCount, boolean isLast) {
+        startMarketStatus(request, Reason.NONE, MarketStatus.OPEN);
+        report.setMarketValues(instrument.tickSize(), instrument.lotSize(), instrumentCount);
+        report.setLastInResponse(isLast);
+        publishMarketStatus(request, instrument.symbol());
+    }
+
+    void refuseMarketRequest(Request request, Reason reason) {
+        startMarketStatus(request, reason, FixCodes.REJECTED);
+        publishMarketStatus(request, request.symbol);
+    }
+
     void reportFill(int order, long tradeId, int quantity, long price) {
         report.setEvent(RequestType.NONE, 0, FixCodes.EXEC_TRADE, Reason.NONE);
         report.setTrade(tradeId, quantity, price);
@@ -105,6 +139,20 @@ final class ReportWriter {
         report.setEvent(RequestType.NONE, 0, FixCodes.EXEC_ORDER_STATUS, reason);
         report.setExecution(0, nowNs);
         publishOrder(order, origClOrdId, target);
+    }
+
+    private void startMarketStatus(Request request, Reason reason, byte status) {
+        report.setEvent(request.type, request.inboundSeqNum, FixCodes.EXEC_ORDER_STATUS, reason);
+        encodeOrderOrRequest(request, 0);
+        report.setKind(ReportKind.MARKET_STATUS);
+        report.setOrder(0, status);
+        report.setLastInResponse(true);
+        report.setMarketValues(0, 0, 0);
+    }
+
+    private void publishMarketStatus(Request request, Text reportedSymbol) {
+        symbol = reportedSymbol;
+        publishAnswer(request, request.sessionId, EMPTY_TEXT, request.origClOrdId);
     }
 
     private void encodeOrderOrRequest(Request request, int order) {
@@ -158,7 +206,7 @@ final class ReportWriter {
     }
 
     private void publishAnswer(Request request, int ownerSessionId, Text clOrdId, Text origClOrdId) {
-        Attributes attributes = request.attributes.isEmpty() ? orderAttributes : request.attributes;
+        Attributes attributes = merger.mergeAttributes(request.attributes, orderAttributes);
         report.setExecution(counters.allocateExecId(), timestampNs);
         report.setTexts(ownerSessionId, clOrdId, origClOrdId, symbol, account);
         report.publishReport(sink, request.sessionId, attributes, state.isVersion2Active());

@@ -13,6 +13,7 @@ final class RequestHandler {
     private final OrderCloser closer;
     private final OrderMatcher matcher;
     private final SweepScheduler sweeps;
+    private final StatusPublisher statusPublisher;
     private final ReportWriter reports;
 
     RequestHandler(
@@ -21,6 +22,7 @@ final class RequestHandler {
             OrderCloser closer,
             OrderMatcher matcher,
             SweepScheduler sweeps,
+            StatusPublisher statusPublisher,
             ReportWriter reports) {
         this.state = state;
         this.orders = state.orders;
@@ -29,6 +31,7 @@ final class RequestHandler {
         this.closer = closer;
         this.matcher = matcher;
         this.sweeps = sweeps;
+        this.statusPublisher = statusPublisher;
         this.reports = reports;
     }
 
@@ -37,6 +40,7 @@ final class RequestHandler {
             case NEW_ORDER, CANCEL, REPLACE, MASS_CANCEL -> handleUpdate(request);
             case STATUS -> handleStatus(request);
             case MASS_STATUS -> handleMassStatus(request);
+            case TRADING_SESSION_STATUS, SECURITY_STATUS, SECURITY_LIST -> statusPublisher.handleRequest(request);
             default -> {
                 // No FIX message has this type, so there is nothing to answer.
             }
@@ -170,6 +174,7 @@ final class RequestHandler {
             if (state.isVersion3Active()) {
                 state.heldCancelTargets.onOrderAccepted(order, orderId);
             }
+            state.firms.addOrder(request.sessionId, order);
             reports.reportAnswer(request, order, FixCodes.NEW, Reason.NONE);
             matcher.setTaker(request.sessionId, order, instrument);
         }
@@ -261,7 +266,9 @@ final class RequestHandler {
         } else {
             state.books.removeOrder(order);
         }
+        state.firms.removeOrder(request.sessionId, order);
         orders.setTerms(order, request);
+        state.firms.addOrder(request.sessionId, order);
         reports.reportAnswer(request, order, FixCodes.EXEC_REPLACED, Reason.NONE);
         if (!keepsPriority) {
             Instrument instrument = state.instruments.getInstrument(orders.getInstrumentIndex(order));

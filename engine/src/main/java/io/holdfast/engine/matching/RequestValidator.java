@@ -1,6 +1,7 @@
 package io.holdfast.engine.matching;
 
 import io.holdfast.engine.budget.StorageQuota;
+import io.holdfast.protocol.MarketStatus;
 import io.holdfast.protocol.sbe.OrderType;
 import io.holdfast.protocol.sbe.Reason;
 import io.holdfast.protocol.sbe.RequestType;
@@ -38,9 +39,13 @@ final class RequestValidator {
             return Reason.UNSUPPORTED_TIME_IN_FORCE;
         }
         reason = validateTerms(request, instrument);
-        return reason == Reason.NONE && request.isRestingOrder() && state.isAtOpenOrderLimit(request.sessionId)
-                ? Reason.OPEN_ORDER_LIMIT
-                : reason;
+        if (reason != Reason.NONE || !request.isRestingOrder()) {
+            return reason;
+        }
+        if (state.isAtOpenOrderLimit(request.sessionId)) {
+            return Reason.OPEN_ORDER_LIMIT;
+        }
+        return state.firms.exceedsLimit(request, 0) ? Reason.FIRM_NOTIONAL_LIMIT : Reason.NONE;
     }
 
     /** Validates a cancel or a replace of {@code order}, which is 0 if OrigClOrdID names none. */
@@ -90,13 +95,20 @@ final class RequestValidator {
                 && state.isVersion2Active()) {
             return Reason.TIME_IN_FORCE_MISMATCH;
         }
+        if (!orders.canMergeAttributes(order, request)) {
+            return Reason.ATTRIBUTES_TOO_LONG;
+        }
         if (endsOrder) {
             return instrument.isValidPrice(request.price) ? Reason.NONE : Reason.INVALID_PRICE;
         }
         Reason reason = validateTerms(request, instrument);
-        return reason == Reason.NONE && request.quantity <= orders.getFilledQuantity(order)
-                ? Reason.QUANTITY_NOT_ABOVE_FILLED
-                : reason;
+        if (reason != Reason.NONE) {
+            return reason;
+        }
+        if (request.quantity <= orders.getFilledQuantity(order)) {
+            return Reason.QUANTITY_NOT_ABOVE_FILLED;
+        }
+        return state.firms.exceedsLimit(request, order) ? Reason.FIRM_NOTIONAL_LIMIT : Reason.NONE;
     }
 
     Reason validateMassRequest(Request request, @Nullable Instrument instrument) {
@@ -116,6 +128,22 @@ final class RequestValidator {
                 : Reason.NONE;
     }
 
+    /** Validates a request for a TradingSessionStatus, a SecurityStatus or a SecurityList, which any session may send. */
+    Reason validateMarketRequest(Request request) {
+        if (request.refusal != Reason.NONE) {
+            return request.refusal;
+        }
+        if (request.isTruncated || state.texts.isFull()) {
+            return Reason.CAPACITY_EXHAUSTED;
+        }
+        if (request.instrument == null && (request.type == RequestType.SECURITY_STATUS || !request.symbol.isEmpty())) {
+            return Reason.UNKNOWN_SYMBOL;
+        }
+        boolean mayHaveManyAnswers = request.side == MarketStatus.SUBSCRIBE
+                || (request.type == RequestType.SECURITY_LIST && request.instrument == null);
+        return mayHaveManyAnswers && quota.isRestricted(request.sessionId) ? Reason.STORAGE_BUDGET : Reason.NONE;
+    }
+
     /** A request that only reduces exposure is also applied on a disabled session. */
     private Reason validateSender(Request request, boolean allowsDisabledSession) {
         if (request.refusal != Reason.NONE) {
@@ -128,6 +156,12 @@ final class RequestValidator {
     }
 
     private Reason validateTerms(Request request, Instrument instrument) {
+        if (policies.isFirmBlocked(request.sessionId)) {
+            return Reason.FIRM_BLOCKED;
+        }
+        if (!state.hours.isOpen()) {
+            return Reason.VENUE_CLOSED;
+        }
         if (instrument.halted()) {
             return Reason.INSTRUMENT_HALTED;
         }
@@ -136,6 +170,10 @@ final class RequestValidator {
         }
         if (request.orderType == OrderType.LIMIT && !instrument.isValidPrice(request.price)) {
             return Reason.INVALID_PRICE;
+        }
+        if (request.orderType == OrderType.LIMIT
+                && state.bands.isBeyondBand(instrument, request.side == FixCodes.BUY, request.price)) {
+            return Reason.OUTSIDE_PRICE_BAND;
         }
         if (policies.exceedsQuantityLimit(request.sessionId, request.quantity)) {
             return Reason.QUANTITY_LIMIT;

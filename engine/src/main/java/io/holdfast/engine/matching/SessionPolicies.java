@@ -14,6 +14,7 @@ import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.DefineSessionDecoder;
 import io.holdfast.protocol.sbe.Flag;
 import io.holdfast.protocol.sbe.SelfTradePolicy;
+import java.util.function.IntConsumer;
 
 /** What each session may do. Session IDs are dense, from 0. A limit of 0 or less means none. */
 final class SessionPolicies {
@@ -22,6 +23,8 @@ final class SessionPolicies {
     private static final int ENABLED = 2;
     private static final int DROP_COPY = 4;
     private static final int CANCEL_ON_DISCONNECT = 8;
+    private static final int FIRM_BLOCKED = 16;
+    private static final int HAS_FIRM_LIMIT = 32;
 
     private final RecordTable records;
     private int sessionCount;
@@ -50,6 +53,20 @@ final class SessionPolicies {
         records.putLong(sessionId, MAX_ORDER_NOTIONAL, definition.maxOrderNotional());
     }
 
+    /** Stores a copy of what {@link Firms} holds. */
+    void setFirmFlags(int sessionId, boolean isBlocked, boolean hasLimit) {
+        int otherFlags = records.getInt(sessionId, FLAGS) & ~(FIRM_BLOCKED | HAS_FIRM_LIMIT);
+        records.putInt(sessionId, FLAGS, otherFlags | (isBlocked ? FIRM_BLOCKED : 0) | (hasLimit ? HAS_FIRM_LIMIT : 0));
+    }
+
+    void forEachSession(int firmId, IntConsumer action) {
+        for (int sessionId = 0; sessionId < sessionCount; sessionId++) {
+            if (getFirmId(sessionId) == firmId) {
+                action.accept(sessionId);
+            }
+        }
+    }
+
     int getSessionCount() {
         return sessionCount;
     }
@@ -72,6 +89,14 @@ final class SessionPolicies {
 
     boolean cancelsOnDisconnect(int sessionId) {
         return hasFlag(sessionId, CANCEL_ON_DISCONNECT);
+    }
+
+    boolean isFirmBlocked(int sessionId) {
+        return hasFlag(sessionId, FIRM_BLOCKED);
+    }
+
+    boolean hasFirmLimit(int sessionId) {
+        return hasFlag(sessionId, HAS_FIRM_LIMIT);
     }
 
     int getFirmId(int sessionId) {

@@ -1,6 +1,7 @@
 package io.holdfast.engine.matching;
 
 import io.holdfast.engine.memory.StateMemory;
+import java.util.function.BooleanSupplier;
 
 /**
  * Runs the sessions' cancel and status sweeps round-robin, a fixed quantum of orders at a time. A session may also run
@@ -83,17 +84,38 @@ final class SweepScheduler {
             startSweep(sessionId);
             return true;
         }
+        return trySweepWhile(sessionId, sessionId, () -> state.isAtOpenOrderLimit(sessionId));
+    }
+
+    /**
+     * Like {@link #trySweepForOpenOrderLimit}, for the firm's limit on open notional, to which any of its sessions may have
+     * to contribute. It also returns false if none has cancelled orders to report.
+     */
+    boolean trySweepForFirmLimit(Request request) {
+        int firmId = state.policies.getFirmId(request.sessionId);
+        for (int sessionId = queue.getFirstSession();
+                sessionId != SweepQueue.NO_SESSION;
+                sessionId = queue.getNextSession(sessionId)) {
+            if (state.policies.getFirmId(sessionId) == firmId
+                    && cancelSweeper.hasWork(sessionId)
+                    && trySweepWhile(request.sessionId, sessionId, () -> state.firms.exceedsLimit(request, 0))) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private boolean trySweepWhile(int chargedSessionId, int sessionId, BooleanSupplier isLimited) {
         int orderCount = state.sessionOrders.getOrderCount(sessionId);
-        if (getForegroundCredit(sessionId) < -2L * orderCount) {
+        if (getForegroundCredit(chargedSessionId) < -2L * orderCount) {
             return false;
         }
         int stepCount = 0;
-        for (;
-                stepCount < quantum && cancelSweeper.hasWork(sessionId) && state.isAtOpenOrderLimit(sessionId);
-                stepCount++) {
+        for (; stepCount < quantum && cancelSweeper.hasWork(sessionId) && isLimited.getAsBoolean(); stepCount++) {
             cancelSweeper.sweepNextOrder(sessionId);
         }
-        chargeForegroundSteps(sessionId, stepCount - (orderCount - state.sessionOrders.getOrderCount(sessionId)));
+        chargeForegroundSteps(
+                chargedSessionId, stepCount - (orderCount - state.sessionOrders.getOrderCount(sessionId)));
         return true;
     }
 

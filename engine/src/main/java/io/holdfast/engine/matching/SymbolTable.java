@@ -10,7 +10,7 @@ final class SymbolTable {
     private final TextMap indexes = new TextMap();
 
     /** The length is a power of two. Index 0 holds a placeholder, so that {@link #readInstruments} needs no test. */
-    private Instrument[] instruments = {new Instrument(0, new Text(), 0, 1, 1, 0, 0, 0, true, 0, 0)};
+    private Instrument[] instruments = {new Instrument(0, new Text(), 0, 1, 1, 0, 0, 0, true, 0, 0, 0)};
 
     private int count;
 

@@ -18,10 +18,15 @@ final class Taker {
     int makerBook;
     long maxMakerKey;
 
+    /** The price band at the taker's arrival applies to all its fills. */
+    boolean hasBand;
+
     private final Orders orders;
     private final SessionPolicies policies;
+    private final PriceBands bands;
 
-    Taker(Orders orders, SessionPolicies policies) {
+    Taker(Orders orders, SessionPolicies policies, PriceBands bands) {
+        this.bands = bands;
         this.orders = orders;
         this.policies = policies;
     }
@@ -34,7 +39,14 @@ final class Taker {
         selfTradePolicy = policies.getSelfTradePolicy(sessionId);
         isMakerBuy = !orders.isBuy(order);
         makerBook = instrument.getBook(isMakerBuy);
-        maxMakerKey = isMarketOrder ? Long.MAX_VALUE : instrument.toLevelKey(isMakerBuy, orders.getPrice(order));
+        hasBand = instrument.hasBand();
+        if (!isMarketOrder) {
+            maxMakerKey = instrument.toLevelKey(isMakerBuy, orders.getPrice(order));
+        } else {
+            maxMakerKey = hasBand
+                    ? instrument.toLevelKey(isMakerBuy, bands.getLimit(instrument, !isMakerBuy))
+                    : Long.MAX_VALUE;
+        }
     }
 
     int getQuantity() {

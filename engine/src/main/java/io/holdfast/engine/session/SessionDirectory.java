@@ -15,6 +15,7 @@ import io.holdfast.protocol.sbe.SessionDefinitionEncoder;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
 import org.agrona.collections.IntArrayList;
@@ -74,6 +75,26 @@ public final class SessionDirectory {
 
     public int findFirmId(String firm) {
         return firms.findId(firm);
+    }
+
+    public int findOrAddFirmId(String firm) {
+        return firms.findOrAddId(firm);
+    }
+
+    /** Includes the firms that have no session any more. */
+    public int getFirmCount() {
+        return firms.getNameCount();
+    }
+
+    public String getFirmName(int firmId) {
+        return firms.getName(firmId);
+    }
+
+    /** Tells whether {@code firm} is new, and differs only in letter case from the firm of a session. */
+    public boolean isLetterCaseVariant(String firm) {
+        return findFirmId(firm) == NOT_FOUND
+                && IntStream.range(0, getSessionCount())
+                        .anyMatch(sessionId -> getFirm(sessionId).equalsIgnoreCase(firm));
     }
 
     public long getDirectoryVersion() {

@@ -15,6 +15,7 @@ import io.holdfast.protocol.sbe.DefineInstrumentDecoder;
 import io.holdfast.protocol.sbe.DefineInstrumentEncoder;
 import io.holdfast.protocol.sbe.DefineSessionDecoder;
 import io.holdfast.protocol.sbe.DefineSessionEncoder;
+import io.holdfast.protocol.sbe.Flag;
 import io.holdfast.protocol.sbe.MessageHeaderDecoder;
 import io.holdfast.protocol.sbe.MessageHeaderEncoder;
 import io.holdfast.protocol.sbe.OrderRequestEncoder;
@@ -95,7 +96,8 @@ final class MatchingFixture {
                 .selfTradePolicy(policy.selfTradePolicy())
                 .maxOpenOrders(policy.maxOpenOrders())
                 .maxOrderQuantity(policy.maxQuantity())
-                .maxOrderNotional(policy.maxNotional());
+                .maxOrderNotional(policy.maxNotional())
+                .statusMessages(Flag.FALSE);
         engine.defineSession(
                 sessionId,
                 policy.firmId(),
@@ -103,16 +105,29 @@ final class MatchingFixture {
     }
 
     CommandOutcome defineInstrument(String symbol, long fingerprint, long tickSize, long lotSize, boolean isHalted) {
-        new DefineInstrumentEncoder()
+        return defineInstrument(
+                symbol,
+                encoder -> encoder.fileFingerprint(fingerprint)
+                        .tickSize(tickSize)
+                        .lotSize(lotSize)
+                        .minPrice(tickSize)
+                        .halted(Messages.toFlag(isHalted)));
+    }
+
+    /** {@code changes} sets the fields that differ from those of AAA. */
+    CommandOutcome defineInstrument(String symbol, Consumer<DefineInstrumentEncoder> changes) {
+        changes.accept(new DefineInstrumentEncoder()
                 .wrapAndApplyHeader(buffer, 0, new MessageHeaderEncoder())
-                .fileFingerprint(fingerprint)
-                .tickSize(tickSize)
-                .lotSize(lotSize)
-                .minPrice(tickSize)
+                .fileFingerprint(0)
+                .tickSize(1)
+                .lotSize(1)
+                .minPrice(1)
                 .maxPrice(MAX_PRICE)
                 .maxQuantity(MAX_QUANTITY)
-                .halted(Messages.toFlag(isHalted))
-                .symbol(symbol);
+                .halted(Flag.FALSE)
+                .bandBasisPoints(0)
+                .referencePrice(0)
+                .symbol(symbol));
         return engine.defineInstrument(
                 new DefineInstrumentDecoder().wrapAndApplyHeader(buffer, 0, new MessageHeaderDecoder()));
     }

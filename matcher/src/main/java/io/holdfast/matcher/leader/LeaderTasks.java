@@ -37,6 +37,7 @@ public final class LeaderTasks {
                 config, engine, proposer, new CloseSchedule(tradingDay, engine, commonVersion, agreedTimeNs)));
         tasks.add(new BackgroundTicker(environment, engine, proposer));
         tasks.add(new GatewayLossDetector(settings.gatewayLostTimeout(), engine, proposer, liveness));
+        tasks.add(new TradingHoursTicker(agreedTimeNs, engine, proposer));
         if (tradingDay != null) {
             tasks.add(new DayCloseScheduler(tradingDay, agreedTimeNs, engine, proposer));
         }

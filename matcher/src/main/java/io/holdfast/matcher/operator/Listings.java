@@ -59,6 +59,15 @@ final class Listings {
                 index -> engine.getVenue().encodeInstrument(index, item, 0));
     }
 
+    void listControls(Link link, long commandId, long cursor) {
+        listDefinitions(
+                link,
+                commandId,
+                cursor,
+                engine.getVenue().getControlCount(),
+                index -> engine.getVenue().encodeControl(index, item, 0));
+    }
+
     /** Returns false if the reports are on disk and every reader is busy. */
     boolean listReports(Link link, long commandId, int sessionId, long cursor) {
         if (refuseSessionRequest(link, commandId, sessionId, cursor)) {

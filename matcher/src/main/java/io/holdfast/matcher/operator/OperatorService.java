@@ -12,6 +12,7 @@ import io.holdfast.protocol.sbe.CheckDefinitionsDecoder;
 import io.holdfast.protocol.sbe.CommandOutcome;
 import io.holdfast.protocol.sbe.ConfirmDiskDecoder;
 import io.holdfast.protocol.sbe.ForceRecoveryDecoder;
+import io.holdfast.protocol.sbe.ListControlsDecoder;
 import io.holdfast.protocol.sbe.ListInstrumentsDecoder;
 import io.holdfast.protocol.sbe.ListNumberedMessagesDecoder;
 import io.holdfast.protocol.sbe.ListReportsDecoder;
@@ -43,6 +44,7 @@ public final class OperatorService implements LinkHandler {
             .allowMessage(CheckDefinitionsDecoder.class)
             .allowMessage(ListSessionsDecoder.class)
             .allowMessage(ListInstrumentsDecoder.class)
+            .allowMessage(ListControlsDecoder.class)
             .allowMessage(ListReportsDecoder.class)
             .allowMessage(ListNumberedMessagesDecoder.class);
     private final MessageHeaderDecoder header = new MessageHeaderDecoder();
@@ -57,6 +59,7 @@ public final class OperatorService implements LinkHandler {
     private final CheckDefinitionsDecoder checkDefinitions = new CheckDefinitionsDecoder();
     private final ListSessionsDecoder listSessions = new ListSessionsDecoder();
     private final ListInstrumentsDecoder listInstruments = new ListInstrumentsDecoder();
+    private final ListControlsDecoder listControls = new ListControlsDecoder();
     private final ListReportsDecoder listReports = new ListReportsDecoder();
     private final ListNumberedMessagesDecoder listNumbered = new ListNumberedMessagesDecoder();
 
@@ -114,6 +117,11 @@ public final class OperatorService implements LinkHandler {
                                 .wrapAndApplyHeader(buffer, offset, header)
                                 .commandId(),
                         listInstruments.cursor());
+            case ListControlsDecoder.TEMPLATE_ID ->
+                listings.listControls(
+                        link,
+                        listControls.wrapAndApplyHeader(buffer, offset, header).commandId(),
+                        listControls.cursor());
             case ListReportsDecoder.TEMPLATE_ID -> {
                 listReports.wrapAndApplyHeader(buffer, offset, header);
                 return listings.listReports(
@@ -190,6 +198,11 @@ public final class OperatorService implements LinkHandler {
                 operatorCommand.wrapAndApplyHeader(buffer, offset, header).commandId();
         MessageChecker.requireInRange("command length", length, 0, MAX_COMMAND_LENGTH);
         if (!MessageValidator.isValidCommand(buffer, offset, length)) {
+            OperatorReplies.sendResult(link, commandId, CommandOutcome.INVALID);
+            return true;
+        }
+        if (replica.isLeader() && MessageValidator.getRequiredVersion(buffer, offset) > engine.getActiveVersion()) {
+            // A matcher of an earlier release would stop at it.
             OperatorReplies.sendResult(link, commandId, CommandOutcome.INVALID);
             return true;
         }

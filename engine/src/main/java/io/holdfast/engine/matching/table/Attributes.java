@@ -3,9 +3,9 @@ package io.holdfast.engine.matching.table;
 import io.holdfast.protocol.Messages;
 import java.util.Arrays;
 
-/** The opaque bytes that a request carries into its reports, held as their SBE field: the length, then the value. */
+/** The FIX fields that a request carries into its reports, held as their SBE field: the length, then the value. */
 public final class Attributes {
-    private static final int LENGTH_SIZE = Character.BYTES;
+    static final int LENGTH_SIZE = Character.BYTES;
 
     /** With room for the last record of an {@link AttributePool}, which is copied whole. */
     final byte[] field = new byte[LENGTH_SIZE + Messages.MAX_ATTRIBUTES_LENGTH + AttributePool.DATA_SIZE];
@@ -33,8 +33,7 @@ public final class Attributes {
             return false;
         }
         System.arraycopy(bytes, offset, field, 0, getFieldLength());
-        // The pool stores the padding too, and replicated memory must not depend on earlier requests.
-        Arrays.fill(field, getFieldLength(), getFieldLength() + AttributePool.DATA_SIZE, (byte) 0);
+        completeField();
         return true;
     }
 
@@ -47,6 +46,13 @@ public final class Attributes {
             System.arraycopy(field, 0, bytes, offset, getFieldLength());
         }
         return offset + getFieldLength();
+    }
+
+    /** Writes the length and the padding, which the pool stores too: replicated memory must not depend on earlier requests. */
+    void completeField() {
+        field[0] = (byte) length;
+        field[1] = (byte) (length >>> Byte.SIZE);
+        Arrays.fill(field, getFieldLength(), getFieldLength() + AttributePool.DATA_SIZE, (byte) 0);
     }
 
     int getFieldLength() {

@@ -1,0 +1,70 @@
+package io.holdfast.engine.matching;
+
+import io.holdfast.engine.matching.table.RecordTable;
+import io.holdfast.engine.memory.StateMemory;
+import io.holdfast.protocol.Messages;
+
+/** The reference price and the limits of each instrument that has a price band. */
+final class PriceBands {
+    private static final int RECORD_SIZE = 32;
+
+    /** The reference price of the definition. */
+    private static final int DEFINED_PRICE = 0;
+
+    private static final int REFERENCE_PRICE = 8;
+    private static final int BASIS_POINTS = 16;
+
+    private final RecordTable records;
+
+    PriceBands(StateMemory memory) {
+        records = new RecordTable(memory, "matching.priceBands", RECORD_SIZE);
+    }
+
+    int getBasisPoints(int instrumentIndex) {
+        return records.getInt(instrumentIndex, BASIS_POINTS);
+    }
+
+    long getDefinedPrice(int instrumentIndex) {
+        return records.getLong(instrumentIndex, DEFINED_PRICE);
+    }
+
+    /** Both values are 0 for no band. The same {@code referencePrice} as before leaves that of the last trade in force. */
+    void defineBand(int instrumentIndex, int basisPoints, long referencePrice) {
+        if (basisPoints != getBasisPoints(instrumentIndex)) {
+            records.putInt(instrumentIndex, BASIS_POINTS, basisPoints);
+        }
+        if (referencePrice != getDefinedPrice(instrumentIndex)) {
+            records.putLong(instrumentIndex, DEFINED_PRICE, referencePrice);
+            setReferencePrice(instrumentIndex, referencePrice);
+        }
+    }
+
+    void setReferencePrice(int instrumentIndex, long price) {
+        records.putLong(instrumentIndex, REFERENCE_PRICE, price);
+    }
+
+    /**
+     * Returns the highest price of the band for a buy order, and the lowest for a sell order. Both are in whole ticks, and
+     * the band is at least a tick wide on each side, so that the price can move.
+     */
+    long getLimit(Instrument instrument, boolean isBuy) {
+        long referencePrice = records.getLong(instrument.index(), REFERENCE_PRICE);
+        long tickSize = instrument.tickSize();
+        long width = Math.max(
+                tickSize,
+                referencePrice / Messages.MAX_BAND_BASIS_POINTS * instrument.bandBasisPoints()
+                        + referencePrice
+                                % Messages.MAX_BAND_BASIS_POINTS
+                                * instrument.bandBasisPoints()
+                                / Messages.MAX_BAND_BASIS_POINTS);
+        return isBuy
+                ? (referencePrice + Math.min(width, Long.MAX_VALUE - referencePrice)) / tickSize * tickSize
+                : Math.max(1, Math.ceilDiv(referencePrice - width, tickSize)) * tickSize;
+    }
+
+    /** Tells whether a buy order's price is above the band, or a sell order's below it. */
+    boolean isBeyondBand(Instrument instrument, boolean isBuy, long price) {
+        return instrument.hasBand()
+                && (isBuy ? price > getLimit(instrument, true) : price < getLimit(instrument, false));
+    }
+}

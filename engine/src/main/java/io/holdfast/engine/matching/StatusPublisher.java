@@ -1,0 +1,160 @@
+package io.holdfast.engine.matching;
+
+import io.holdfast.engine.memory.RegionView;
+import io.holdfast.engine.memory.StateMemory;
+import io.holdfast.protocol.MarketStatus;
+import io.holdfast.protocol.sbe.Reason;
+import io.holdfast.protocol.sbe.RequestType;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Answers the requests for the state of the venue and its instruments, and tells the subscribers of each change. That is
+ * done in the background, in passes over the sessions, and each message has the state at the time of its writing.
+ */
+final class StatusPublisher {
+    private static final int CHANGE_COUNT = 0;
+
+    // The current pass covers the changes from PASS_START up to PASS_END. Later ones share the next pass.
+    private static final int PASS_START = 4;
+    private static final int PASS_END = 8;
+    private static final int NEXT_SESSION = 12;
+    private static final int NEXT_CHANGE = 16;
+
+    /** An int for each change: the instrument's index, and in the low byte the RequestType. */
+    private static final int CHANGES = 20;
+
+    /** Passing this many sessions or changes without a report counts as one step. */
+    private static final int VISITS_PER_STEP = 16;
+
+    private final RegionView queue;
+    private final MatchingState state;
+    private final StatusSubscriptions subscriptions;
+    private final RequestValidator validator;
+    private final SweepScheduler sweeps;
+    private final ReportWriter reports;
+    private final Request subscription = new Request();
+
+    StatusPublisher(
+            StateMemory memory,
+            MatchingState state,
+            RequestValidator validator,
+            SweepScheduler sweeps,
+            ReportWriter reports) {
+        this.queue = new RegionView(memory, "matching.statusChanges");
+        this.state = state;
+        this.subscriptions = state.subscriptions;
+        this.validator = validator;
+        this.sweeps = sweeps;
+        this.reports = reports;
+    }
+
+    /** Every request gets the current state, also one that ends a subscription. */
+    void handleRequest(Request request) {
+        Instrument instrument = request.instrument;
+        int instrumentIndex = instrument == null ? 0 : instrument.index();
+        Reason reason = validator.validateMarketRequest(request);
+        if (reason != Reason.NONE) {
+            reports.refuseMarketRequest(request, reason);
+            return;
+        }
+        if (request.side == MarketStatus.SUBSCRIBE) {
+            subscriptions.addSubscription(request, instrumentIndex);
+        } else if (request.side == MarketStatus.UNSUBSCRIBE) {
+            subscriptions.removeSubscription(request, instrumentIndex);
+        }
+        if (request.type == RequestType.SECURITY_LIST && instrument == null) {
+            sweeps.startMassStatus(request, 0);
+        } else {
+            reportStatus(request, instrumentIndex);
+        }
+    }
+
+    void onVenueOpenedOrClosed() {
+        addChange(RequestType.TRADING_SESSION_STATUS, 0);
+    }
+
+    /** {@code previous} is null for a new instrument. */
+    void onInstrumentDefined(@Nullable Instrument previous, Instrument current) {
+        if (previous == null || previous.tickSize() != current.tickSize() || previous.lotSize() != current.lotSize()) {
+            addChange(RequestType.SECURITY_LIST, current.index());
+        }
+        if ((previous != null && previous.halted()) != current.halted()) {
+            addChange(RequestType.SECURITY_STATUS, current.index());
+        }
+    }
+
+    boolean hasWork() {
+        return queue.getInt(CHANGE_COUNT) != 0;
+    }
+
+    boolean mayHaveWork(int sessionId) {
+        return hasWork() && subscriptions.mayBeSubscribed(sessionId);
+    }
+
+    void publishChanges(int maxStepCount) {
+        for (int visitCount = 0; visitCount < maxStepCount * VISITS_PER_STEP && hasWork(); ) {
+            int sessionId = queue.getInt(NEXT_SESSION);
+            int changeIndex = queue.getInt(NEXT_CHANGE);
+            boolean isReported = false;
+            if (queue.getInt(PASS_END) == 0 || !state.policies.isDefined(sessionId)) {
+                startNextPass();
+            } else if (changeIndex == queue.getInt(PASS_END) || !subscriptions.mayBeSubscribed(sessionId)) {
+                moveToSession(sessionId + 1);
+            } else {
+                queue.putInt(NEXT_CHANGE, changeIndex + 1);
+                isReported = reportChange(sessionId, queue.getInt(toAddress(changeIndex)));
+            }
+            visitCount += isReported ? VISITS_PER_STEP : 1;
+        }
+    }
+
+    private void addChange(RequestType type, int instrumentIndex) {
+        if (subscriptions.hasHadSubscriber()) {
+            int changeCount = queue.getInt(CHANGE_COUNT);
+            queue.putInt(toAddress(changeCount), instrumentIndex << Byte.SIZE | type.value());
+            queue.putInt(CHANGE_COUNT, changeCount + 1);
+        }
+    }
+
+    private void startNextPass() {
+        if (queue.getInt(PASS_END) == queue.getInt(CHANGE_COUNT)) {
+            queue.putInt(CHANGE_COUNT, 0);
+            queue.putInt(PASS_END, 0);
+        }
+        queue.putInt(PASS_START, queue.getInt(PASS_END));
+        queue.putInt(PASS_END, queue.getInt(CHANGE_COUNT));
+        moveToSession(0);
+    }
+
+    private void moveToSession(int sessionId) {
+        queue.putInt(NEXT_SESSION, sessionId);
+        queue.putInt(NEXT_CHANGE, queue.getInt(PASS_START));
+    }
+
+    /** Returns whether the session is subscribed to {@code change}. */
+    private boolean reportChange(int sessionId, int change) {
+        int instrumentIndex = change >>> Byte.SIZE;
+        subscription.sessionId = sessionId;
+        subscription.type = EnumTables.getRequestType(change & 0xFF);
+        boolean isSubscribed = subscriptions.loadSubscription(subscription, instrumentIndex)
+                || (subscription.type == RequestType.SECURITY_LIST && subscriptions.loadSubscription(subscription, 0));
+        if (isSubscribed) {
+            reportStatus(subscription, instrumentIndex);
+        }
+        return isSubscribed;
+    }
+
+    private void reportStatus(Request request, int instrumentIndex) {
+        switch (request.type) {
+            case SECURITY_STATUS ->
+                reports.reportSecurityStatus(request, state.instruments.getInstrument(instrumentIndex));
+            case SECURITY_LIST ->
+                reports.reportListedInstrument(request, state.instruments.getInstrument(instrumentIndex), 1, true);
+            default -> reports.reportTradingSession(request);
+        }
+    }
+
+    private static long toAddress(int changeIndex) {
+        return CHANGES + (long) changeIndex * Integer.BYTES;
+    }
+}

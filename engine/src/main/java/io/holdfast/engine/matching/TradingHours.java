@@ -1,0 +1,75 @@
+package io.holdfast.engine.matching;
+
+import io.holdfast.engine.memory.PagedRegion;
+import io.holdfast.engine.memory.StateMemory;
+import io.holdfast.protocol.TradingCalendar;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
+
+/** The calendar, and whether the venue is open at the time of the current entry. Without a calendar it always is. */
+final class TradingHours {
+    private static final int IS_CLOSED = 0;
+    private static final int CALENDAR_LENGTH = 4;
+
+    /** A DefineCalendar. */
+    private static final int CALENDAR = 8;
+
+    private final PagedRegion region;
+    private @Nullable TradingCalendar calendar;
+    private boolean isOpen;
+
+    // The log times for which isOpen is known to hold. After a restore there are none.
+    private long checkedNs = Long.MIN_VALUE;
+    private long nextChangeNs = TradingCalendar.NEVER;
+
+    TradingHours(StateMemory memory) {
+        region = memory.getRegion("matching.calendar");
+        isOpen = region.getInt(IS_CLOSED) == 0;
+        if (region.getInt(CALENDAR_LENGTH) != 0) {
+            loadCalendar();
+        }
+    }
+
+    boolean isOpen() {
+        return isOpen;
+    }
+
+    /** Returns the time from which {@link #advanceTime} has work: the next open or close, or any time after a restore. */
+    long getNextChangeNs() {
+        return nextChangeNs;
+    }
+
+    @Nullable
+    TradingCalendar getCalendar() {
+        return calendar;
+    }
+
+    /** Stores a DefineCalendar, which takes effect in the next {@link #advanceTime}. */
+    void defineCalendar(DirectBuffer buffer, int offset, int length) {
+        region.putInt(CALENDAR_LENGTH, length);
+        region.putBytes(CALENDAR, buffer, offset, length);
+        loadCalendar();
+    }
+
+    /** Returns whether the venue has opened or closed. The log time may also step back. */
+    boolean advanceTime(long timestampNs) {
+        if (calendar == null || (timestampNs >= checkedNs && timestampNs < nextChangeNs)) {
+            return false;
+        }
+        TradingCalendar.Phase phase = calendar.findPhase(timestampNs);
+        boolean wasOpen = isOpen;
+        isOpen = phase.isOpen();
+        checkedNs = timestampNs;
+        nextChangeNs = phase.endNs();
+        region.putInt(IS_CLOSED, isOpen ? 0 : 1);
+        return isOpen != wasOpen;
+    }
+
+    private void loadCalendar() {
+        UnsafeBuffer message = new UnsafeBuffer(new byte[region.getInt(CALENDAR_LENGTH)]);
+        region.getBytes(CALENDAR, message, 0, message.capacity());
+        calendar = TradingCalendar.decodeMessage(message, 0);
+        nextChangeNs = Long.MIN_VALUE;
+    }
+}

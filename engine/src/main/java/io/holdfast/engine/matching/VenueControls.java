@@ -1,0 +1,60 @@
+package io.holdfast.engine.matching;
+
+import io.holdfast.protocol.TradingCalendar;
+import io.holdfast.protocol.sbe.DefineFirmDecoder;
+import io.holdfast.protocol.sbe.FirmInfoEncoder;
+import java.util.function.IntConsumer;
+import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
+
+/** The commands and queries of the calendar and of the firms' controls. */
+public final class VenueControls {
+    private final MatchingState state;
+    private final StatusPublisher statusPublisher;
+    private final IntConsumer cancelFirmOrders;
+
+    VenueControls(MatchingState state, StatusPublisher statusPublisher, IntConsumer cancelFirmOrders) {
+        this.state = state;
+        this.statusPublisher = statusPublisher;
+        this.cancelFirmOrders = cancelFirmOrders;
+    }
+
+    /** Opens or closes the venue as the calendar says. It must precede the commands of each entry. */
+    public void advanceTime(long timestampNs) {
+        if (state.hours.advanceTime(timestampNs)) {
+            statusPublisher.onVenueOpenedOrClosed();
+        }
+    }
+
+    /** Stores a DefineCalendar, which takes effect in the next {@link #advanceTime}. */
+    public void defineCalendar(DirectBuffer buffer, int offset, int length) {
+        state.hours.defineCalendar(buffer, offset, length);
+    }
+
+    public @Nullable TradingCalendar getCalendar() {
+        return state.hours.getCalendar();
+    }
+
+    /** Returns the time from which an entry may open or close the venue. It is not replicated. */
+    public long getNextChangeNs() {
+        return state.hours.getNextChangeNs();
+    }
+
+    /** Blocking also cancels the firm's open orders. */
+    public void setFirmBlocked(int firmId, boolean isBlocked) {
+        state.firms.setBlocked(firmId, isBlocked);
+        if (isBlocked) {
+            cancelFirmOrders.accept(firmId);
+        }
+    }
+
+    /** Only the fixed-size fields of {@code definition} are read. */
+    public void defineFirm(int firmId, DefineFirmDecoder definition) {
+        state.firms.setMaxOpenNotional(firmId, definition.maxOpenNotional());
+    }
+
+    /** Encodes the fixed-size fields into an {@code encoder} that is already wrapped. */
+    public void encodeFirm(int firmId, FirmInfoEncoder encoder) {
+        state.firms.encodeFirm(firmId, encoder);
+    }
+}

@@ -1,0 +1,72 @@
+package io.holdfast.engine.matching.table;
+
+import static io.holdfast.protocol.AttributeFormat.ENTRY_HEADER_LENGTH;
+
+import io.holdfast.protocol.AttributeFormat;
+import io.holdfast.protocol.Messages;
+
+/**
+ * Combines a request's attributes with its order's. The request's routing fields replace all of the order's, and each of
+ * its regulatory fields replaces the one with the same tag.
+ */
+public final class AttributeMerger {
+    private final Attributes merged = new Attributes();
+    private boolean isComplete;
+
+    /** The result is valid until the next call. It omits the regulatory fields that do not fit. */
+    public Attributes mergeAttributes(Attributes request, Attributes order) {
+        isComplete = true;
+        if (request.isEmpty() || order.isEmpty()) {
+            return request.isEmpty() ? order : request;
+        }
+        int requestStart = findEntry(request, AttributeFormat.SEPARATOR_TAG, 0);
+        int orderStart = findEntry(order, AttributeFormat.SEPARATOR_TAG, 0);
+        merged.clear();
+        appendBytes(requestStart == 0 ? order : request, 0, requestStart == 0 ? orderStart : requestStart);
+        for (int position = requestStart; position < request.length; position = findEntryEnd(request, position)) {
+            appendBytes(request, position, findEntryEnd(request, position));
+        }
+        for (int position = orderStart; position < order.length; position = findEntryEnd(order, position)) {
+            if (findEntry(request, getTag(order, position), requestStart) == request.length) {
+                appendBytes(order, position, findEntryEnd(order, position));
+            }
+        }
+        merged.completeField();
+        return merged;
+    }
+
+    /** Tells whether the result of {@link #mergeAttributes} would omit nothing. */
+    public boolean canMerge(Attributes request, Attributes order) {
+        mergeAttributes(request, order);
+        return isComplete;
+    }
+
+    private void appendBytes(Attributes source, int start, int end) {
+        if (merged.length + end - start > Messages.MAX_ATTRIBUTES_LENGTH) {
+            isComplete = false;
+            return;
+        }
+        System.arraycopy(
+                source.field, Attributes.LENGTH_SIZE + start, merged.field, merged.getFieldLength(), end - start);
+        merged.length += end - start;
+    }
+
+    /** Returns the position of the first entry with {@code tag} from {@code start} on, or the length. */
+    private static int findEntry(Attributes attributes, int tag, int start) {
+        int position = start;
+        while (position < attributes.length && getTag(attributes, position) != tag) {
+            position = findEntryEnd(attributes, position);
+        }
+        return position;
+    }
+
+    private static int getTag(Attributes attributes, int position) {
+        return ByteArrays.getUnsignedShort(attributes.field, Attributes.LENGTH_SIZE + position);
+    }
+
+    private static int findEntryEnd(Attributes attributes, int position) {
+        int valueLength =
+                Byte.toUnsignedInt(attributes.field[Attributes.LENGTH_SIZE + position + AttributeFormat.LENGTH_OFFSET]);
+        return Math.min(attributes.length, position + ENTRY_HEADER_LENGTH + valueLength);
+    }
+}
