@@ -2,6 +2,7 @@ package io.holdfast.cli;
 
 import io.holdfast.cli.admin.ApplyConfigCommand;
 import io.holdfast.cli.admin.AuditCommand;
+import io.holdfast.cli.admin.FirmsCommand;
 import io.holdfast.cli.admin.InstrumentsCommand;
 import io.holdfast.cli.admin.NodeAdminCommands;
 import io.holdfast.cli.admin.SessionsCommand;
@@ -52,6 +53,7 @@ public final class HoldfastCommand {
             ChaosCommand.class,
             SessionsCommand.class,
             InstrumentsCommand.class,
+            FirmsCommand.class,
             ApplyConfigCommand.class,
             AuditCommand.class,
             VenueCommands.CancelFirm.class,

@@ -40,6 +40,7 @@ public record ClusterConfig(
         GatewaySettings gatewaySettings,
         List<SessionDefinition> sessions,
         List<InstrumentDefinition> instruments,
+        ControlDefinitions controls,
         int maxClusterVersion) {
     public static final String LOOPBACK_HOST = "127.0.0.1";
 
@@ -75,20 +76,35 @@ public record ClusterConfig(
                 gatewaySettings,
                 sessions,
                 instruments,
+                ControlDefinitions.NONE,
                 ClusterVersion.LATEST);
     }
 
     public ClusterConfig withDefinitions(
             List<SessionDefinition> newSessions, List<InstrumentDefinition> newInstruments) {
-        return copyWith(newSessions, newInstruments, maxClusterVersion);
+        return copyWith(newSessions, newInstruments, controls, maxClusterVersion);
+    }
+
+    public ClusterConfig withControls(ControlDefinitions newControls) {
+        return copyWith(sessions, instruments, newControls, maxClusterVersion);
+    }
+
+    /** Tells whether a definition has no effect before cluster version 3. */
+    public boolean hasVersion3Definition() {
+        return !controls.equals(ControlDefinitions.NONE)
+                || sessions.stream().anyMatch(SessionDefinition::needsVersion3)
+                || instruments.stream().anyMatch(InstrumentDefinition::needsVersion3);
     }
 
     public ClusterConfig withMaxClusterVersion(int version) {
-        return copyWith(sessions, instruments, version);
+        return copyWith(sessions, instruments, controls, version);
     }
 
     private ClusterConfig copyWith(
-            List<SessionDefinition> newSessions, List<InstrumentDefinition> newInstruments, int newMaxClusterVersion) {
+            List<SessionDefinition> newSessions,
+            List<InstrumentDefinition> newInstruments,
+            ControlDefinitions newControls,
+            int newMaxClusterVersion) {
         return new ClusterConfig(
                 clusterId,
                 secret,
@@ -104,6 +120,7 @@ public record ClusterConfig(
                 gatewaySettings,
                 newSessions,
                 newInstruments,
+                newControls,
                 newMaxClusterVersion);
     }
 

@@ -11,7 +11,14 @@ import org.agrona.MutableDirectBuffer;
 
 /** One instrument: a row of instruments.csv. Prices are in units of 1e-8. */
 public record InstrumentDefinition(
-        String symbol, long tickSize, long lotSize, long minPrice, long maxPrice, long maxQuantity, boolean halted) {
+        String symbol,
+        long tickSize,
+        long lotSize,
+        long minPrice,
+        long maxPrice,
+        long maxQuantity,
+        boolean halted,
+        PriceBand band) {
     public static final long DEFAULT_MAX_PRICE = 1_000_000 * Messages.PRICE_SCALE;
     public static final long DEFAULT_MAX_QUANTITY = 1_000_000;
 
@@ -20,7 +27,7 @@ public record InstrumentDefinition(
 
     /** Creates a trading instrument whose lowest price is one tick. */
     public InstrumentDefinition(String symbol, long tickSize, long lotSize) {
-        this(symbol, tickSize, lotSize, tickSize, DEFAULT_MAX_PRICE, DEFAULT_MAX_QUANTITY, false);
+        this(symbol, tickSize, lotSize, tickSize, DEFAULT_MAX_PRICE, DEFAULT_MAX_QUANTITY, false, PriceBand.NONE);
     }
 
     /** Reads the DefineInstrument whose header is at {@code offset}. */
@@ -34,7 +41,10 @@ public record InstrumentDefinition(
                 decoder.minPrice(),
                 decoder.maxPrice(),
                 decoder.maxQuantity(),
-                decoder.halted() == Flag.TRUE);
+                decoder.halted() == Flag.TRUE,
+                decoder.bandBasisPoints() > 0
+                        ? new PriceBand(decoder.bandBasisPoints(), decoder.referencePrice())
+                        : PriceBand.NONE);
     }
 
     /** Writes a DefineInstrument with the fingerprint of this row, and returns its length, header included. */
@@ -57,11 +67,21 @@ public record InstrumentDefinition(
                 .maxPrice(maxPrice)
                 .maxQuantity(maxQuantity)
                 .halted(Messages.toFlag(halted))
+                .bandBasisPoints(band.basisPoints())
+                .referencePrice(band.referencePrice())
                 .symbol(symbol);
         return Messages.HEADER_LENGTH + encoder.encodedLength();
     }
 
     public InstrumentDefinition withHalted(boolean newHalted) {
-        return new InstrumentDefinition(symbol, tickSize, lotSize, minPrice, maxPrice, maxQuantity, newHalted);
+        return new InstrumentDefinition(symbol, tickSize, lotSize, minPrice, maxPrice, maxQuantity, newHalted, band);
+    }
+
+    public InstrumentDefinition withBand(PriceBand newBand) {
+        return new InstrumentDefinition(symbol, tickSize, lotSize, minPrice, maxPrice, maxQuantity, halted, newBand);
+    }
+
+    public boolean needsVersion3() {
+        return !band.equals(PriceBand.NONE);
     }
 }

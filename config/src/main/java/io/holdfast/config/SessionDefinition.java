@@ -24,7 +24,8 @@ public record SessionDefinition(
         boolean cancelOnDisconnect,
         boolean resetAtEndOfDay,
         SelfTradePolicy selfTradePolicy,
-        SessionLimits limits) {
+        SessionLimits limits,
+        boolean statusMessages) {
     /** Upper bound on the length of a CompID, firm or username. */
     public static final int MAX_NAME_LENGTH = 64;
 
@@ -45,7 +46,8 @@ public record SessionDefinition(
                 false,
                 false,
                 SelfTradePolicy.ALLOW,
-                SessionLimits.NONE);
+                SessionLimits.NONE,
+                false);
     }
 
     /** Reads the DefineSession whose header is at {@code offset}. */
@@ -69,7 +71,8 @@ public record SessionDefinition(
                         decoder.maxCancelsPerSecond(),
                         decoder.maxOpenOrders(),
                         decoder.maxOrderQuantity(),
-                        decoder.maxOrderNotional()));
+                        decoder.maxOrderNotional()),
+                decoder.statusMessages() == Flag.TRUE);
     }
 
     /** Writes a DefineSession with the fingerprint of this row, and returns its length, header included. */
@@ -97,6 +100,7 @@ public record SessionDefinition(
                 .maxOpenOrders(limits.maxOpenOrders())
                 .maxOrderQuantity(limits.maxOrderQuantity())
                 .maxOrderNotional(limits.maxOrderNotional())
+                .statusMessages(Messages.toFlag(statusMessages))
                 .senderCompId(senderCompId)
                 .targetCompId(targetCompId)
                 .firm(firm)
@@ -118,6 +122,11 @@ public record SessionDefinition(
                 cancelOnDisconnect,
                 resetAtEndOfDay,
                 selfTradePolicy,
-                limits);
+                limits,
+                statusMessages);
+    }
+
+    public boolean needsVersion3() {
+        return statusMessages;
     }
 }

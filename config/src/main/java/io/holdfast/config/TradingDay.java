@@ -1,5 +1,6 @@
 package io.holdfast.config;
 
+import io.holdfast.protocol.TradingCalendar;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalTime;
@@ -7,11 +8,15 @@ import java.time.ZoneId;
 import java.time.temporal.ChronoUnit;
 import java.time.zone.ZoneOffsetTransition;
 import java.time.zone.ZoneRules;
+import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 
 /** The trading day ends at {@code closeTime} in {@code timeZone}, on every calendar day. */
 public record TradingDay(LocalTime closeTime, ZoneId timeZone) {
     private static final long DAY_NS = TimeUnit.DAYS.toNanos(1);
+    private static final Instant FIRST_OFFSET_TIME = Instant.parse("2015-01-01T00:00:00Z");
 
     /** Returns the first close after {@code epochNs}, in nanoseconds since the epoch. */
     public long getNextCloseNs(long epochNs) {
@@ -40,6 +45,21 @@ public record TradingDay(LocalTime closeTime, ZoneId timeZone) {
             }
         }
         return anchorsNs;
+    }
+
+    /** Returns the offsets of the time zone for a {@link TradingCalendar}. With two changes a year they cover 90 years. */
+    public List<TradingCalendar.UtcOffset> listUtcOffsets() {
+        ZoneRules rules = timeZone.getRules();
+        Stream<Instant> changes = Stream.iterate(
+                        rules.nextTransition(FIRST_OFFSET_TIME),
+                        Objects::nonNull,
+                        transition -> rules.nextTransition(transition.getInstant()))
+                .map(ZoneOffsetTransition::getInstant);
+        return Stream.concat(Stream.of(FIRST_OFFSET_TIME), changes)
+                .limit(TradingCalendar.MAX_UTC_OFFSET_COUNT)
+                .map(time -> new TradingCalendar.UtcOffset(
+                        time.getEpochSecond(), rules.getOffset(time).getTotalSeconds()))
+                .toList();
     }
 
     /** Identifies this schedule in the log. It is never 0, which stands for no schedule. */

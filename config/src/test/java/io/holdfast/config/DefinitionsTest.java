@@ -32,7 +32,8 @@ class DefinitionsTest {
             false,
             true,
             SelfTradePolicy.CANCEL_BOTH,
-            new SessionLimits(1, 2, 3, 4, 5));
+            new SessionLimits(1, 2, 3, 4, 5),
+            /* statusMessages= */ false);
 
     @Test
     void decodesEncodedSession() {
@@ -42,7 +43,7 @@ class DefinitionsTest {
 
     @Test
     void decodesEncodedInstrument() {
-        InstrumentDefinition instrument = new InstrumentDefinition("S".repeat(32), 1, 2, 3, 4, 5, true);
+        InstrumentDefinition instrument = new InstrumentDefinition("S".repeat(32), 1, 2, 3, 4, 5, true, PriceBand.NONE);
         assertThat(instrument.encodeFileRow(buffer, OFFSET)).isLessThan(InstrumentDefinition.MAX_ENCODED_LENGTH);
         assertThat(InstrumentDefinition.decodeMessage(buffer, OFFSET)).isEqualTo(instrument);
     }

@@ -90,6 +90,7 @@ final class EngineWarmUp {
                 .minPrice(1)
                 .maxPrice(1_000 * Messages.PRICE_SCALE)
                 .maxQuantity(1_000)
+                .bandBasisPoints(0)
                 .symbol(NAME)
                 .limit());
         applyCommand(new RegisterClientEncoder()

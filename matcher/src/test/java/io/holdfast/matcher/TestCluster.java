@@ -154,6 +154,7 @@ final class TestCluster {
                 /* cancelOnDisconnect= */ true,
                 /* resetAtEndOfDay= */ false,
                 SelfTradePolicy.ALLOW,
-                SessionLimits.NONE);
+                SessionLimits.NONE,
+                /* statusMessages= */ false);
     }
 }

@@ -93,7 +93,8 @@ record ClusterPlan(
                 cancelOnDisconnect,
                 resetAtEndOfDay,
                 selfTradePolicy,
-                limits);
+                limits,
+                /* statusMessages= */ false);
     }
 
     static List<InstrumentDefinition> createInstruments(int count) {

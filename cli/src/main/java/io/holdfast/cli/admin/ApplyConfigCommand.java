@@ -13,7 +13,8 @@ import picocli.CommandLine.Option;
 /** {@code holdfast apply-config}. */
 @Command(
         name = "apply-config",
-        description = "Commit the new and changed rows of sessions.csv and instruments.csv: all or none.")
+        description =
+                "Commit the new and changed rows of sessions.csv, instruments.csv, firms.csv and calendar.csv: all or none.")
 public final class ApplyConfigCommand extends AdminCommand {
     @Option(names = "--dry-run", description = "List each change and each conflict, and commit nothing.")
     private boolean isDryRun;

@@ -29,6 +29,7 @@ public final class InstrumentsCommand {
     private InstrumentsCommand() {}
 
     private static Row createRow(InstrumentDefinition instrument) {
+        Map<String, String> columns = InstrumentsFile.toRow(instrument);
         return new Row()
                 .addValue("symbol", instrument.symbol())
                 .addValue("tick_size", InstrumentsFile.formatPrice(instrument.tickSize()))
@@ -36,7 +37,9 @@ public final class InstrumentsCommand {
                 .addValue("min_price", InstrumentsFile.formatPrice(instrument.minPrice()))
                 .addValue("max_price", InstrumentsFile.formatPrice(instrument.maxPrice()))
                 .addValue("max_quantity", instrument.maxQuantity())
-                .addValue("halted", instrument.halted());
+                .addValue("halted", instrument.halted())
+                .addValue("band_percent", columns.get("band_percent"))
+                .addValue("reference_price", columns.get("reference_price"));
     }
 
     @Command(name = "list", description = "Print the committed instruments.")
@@ -68,6 +71,9 @@ public final class InstrumentsCommand {
         }
 
         void defineInstrument(ClusterFile file, OperatorClient client, InstrumentDefinition instrument, String verb) {
+            if (instrument.needsVersion3()) {
+                client.requireVersion3("a price band");
+            }
             client.commitCommand(Requests.encodeDefinition(instrument::encodeCommand), "the change of " + symbol);
             output.printResult(verb + " " + symbol + ".", createRow(instrument));
             if (FileStatus.isPresent(file.instrumentsPath())) {

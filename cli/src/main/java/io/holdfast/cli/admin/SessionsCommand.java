@@ -3,6 +3,7 @@ package io.holdfast.cli.admin;
 import io.holdfast.cli.CommandException;
 import io.holdfast.cli.NodeNames;
 import io.holdfast.cli.Output.Row;
+import io.holdfast.cli.operator.DefinitionChanges;
 import io.holdfast.cli.operator.OperatorClient;
 import io.holdfast.cli.operator.Requests;
 import io.holdfast.cli.operator.SessionInfo;
@@ -84,6 +85,9 @@ public final class SessionsCommand {
         /** The result is printed before any file is written, so that a failed write cannot lose a new password. */
         void defineSession(
                 ClusterFile file, OperatorClient client, SessionDefinition session, String text, Row result) {
+            if (session.needsVersion3()) {
+                client.requireVersion3("a setting of " + senderCompId);
+            }
             client.commitCommand(Requests.encodeDefinition(session::encodeCommand), "the change of " + senderCompId);
             output.printResult(text, result.addValue("sender_comp_id", senderCompId));
             if (FileStatus.isPresent(file.sessionsPath())) {
@@ -125,6 +129,8 @@ public final class SessionsCommand {
                     .anyMatch(other -> other.definition().senderCompId().equals(senderCompId))) {
                 throw new CommandException(CommandException.REFUSED, "the session " + senderCompId + " already exists");
             }
+            DefinitionChanges.requireNoConflict(
+                    DefinitionChanges.ofNewSession(session).findConflicts(client));
             List<GatewayConfig> gateways = file.config().gateways();
             int gatewayIndex = gatewayName == null
                     ? sessions.size() % gateways.size()

@@ -3,10 +3,8 @@ package io.holdfast.cli.admin;
 import io.holdfast.cli.Output.Row;
 import io.holdfast.cli.operator.OperatorClient;
 import io.holdfast.cli.operator.Requests;
-import io.holdfast.config.SessionDefinition;
 import io.holdfast.config.file.ClusterFile;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Parameters;
 
 /** The commands that act on many orders. The cluster does the work in bounded steps after it has committed one. */
 public final class VenueCommands {
@@ -14,16 +12,11 @@ public final class VenueCommands {
 
     /** {@code holdfast cancel-firm}. */
     @Command(name = "cancel-firm", description = "Cancel every open order of a firm.")
-    public static final class CancelFirm extends AdminCommand {
-        @Parameters(paramLabel = "FIRM", description = "As in the firm column of sessions.csv.")
-        private String firm = "";
+    public static final class CancelFirm extends FirmsCommand.FirmChange {
 
         @Override
         void runCommand(ClusterFile file, OperatorClient client) {
-            if (firm.length() > SessionDefinition.MAX_NAME_LENGTH) {
-                throw new IllegalArgumentException(
-                        "FIRM is longer than " + SessionDefinition.MAX_NAME_LENGTH + " characters");
-            }
+            String firm = getFirm();
             client.commitCommand(Requests.encodeCancelFirmOrders(firm), "the cancel for the firm '" + firm + "'");
             output.printResult("Cancelling the open orders of " + firm + ".", new Row().addValue("firm", firm));
         }

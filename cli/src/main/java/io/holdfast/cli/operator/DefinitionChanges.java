@@ -2,8 +2,11 @@ package io.holdfast.cli.operator;
 
 import io.holdfast.cli.CommandException;
 import io.holdfast.config.ClusterConfig;
+import io.holdfast.config.ControlDefinitions;
+import io.holdfast.config.FirmDefinition;
 import io.holdfast.config.InstrumentDefinition;
 import io.holdfast.config.SessionDefinition;
+import io.holdfast.protocol.TradingCalendar;
 import io.holdfast.protocol.sbe.CommandOutcome;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -13,9 +16,9 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 
 /**
- * How sessions.csv and instruments.csv differ from what the cluster has committed.
+ * How the CSV files differ from what the cluster has committed.
  *
- * @param rows the changed sessions, then the changed instruments
+ * @param rows the changed sessions, instruments, firms and calendar, in that order
  * @param unlistedSessions enabled sessions that the file lacks; they keep their orders and history, so they stay
  */
 public record DefinitionChanges(List<RowChange> rows, List<String> unlistedSessions) {
@@ -40,12 +43,39 @@ public record DefinitionChanges(List<RowChange> rows, List<String> unlistedSessi
                 rows.add(RowChange.ofInstrument(committed, instrument));
             }
         }
+        if (config.hasVersion3Definition()) {
+            client.requireVersion3("a setting in the CSV files");
+            rows.addAll(findControlChanges(client, config.controls()));
+        }
         return new DefinitionChanges(
                 rows,
                 committedSessions.values().stream()
                         .filter(SessionDefinition::enabled)
                         .map(SessionDefinition::senderCompId)
                         .toList());
+    }
+
+    public static DefinitionChanges ofNewSession(SessionDefinition session) {
+        return new DefinitionChanges(List.of(RowChange.ofSession(null, session)), List.of());
+    }
+
+    private static List<RowChange> findControlChanges(OperatorClient client, ControlDefinitions controls) {
+        Map<String, FirmDefinition> committedFirms = client.listFirms().stream()
+                .map(FirmInfo::definition)
+                .collect(Collectors.toMap(FirmDefinition::firm, Function.identity()));
+        List<RowChange> rows = new ArrayList<>();
+        for (FirmDefinition firm : controls.firms()) {
+            FirmDefinition committed = committedFirms.get(firm.firm());
+            if (!firm.equals(committed)) {
+                rows.add(RowChange.ofFirm(committed, firm));
+            }
+        }
+        TradingCalendar calendar = controls.calendar();
+        TradingCalendar committedCalendar = client.findCalendar().orElse(null);
+        if (calendar != null && !calendar.equals(committedCalendar)) {
+            rows.add(RowChange.ofCalendar(committedCalendar, calendar));
+        }
+        return rows;
     }
 
     /** Describes each row that would make {@link #applyChanges} fail now. */
@@ -96,12 +126,17 @@ public record DefinitionChanges(List<RowChange> rows, List<String> unlistedSessi
     }
 
     public String describeChanges() {
-        long sessionCount = rows.stream().filter(RowChange::isSession).count();
-        String text =
-                "Changed rows: " + sessionCount + " of sessions, " + (rows.size() - sessionCount) + " of instruments.";
+        String text = "Changed rows: " + countRows(RowChange.Kind.SESSION) + " of sessions, "
+                + countRows(RowChange.Kind.INSTRUMENT) + " of instruments"
+                + (countRows(RowChange.Kind.FIRM) == 0 ? "" : ", " + countRows(RowChange.Kind.FIRM) + " of firms")
+                + (countRows(RowChange.Kind.CALENDAR) == 0 ? "." : ", and the calendar.");
         return unlistedSessions.isEmpty()
                 ? text
                 : text + " Not in the file and still enabled (see 'holdfast sessions disable'): "
                         + String.join(", ", unlistedSessions) + ".";
+    }
+
+    private long countRows(RowChange.Kind kind) {
+        return rows.stream().filter(row -> row.kind() == kind).count();
     }
 }

@@ -7,9 +7,13 @@ import io.holdfast.config.ClusterConfig;
 import io.holdfast.config.InstrumentDefinition;
 import io.holdfast.platform.EventLoop;
 import io.holdfast.platform.NodeId;
+import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.Messages;
+import io.holdfast.protocol.TradingCalendar;
 import io.holdfast.protocol.sbe.CommandOutcome;
 import io.holdfast.protocol.sbe.CommandResultDecoder;
+import io.holdfast.protocol.sbe.DefineCalendarDecoder;
+import io.holdfast.protocol.sbe.FirmInfoDecoder;
 import io.holdfast.protocol.sbe.MessageHeaderDecoder;
 import io.holdfast.protocol.sbe.NodeState;
 import io.holdfast.protocol.sbe.ResultPageDecoder;
@@ -18,6 +22,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ThreadLocalRandom;
@@ -140,6 +145,27 @@ public final class OperatorClient implements AutoCloseable {
                 .toList();
     }
 
+    /** Requires cluster version 3, as {@link #findCalendar} does. */
+    public List<FirmInfo> listFirms() {
+        return streamControls(FirmInfoDecoder.TEMPLATE_ID)
+                .map(FirmInfo::decodeMessage)
+                .toList();
+    }
+
+    public Optional<TradingCalendar> findCalendar() {
+        return streamControls(DefineCalendarDecoder.TEMPLATE_ID)
+                .map(item -> TradingCalendar.decodeMessage(item, 0))
+                .findFirst();
+    }
+
+    /** Throws while a rolling upgrade keeps the cluster on rules that lack {@code feature}. */
+    public void requireVersion3(String feature) {
+        findLeader();
+        waitForLeader(
+                leader -> leader.activeVersion() >= ClusterVersion.V3,
+                feature + " needs cluster version 3, which begins once every node runs this release");
+    }
+
     /** Returns the stored messages of a session, which are read from a follower if there is one. */
     public SessionHistory openHistory(int sessionId) {
         NodeId replica = queryMatchers().nodes().stream()
@@ -227,6 +253,11 @@ public final class OperatorClient implements AutoCloseable {
                         Objects::nonNull,
                         page -> page.nextCursor() == 0 ? null : readPage(node, pageRequest.apply(page.nextCursor())))
                 .flatMap(page -> page.items().stream());
+    }
+
+    private Stream<DirectBuffer> streamControls(int templateId) {
+        return streamItems(findLeader(), Requests::createListControls)
+                .filter(item -> Messages.getTemplateId(item, 0) == templateId);
     }
 
     private Page readPage(NodeId node, NodeRequest request) {

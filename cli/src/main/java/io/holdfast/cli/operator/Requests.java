@@ -8,6 +8,7 @@ import io.holdfast.protocol.sbe.CommitDefinitionsEncoder;
 import io.holdfast.protocol.sbe.ConfirmDiskEncoder;
 import io.holdfast.protocol.sbe.DrainGatewayEncoder;
 import io.holdfast.protocol.sbe.ForceRecoveryEncoder;
+import io.holdfast.protocol.sbe.ListControlsEncoder;
 import io.holdfast.protocol.sbe.ListInstrumentsEncoder;
 import io.holdfast.protocol.sbe.ListNumberedMessagesEncoder;
 import io.holdfast.protocol.sbe.ListReportsEncoder;
@@ -15,6 +16,7 @@ import io.holdfast.protocol.sbe.ListSessionsEncoder;
 import io.holdfast.protocol.sbe.MessageHeaderEncoder;
 import io.holdfast.protocol.sbe.OperatorCommandEncoder;
 import io.holdfast.protocol.sbe.QueryNodeEncoder;
+import io.holdfast.protocol.sbe.SetFirmBlockedEncoder;
 import io.holdfast.protocol.sbe.SetMatcherAddressEncoder;
 import io.holdfast.protocol.sbe.SetSequenceNumbersEncoder;
 import io.holdfast.protocol.sbe.StageDefinitionsEncoder;
@@ -35,7 +37,7 @@ public final class Requests {
 
     private Requests() {}
 
-    /** Encodes a DefineSession or DefineInstrument; {@code encoder} takes a buffer and offset and returns the length. */
+    /** Encodes a row of a change set; {@code encoder} takes a buffer and offset and returns the length. */
     public static DirectBuffer encodeDefinition(ToIntBiFunction<MutableDirectBuffer, Integer> encoder) {
         MutableDirectBuffer buffer = new ExpandableArrayBuffer();
         int length = encoder.applyAsInt(buffer, 0);
@@ -52,6 +54,14 @@ public final class Requests {
     public static DirectBuffer encodeCancelFirmOrders(String firm) {
         return encodeMessage((buffer, header) -> new CancelFirmOrdersEncoder()
                 .wrapAndApplyHeader(buffer, 0, header)
+                .firm(firm)
+                .limit());
+    }
+
+    public static DirectBuffer encodeSetFirmBlocked(String firm, boolean isBlocked) {
+        return encodeMessage((buffer, header) -> new SetFirmBlockedEncoder()
+                .wrapAndApplyHeader(buffer, 0, header)
+                .blocked(Messages.toFlag(isBlocked))
                 .firm(firm)
                 .limit());
     }
@@ -156,6 +166,14 @@ public final class Requests {
 
     static NodeRequest createListInstruments(long cursor) {
         return commandId -> encodeMessage((buffer, header) -> new ListInstrumentsEncoder()
+                .wrapAndApplyHeader(buffer, 0, header)
+                .commandId(commandId)
+                .cursor(cursor)
+                .limit());
+    }
+
+    static NodeRequest createListControls(long cursor) {
+        return commandId -> encodeMessage((buffer, header) -> new ListControlsEncoder()
                 .wrapAndApplyHeader(buffer, 0, header)
                 .commandId(commandId)
                 .cursor(cursor)

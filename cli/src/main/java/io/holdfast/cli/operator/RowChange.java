@@ -1,10 +1,16 @@
 package io.holdfast.cli.operator;
 
+import io.holdfast.config.FirmDefinition;
 import io.holdfast.config.InstrumentDefinition;
 import io.holdfast.config.SessionDefinition;
+import io.holdfast.config.file.CalendarFile;
+import io.holdfast.config.file.FirmsFile;
 import io.holdfast.config.file.InstrumentsFile;
 import io.holdfast.config.file.SessionsFile;
+import io.holdfast.protocol.TradingCalendar;
 import io.holdfast.protocol.sbe.DefinitionConflict;
+import java.util.HashMap;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Collectors;
@@ -13,26 +19,34 @@ import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A row of sessions.csv or instruments.csv that differs from what the cluster has committed.
+ * A session, an instrument, a firm or the calendar that differs from what the cluster has committed.
  *
- * @param name the SenderCompID or the symbol
+ * @param name the SenderCompID, the symbol, the firm, or the calendar's file name
  * @param committedColumns empty for a new row
- * @param command the DefineSession or DefineInstrument
+ * @param command the row of the change set
  */
 public record RowChange(
-        boolean isSession,
+        Kind kind,
         String name,
         Map<String, String> committedColumns,
         Map<String, String> fileColumns,
         DirectBuffer command) {
     private static final String SECRET_COLUMN = "password_hash";
+    private static final String TIME_ZONE_COLUMN = "time zone rules";
 
     /** Stands for a column that is absent because it has its default. */
     private static final String DEFAULT_VALUE = "default";
 
+    public enum Kind {
+        SESSION,
+        INSTRUMENT,
+        FIRM,
+        CALENDAR
+    }
+
     static RowChange ofSession(@Nullable SessionDefinition committed, SessionDefinition session) {
         return new RowChange(
-                true,
+                Kind.SESSION,
                 session.senderCompId(),
                 committed == null ? Map.of() : SessionsFile.toRow(committed),
                 SessionsFile.toRow(session),
@@ -41,15 +55,38 @@ public record RowChange(
 
     static RowChange ofInstrument(@Nullable InstrumentDefinition committed, InstrumentDefinition instrument) {
         return new RowChange(
-                false,
+                Kind.INSTRUMENT,
                 instrument.symbol(),
                 committed == null ? Map.of() : InstrumentsFile.toRow(committed),
                 InstrumentsFile.toRow(instrument),
                 Requests.encodeDefinition(instrument::encodeCommand));
     }
 
+    static RowChange ofFirm(@Nullable FirmDefinition committed, FirmDefinition firm) {
+        return new RowChange(
+                Kind.FIRM,
+                firm.firm(),
+                committed == null ? Map.of() : FirmsFile.toRow(committed),
+                FirmsFile.toRow(firm),
+                Requests.encodeDefinition(firm::encodeCommand));
+    }
+
+    static RowChange ofCalendar(@Nullable TradingCalendar committed, TradingCalendar calendar) {
+        Map<String, String> committedDays =
+                new HashMap<>(committed == null ? Map.of() : CalendarFile.describeDays(committed));
+        if (committed != null && !committed.utcOffsets().equals(calendar.utcOffsets())) {
+            committedDays.put(TIME_ZONE_COLUMN, "");
+        }
+        return new RowChange(
+                Kind.CALENDAR,
+                CalendarFile.FILE_NAME,
+                committedDays,
+                CalendarFile.describeDays(calendar),
+                Requests.encodeDefinition(calendar::encodeCommand));
+    }
+
     boolean addsInstrument() {
-        return !isSession && committedColumns.isEmpty();
+        return kind == Kind.INSTRUMENT && committedColumns.isEmpty();
     }
 
     /** Returns a line such as {@code instrument ABC: halted false -> true}. */
@@ -80,11 +117,11 @@ public record RowChange(
     }
 
     private String getSubject() {
-        return (isSession ? "session " : "instrument ") + name;
+        return kind == Kind.CALENDAR ? name : kind.name().toLowerCase(Locale.ROOT) + " " + name;
     }
 
     private String describeColumn(String column) {
-        return column.equals(SECRET_COLUMN)
+        return column.equals(SECRET_COLUMN) || column.equals(TIME_ZONE_COLUMN)
                 ? column + " changed"
                 : column + " " + committedColumns.getOrDefault(column, DEFAULT_VALUE) + " -> "
                         + fileColumns.getOrDefault(column, DEFAULT_VALUE);

@@ -2,17 +2,24 @@ package io.holdfast.config.file;
 
 import io.holdfast.config.ClusterConfig;
 import io.holdfast.config.ConfigException;
+import io.holdfast.config.ControlDefinitions;
+import io.holdfast.config.FirmDefinition;
 import io.holdfast.config.GatewayConfig;
 import io.holdfast.config.MachineProfile;
 import io.holdfast.config.MatcherConfig;
 import io.holdfast.config.Secret;
+import io.holdfast.config.SessionDefinition;
+import io.holdfast.config.TradingDay;
+import io.holdfast.platform.FileStatus;
 import io.holdfast.platform.NodeId;
 import io.holdfast.protocol.ClusterVersion;
+import io.holdfast.protocol.TradingCalendar;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A parsed cluster.toml.
@@ -69,6 +76,7 @@ public record ClusterFile(Path path, ClusterConfig config, Path sessionsPath, Pa
                 SettingTables.readGatewaySettings(document),
                 List.of(),
                 List.of(),
+                ControlDefinitions.NONE,
                 ClusterVersion.LATEST);
         return new ClusterFile(
                 path,
@@ -82,10 +90,14 @@ public record ClusterFile(Path path, ClusterConfig config, Path sessionsPath, Pa
         return Fields.isHost(text);
     }
 
-    /** Returns the configuration with the current content of sessions.csv and instruments.csv. */
+    /** Returns the configuration with the current content of sessions.csv, instruments.csv, and any firms.csv and calendar.csv. */
     public ClusterConfig readDefinitions() {
-        return config.withDefinitions(
-                SessionsFile.readSessions(sessionsPath), InstrumentsFile.readInstruments(instrumentsPath));
+        List<SessionDefinition> sessions = SessionsFile.readSessions(sessionsPath);
+        Path firmsPath = path.resolveSibling(FirmsFile.FILE_NAME);
+        List<FirmDefinition> firms =
+                FileStatus.isPresent(firmsPath) ? FirmsFile.readFirms(firmsPath, sessions) : List.of();
+        return config.withDefinitions(sessions, InstrumentsFile.readInstruments(instrumentsPath))
+                .withControls(new ControlDefinitions(firms, readCalendar()));
     }
 
     public Path getBrokersPath() {
@@ -98,6 +110,19 @@ public record ClusterFile(Path path, ClusterConfig config, Path sessionsPath, Pa
         Fields table = new NodeTables(document).listMatcherTables().get(matcherIndex);
         boolean bindsOldHost = table.getText("bind_host", "").equals(table.getText("host"));
         document.replaceValues(table, bindsOldHost ? Map.of("host", host, "bind_host", host) : Map.of("host", host));
+    }
+
+    private @Nullable TradingCalendar readCalendar() {
+        Path calendarPath = path.resolveSibling(CalendarFile.FILE_NAME);
+        if (!FileStatus.isPresent(calendarPath)) {
+            return null;
+        }
+        TradingDay tradingDay = config.matcherSettings().tradingDay();
+        if (tradingDay == null) {
+            throw new ConfigException(
+                    calendarPath, 1, "its hours need the time_zone of a [trading_day] table in " + path.getFileName());
+        }
+        return CalendarFile.readCalendar(calendarPath, tradingDay);
     }
 
     private static Duration readSpinTime(Fields root, Duration defaultTime) {

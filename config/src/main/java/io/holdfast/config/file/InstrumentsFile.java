@@ -4,6 +4,7 @@ import static io.holdfast.config.InstrumentDefinition.DEFAULT_MAX_PRICE;
 import static io.holdfast.config.InstrumentDefinition.DEFAULT_MAX_QUANTITY;
 
 import io.holdfast.config.InstrumentDefinition;
+import io.holdfast.config.PriceBand;
 import io.holdfast.protocol.Messages;
 import java.math.BigDecimal;
 import java.nio.file.Path;
@@ -15,15 +16,18 @@ import java.util.regex.Pattern;
 /** The format of instruments.csv. */
 public final class InstrumentsFile {
     private static final BigDecimal PRICE_SCALE = BigDecimal.valueOf(Messages.PRICE_SCALE);
+    private static final BigDecimal BASIS_POINTS_PER_PERCENT = BigDecimal.valueOf(100);
     private static final int MAX_PRICE_TEXT_LENGTH = 40;
     private static final String PRICE_EXPECTATION = "a positive number with a decimal point and at most 8 decimals";
+    private static final String BAND_EXPECTATION =
+            "a number from 0.01 to 100 with at most 2 decimals, or no value for no band";
 
     /** TOTAL can be a real symbol, so a spreadsheet's total row is recognized by its label and its sum together. */
     private static final Pattern TOTAL_LABEL = Pattern.compile("(?i)(grand |sub)?(totals?|sum):?");
 
     private static final CsvFormat FORMAT = new CsvFormat(
             List.of("symbol", "tick_size", "lot_size"),
-            List.of("min_price", "max_price", "max_quantity", "halted"),
+            List.of("min_price", "max_price", "max_quantity", "halted", "band_percent", "reference_price"),
             TextFiles.Access.EVERYONE);
 
     private InstrumentsFile() {}
@@ -73,6 +77,14 @@ public final class InstrumentsFile {
         CsvFormat.putOptional(row, "max_price", formatPrice(instrument.maxPrice()), formatPrice(DEFAULT_MAX_PRICE));
         CsvFormat.putOptional(row, "max_quantity", instrument.maxQuantity(), DEFAULT_MAX_QUANTITY);
         CsvFormat.putOptional(row, "halted", instrument.halted(), false);
+        if (!instrument.band().equals(PriceBand.NONE)) {
+            row.put(
+                    "band_percent",
+                    BigDecimal.valueOf(instrument.band().basisPoints(), 2)
+                            .stripTrailingZeros()
+                            .toPlainString());
+            row.put("reference_price", formatPrice(instrument.band().referencePrice()));
+        }
         return row;
     }
 
@@ -88,19 +100,43 @@ public final class InstrumentsFile {
         long maxQuantity = row.getLong("max_quantity", 1, Integer.MAX_VALUE, DEFAULT_MAX_QUANTITY);
         long lotSize = row.getLong("lot_size", 1, maxQuantity);
         return new InstrumentDefinition(
-                symbol, tickSize, lotSize, minPrice, maxPrice, maxQuantity, row.getBoolean("halted", false));
+                symbol,
+                tickSize,
+                lotSize,
+                minPrice,
+                maxPrice,
+                maxQuantity,
+                row.getBoolean("halted", false),
+                parseBand(row, minPrice, maxPrice));
+    }
+
+    private static PriceBand parseBand(Fields row, long minPrice, long maxPrice) {
+        if (!row.hasValue("band_percent") && !row.hasValue("reference_price")) {
+            return PriceBand.NONE;
+        }
+        long basisPoints = getPositiveDecimal(row, "band_percent", BASIS_POINTS_PER_PERCENT, BAND_EXPECTATION);
+        if (basisPoints > Messages.MAX_BAND_BASIS_POINTS) {
+            throw row.createValueError("band_percent", BAND_EXPECTATION);
+        }
+        long referencePrice = getPrice(row, "reference_price");
+        if (referencePrice < minPrice || referencePrice > maxPrice) {
+            throw row.createValueError("reference_price", "a price from min_price to max_price");
+        }
+        return new PriceBand((int) basisPoints, referencePrice);
     }
 
     private static long getPrice(Fields row, String column) {
-        long price = row.getText(column).length() > MAX_PRICE_TEXT_LENGTH
+        return getPositiveDecimal(row, column, PRICE_SCALE, PRICE_EXPECTATION);
+    }
+
+    private static long getPositiveDecimal(Fields row, String column, BigDecimal scale, String expectation) {
+        long value = row.getText(column).length() > MAX_PRICE_TEXT_LENGTH
                 ? 0
                 : row.parseValue(
-                        column,
-                        text -> new BigDecimal(text).multiply(PRICE_SCALE).longValueExact(),
-                        PRICE_EXPECTATION);
-        if (price <= 0) {
-            throw row.createValueError(column, PRICE_EXPECTATION);
+                        column, text -> new BigDecimal(text).multiply(scale).longValueExact(), expectation);
+        if (value <= 0) {
+            throw row.createValueError(column, expectation);
         }
-        return price;
+        return value;
     }
 }

@@ -11,10 +11,11 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.TreeMap;
 
 /** The format of sessions.csv. */
 public final class SessionsFile {
-    private static final long MAX_LIMIT = 999_999_999_999_999_999L;
+    static final long MAX_LIMIT = 999_999_999_999_999_999L;
     private static final CsvFormat FORMAT = new CsvFormat(
             List.of("sender_comp_id", "target_comp_id", "firm", "username", "password_hash"),
             List.of(
@@ -23,6 +24,7 @@ public final class SessionsFile {
                     "drop_copy",
                     "cancel_on_disconnect",
                     "reset_at_end_of_day",
+                    "status_messages",
                     "self_trade_prevention",
                     "max_orders_per_second",
                     "max_cancels_per_second",
@@ -41,7 +43,20 @@ public final class SessionsFile {
     private SessionsFile() {}
 
     public static List<SessionDefinition> readSessions(Path file) {
-        return FORMAT.readRows(file, SessionsFile::parseSession);
+        Map<String, Fields> firstRowsByFirm = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+        return FORMAT.readRows(file, row -> {
+            SessionDefinition session = parseSession(row);
+            // Such a session would escape its firm's kill switch, limit and drop copies.
+            Fields firstRow = firstRowsByFirm.computeIfAbsent(session.firm(), _ -> row);
+            if (!firstRow.getText("firm").equals(session.firm())) {
+                throw row.createError(
+                        "firm",
+                        "firm " + Fields.quoteText(session.firm()) + " differs only in letter case from "
+                                + Fields.quoteText(firstRow.getText("firm")) + " on line "
+                                + firstRow.getLineNumber("firm"));
+            }
+            return session;
+        });
     }
 
     public static void writeSessions(Path file, List<SessionDefinition> sessions) {
@@ -76,6 +91,7 @@ public final class SessionsFile {
         CsvFormat.putOptional(row, "drop_copy", session.dropCopy(), false);
         CsvFormat.putOptional(row, "cancel_on_disconnect", session.cancelOnDisconnect(), false);
         CsvFormat.putOptional(row, "reset_at_end_of_day", session.resetAtEndOfDay(), false);
+        CsvFormat.putOptional(row, "status_messages", session.statusMessages(), false);
         CsvFormat.putOptional(
                 row, "self_trade_prevention", findKey(SELF_TRADE_POLICIES, session.selfTradePolicy()), "none");
         CsvFormat.putOptional(row, "max_orders_per_second", limits.maxOrdersPerSecond(), 0);
@@ -116,7 +132,8 @@ public final class SessionsFile {
                         row.getInt("max_cancels_per_second", 0, 0),
                         row.getInt("max_open_orders", 0, 0),
                         row.getLong("max_order_quantity", 0, MAX_LIMIT, 0),
-                        row.getLong("max_order_notional", 0, MAX_LIMIT, 0)));
+                        row.getLong("max_order_notional", 0, MAX_LIMIT, 0)),
+                row.getBoolean("status_messages", false));
     }
 
     private static PasswordHash parsePasswordHash(Fields row) {

@@ -108,7 +108,8 @@ class CsvFilesTest {
                 true,
                 true,
                 SelfTradePolicy.CANCEL_RESTING,
-                new SessionLimits(1, 2, 3, 4, 5));
+                new SessionLimits(1, 2, 3, 4, 5),
+                /* statusMessages= */ false);
 
         SessionsFile.putSession(file, changedSession);
 

@@ -7,11 +7,13 @@ import static io.holdfast.engine.matching.TestRequest.createReplace;
 import static io.holdfast.engine.matching.TestRequest.createSell;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.holdfast.protocol.AttributeFormat;
 import io.holdfast.protocol.Messages;
 import org.junit.jupiter.api.Test;
 
 class AttributesTest {
     private static final int ORDER_COUNT = 3000;
+    private static final String SEPARATOR = formatEntry(AttributeFormat.SEPARATOR_TAG, "");
 
     private final MatchingFixture fixture = new MatchingFixture(4);
 
@@ -29,6 +31,35 @@ class AttributesTest {
     }
 
     @Test
+    void requestReplacesOnlyTheRegulatoryFieldsThatItHas() {
+        String parties = formatEntry(453, "parties");
+        assertThat(fixture.submitRequests(
+                                createBuy(0, "a", 5, 1)
+                                        .withAttributes(formatEntry(50, "desk")
+                                                + SEPARATOR
+                                                + formatEntry(526, "first")
+                                                + parties),
+                                createReplace(0, "b", "a", 4, 1).withAttributes(SEPARATOR + formatEntry(526, "second")),
+                                createCancel(0, "c", "b").withAttributes(formatEntry(115, "hub")))
+                        .getLast()
+                        .attributes())
+                .isEqualTo(formatEntry(115, "hub") + SEPARATOR + formatEntry(526, "second") + parties);
+    }
+
+    @Test
+    void replaceThatWouldDisplaceRegulatoryFieldsIsRefusedAndCancelIsNot() {
+        String routing = formatEntry(50, "r".repeat(100));
+        MatchingFixture.assertReports(
+                fixture.submitRequests(
+                        createBuy(0, "a", 5, 1).withAttributes(SEPARATOR + formatEntry(453, "p".repeat(200))),
+                        createReplace(0, "b", "a", 4, 1).withAttributes(routing),
+                        createCancel(0, "c", "a").withAttributes(routing)),
+                "a 0/0",
+                "CANCEL_REJECT b 8/0 ATTRIBUTES_TOO_LONG",
+                "c 4/4");
+    }
+
+    @Test
     void closeOfDayFreesTheirMemory() {
         for (int index = 0; index < ORDER_COUNT; index++) {
             fixture.submitRequests(createBuy(0, "o" + index, 1, 1 + index)
@@ -41,5 +72,9 @@ class AttributesTest {
 
         assertThat(usedBytes).isGreaterThan(ORDER_COUNT * Messages.MAX_ATTRIBUTES_LENGTH);
         assertThat(fixture.getUsedBytes()).isLessThan(usedBytes / 20);
+    }
+
+    private static String formatEntry(int tag, String value) {
+        return "" + (char) (tag & 0xFF) + (char) (tag >> Byte.SIZE) + (char) value.length() + value;
     }
 }

@@ -10,11 +10,16 @@ import io.holdfast.engine.pipeline.PipelineConfig;
 import io.holdfast.engine.version.ActiveVersion;
 import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.Messages;
+import io.holdfast.protocol.TradingCalendar;
 import io.holdfast.protocol.sbe.CommandOutcome;
+import io.holdfast.protocol.sbe.DefineFirmDecoder;
+import io.holdfast.protocol.sbe.DefineFirmEncoder;
 import io.holdfast.protocol.sbe.DefineInstrumentDecoder;
 import io.holdfast.protocol.sbe.DefineInstrumentEncoder;
 import io.holdfast.protocol.sbe.DefineSessionDecoder;
 import io.holdfast.protocol.sbe.DefineSessionEncoder;
+import io.holdfast.protocol.sbe.FirmInfoDecoder;
+import io.holdfast.protocol.sbe.FirmInfoEncoder;
 import io.holdfast.protocol.sbe.Flag;
 import io.holdfast.protocol.sbe.MessageHeaderDecoder;
 import io.holdfast.protocol.sbe.MessageHeaderEncoder;
@@ -130,6 +135,26 @@ final class MatchingFixture {
                 .symbol(symbol));
         return engine.defineInstrument(
                 new DefineInstrumentDecoder().wrapAndApplyHeader(buffer, 0, new MessageHeaderDecoder()));
+    }
+
+    void defineFirm(int firmId, long maxOpenNotional) {
+        new DefineFirmEncoder()
+                .wrapAndApplyHeader(buffer, 0, new MessageHeaderEncoder())
+                .maxOpenNotional(maxOpenNotional);
+        engine.getControls()
+                .defineFirm(firmId, new DefineFirmDecoder().wrapAndApplyHeader(buffer, 0, new MessageHeaderDecoder()));
+    }
+
+    long getOpenNotional(int firmId) {
+        engine.getControls()
+                .encodeFirm(firmId, new FirmInfoEncoder().wrapAndApplyHeader(buffer, 0, new MessageHeaderEncoder()));
+        return new FirmInfoDecoder()
+                .wrapAndApplyHeader(buffer, 0, new MessageHeaderDecoder())
+                .openNotional();
+    }
+
+    void defineCalendar(TradingCalendar calendar) {
+        engine.getControls().defineCalendar(buffer, 0, calendar.encodeCommand(buffer, 0));
     }
 
     DefineInstrumentDecoder getInstrument(int index) {

@@ -40,7 +40,8 @@ public enum Flood {
                 this == SELF_TRADE_SWEEP ? SelfTradePolicy.CANCEL_RESTING : SelfTradePolicy.ALLOW,
                 this == THROTTLED_ORDERS
                         ? new SessionLimits(THROTTLED_ORDERS_PER_SECOND, 0, 0, 0, 0)
-                        : SessionLimits.NONE);
+                        : SessionLimits.NONE,
+                /* statusMessages= */ false);
     }
 
     /** Tells whether the flood is one order, which may delay the other brokers for the time of its reports. */

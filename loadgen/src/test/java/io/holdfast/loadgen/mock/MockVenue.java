@@ -91,7 +91,8 @@ public final class MockVenue implements Agent {
                 name.equals(CANCEL_ON_DISCONNECT),
                 false,
                 SelfTradePolicy.ALLOW,
-                SessionLimits.NONE);
+                SessionLimits.NONE,
+                /* statusMessages= */ false);
     }
 
     private MockSession getSession(String name) {

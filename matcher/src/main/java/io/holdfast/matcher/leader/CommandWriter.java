@@ -1,6 +1,5 @@
 package io.holdfast.matcher.leader;
 
-import io.holdfast.config.SessionDefinition;
 import io.holdfast.matcher.replica.Proposer;
 import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.MessageHeaderEncoder;
@@ -8,7 +7,7 @@ import org.agrona.concurrent.UnsafeBuffer;
 
 /** One task's encode buffer, and the entry that holds its latest command. */
 final class CommandWriter {
-    final UnsafeBuffer buffer = new UnsafeBuffer(new byte[SessionDefinition.MAX_ENCODED_LENGTH]);
+    final UnsafeBuffer buffer = new UnsafeBuffer(new byte[Messages.MAX_ROW_LENGTH]);
     final MessageHeaderEncoder header = new MessageHeaderEncoder();
     private final Proposer proposer;
     private long entryNumber;

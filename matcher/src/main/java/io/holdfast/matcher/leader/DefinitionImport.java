@@ -3,10 +3,16 @@ package io.holdfast.matcher.leader;
 import io.holdfast.config.ClusterConfig;
 import io.holdfast.engine.Engine;
 import io.holdfast.matcher.replica.Proposer;
+import io.holdfast.protocol.ClusterVersion;
+import io.holdfast.protocol.TradingCalendar;
 import io.holdfast.protocol.sbe.DefineVenueEncoder;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.ToIntBiFunction;
+import org.agrona.MutableDirectBuffer;
 
 /**
- * Imports the configured instruments and sessions into a new cluster, and then defines the venue. A new leader starts
+ * Imports the configured instruments, sessions, firms and calendar into a new cluster, and then defines the venue. A new leader starts
  * again from the first row, and the engine skips the rows whose fingerprint it holds. A leader with another schedule,
  * another report retention or a larger lease defines the venue again.
  */
@@ -20,14 +26,24 @@ final class DefinitionImport implements LeaderTask {
     private final CommandWriter writer;
     private final CloseSchedule schedule;
     private final long reportRetentionNs;
+    private final boolean hasVersion3Definition;
+    private final List<ToIntBiFunction<MutableDirectBuffer, Integer>> rowEncoders = new ArrayList<>();
     private int nextRowIndex;
 
     DefinitionImport(ClusterConfig config, Engine engine, Proposer proposer, CloseSchedule schedule) {
         this.schedule = schedule;
         this.config = config;
+        hasVersion3Definition = config.hasVersion3Definition();
         this.engine = engine;
         writer = new CommandWriter(proposer);
         reportRetentionNs = config.matcherSettings().storage().reportRetention().toNanos();
+        config.instruments().forEach(instrument -> rowEncoders.add(instrument::encodeFileRow));
+        config.sessions().forEach(session -> rowEncoders.add(session::encodeFileRow));
+        config.controls().firms().forEach(firm -> rowEncoders.add(firm::encodeCommand));
+        TradingCalendar calendar = config.controls().calendar();
+        if (calendar != null) {
+            rowEncoders.add(calendar::encodeCommand);
+        }
     }
 
     @Override
@@ -37,10 +53,10 @@ final class DefinitionImport implements LeaderTask {
 
     @Override
     public void pollTask(long nowNs) {
-        if (isVenueCurrent() || writer.isCommandInFlight()) {
+        if (isVenueCurrent() || writer.isCommandInFlight() || engine.getActiveVersion() < getRequiredVersion()) {
             return;
         }
-        int rowCount = config.instruments().size() + config.sessions().size();
+        int rowCount = rowEncoders.size();
         if (!engine.getVenue().isVenueDefined() && nextRowIndex < rowCount) {
             submitRows(Math.min(nextRowIndex + ROWS_PER_STEP, rowCount));
         } else {
@@ -54,6 +70,13 @@ final class DefinitionImport implements LeaderTask {
         }
     }
 
+    /** Returns the cluster version without which a new cluster would open with some of its controls missing. */
+    int getRequiredVersion() {
+        return hasVersion3Definition && !engine.getVenue().isVenueDefined()
+                ? ClusterVersion.V3
+                : ClusterVersion.MIN_SERVED;
+    }
+
     private boolean isVenueCurrent() {
         return engine.getVenue().getSequenceLease() >= config.matcherSettings().sequenceLease()
                 && schedule.isInLog()
@@ -61,15 +84,9 @@ final class DefinitionImport implements LeaderTask {
     }
 
     private void submitRows(int endRowIndex) {
-        while (nextRowIndex < endRowIndex && writer.submitCommand(encodeRow(nextRowIndex))) {
+        while (nextRowIndex < endRowIndex
+                && writer.submitCommand(rowEncoders.get(nextRowIndex).applyAsInt(writer.buffer, 0))) {
             nextRowIndex++;
         }
-    }
-
-    private int encodeRow(int rowIndex) {
-        int instrumentCount = config.instruments().size();
-        return rowIndex < instrumentCount
-                ? config.instruments().get(rowIndex).encodeFileRow(writer.buffer, 0)
-                : config.sessions().get(rowIndex - instrumentCount).encodeFileRow(writer.buffer, 0);
     }
 }

@@ -27,14 +27,17 @@ public final class LeaderTasks {
             IntSupplier commonVersion,
             LongSupplier agreedTimeNs) {
         this.engine = engine;
-        activator = new VersionActivator(engine, proposer, commonVersion);
+
         MatcherSettings settings = config.matcherSettings();
+        TradingDay tradingDay = settings.tradingDay();
+        DefinitionImport definitions = new DefinitionImport(
+                config, engine, proposer, new CloseSchedule(tradingDay, engine, commonVersion, agreedTimeNs));
+        activator = new VersionActivator(
+                engine, proposer, () -> Math.max(commonVersion.getAsInt(), definitions.getRequiredVersion()));
         // The publisher needs an empty entry, so it goes first.
         tasks.add(new ChecksumPublisher(engine, proposer));
         tasks.add(activator);
-        TradingDay tradingDay = settings.tradingDay();
-        tasks.add(new DefinitionImport(
-                config, engine, proposer, new CloseSchedule(tradingDay, engine, commonVersion, agreedTimeNs)));
+        tasks.add(definitions);
         tasks.add(new BackgroundTicker(environment, engine, proposer));
         tasks.add(new GatewayLossDetector(settings.gatewayLostTimeout(), engine, proposer, liveness));
         tasks.add(new TradingHoursTicker(agreedTimeNs, engine, proposer));

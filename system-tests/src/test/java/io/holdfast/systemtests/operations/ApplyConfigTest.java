@@ -10,6 +10,7 @@ import io.holdfast.cli.operator.NodeStatus;
 import io.holdfast.cli.operator.OperatorClient;
 import io.holdfast.config.BrokerEntry;
 import io.holdfast.config.InstrumentDefinition;
+import io.holdfast.config.PriceBand;
 import io.holdfast.config.file.BrokersFile;
 import io.holdfast.config.file.ClusterFile;
 import io.holdfast.config.file.InstrumentsFile;
@@ -63,7 +64,8 @@ class ApplyConfigTest {
                                     old.tickSize() / 2,
                                     old.maxPrice(),
                                     old.maxQuantity(),
-                                    true))
+                                    true,
+                                    PriceBand.NONE))
                             .toList());
             String sessionConflict = "session " + broker.senderCompId() + ": drop_copy cannot become true";
             String instrumentConflict = "instrument SYM0199: tick_size cannot change while it has open orders";

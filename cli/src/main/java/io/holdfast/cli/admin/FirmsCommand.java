@@ -1,0 +1,75 @@
+package io.holdfast.cli.admin;
+
+import io.holdfast.cli.Output.Row;
+import io.holdfast.cli.operator.FirmInfo;
+import io.holdfast.cli.operator.OperatorClient;
+import io.holdfast.cli.operator.Requests;
+import io.holdfast.config.SessionDefinition;
+import io.holdfast.config.file.ClusterFile;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Parameters;
+
+/** {@code holdfast firms}. A block is in no file, so that no later {@code apply-config} can lift it by accident. */
+@Command(
+        name = "firms",
+        description = "List the firms, or block one with the kill switch.",
+        subcommands = {FirmsCommand.ListFirms.class, FirmsCommand.Block.class, FirmsCommand.Unblock.class})
+public final class FirmsCommand {
+    private FirmsCommand() {}
+
+    @Command(name = "list", description = "Print whether each firm is blocked, its limit and its open notional.")
+    static final class ListFirms extends AdminCommand {
+        @Override
+        void runCommand(ClusterFile file, OperatorClient client) {
+            client.requireVersion3("the list of firms");
+            output.printRows(
+                    client.listFirms().stream().map(ListFirms::createRow).toList());
+        }
+
+        private static Row createRow(FirmInfo firm) {
+            long limit = firm.definition().maxOpenNotional();
+            return new Row()
+                    .addValue("firm", firm.definition().firm())
+                    .addValue("blocked", firm.isBlocked())
+                    .addValue("max_open_notional", limit == 0 ? null : limit)
+                    .addValue("open_notional", limit == 0 ? null : firm.openNotional());
+        }
+    }
+
+    /** A command that acts on one firm. */
+    abstract static class FirmChange extends AdminCommand {
+        @Parameters(paramLabel = "FIRM", description = "As in the firm column of sessions.csv.")
+        private String firm = "";
+
+        String getFirm() {
+            if (firm.length() > SessionDefinition.MAX_NAME_LENGTH) {
+                throw new IllegalArgumentException(
+                        "FIRM is longer than " + SessionDefinition.MAX_NAME_LENGTH + " characters");
+            }
+            return firm;
+        }
+
+        void setBlocked(OperatorClient client, boolean isBlocked, String text) {
+            client.requireVersion3("the kill switch");
+            client.commitCommand(
+                    Requests.encodeSetFirmBlocked(getFirm(), isBlocked), "the change of the firm '" + firm + "'");
+            output.printResult(text, new Row().addValue("firm", firm).addValue("blocked", isBlocked));
+        }
+    }
+
+    @Command(name = "block", description = "The kill switch: cancel a firm's open orders and refuse its new ones.")
+    static final class Block extends FirmChange {
+        @Override
+        void runCommand(ClusterFile file, OperatorClient client) {
+            setBlocked(client, true, "Blocked " + getFirm() + ". Its open orders are cancelled.");
+        }
+    }
+
+    @Command(name = "unblock", description = "Accept a blocked firm's orders again.")
+    static final class Unblock extends FirmChange {
+        @Override
+        void runCommand(ClusterFile file, OperatorClient client) {
+            setBlocked(client, false, "Unblocked " + getFirm() + ".");
+        }
+    }
+}

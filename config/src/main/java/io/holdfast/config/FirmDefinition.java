@@ -1,0 +1,19 @@
+package io.holdfast.config;
+
+import io.holdfast.protocol.Messages;
+import io.holdfast.protocol.sbe.DefineFirmEncoder;
+import io.holdfast.protocol.sbe.MessageHeaderEncoder;
+import org.agrona.MutableDirectBuffer;
+
+/** A row of firms.csv. The limit is in whole currency units, and 0 means none. */
+public record FirmDefinition(String firm, long maxOpenNotional) {
+    /** Writes a DefineFirm, and returns its length, header included. */
+    public int encodeCommand(MutableDirectBuffer buffer, int offset) {
+        return Messages.HEADER_LENGTH
+                + new DefineFirmEncoder()
+                        .wrapAndApplyHeader(buffer, offset, new MessageHeaderEncoder())
+                        .maxOpenNotional(maxOpenNotional)
+                        .firm(firm)
+                        .encodedLength();
+    }
+}

@@ -1,0 +1,91 @@
+package io.holdfast.engine.matching;
+
+import static io.holdfast.engine.matching.MatchingFixture.assertReports;
+import static io.holdfast.engine.matching.TestRequest.createBuy;
+import static io.holdfast.engine.matching.TestRequest.createCancel;
+import static io.holdfast.engine.matching.TestRequest.createReplace;
+import static io.holdfast.engine.matching.TestRequest.createSell;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.holdfast.protocol.TradingCalendar;
+import io.holdfast.protocol.sbe.RequestType;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class TradingHoursTest {
+    private final MatchingFixture fixture = new MatchingFixture(4);
+
+    @BeforeEach
+    void openFromSecond10To20() {
+        fixture.defineCalendar(new TradingCalendar(List.of(new TradingCalendar.Period(0, 10, 20)), List.of()));
+        advanceToSecond(10);
+    }
+
+    @Test
+    void closedVenueAcceptsOnlyCancels() {
+        fixture.submitRequests(createBuy(0, "a", 1, 5));
+        advanceToSecond(20);
+        fixture.restoreFromSnapshot();
+        assertReports(
+                fixture.submitRequests(
+                        createSell(1, "s", 1, 5), createReplace(0, "b", "a", 2, 5), createCancel(0, "c", "a")),
+                "s 8/8 VENUE_CLOSED",
+                "CANCEL_REJECT b 8/0 VENUE_CLOSED",
+                "c 4/4");
+        advanceToSecond(15);
+        assertReports(fixture.submitRequests(createBuy(0, "d", 1, 5)), "d 0/0");
+    }
+
+    @Test
+    void changesReachOnlyCurrentSubscribers() {
+        fixture.submitRequests(
+                createRequest(RequestType.TRADING_SESSION_STATUS, 0, "kept", '1'),
+                createRequest(RequestType.SECURITY_STATUS, 0, "symbol", '1'),
+                createRequest(RequestType.TRADING_SESSION_STATUS, 1, "once", '0'),
+                createRequest(RequestType.TRADING_SESSION_STATUS, 2, "ended", '1'),
+                createRequest(RequestType.TRADING_SESSION_STATUS, 2, "ended", '2'),
+                createRequest(RequestType.SECURITY_STATUS, 3, "reset", '1'));
+        fixture.engine.onSequenceReset(3, 1);
+
+        advanceToSecond(20);
+        fixture.defineInstrument("BBB", 0, 5, 10, true);
+        fixture.defineInstrument("AAA", 0, 1, 1, true);
+        fixture.restoreFromSnapshot();
+        advanceToSecond(21);
+
+        assertThat(fixture.finishBackgroundWork())
+                .map(TradingHoursTest::formatStatus)
+                .containsExactly("0 kept  c", "0 symbol AAA h");
+    }
+
+    @Test
+    void securityListHasEachInstrumentAndThenEachNewOne() {
+        List<TestReport> list = fixture.submitRequests(createRequest(RequestType.SECURITY_LIST, 0, "list", '1'));
+        assertThat(list)
+                .map(report -> report.symbol() + " " + report.isLast())
+                .containsExactly("AAA false", "BBB true");
+        fixture.defineInstrument("CCC", 0, 1, 1, false);
+        assertThat(fixture.finishBackgroundWork())
+                .map(TradingHoursTest::formatStatus)
+                .containsExactly("0 list CCC o");
+    }
+
+    private void advanceToSecond(int second) {
+        fixture.timestampNs = TimeUnit.SECONDS.toNanos(second);
+        fixture.engine.getControls().advanceTime(fixture.timestampNs);
+    }
+
+    private static TestRequest createRequest(RequestType type, int sessionId, String requestId, char subscriptionType) {
+        return new TestRequest(type, sessionId, "")
+                .withOrigClOrdId(requestId)
+                .withSide(subscriptionType)
+                .withSymbol(type == RequestType.SECURITY_STATUS ? "AAA" : "");
+    }
+
+    private static String formatStatus(TestReport report) {
+        return report.recipientId() + " " + report.origClOrdId() + " " + report.symbol() + " "
+                + report.order().status();
+    }
+}
