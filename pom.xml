@@ -15,6 +15,7 @@
     <module>fix</module>
     <module>engine</module>
     <module>consensus</module>
+    <module>admin</module>
     <module>cancel</module>
     <module>matcher</module>
     <module>gateway</module>
@@ -63,6 +64,11 @@
       <dependency>
         <groupId>io.holdfast</groupId>
         <artifactId>holdfast-fix</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.holdfast</groupId>
+        <artifactId>holdfast-admin</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -12,6 +12,10 @@
   <dependencies>
     <dependency>
       <groupId>io.holdfast</groupId>
+      <artifactId>holdfast-admin</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.holdfast</groupId>
       <artifactId>holdfast-cancel</artifactId>
     </dependency>
     <dependency>

@@ -25,6 +25,7 @@
       <type name="varData" primitiveType="uint8" length="0"/>
     </composite>
     <type name="CloseAnchors" primitiveType="int64" length="16"/>
+    <type name="OperatorName" primitiveType="char" length="32"/>
     <!-- A boolean. -->
     <enum name="Flag" encodingType="uint8">
       <validValue name="FALSE">0</validValue>
@@ -162,6 +163,7 @@
       <validValue name="NOT_FOUND">2</validValue>
       <validValue name="INVALID">3</validValue>
       <validValue name="CONFLICT">4</validValue>
+      <validValue name="FORBIDDEN" sinceVersion="3" description="The operator has the read-only role">5</validValue>
     </enum>
     <!-- Why a DefineSession or DefineInstrument is refused. IDENTITY: the FIX version or the venue's CompID. -->
     <enum name="DefinitionConflict" encodingType="uint8" sinceVersion="2">
@@ -243,6 +245,8 @@
            description="The connection has ended and the owner will number nothing more in this epoch"/>
     <field name="pendingStatus" id="9" type="char" sinceVersion="2"
            description="Not 0: the report at reportIndex was sent with this OrdStatus(39)"/>
+    <field name="reconnectTimeoutS" id="10" type="uint16" sinceVersion="3"
+           description="Read only with closesSession. Not 0: an operator asked for the Logout, and cancel-on-disconnect waits this long"/>
     <data name="body" id="8" type="Payload"
            description="Empty for a session message, else a PendingNotice or BusinessReject"/>
   </sbe:message>
@@ -372,6 +376,7 @@
   <!-- Wraps one other command, so that the leader can answer with a CommandResult once it is applied. -->
   <sbe:message name="OperatorCommand" id="30">
     <field name="commandId" id="1" type="int64"/>
+    <field name="operatorName" id="3" type="OperatorName" sinceVersion="3" description="The leader sets it from the link's credential"/>
     <data name="payload" id="2" type="Payload"/>
   </sbe:message>
 
@@ -705,6 +710,8 @@
     <field name="durableIndex" id="16" type="int64" sinceVersion="2"/>
     <field name="clockSkewNs" id="17" type="int64" sinceVersion="2"
            description="How far the node's clock is ahead of the time that a majority agrees on"/>
+    <field name="healthyMatchers" id="40" type="uint8" sinceVersion="3"
+           description="From the leader: bit n is set if matcher n follows it, has caught up and can write. The leader counts too"/>
     <data name="note" id="18" type="Payload" sinceVersion="2"
            description="UTF-8: what keeps the node from serving, or needs attention"/>
   </sbe:message>
@@ -796,6 +803,7 @@
   <sbe:message name="DrainGateway" id="112">
     <field name="commandId" id="1" type="int64"/>
     <field name="draining" id="2" type="Flag"/>
+    <field name="reconnectTimeoutS" id="3" type="uint16" sinceVersion="3" description="As in SequenceRecord"/>
   </sbe:message>
 
   <!-- Lists the resendable messages of a session's current numbering, as ResendItems. -->
@@ -1019,5 +1027,46 @@
     <field name="logIndex" id="2" type="int64"/>
     <field name="extentIndex" id="3" type="int32"/>
     <field name="position" id="4" type="int64"/>
+  </sbe:message>
+
+  <!-- ===== Gateway membership, session moves, and a node's own records. ===== -->
+
+  <!-- A command that adds the gateways through clientId, or retires that one for good. -->
+  <sbe:message name="SetGatewayMembership" id="160" sinceVersion="3">
+    <field name="clientId" id="1" type="int32"/>
+    <field name="retired" id="2" type="Flag"/>
+  </sbe:message>
+
+  <!-- The gateways that the sender knows. Sent both ways between a gateway and a matcher, when the link opens and on a change. -->
+  <sbe:message name="GatewayMembership" id="161" sinceVersion="3">
+    <field name="idCount" id="1" type="int32"/>
+    <data name="retiredIds" id="2" type="Payload" description="Bit n%8 of byte n/8 stands for gateway n"/>
+  </sbe:message>
+
+  <!-- Tells a gateway to log one session out as a drain does, so that it logs on at another gateway. -->
+  <sbe:message name="MoveSession" id="162" sinceVersion="3">
+    <field name="commandId" id="1" type="int64"/>
+    <field name="reconnectTimeoutS" id="2" type="uint16"/>
+    <data name="senderCompId" id="3" type="Text"/>
+  </sbe:message>
+
+  <!-- Asks any node for a ResultPage whose one item is whole lines of a history file, from its end backwards. -->
+  <sbe:message name="ListHistory" id="163" sinceVersion="3">
+    <field name="commandId" id="1" type="int64"/>
+    <field name="cursor" id="2" type="int64" description="The file position at which the page ends, or 0 for the end of the file"/>
+    <field name="topic" id="3" type="uint8" description="0 for commands, 1 for outages, 2 for failovers"/>
+    <field name="maxBytes" id="4" type="int32"/>
+  </sbe:message>
+
+  <!-- Asks any node for a ResultPage whose one item is a LoadedCredentials. -->
+  <sbe:message name="QueryCredentials" id="164" sinceVersion="3">
+    <field name="commandId" id="1" type="int64"/>
+  </sbe:message>
+
+  <!-- The keys that a node uses now. -->
+  <sbe:message name="LoadedCredentials" id="165" sinceVersion="3">
+    <field name="fingerprint" id="1" type="int64" description="Of the rows of credentials.csv"/>
+    <field name="acceptsSharedSecret" id="2" type="Flag"/>
+    <data name="publicKey" id="3" type="Text" description="Empty if the node has no listed key"/>
   </sbe:message>
 </sbe:messageSchema>

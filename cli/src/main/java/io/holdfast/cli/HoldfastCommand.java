@@ -2,6 +2,7 @@ package io.holdfast.cli;
 
 import io.holdfast.cli.admin.ApplyConfigCommand;
 import io.holdfast.cli.admin.AuditCommand;
+import io.holdfast.cli.admin.CredentialsCommand;
 import io.holdfast.cli.admin.FirmsCommand;
 import io.holdfast.cli.admin.InstrumentsCommand;
 import io.holdfast.cli.admin.NodeAdminCommands;
@@ -22,7 +23,6 @@ import io.holdfast.platform.UnsupportedVersionException;
 import io.holdfast.platform.logging.Logging;
 import java.io.UncheckedIOException;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine;
@@ -58,6 +58,7 @@ public final class HoldfastCommand {
             AuditCommand.class,
             VenueCommands.CancelFirm.class,
             VenueCommands.CloseDay.class,
+            CredentialsCommand.class,
             NodeAdminCommands.TransferLeader.class,
             NodeAdminCommands.DrainGateway.class,
             NodeAdminCommands.ReplaceMatcher.class,
@@ -138,8 +139,7 @@ public final class HoldfastCommand {
     static final class VersionProvider implements CommandLine.IVersionProvider {
         @Override
         public String[] getVersion() {
-            String version = HoldfastCommand.class.getPackage().getImplementationVersion();
-            return new String[] {"holdfast " + Objects.requireNonNullElse(version, "development")};
+            return new String[] {"holdfast " + ReleaseVersion.getVersion()};
         }
     }
 }

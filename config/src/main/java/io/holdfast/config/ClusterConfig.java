@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * All that a node needs to know about its cluster. A node's ID is its index in {@code matchers} or {@code gateways}.
  *
  * @param clusterId tells this cluster's links and data directories from those of any other
- * @param secret authenticates every link
+ * @param keySource authenticates every link
  * @param metricsBindHost where the HTTP endpoints listen
  * @param matcherSpinTime how long a matcher's event loop polls without blocking after its last work
  * @param gatewaySpinTime the same for a gateway
@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record ClusterConfig(
         String clusterId,
-        Secret secret,
+        KeySource keySource,
         List<MatcherConfig> matchers,
         List<GatewayConfig> gateways,
         String metricsBindHost,
@@ -63,7 +63,7 @@ public record ClusterConfig(
             List<InstrumentDefinition> instruments) {
         this(
                 clusterId,
-                secret,
+                KeySource.ofSharedSecret(secret),
                 matchers,
                 gateways,
                 LOOPBACK_HOST,
@@ -82,11 +82,11 @@ public record ClusterConfig(
 
     public ClusterConfig withDefinitions(
             List<SessionDefinition> newSessions, List<InstrumentDefinition> newInstruments) {
-        return copyWith(newSessions, newInstruments, controls, maxClusterVersion);
+        return copyWith(keySource, newSessions, newInstruments, controls, maxClusterVersion);
     }
 
     public ClusterConfig withControls(ControlDefinitions newControls) {
-        return copyWith(sessions, instruments, newControls, maxClusterVersion);
+        return copyWith(keySource, sessions, instruments, newControls, maxClusterVersion);
     }
 
     /** Tells whether a definition has no effect before cluster version 3. */
@@ -97,17 +97,22 @@ public record ClusterConfig(
     }
 
     public ClusterConfig withMaxClusterVersion(int version) {
-        return copyWith(sessions, instruments, controls, version);
+        return copyWith(keySource, sessions, instruments, controls, version);
+    }
+
+    public ClusterConfig withKeySource(KeySource newKeySource) {
+        return copyWith(newKeySource, sessions, instruments, controls, maxClusterVersion);
     }
 
     private ClusterConfig copyWith(
+            KeySource newKeySource,
             List<SessionDefinition> newSessions,
             List<InstrumentDefinition> newInstruments,
             ControlDefinitions newControls,
             int newMaxClusterVersion) {
         return new ClusterConfig(
                 clusterId,
-                secret,
+                newKeySource,
                 matchers,
                 gateways,
                 metricsBindHost,
@@ -145,11 +150,11 @@ public record ClusterConfig(
                         gateways.get(index).host(), gateways.get(index).adminPort());
     }
 
-    /** Reads the key stores if links use TLS. */
-    public ClusterCredentials createCredentials() {
+    /** Reads the keys of {@code localId}, and the key stores if links use TLS. */
+    public ClusterCredentials createCredentials(NodeId localId) {
         return new ClusterCredentials(
                 clusterId,
-                secret.toBytes(),
+                keySource.openKeyring(localId),
                 matchers.size(),
                 ClusterVersion.MIN_SERVED,
                 maxClusterVersion,

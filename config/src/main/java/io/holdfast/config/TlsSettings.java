@@ -6,6 +6,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
+import java.security.cert.Certificate;
+import java.security.cert.X509Certificate;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
@@ -13,6 +21,26 @@ import org.jspecify.annotations.Nullable;
 
 /** PKCS12 stores for TLS, both under one password. Without {@code trustStore}, the key store's certificates are trusted. */
 public record TlsSettings(Path keyStore, @Nullable Path trustStore, Secret password) {
+    /** Reads the key store, and returns when the first certificate in the chain of a key expires. */
+    public Instant readExpiryTime() {
+        try {
+            KeyStore store = loadStore(keyStore);
+            List<Instant> expiryTimes = new ArrayList<>();
+            for (String alias : Collections.list(store.aliases())) {
+                for (Certificate certificate :
+                        Objects.requireNonNullElse(store.getCertificateChain(alias), new Certificate[0])) {
+                    expiryTimes.add(
+                            ((X509Certificate) certificate).getNotAfter().toInstant());
+                }
+            }
+            return expiryTimes.stream()
+                    .min(Comparator.naturalOrder())
+                    .orElseThrow(() -> new ConfigException(keyStore, "holds no private key with a certificate"));
+        } catch (GeneralSecurityException e) {
+            throw new ConfigException(keyStore, "cannot be used for TLS: " + e.getMessage());
+        }
+    }
+
     /** Reads the stores, which blocks. */
     public SSLContext createContext() {
         try {

@@ -93,6 +93,7 @@ final class CommandApplier {
                 applyAdminCommand(templateId, timestampNs, buffer, payloadOffset, command.payloadLength());
         if (outcome != null) {
             listener.onCommandApplied(command.commandId(), outcome);
+            listener.onOperatorCommand(timestampNs, buffer, offset, outcome);
         }
         return outcome != null;
     }

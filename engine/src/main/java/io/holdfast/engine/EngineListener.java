@@ -22,6 +22,9 @@ public interface EngineListener extends SessionListener {
 
     default void onCommandApplied(long commandId, CommandOutcome outcome) {}
 
+    /** Follows {@link #onCommandApplied}, with the OperatorCommand itself and the time of its entry. */
+    default void onOperatorCommand(long timestampNs, DirectBuffer buffer, int offset, CommandOutcome outcome) {}
+
     /** This replica's reports differ from the leader's, so it must stop. */
     default void onChecksumMismatch(long logIndex, long expected, long actual) {}
 

@@ -1,5 +1,7 @@
 package io.holdfast.gateway;
 
+import io.holdfast.admin.History;
+import io.holdfast.admin.OperatorGuard;
 import io.holdfast.config.ClusterConfig;
 import io.holdfast.config.GatewayConfig;
 import io.holdfast.config.GatewaySettings;
@@ -28,6 +30,7 @@ import io.holdfast.platform.Environment;
 import io.holdfast.platform.Network;
 import io.holdfast.platform.NodeId;
 import io.holdfast.platform.link.ClusterBinding;
+import io.holdfast.platform.link.ClusterCredentials;
 import io.holdfast.platform.link.Link;
 import io.holdfast.platform.link.LinkTransport;
 import io.holdfast.platform.link.Transport;
@@ -121,18 +124,23 @@ public final class GatewayNode implements Agent {
                 restarter -> new SessionScheduler(sessions, client, environment.getClock(), restarter));
         scheduler = logons.getScheduler();
         router = new MatcherMessageRouter(clock, directory, fetches, logons);
+        ClusterCredentials credentials = config.createCredentials(nodeId);
         transport = new LinkTransport(
                 environment,
                 nodeId,
-                config.createCredentials(),
+                credentials,
                 LinkTransport.Options.DEFAULT,
                 new ClusterBinding(environment, dataDirectory, nodeId));
 
         GatewayConfig addresses = config.gateways().get(index);
         fixPort = new FixPort(createFixNetwork(config.fixTls(), environment), addresses.getFixBindAddress(), logons);
+        History history = new History(environment);
+        OperatorService operators = new OperatorService(client, metrics, fixPort, transport, matcherCount);
         transport.listen(
                 addresses.getAdminBindAddress(),
-                new AdminLinks(copyLinks, new OperatorService(client, metrics, fixPort, transport, matcherCount)));
+                new AdminLinks(
+                        copyLinks,
+                        new OperatorGuard(nodeId, environment.getClock(), history, credentials.keyring(), operators)));
         for (int peerIndex = 0; peerIndex < index; peerIndex++) {
             NodeId peer = NodeId.ofGateway(peerIndex);
             transport.dial(peer, config.getOperatorAddress(peer), copyLinks);

@@ -1,5 +1,8 @@
 package io.holdfast.matcher;
 
+import io.holdfast.admin.CommandRecorder;
+import io.holdfast.admin.History;
+import io.holdfast.admin.OperatorGuard;
 import io.holdfast.config.ClusterConfig;
 import io.holdfast.config.Metrics;
 import io.holdfast.consensus.ReplicatedLog;
@@ -24,6 +27,7 @@ import io.holdfast.matcher.replica.Replica;
 import io.holdfast.platform.Agent;
 import io.holdfast.platform.Environment;
 import io.holdfast.platform.NodeId;
+import io.holdfast.platform.link.Keyring;
 import io.holdfast.platform.link.LinkBridge;
 import io.holdfast.platform.link.LinkForwarder;
 import io.holdfast.protocol.sbe.ChecksumVoteDecoder;
@@ -33,6 +37,7 @@ import io.holdfast.protocol.sbe.HeldCopiesCommittedDecoder;
 import io.holdfast.protocol.sbe.MatcherBudgetDecoder;
 import io.holdfast.protocol.sbe.NodeState;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.agrona.DirectBuffer;
 import org.slf4j.Logger;
@@ -58,6 +63,7 @@ final class EngineAgent implements Agent {
     private final GatewayOutput gatewayOutput;
     private final HeldCopyService heldCopies;
     private final OperatorService operators;
+    private final CommandRecorder commandRecorder;
     private final EngineMetrics engineMetrics;
     private final BudgetMonitor budgetMonitor;
     private long lastLeaderTerm = -1;
@@ -68,6 +74,7 @@ final class EngineAgent implements Agent {
             Environment consensusLoop,
             UnaryOperator<StateMachine> replicaDecorator,
             NodeControl.AddressBook addressBook,
+            Supplier<Keyring> keyring,
             Consumer<NodeState> stateListener) {}
 
     EngineAgent(
@@ -156,7 +163,11 @@ final class EngineAgent implements Agent {
         router.setHandler(
                 NodeId.Kind.GATEWAY,
                 peerVersions.observeLinks(new GatewayInput(gatewayOutput, log, liveness, heldCopies)));
-        router.setHandler(NodeId.Kind.OPERATOR, operators);
+        History history = new History(environment);
+        commandRecorder = new CommandRecorder(history);
+        router.setHandler(
+                NodeId.Kind.OPERATOR,
+                new OperatorGuard(nodeId, environment.getClock(), history, connections.keyring(), operators));
     }
 
     EngineProxy getProxy() {
@@ -286,6 +297,11 @@ final class EngineAgent implements Agent {
         @Override
         public void onCommandApplied(long commandId, CommandOutcome outcome) {
             operators.onCommandApplied(commandId, outcome);
+        }
+
+        @Override
+        public void onOperatorCommand(long timestampNs, DirectBuffer buffer, int offset, CommandOutcome outcome) {
+            commandRecorder.recordAppliedCommand(timestampNs, buffer, offset, outcome);
         }
 
         @Override

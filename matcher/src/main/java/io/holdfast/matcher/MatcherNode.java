@@ -17,6 +17,7 @@ import io.holdfast.platform.Disk;
 import io.holdfast.platform.Environment;
 import io.holdfast.platform.NodeId;
 import io.holdfast.platform.link.ClusterBinding;
+import io.holdfast.platform.link.ClusterCredentials;
 import io.holdfast.platform.link.LinkForwarder;
 import io.holdfast.platform.link.LinkGroup;
 import io.holdfast.platform.link.LinkTransport;
@@ -71,13 +72,15 @@ public final class MatcherNode implements Agent {
         DataDirectory directory = config.getDataDirectory(disk, nodeId);
         DataDirectory.Origin origin = directory.open(() -> LogDirectory.migrateFormatted(disk));
         binding = new ClusterBinding(ioLoop, directory, nodeId);
-        transport = new LinkTransport(ioLoop, nodeId, config.createCredentials(), options.linkOptions(), binding);
+        ClusterCredentials credentials = config.createCredentials(nodeId);
+        transport = new LinkTransport(ioLoop, nodeId, credentials, options.linkOptions(), binding);
 
         EngineAgent.Connections connections = new EngineAgent.Connections(
                 ioLoop,
                 consensusLoop,
                 replica -> logFactory.decorateReplica(index, replica),
                 (member, address) -> ioLoop.execute(() -> transport.changeAddress(NodeId.ofMatcher(member), address)),
+                credentials.keyring(),
                 this::onStateChanged);
         EngineAgent engine = new EngineAgent(config, index, engineLoop, options, hostMemoryBytes, connections, metrics);
 
@@ -108,6 +111,11 @@ public final class MatcherNode implements Agent {
         localAgents.add(engine);
         onStateChanged(NodeState.RECOVERING);
         transport.listen(config.matchers().get(index).getBindAddress(), clientRouter);
+        for (NodeId peer : config.listNodes(NodeId.Kind.MATCHER)) {
+            if (!peer.equals(nodeId)) {
+                transport.announceTo(peer, config.getOperatorAddress(peer));
+            }
+        }
     }
 
     /** Creates a matcher on the Raft log, sized for this machine. It opens the data directory and binds its port. */

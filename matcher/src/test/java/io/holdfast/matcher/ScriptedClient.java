@@ -118,7 +118,7 @@ final class ScriptedClient implements Agent, LinkHandler {
 
     private Agent startProcess(Environment environment) {
         ClusterConfig config = cluster.config.withMaxClusterVersion(cluster.maxClusterVersion);
-        transport = new LinkTransport(environment, nodeId, config.createCredentials());
+        transport = new LinkTransport(environment, nodeId, config.createCredentials(nodeId));
         for (int index = 0; index < links.length; index++) {
             transport.dial(NodeId.ofMatcher(index), config.matchers().get(index).getAddress(), this);
         }

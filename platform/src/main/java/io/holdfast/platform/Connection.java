@@ -22,6 +22,11 @@ public interface Connection {
         throw new UnsupportedOperationException(getClass().getName() + " cannot move to another loop");
     }
 
+    /** Returns bytes that only the two ends of one established TLS connection share, or none without TLS. */
+    default byte[] getChannelBinding() {
+        return new byte[0];
+    }
+
     /** Returns the peer's IP address as text. */
     String getRemoteHost();
 

@@ -11,6 +11,9 @@ public record NodeId(Kind kind, int index) {
         OPERATOR
     }
 
+    /** Every operator's command has this ID, and its credential tells them apart. */
+    public static final NodeId OPERATOR = new NodeId(Kind.OPERATOR, 0);
+
     public static NodeId ofMatcher(int index) {
         return new NodeId(Kind.MATCHER, index);
     }

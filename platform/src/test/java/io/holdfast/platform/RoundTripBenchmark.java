@@ -1,6 +1,7 @@
 package io.holdfast.platform;
 
 import io.holdfast.platform.link.ClusterCredentials;
+import io.holdfast.platform.link.Keyring;
 import io.holdfast.platform.link.Link;
 import io.holdfast.platform.link.LinkHandler;
 import io.holdfast.platform.link.LinkTransport;
@@ -48,9 +49,10 @@ public final class RoundTripBenchmark {
     }
 
     private void runScenario(Scenario scenario) throws IOException, InterruptedException {
+        Keyring keyring = Keyring.ofSharedSecret(new byte[] {1});
         ClusterCredentials credentials = new ClusterCredentials(
                 "benchmark",
-                new byte[32],
+                () -> keyring,
                 0,
                 1,
                 1,

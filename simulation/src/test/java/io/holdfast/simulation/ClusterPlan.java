@@ -31,6 +31,8 @@ import java.util.stream.IntStream;
  */
 record ClusterPlan(
         ClusterConfig config, Simulator.Options machines, MatcherOptions matcherOptions, int maxInFlightCount) {
+    static final Secret SECRET = new Secret("secret");
+
     private static final String HOST = ClusterConfig.LOOPBACK_HOST;
     private static final String VENUE_COMP_ID = "VENUE";
     private static final Secret PASSWORD = new Secret("password");
@@ -42,7 +44,7 @@ record ClusterPlan(
             int matcherCount, int gatewayCount, MatcherSettings matcherSettings, GatewaySettings gatewaySettings) {
         return new ClusterConfig(
                 "simulation",
-                new Secret("secret"),
+                SECRET,
                 IntStream.range(0, matcherCount)
                         .mapToObj(index -> new MatcherConfig(HOST, 100 + index, 0))
                         .toList(),

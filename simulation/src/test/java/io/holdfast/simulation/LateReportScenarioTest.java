@@ -48,7 +48,7 @@ class LateReportScenarioTest {
                 .withDefinitions(List.of(ClusterPlan.createSession(0)), ClusterPlan.createInstruments(1));
         ClusterConfig gatewayConfig = new ClusterConfig(
                 config.clusterId(),
-                config.secret(),
+                ClusterPlan.SECRET,
                 List.of(relayConfig),
                 config.gateways(),
                 config.matcherSettings(),

@@ -33,9 +33,11 @@ final class LinkRelay implements Agent, LinkHandler {
 
     /** The gateway must dial {@code relayAddress} in place of the matcher's address. */
     LinkRelay(Environment environment, ClusterConfig config, InetSocketAddress relayAddress) {
-        gatewayTransport = new LinkTransport(environment, NodeId.ofMatcher(0), config.createCredentials());
+        gatewayTransport =
+                new LinkTransport(environment, NodeId.ofMatcher(0), config.createCredentials(NodeId.ofMatcher(0)));
         gatewayTransport.listen(relayAddress, this);
-        matcherTransport = new LinkTransport(environment, NodeId.ofGateway(0), config.createCredentials());
+        matcherTransport =
+                new LinkTransport(environment, NodeId.ofGateway(0), config.createCredentials(NodeId.ofGateway(0)));
         matcherTransport.dial(NodeId.ofMatcher(0), config.matchers().getFirst().getAddress(), this);
     }
 

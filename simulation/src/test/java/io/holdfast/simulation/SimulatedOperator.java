@@ -28,9 +28,7 @@ final class SimulatedOperator implements Agent, LinkHandler {
     private SimulatedOperator(Environment environment, MatcherMember matcher, DirectBuffer message) {
         this.message = message;
         transport = new LinkTransport(
-                environment,
-                new NodeId(NodeId.Kind.OPERATOR, 0),
-                matcher.getConfig().createCredentials());
+                environment, NodeId.OPERATOR, matcher.getConfig().createCredentials(NodeId.OPERATOR));
         transport.dial(matcher.id, matcher.getConfig().getOperatorAddress(matcher.id), this);
     }
 

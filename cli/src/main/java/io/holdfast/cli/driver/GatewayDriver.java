@@ -59,7 +59,7 @@ final class GatewayDriver implements Agent, ClusterListener {
         transport = new LinkTransport(
                 environment,
                 nodeId,
-                config.createCredentials(),
+                config.createCredentials(nodeId),
                 LinkTransport.Options.DEFAULT,
                 new ClusterBinding(environment, dataDirectory, nodeId));
         for (int index = 0; index < matcherCount; index++) {

@@ -5,6 +5,8 @@ import io.holdfast.cli.NodeNames;
 import io.holdfast.cli.chaos.FaultFileOption;
 import io.holdfast.cli.warmup.WarmUpThread;
 import io.holdfast.config.ClusterConfig;
+import io.holdfast.config.KeySource;
+import io.holdfast.config.file.ClusterFile;
 import io.holdfast.consensus.raft.RaftLog;
 import io.holdfast.engine.Engine;
 import io.holdfast.fix.codec.FixMessage;
@@ -34,6 +36,10 @@ public final class NodeCommands {
         try (FileDisk disk = new FileDisk(dataDirectory)) {
             DataDirectories.formatDirectory(config, node, disk, FormatIds.generateId(new SecureRandom()));
         }
+    }
+
+    private static KeySource createKeySource(ClusterFile file) {
+        return nodeId -> KeyReloader.startReloading(file.keyFiles(), nodeId);
     }
 
     /** The options of every command here. */
@@ -77,8 +83,8 @@ public final class NodeCommands {
 
         @Override
         public Integer call() {
-            ClusterConfig config =
-                    faults.decorateConfig(options.configOption.readFile().config());
+            ClusterFile file = options.configOption.readFile();
+            ClusterConfig config = faults.decorateConfig(file.config().withKeySource(createKeySource(file)));
             NodeId nodeId = NodeNames.parseNode(config, NodeId.Kind.GATEWAY, "gateway-" + index);
             ClassPreloader.loadModules(List.of(Environment.class, Messages.class, FixMessage.class, GatewayNode.class));
             return NodeRunner.runNode(config, nodeId, options.dataDirectory, environment -> {
@@ -106,8 +112,8 @@ public final class NodeCommands {
 
         @Override
         public Integer call() {
-            ClusterConfig config =
-                    faults.decorateConfig(options.configOption.readFile().readDefinitions());
+            ClusterFile file = options.configOption.readFile();
+            ClusterConfig config = faults.decorateConfig(file.readDefinitions().withKeySource(createKeySource(file)));
             NodeId nodeId = NodeNames.parseNode(config, NodeId.Kind.MATCHER, "matcher-" + index);
             ClassPreloader.loadModules(
                     List.of(Environment.class, Messages.class, RaftLog.class, Engine.class, MatcherNode.class));

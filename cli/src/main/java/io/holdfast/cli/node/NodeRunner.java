@@ -1,6 +1,7 @@
 package io.holdfast.cli.node;
 
 import io.holdfast.cli.CommandException;
+import io.holdfast.cli.ReleaseVersion;
 import io.holdfast.config.ClusterConfig;
 import io.holdfast.config.Metrics;
 import io.holdfast.platform.Agent;
@@ -12,6 +13,7 @@ import io.holdfast.platform.logging.Logging;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -37,6 +39,7 @@ final class NodeRunner {
         long spinNs =
                 (nodeId.kind() == NodeId.Kind.MATCHER ? config.matcherSpinTime() : config.gatewaySpinTime()).toNanos();
         EventLoop.Options options = new EventLoop.Options(spinNs, (long) (spinNs * WORKER_SPIN_SHARE));
+        Certificates certificates = Certificates.readCertificates(config, nodeId, Instant.now());
         CompletableFuture<Integer> exitCode = new CompletableFuture<>();
         // The HTTP server loads its classes before the node exists, so that no timer of the node runs meanwhile.
         try (EventLoop loop = new EventLoop(dataDirectory, options);
@@ -48,6 +51,8 @@ final class NodeRunner {
                     dataDirectory,
                     ProcessHandle.current().pid());
             Node node = factory.apply(loop);
+            certificates.addMetrics(node.metrics());
+            addVersionMetrics(node.metrics(), config);
             server.publishMetrics(node.metrics());
             Runtime.getRuntime().addShutdownHook(new Thread(() -> shutDown(loop, node, exitCode), "shutdown"));
             exitCode.complete(runLoop(loop, node.agent(), server));
@@ -57,6 +62,13 @@ final class NodeRunner {
             exitCode.complete(CommandException.FAILED);
         }
         return exitCode.join();
+    }
+
+    private static void addVersionMetrics(Metrics metrics, ClusterConfig config) {
+        metrics.addGauge("release", "1, with the release that this node runs.", "version", ReleaseVersion.getVersion())
+                .setValue(1);
+        metrics.addGauge("max_cluster_version", "The highest cluster version that this node supports.")
+                .setValue(config.maxClusterVersion());
     }
 
     private static int runLoop(EventLoop loop, Agent agent, MonitoringServer server) {

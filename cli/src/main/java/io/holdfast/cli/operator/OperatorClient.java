@@ -191,6 +191,7 @@ public final class OperatorClient implements AutoCloseable {
             String cause = switch (outcome) {
                 case NOT_FOUND -> "its subject does not exist";
                 case CONFLICT -> "it conflicts with the current state";
+                case FORBIDDEN -> "the operator has the read-only role";
                 default -> "it is invalid";
             };
             throw new CommandException(CommandException.REFUSED, description + " was refused: " + cause);
@@ -260,9 +261,22 @@ public final class OperatorClient implements AutoCloseable {
                 .filter(item -> Messages.getTemplateId(item, 0) == templateId);
     }
 
+    /** Requests one page without waiting. The result is empty if {@code node} sends none within {@code timeout}. */
+    public CompletableFuture<List<DirectBuffer>> requestItems(NodeId node, NodeRequest request, Duration timeout) {
+        return sendRequest(node, ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE), request, timeout)
+                .thenApply(reply -> decodePage(node, reply).items())
+                .exceptionally(_ -> List.of());
+    }
+
     private Page readPage(NodeId node, NodeRequest request) {
-        DirectBuffer reply = awaitReply(node, sendRequest(node, request));
+        return decodePage(node, awaitReply(node, sendRequest(node, request)));
+    }
+
+    private static Page decodePage(NodeId node, DirectBuffer reply) {
         if (Messages.getTemplateId(reply, 0) != ResultPageDecoder.TEMPLATE_ID) {
+            if (readOutcome(reply) == CommandOutcome.FORBIDDEN) {
+                checkOutcome(CommandOutcome.FORBIDDEN, "the request to " + node);
+            }
             throw new CommandException(
                     CommandException.UNAVAILABLE, node + " cannot serve the listing: " + readOutcome(reply));
         }

@@ -38,8 +38,7 @@ final class OperatorLinks implements Agent {
 
     OperatorLinks(ClusterConfig config, Environment environment) {
         this.config = config;
-        this.transport =
-                new LinkTransport(environment, new NodeId(NodeId.Kind.OPERATOR, 0), config.createCredentials());
+        this.transport = new LinkTransport(environment, NodeId.OPERATOR, config.createCredentials(NodeId.OPERATOR));
     }
 
     void addRequest(NodeId node, Request request) {

@@ -1,5 +1,6 @@
 package io.holdfast.cli.operator;
 
+import io.holdfast.admin.History;
 import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.CancelFirmOrdersEncoder;
 import io.holdfast.protocol.sbe.CheckDefinitionsEncoder;
@@ -9,12 +10,14 @@ import io.holdfast.protocol.sbe.ConfirmDiskEncoder;
 import io.holdfast.protocol.sbe.DrainGatewayEncoder;
 import io.holdfast.protocol.sbe.ForceRecoveryEncoder;
 import io.holdfast.protocol.sbe.ListControlsEncoder;
+import io.holdfast.protocol.sbe.ListHistoryEncoder;
 import io.holdfast.protocol.sbe.ListInstrumentsEncoder;
 import io.holdfast.protocol.sbe.ListNumberedMessagesEncoder;
 import io.holdfast.protocol.sbe.ListReportsEncoder;
 import io.holdfast.protocol.sbe.ListSessionsEncoder;
 import io.holdfast.protocol.sbe.MessageHeaderEncoder;
 import io.holdfast.protocol.sbe.OperatorCommandEncoder;
+import io.holdfast.protocol.sbe.QueryCredentialsEncoder;
 import io.holdfast.protocol.sbe.QueryNodeEncoder;
 import io.holdfast.protocol.sbe.SetFirmBlockedEncoder;
 import io.holdfast.protocol.sbe.SetMatcherAddressEncoder;
@@ -195,6 +198,23 @@ public final class Requests {
                 .commandId(commandId)
                 .cursor(cursor)
                 .sessionId(sessionId)
+                .limit());
+    }
+
+    public static NodeRequest createQueryCredentials() {
+        return commandId -> encodeMessage((buffer, header) -> new QueryCredentialsEncoder()
+                .wrapAndApplyHeader(buffer, 0, header)
+                .commandId(commandId)
+                .limit());
+    }
+
+    static NodeRequest createListHistory(History.Topic topic, long cursor, int maxBytes) {
+        return commandId -> encodeMessage((buffer, header) -> new ListHistoryEncoder()
+                .wrapAndApplyHeader(buffer, 0, header)
+                .commandId(commandId)
+                .cursor(cursor)
+                .topic(topic.getNumber())
+                .maxBytes(maxBytes)
                 .limit());
     }
 

@@ -52,7 +52,7 @@ final class WarmUpClient implements Agent, ClusterListener {
         ClusterClient.Options options =
                 new ClusterClient.Options(0, matcherCount, MAX_IN_FLIGHT_COUNT, WarmUpCluster.MAX_BATCH_LENGTH);
         client = new ClusterClient(options, environment, records, this, new GatewayMetrics(environment.getClock()));
-        transport = new LinkTransport(environment, NodeId.ofGateway(0), config.createCredentials());
+        transport = new LinkTransport(environment, NodeId.ofGateway(0), config.createCredentials(NodeId.ofGateway(0)));
         for (int index = 0; index < matcherCount; index++) {
             transport.dial(NodeId.ofMatcher(index), config.matchers().get(index).getAddress(), client);
         }

@@ -7,7 +7,6 @@ import io.holdfast.config.FirmDefinition;
 import io.holdfast.config.GatewayConfig;
 import io.holdfast.config.MachineProfile;
 import io.holdfast.config.MatcherConfig;
-import io.holdfast.config.Secret;
 import io.holdfast.config.SessionDefinition;
 import io.holdfast.config.TradingDay;
 import io.holdfast.platform.FileStatus;
@@ -26,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param config the configuration without sessions and instruments, whose files only {@link #readDefinitions} opens
  */
-public record ClusterFile(Path path, ClusterConfig config, Path sessionsPath, Path instrumentsPath) {
+public record ClusterFile(Path path, ClusterConfig config, KeyFiles keyFiles, Path sessionsPath, Path instrumentsPath) {
     public static final String FILE_NAME = "cluster.toml";
     public static final List<Integer> MATCHER_COUNTS = List.of(1, 3, 5, 7);
 
@@ -35,12 +34,12 @@ public record ClusterFile(Path path, ClusterConfig config, Path sessionsPath, Pa
     static final String SESSIONS_FILE_NAME = "sessions.csv";
     static final String INSTRUMENTS_FILE_NAME = "instruments.csv";
 
-    private static final int MIN_SECRET_LENGTH = 32;
     private static final int MAX_CLUSTER_ID_LENGTH = 64;
     private static final long MAX_SPIN_TIME_US = 1_000_000;
     private static final List<String> ROOT_KEYS = List.of(
             "format_version",
             "cluster_id",
+            "credentials_file",
             "secret_file",
             "sessions_file",
             "instruments_file",
@@ -50,7 +49,7 @@ public record ClusterFile(Path path, ClusterConfig config, Path sessionsPath, Pa
     private static final List<String> TABLE_NAMES =
             List.of("matcher", "gateway", "replication", "fix", "trading_day", "storage", "fix_tls", "link_tls");
 
-    /** Reads cluster.toml and its secret. */
+    /** Reads cluster.toml. The keys are read when a process opens its links. */
     public static ClusterFile readFile(Path path) {
         TomlDocument document = new TomlDocument(path);
         Fields root = document.getRootTable(ROOT_KEYS, TABLE_NAMES);
@@ -61,9 +60,13 @@ public record ClusterFile(Path path, ClusterConfig config, Path sessionsPath, Pa
         List<MatcherConfig> matchers = nodeTables.readMatchers();
         List<GatewayConfig> gateways = nodeTables.readGateways();
         MachineProfile profile = MachineProfile.detectProfile(matchers, gateways);
+        KeyFiles keyFiles = new KeyFiles(
+                root.getPath("credentials_file", CredentialsFile.FILE_NAME),
+                root.getPath("secret_file", SECRET_FILE_NAME),
+                null);
         ClusterConfig config = new ClusterConfig(
                 root.getName("cluster_id", MAX_CLUSTER_ID_LENGTH),
-                readSecret(root.getPath("secret_file", SECRET_FILE_NAME)),
+                keyFiles,
                 matchers,
                 gateways,
                 root.getHost("metrics_bind_host", ClusterConfig.LOOPBACK_HOST),
@@ -81,6 +84,7 @@ public record ClusterFile(Path path, ClusterConfig config, Path sessionsPath, Pa
         return new ClusterFile(
                 path,
                 config,
+                keyFiles,
                 root.getPath("sessions_file", SESSIONS_FILE_NAME),
                 root.getPath("instruments_file", INSTRUMENTS_FILE_NAME));
     }
@@ -128,13 +132,5 @@ public record ClusterFile(Path path, ClusterConfig config, Path sessionsPath, Pa
     private static Duration readSpinTime(Fields root, Duration defaultTime) {
         return Duration.of(
                 root.getLong("spin_time_us", 0, MAX_SPIN_TIME_US, defaultTime.toNanos() / 1000), ChronoUnit.MICROS);
-    }
-
-    private static Secret readSecret(Path file) {
-        Secret secret = TextFiles.readSecret(file);
-        if (secret.text().length() < MIN_SECRET_LENGTH) {
-            throw new ConfigException(file, 1, "the secret is shorter than " + MIN_SECRET_LENGTH + " characters");
-        }
-        return secret;
     }
 }

@@ -9,6 +9,7 @@ import io.holdfast.config.PasswordHash;
 import io.holdfast.config.Secret;
 import io.holdfast.config.SessionDefinition;
 import io.holdfast.platform.FileStatus;
+import io.holdfast.platform.NodeId;
 import io.holdfast.protocol.Messages;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -19,18 +20,18 @@ import java.util.List;
 import java.util.Locale;
 import java.util.UUID;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Writes the files of a new cluster. */
 public final class ClusterGenerator {
     public static final String VENUE_COMP_ID = "VENUE";
 
-    private static final int SECRET_BYTE_COUNT = 32;
     private static final long TICK_SIZE = Messages.PRICE_SCALE / 100;
     private static final String ROOT_TEMPLATE = """
             # Every node reads this file. Paths are relative to it. docs/configuration.md lists all keys.
             format_version = %d
             cluster_id = "%s"
-            secret_file = "%s"
+            credentials_file = "%s"
             sessions_file = "%s"
             instruments_file = "%s"
             """;
@@ -66,10 +67,14 @@ public final class ClusterGenerator {
         } catch (IOException e) {
             throw new ConfigException(directory, e);
         }
-        TextFiles.writeText(
-                directory.resolve(ClusterFile.SECRET_FILE_NAME),
-                Secret.generateSecret(SECRET_BYTE_COUNT).text() + "\n",
-                TextFiles.Access.OWNER);
+        new KeyFiles(
+                        directory.resolve(CredentialsFile.FILE_NAME),
+                        directory.resolve(ClusterFile.SECRET_FILE_NAME),
+                        null)
+                .generateCredentials(Stream.concat(
+                                IntStream.range(0, plan.matcherCount()).mapToObj(NodeId::ofMatcher),
+                                IntStream.range(0, plan.gatewayCount()).mapToObj(NodeId::ofGateway))
+                        .toList());
         writeSessions(directory, plan, gateways);
         InstrumentsFile.writeInstruments(
                 directory.resolve(ClusterFile.INSTRUMENTS_FILE_NAME),
@@ -127,7 +132,7 @@ public final class ClusterGenerator {
                 ROOT_TEMPLATE,
                 ClusterFile.FORMAT_VERSION,
                 UUID.randomUUID(),
-                ClusterFile.SECRET_FILE_NAME,
+                CredentialsFile.FILE_NAME,
                 ClusterFile.SESSIONS_FILE_NAME,
                 ClusterFile.INSTRUMENTS_FILE_NAME));
         for (int id = 0; id < matchers.size(); id++) {

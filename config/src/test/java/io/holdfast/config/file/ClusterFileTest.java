@@ -8,6 +8,7 @@ import io.holdfast.config.ConfigException;
 import io.holdfast.config.MatcherConfig;
 import io.holdfast.config.StorageSettings;
 import io.holdfast.config.TradingDay;
+import io.holdfast.platform.NodeId;
 import io.holdfast.protocol.sbe.ReportEncoder;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -65,7 +66,11 @@ class ClusterFileTest {
     void ordersNodesByIdAndHidesSecret() throws IOException {
         ClusterConfig config = readFile(TEXT).config();
         assertThat(config.gateways()).extracting("fixPort").containsExactly(9100, 9101);
-        assertThat(config.secret().text()).isEqualTo(SECRET);
+        assertThat(((KeyFiles) config.keySource())
+                        .readContent(NodeId.OPERATOR)
+                        .sharedSecret()
+                        .text())
+                .isEqualTo(SECRET);
         assertThat(config.toString()).doesNotContain(SECRET);
         assertThat(config.metricsBindHost()).isEqualTo("127.0.0.1");
     }
@@ -79,7 +84,8 @@ class ClusterFileTest {
 
     @Test
     void givesLinksTheVersionOfTheMessageSchema() throws IOException {
-        assertThat(readFile(TEXT).config().createCredentials().maxVersion()).isEqualTo(ReportEncoder.SCHEMA_VERSION);
+        assertThat(readFile(TEXT).config().createCredentials(NodeId.OPERATOR).maxVersion())
+                .isEqualTo(ReportEncoder.SCHEMA_VERSION);
     }
 
     @Test

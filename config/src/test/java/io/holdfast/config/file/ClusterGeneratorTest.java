@@ -41,7 +41,8 @@ class ClusterGeneratorTest {
         }
         assertThat(directory.resolve("instruments.csv"))
                 .hasContent("symbol,tick_size,lot_size\nSYM0000,0.01,1\nSYM0001,0.01,1\n");
-        for (String name : List.of("cluster.secret", "brokers.csv", "sessions.csv")) {
+        for (String name : List.of(
+                "private-admin.key", "private-matcher-0.key", "private-gateway-0.key", "brokers.csv", "sessions.csv")) {
             assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(directory.resolve(name))))
                     .isEqualTo("rw-------");
         }

@@ -163,6 +163,14 @@ public final class LogonService {
             }
         } else if (isAccepted && entry.claimEpoch(state.sessionEpoch())) {
             removePending(pending);
+            LOG.info(
+                    "{} logged on from {}: epoch={} seq_num={} reply_seq_num={} reset={}",
+                    entry.getDefinition().senderCompId(),
+                    pending.socket.getRemoteHost(),
+                    state.sessionEpoch(),
+                    pending.claim.request().seqNum(),
+                    state.replySeqNum(),
+                    pending.claim.request().reset());
             scheduler.startSession(
                     new AcceptedLogon(entry, pending.socket, pending.claim.request(), LogonGrant.decodeGrant(state)));
         } else if (state.logonOutcome() == LogonOutcome.HANDOVER_PENDING) {

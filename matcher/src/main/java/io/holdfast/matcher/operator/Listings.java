@@ -1,5 +1,6 @@
 package io.holdfast.matcher.operator;
 
+import io.holdfast.admin.OperatorReplies;
 import io.holdfast.engine.Engine;
 import io.holdfast.engine.ReportConsumer;
 import io.holdfast.engine.session.SessionSummary;

@@ -1,5 +1,6 @@
 package io.holdfast.matcher.operator;
 
+import io.holdfast.admin.OperatorReplies;
 import io.holdfast.engine.Engine;
 import io.holdfast.engine.MessageValidator;
 import io.holdfast.matcher.channel.LogProxy;
@@ -25,6 +26,7 @@ import io.holdfast.protocol.sbe.TakeSnapshotDecoder;
 import io.holdfast.protocol.sbe.TransferLeadershipDecoder;
 import java.util.random.RandomGenerator;
 import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
 
 /** Checks and dispatches the messages from operators. An operator's link may always wait, so it has no queue. */
 public final class OperatorService implements LinkHandler {
@@ -207,8 +209,9 @@ public final class OperatorService implements LinkHandler {
             return true;
         }
         if (replica.isLeader()) {
-            return pendingCommands.submitCommand(
-                    link, commandId, replica.getTerm(), MessageChecker.copyMessage(buffer, offset, length));
+            DirectBuffer payload = new UnsafeBuffer();
+            operatorCommand.wrapPayload(payload);
+            return pendingCommands.submitCommand(link, commandId, replica.getTerm(), payload);
         }
         OperatorReplies.sendResult(link, commandId, CommandOutcome.NOT_LEADER);
         return true;

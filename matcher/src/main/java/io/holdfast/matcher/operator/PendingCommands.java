@@ -1,16 +1,18 @@
 package io.holdfast.matcher.operator;
 
+import io.holdfast.admin.OperatorReplies;
 import io.holdfast.matcher.channel.LogProxy;
 import io.holdfast.matcher.replica.Proposer;
 import io.holdfast.platform.link.Link;
-import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.CommandOutcome;
+import io.holdfast.protocol.sbe.MessageHeaderEncoder;
 import io.holdfast.protocol.sbe.OperatorCommandEncoder;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Queue;
-import org.agrona.concurrent.UnsafeBuffer;
+import org.agrona.DirectBuffer;
+import org.agrona.ExpandableArrayBuffer;
 
 /** The operator commands that are in the log and not yet answered. */
 final class PendingCommands {
@@ -39,16 +41,20 @@ final class PendingCommands {
         nextCommandId = firstCommandId;
     }
 
-    /** Appends the OperatorCommand in {@code command}, whose ID it overwrites. Returns false on back pressure. */
-    boolean submitCommand(Link link, long operatorCommandId, long term, UnsafeBuffer command) {
+    /** Appends an OperatorCommand with {@code payload} and the name of the link's operator. Returns false on back pressure. */
+    boolean submitCommand(Link link, long operatorCommandId, long term, DirectBuffer payload) {
         if (entryNumber != proposer.getGatheredEntryNumber()) {
             entryNumber = proposer.getGatheredEntryNumber();
             entryCommandCount = 0;
         }
-        encoder.wrap(command, Messages.HEADER_LENGTH).commandId(nextCommandId);
+        ExpandableArrayBuffer command = new ExpandableArrayBuffer();
+        encoder.wrapAndApplyHeader(command, 0, new MessageHeaderEncoder())
+                .commandId(nextCommandId)
+                .operatorName(link.getPeerCredential().name())
+                .putPayload(payload, 0, payload.capacity());
         if (commandsById.size() + results.size() == MAX_PENDING_COUNT
                 || entryCommandCount == MAX_COMMANDS_PER_ENTRY
-                || !proposer.appendCommand(command, 0, command.capacity())) {
+                || !proposer.appendCommand(command, 0, encoder.limit())) {
             return false;
         }
         entryCommandCount++;

@@ -1,5 +1,6 @@
 package io.holdfast.matcher.operator;
 
+import io.holdfast.admin.OperatorReplies;
 import io.holdfast.platform.link.Link;
 import io.holdfast.protocol.Messages;
 import org.agrona.DirectBuffer;

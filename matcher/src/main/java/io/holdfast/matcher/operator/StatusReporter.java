@@ -2,6 +2,7 @@ package io.holdfast.matcher.operator;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.holdfast.admin.OperatorReplies;
 import io.holdfast.engine.Engine;
 import io.holdfast.matcher.channel.LogProxy;
 import io.holdfast.matcher.channel.LogStatus;

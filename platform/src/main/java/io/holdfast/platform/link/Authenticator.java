@@ -8,7 +8,6 @@ import io.holdfast.platform.NodeId;
 import io.holdfast.platform.link.PeerFilter.Verdict;
 import java.nio.ByteBuffer;
 import java.security.GeneralSecurityException;
-import java.security.MessageDigest;
 import java.util.Arrays;
 import java.util.List;
 import java.util.random.RandomGenerator;
@@ -22,12 +21,15 @@ import javax.crypto.spec.SecretKeySpec;
  * <pre>
  * hello: magic (4) | wire version (2) | matcher count (2) | lowest cluster version (2) | highest cluster version (2)
  *        | node kind (4) | node index (4) | cluster ID (64, zero-padded) | extension marker (4) | nonce (12)
- * proof: HMAC-SHA256(secret, sender's role | dialer's hello | acceptor's hello), or zeros to refuse the peer's proof
+ * extension: public key (32, zeros if there is none) | start time of the process (8)
+ * proof: HMAC-SHA256(key, sender's role | dialer's hello and extension | acceptor's | TLS channel binding), or zeros to
+ *        refuse the peer's proof
  * format IDs: count (1) | 7 IDs (8 each, zero-padded)
- * verdict: accept, retry or refuse (1)
+ * verdict: accept, retry, refuse or duplicate, eight times (1 each), so that damage cannot turn one into another
  * </pre>
  *
- * The last two follow only if both hellos have the marker. A release without them takes it for a part of the nonce.
+ * Only the hello and its proof are sent unless both hellos have the marker. An earlier release takes that for a part of
+ * the nonce.
  */
 final class Authenticator {
     static final int WIRE_VERSION = 2;
@@ -36,13 +38,14 @@ final class Authenticator {
     static final int PREAMBLE_LENGTH = 8;
 
     static final int HELLO_LENGTH = 100;
+    static final int EXTENSION_LENGTH = X25519Keys.KEY_LENGTH + Long.BYTES;
     static final int PROOF_LENGTH = 32;
     static final int MAX_ID_COUNT = 7;
     static final int FORMAT_IDS_LENGTH = 1 + MAX_ID_COUNT * Long.BYTES;
-    static final int VERDICT_LENGTH = 1;
+    static final int VERDICT_LENGTH = 8;
 
     private static final int MAGIC = 0x4B4C4648;
-    private static final int FORMAT_IDS_MARKER = 0x31444946;
+    private static final int EXTENSION_MARKER = 0x31444946;
     private static final int VERSION_OFFSET = 4;
     private static final int MATCHER_COUNT_OFFSET = 6;
     private static final int MIN_VERSION_OFFSET = 8;
@@ -51,14 +54,14 @@ final class Authenticator {
     private static final int INDEX_OFFSET = 16;
     private static final int CLUSTER_ID_OFFSET = 20;
     private static final int MARKER_OFFSET = CLUSTER_ID_OFFSET + ClusterCredentials.MAX_CLUSTER_ID_BYTES;
-    private static final String ALGORITHM = "HmacSHA256";
 
     /** The index in this list is the wire code. */
     private static final List<NodeId.Kind> KINDS =
             List.of(NodeId.Kind.MATCHER, NodeId.Kind.GATEWAY, NodeId.Kind.OPERATOR);
 
     /** The index in this list is the wire code. */
-    private static final List<Verdict> VERDICTS = List.of(Verdict.REFUSE, Verdict.RETRY, Verdict.ACCEPT);
+    private static final List<Verdict> VERDICTS =
+            List.of(Verdict.REFUSE, Verdict.RETRY, Verdict.ACCEPT, Verdict.DUPLICATE);
 
     /** The peer must not get a link. The message names the cause and holds no secret. */
     static final class RefusedException extends Exception {
@@ -74,22 +77,35 @@ final class Authenticator {
     private final byte[] paddedClusterId;
     private final ClusterCredentials credentials;
     private final RandomGenerator random;
+    private final long startTimeNs;
     private final Mac mac;
 
-    Authenticator(NodeId localId, ClusterCredentials credentials, RandomGenerator random) {
+    Authenticator(NodeId localId, ClusterCredentials credentials, RandomGenerator random, long startTimeNs) {
+        this.startTimeNs = startTimeNs;
         this.localId = localId;
         this.clusterId = credentials.clusterId();
         this.paddedClusterId = Arrays.copyOf(clusterId.getBytes(UTF_8), ClusterCredentials.MAX_CLUSTER_ID_BYTES);
         this.credentials = credentials;
         this.random = random;
         try {
-            mac = Mac.getInstance(ALGORITHM);
-            mac.init(new SecretKeySpec(credentials.secret(), ALGORITHM));
+            mac = Mac.getInstance(Keyring.ALGORITHM);
         } catch (GeneralSecurityException e) {
-            throw new IllegalStateException(ALGORITHM + " is not available", e);
+            throw new IllegalStateException(Keyring.ALGORITHM + " is not available", e);
         }
         // Loads the digest classes before the event loop runs.
-        mac.doFinal();
+        createProof(new SecretKeySpec(paddedClusterId, Keyring.ALGORITHM), true, paddedClusterId);
+    }
+
+    Keyring getKeyring() {
+        return credentials.keyring().get();
+    }
+
+    byte[] createExtension(Keyring keyring) {
+        return ByteBuffer.allocate(EXTENSION_LENGTH)
+                .order(LITTLE_ENDIAN)
+                .put(keyring.getPublicKey())
+                .putLong(startTimeNs)
+                .array();
     }
 
     byte[] createHello() {
@@ -103,7 +119,7 @@ final class Authenticator {
                 .putInt(KINDS.indexOf(localId.kind()))
                 .putInt(localId.index())
                 .put(paddedClusterId)
-                .putInt(FORMAT_IDS_MARKER)
+                .putInt(EXTENSION_MARKER)
                 .putInt(random.nextInt())
                 .putLong(random.nextLong())
                 .array();
@@ -123,7 +139,7 @@ final class Authenticator {
     }
 
     /** Returns the identity that {@code hello} claims. */
-    PeerHello decodePeer(byte[] hello) throws RefusedException {
+    NodeId checkHello(byte[] hello) throws RefusedException {
         byte[] peerClusterId = Arrays.copyOfRange(hello, CLUSTER_ID_OFFSET, MARKER_OFFSET);
         if (!Arrays.equals(peerClusterId, paddedClusterId)) {
             String printableId = new String(peerClusterId, UTF_8).trim().replaceAll("\\P{Print}", "?");
@@ -149,22 +165,31 @@ final class Authenticator {
             throw new RefusedException("the peer supports cluster versions " + minVersion + " to " + maxVersion
                     + ", expected one of " + credentials.minVersion() + " to " + credentials.maxVersion());
         }
-        return new PeerHello(peer, maxVersion);
+        return peer;
+    }
+
+    /** {@code extension} is all zeros for a peer that sends none. */
+    static PeerHello decodePeer(NodeId peer, byte[] hello, byte[] extension, Keyring keyring) throws RefusedException {
+        return new PeerHello(
+                peer,
+                readUnsignedShort(hello, MAX_VERSION_OFFSET),
+                ByteBuffer.wrap(extension).order(LITTLE_ENDIAN).getLong(X25519Keys.KEY_LENGTH),
+                keyring.selectKey(peer, Arrays.copyOf(extension, X25519Keys.KEY_LENGTH)));
     }
 
     /** The role is signed too, so that a proof cannot be reflected to its sender. */
-    byte[] createProof(boolean isFromDialer, byte[] dialerHello, byte[] acceptorHello) {
+    byte[] createProof(SecretKeySpec key, boolean isFromDialer, byte[] transcript) {
+        try {
+            mac.init(key);
+        } catch (GeneralSecurityException e) {
+            throw new IllegalStateException("key is unusable for " + Keyring.ALGORITHM, e);
+        }
         mac.update((byte) (isFromDialer ? 'D' : 'A'));
-        mac.update(dialerHello);
-        return mac.doFinal(acceptorHello);
+        return mac.doFinal(transcript);
     }
 
-    boolean isProofValid(byte[] proof, boolean isFromDialer, byte[] dialerHello, byte[] acceptorHello) {
-        return MessageDigest.isEqual(proof, createProof(isFromDialer, dialerHello, acceptorHello));
-    }
-
-    static boolean announcesFormatIds(byte[] hello) {
-        return readInt(hello, MARKER_OFFSET) == FORMAT_IDS_MARKER;
+    static boolean announcesExtension(byte[] hello) {
+        return readInt(hello, MARKER_OFFSET) == EXTENSION_MARKER;
     }
 
     /** Returns the IDs of a peer that announces none. Its release opens only the data directories of a legacy cluster. */
@@ -181,8 +206,8 @@ final class Authenticator {
         return message.array();
     }
 
-    FormatIds decodeFormatIds(byte[] input, int offset) throws RefusedException {
-        ByteBuffer message = ByteBuffer.wrap(input, offset, FORMAT_IDS_LENGTH).order(LITTLE_ENDIAN);
+    FormatIds decodeFormatIds(byte[] input) throws RefusedException {
+        ByteBuffer message = ByteBuffer.wrap(input).order(LITTLE_ENDIAN);
         int count = message.get();
         if (count != 0 && count != credentials.matcherCount()) {
             throw new RefusedException("the peer has " + count + " format IDs, expected " + credentials.matcherCount());
@@ -191,11 +216,16 @@ final class Authenticator {
     }
 
     static byte[] encodeVerdict(Verdict verdict) {
-        return new byte[] {(byte) VERDICTS.indexOf(verdict)};
+        byte[] message = new byte[VERDICT_LENGTH];
+        Arrays.fill(message, (byte) VERDICTS.indexOf(verdict));
+        return message;
     }
 
-    static Verdict decodeVerdict(byte code) {
-        return code >= 0 && code < VERDICTS.size() ? VERDICTS.get(code) : Verdict.REFUSE;
+    static Verdict decodeVerdict(byte[] message) {
+        return VERDICTS.stream()
+                .filter(verdict -> Arrays.equals(message, encodeVerdict(verdict)))
+                .findFirst()
+                .orElse(Verdict.REFUSE);
     }
 
     private static int readUnsignedShort(byte[] message, int offset) {

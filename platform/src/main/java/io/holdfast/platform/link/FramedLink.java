@@ -75,6 +75,11 @@ final class FramedLink implements Link, ConnectionHandler {
     }
 
     @Override
+    public Credential getPeerCredential() {
+        return peer.key().credential();
+    }
+
+    @Override
     public boolean isOpen() {
         return closeReason == null;
     }

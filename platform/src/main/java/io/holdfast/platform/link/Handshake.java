@@ -11,26 +11,40 @@ import io.holdfast.platform.FormatIds;
 import io.holdfast.platform.NodeId;
 import io.holdfast.platform.link.Authenticator.RefusedException;
 import io.holdfast.platform.link.PeerFilter.Verdict;
+import java.nio.ByteBuffer;
+import java.security.MessageDigest;
 import java.util.Arrays;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Mutual challenge-response on one connection: dialer's hello, acceptor's hello, dialer's proof, acceptor's proof. The
+ * Mutual challenge-response on one connection: hellos and their extensions, dialer's proof, acceptor's proof. The
  * acceptor answers even a hello that it refuses, so that the dialer finds the same mismatch. Then each end sends its
  * format IDs, and its verdict on the other's. It reads no byte beyond the handshake, and afterwards forwards the
  * connection's events to the link.
  */
 final class Handshake implements ConnectionHandler {
-    private static final int PROOF_END = HELLO_LENGTH + PROOF_LENGTH;
-    private static final int FORMAT_IDS_END = PROOF_END + Authenticator.FORMAT_IDS_LENGTH;
-    private static final int TOTAL_LENGTH = FORMAT_IDS_END + Authenticator.VERDICT_LENGTH;
+    private static final int TOTAL_LENGTH = HELLO_LENGTH
+            + Authenticator.EXTENSION_LENGTH
+            + PROOF_LENGTH
+            + Authenticator.FORMAT_IDS_LENGTH
+            + Authenticator.VERDICT_LENGTH;
     private static final long CONNECT_TIMEOUT_NS = 500_000_000;
     private static final long HANDSHAKE_TIMEOUT_NS = 3_000_000_000L;
 
+    /** The peer's message that is being read. */
+    private enum Step {
+        PREAMBLE,
+        HELLO,
+        EXTENSION,
+        PROOF,
+        FORMAT_IDS,
+        VERDICT
+    }
+
     /** Gets exactly one call. */
     interface Listener {
-        /** Returns the handler of the connection's further events, or null if it has detached the connection. */
+        /** Returns the handler of the connection's further events, or null if it has detached or closed the connection. */
         @Nullable
         ConnectionHandler onAuthenticated(Connection connection, PeerHello peer);
 
@@ -40,6 +54,8 @@ final class Handshake implements ConnectionHandler {
 
     private final Authenticator authenticator;
     private final PeerFilter filter;
+    private final DuplicateDetector duplicates;
+    private final Keyring keyring;
     private final @Nullable NodeId dialedPeer;
     private final Listener listener;
     private final long startNs;
@@ -48,7 +64,11 @@ final class Handshake implements ConnectionHandler {
     private final UnsafeBuffer inputBuffer = new UnsafeBuffer(input);
     private final UnsafeBuffer outputBuffer = new UnsafeBuffer(new byte[TOTAL_LENGTH]);
     private @Nullable Connection connection;
+    private @Nullable NodeId peerId;
     private @Nullable PeerHello peer;
+    private byte[] transcript = new byte[0];
+    private Step step = Step.PREAMBLE;
+    private int messageOffset;
     private @Nullable ConnectionHandler successor;
     private int receivedBytes;
     private int expectedBytes = PREAMBLE_LENGTH;
@@ -63,11 +83,14 @@ final class Handshake implements ConnectionHandler {
     Handshake(
             Authenticator authenticator,
             PeerFilter filter,
+            DuplicateDetector duplicates,
             @Nullable NodeId dialedPeer,
             Listener listener,
             long nowNs) {
         this.authenticator = authenticator;
         this.filter = filter;
+        this.duplicates = duplicates;
+        this.keyring = authenticator.getKeyring();
         this.dialedPeer = dialedPeer;
         this.listener = listener;
         this.startNs = nowNs;
@@ -136,15 +159,27 @@ final class Handshake implements ConnectionHandler {
                 return;
             }
             receivedBytes += byteCount;
-            switch (receivedBytes) {
-                case PREAMBLE_LENGTH -> handlePreamble();
-                case HELLO_LENGTH -> handleHello();
-                case PROOF_END -> handleProof();
-                case FORMAT_IDS_END -> handleFormatIds();
-                case TOTAL_LENGTH -> handleVerdict(Authenticator.decodeVerdict(input[FORMAT_IDS_END]));
-                default -> {}
+            if (receivedBytes == expectedBytes) {
+                handleMessage(Arrays.copyOfRange(input, messageOffset, expectedBytes));
             }
         }
+    }
+
+    private void handleMessage(byte[] message) throws RefusedException {
+        switch (step) {
+            case PREAMBLE -> handlePreamble();
+            case HELLO -> handleHello();
+            case EXTENSION -> handleExtension(message);
+            case PROOF -> handleProof(message);
+            case FORMAT_IDS -> handleFormatIds(message);
+            case VERDICT -> handleVerdict(Authenticator.decodeVerdict(message));
+        }
+    }
+
+    private void expectMessage(Step nextStep, int length) {
+        step = nextStep;
+        messageOffset = expectedBytes;
+        expectedBytes += length;
     }
 
     private void handlePreamble() throws RefusedException {
@@ -153,53 +188,90 @@ final class Handshake implements ConnectionHandler {
             sendMessage(localHello);
         }
         Authenticator.checkWireVersion(input);
-        expectedBytes = HELLO_LENGTH;
+        expectMessage(Step.HELLO, HELLO_LENGTH - PREAMBLE_LENGTH);
     }
 
     private void handleHello() throws RefusedException {
-        peer = authenticator.decodePeer(input);
-        expectedBytes = PROOF_END;
-        if (isDialer()) {
-            if (!peer.nodeId().equals(dialedPeer)) {
-                throw new RefusedException("the peer is " + peer.nodeId() + ", expected " + dialedPeer);
-            }
-            sendMessage(authenticator.createProof(true, localHello, Arrays.copyOf(input, HELLO_LENGTH)));
+        peerId = authenticator.checkHello(input);
+        if (isDialer() && !peerId.equals(dialedPeer)) {
+            throw new RefusedException("the peer is " + peerId + ", expected " + dialedPeer);
+        }
+        if (Authenticator.announcesExtension(input)) {
+            expectMessage(Step.EXTENSION, Authenticator.EXTENSION_LENGTH);
+            sendMessage(authenticator.createExtension(keyring));
+        } else {
+            handleExtension(new byte[Authenticator.EXTENSION_LENGTH]);
         }
     }
 
-    private void handleProof() throws RefusedException {
-        byte[] peerHello = Arrays.copyOf(input, HELLO_LENGTH);
-        byte[] proof = Arrays.copyOfRange(input, HELLO_LENGTH, PROOF_END);
-        boolean isValid;
+    private void handleExtension(byte[] extension) throws RefusedException {
+        try {
+            peer = Authenticator.decodePeer(getPeerId(), input, extension, keyring);
+        } catch (RefusedException e) {
+            sendMessage(new byte[PROOF_LENGTH]);
+            throw e;
+        }
+        // The binding keeps a holder of the links' TLS key from relaying another's handshake and then using the link.
+        byte[] binding = Authenticator.announcesExtension(input)
+                ? requireNonNull(connection).getChannelBinding()
+                : new byte[0];
+        transcript = ByteBuffer.allocate(2 * receivedBytes + binding.length)
+                .put(isDialer() ? outputBuffer.byteArray() : input, 0, receivedBytes)
+                .put(isDialer() ? input : outputBuffer.byteArray(), 0, receivedBytes)
+                .put(binding)
+                .array();
+        expectMessage(Step.PROOF, PROOF_LENGTH);
         if (isDialer()) {
-            isValid = authenticator.isProofValid(proof, false, localHello, peerHello);
-        } else {
-            isValid = authenticator.isProofValid(proof, true, peerHello, localHello);
-            sendMessage(isValid ? authenticator.createProof(false, peerHello, localHello) : new byte[PROOF_LENGTH]);
+            sendMessage(createProof(true));
+        }
+    }
+
+    private void handleProof(byte[] proof) throws RefusedException {
+        boolean isValid = MessageDigest.isEqual(proof, createProof(!isDialer()));
+        if (!isDialer()) {
+            sendMessage(isValid ? createProof(false) : new byte[PROOF_LENGTH]);
         }
         if (!isValid) {
-            throw new RefusedException("authentication failed: " + getPeerId() + " has a different cluster secret");
+            boolean usesSecret = requireNonNull(peer).key().credential().equals(Credential.SHARED_SECRET);
+            throw new RefusedException("authentication failed: " + getPeerId()
+                    + (usesSecret
+                            ? " has a different cluster secret, or accepts none"
+                            : " does not accept this process's credential, or lacks the private key of its own"));
         }
-        if (Authenticator.announcesFormatIds(peerHello)) {
-            expectedBytes = FORMAT_IDS_END;
+        if (Authenticator.announcesExtension(input)) {
+            expectMessage(Step.FORMAT_IDS, Authenticator.FORMAT_IDS_LENGTH);
             sendMessage(Authenticator.encodeFormatIds(filter.getFormatIds()));
         } else {
-            checkFormatIds(authenticator.getImpliedFormatIds(getPeerId()));
+            checkPeer(authenticator.getImpliedFormatIds(getPeerId()));
             handleVerdict(Verdict.ACCEPT);
         }
     }
 
-    private void handleFormatIds() throws RefusedException {
-        checkFormatIds(authenticator.decodeFormatIds(input, PROOF_END));
-        expectedBytes = TOTAL_LENGTH;
+    private byte[] createProof(boolean isFromDialer) {
+        return authenticator.createProof(requireNonNull(peer).key().key(), isFromDialer, transcript);
+    }
+
+    private void handleFormatIds(byte[] message) throws RefusedException {
+        checkPeer(authenticator.decodeFormatIds(message));
+        expectMessage(Step.VERDICT, Authenticator.VERDICT_LENGTH);
         sendMessage(Authenticator.encodeVerdict(localVerdict));
     }
 
-    private void checkFormatIds(FormatIds peerIds) {
+    private void checkPeer(FormatIds peerIds) {
         localVerdict = peerIds.equals(FormatIds.NONE) ? Verdict.ACCEPT : filter.checkPeer(getPeerId(), peerIds);
+        if (localVerdict == Verdict.ACCEPT && duplicates.checkProcess(requireNonNull(peer), startNs)) {
+            localVerdict = Verdict.DUPLICATE;
+        }
     }
 
     private void handleVerdict(Verdict peerVerdict) throws RefusedException {
+        if (peerVerdict == Verdict.DUPLICATE) {
+            duplicates.onReportedAsDuplicate(getPeerId());
+            throw new RefusedException(getPeerId() + " has met an earlier process with this node's ID");
+        }
+        if (localVerdict == Verdict.DUPLICATE) {
+            throw new RefusedException("two processes run as " + getPeerId() + ", and the peer is the later one");
+        }
         if (localVerdict == Verdict.REFUSE || peerVerdict == Verdict.REFUSE) {
             throw new RefusedException(
                     "the data directory of " + getPeerId() + " is from another `holdfast format` than this node's");
@@ -213,7 +285,7 @@ final class Handshake implements ConnectionHandler {
     }
 
     private NodeId getPeerId() {
-        return requireNonNull(peer).nodeId();
+        return requireNonNull(peerId);
     }
 
     private void sendMessage(byte[] message) {

@@ -14,6 +14,11 @@ public interface Link {
         return ClusterCredentials.FIRST_VERSION;
     }
 
+    /** Returns the credential with which the peer has authenticated. */
+    default Credential getPeerCredential() {
+        return Credential.SHARED_SECRET;
+    }
+
     boolean isOpen();
 
     /** Queues one message. Returns false, and queues nothing, if the send buffer is full or the link is closed. */

@@ -74,8 +74,8 @@ public final class LinkGroup implements Agent {
         return findLink(peer) != null;
     }
 
-    void closeLinks(Predicate<NodeId> isSelected, String reason) {
-        links.stream().filter(link -> isSelected.test(link.getPeer())).forEach(link -> link.close(reason));
+    void closeLinks(Predicate<Link> isSelected, String reason) {
+        links.stream().filter(isSelected).forEach(link -> link.close(reason));
     }
 
     private @Nullable FramedLink findLink(NodeId peer) {

@@ -56,7 +56,7 @@ final class LinkMover {
         return linkedPeers.contains(peer);
     }
 
-    void closeLinks(Predicate<NodeId> isSelected, String reason) {
+    void closeLinks(Predicate<Link> isSelected, String reason) {
         target.execute(() -> targetLinks.closeLinks(isSelected, reason));
     }
 }

@@ -23,6 +23,7 @@ public final class LinkTransport implements Transport {
 
     private static final long REDIAL_DELAY_NS = 15_000_000;
     private static final long REDIAL_DELAY_AFTER_REFUSAL_NS = 500_000_000;
+    private static final long ANNOUNCEMENT_INTERVAL_NS = 1_000_000_000;
 
     /**
      * Sizes and timeouts of each link.
@@ -48,13 +49,16 @@ public final class LinkTransport implements Transport {
     private final Options options;
     private final Authenticator authenticator;
     private final PeerFilter filter;
+    private final DuplicateDetector duplicates;
     private final RefusalLog refusalLog;
     private final ClusterCredentials credentials;
     private final LinkGroup links;
     private final List<Dialer> dialers = new ArrayList<>();
+    private final List<Announcer> announcers = new ArrayList<>();
     private final Deque<Handshake> inboundHandshakes = new ArrayDeque<>();
     private @Nullable LinkMover matcherLinkMover;
     private long nextTimerNs = Long.MIN_VALUE;
+    private Keyring keyring;
 
     public LinkTransport(Environment environment, NodeId localId, ClusterCredentials credentials) {
         this(environment, localId, credentials, Options.DEFAULT);
@@ -76,7 +80,13 @@ public final class LinkTransport implements Transport {
         this.network = createNetwork(environment, credentials);
         this.links = new LinkGroup(environment, options, _ -> {});
         this.options = options;
-        this.authenticator = new Authenticator(localId, credentials, environment.getRandom());
+        this.authenticator = new Authenticator(
+                localId,
+                credentials,
+                environment.getRandom(),
+                environment.getClock().getEpochNanos());
+        this.duplicates = new DuplicateDetector(environment, localId);
+        this.keyring = authenticator.getKeyring();
         this.refusalLog = new RefusalLog(environment.getClock());
         filter.setInvalidationListener(this::closeMatcherLinks);
     }
@@ -96,6 +106,14 @@ public final class LinkTransport implements Transport {
         }
         nextTimerNs = Long.MIN_VALUE;
         environment.requestWakeUp(getNanoTime());
+    }
+
+    /**
+     * Lets {@code peer} see this process even if it is the end that dials, and dials another process with this ID. Until
+     * their first link opens, this end completes a handshake every second and closes the connection.
+     */
+    public void announceTo(NodeId peer, InetSocketAddress address) {
+        announcers.add(new Announcer(peer, address));
     }
 
     /** Changes the address of {@code peer}, if this end is the one that dials. */
@@ -140,17 +158,30 @@ public final class LinkTransport implements Transport {
     }
 
     private void closeMatcherLinks() {
-        closeLinks(peer -> peer.kind() == NodeId.Kind.MATCHER, "the format IDs of this node have changed");
+        closeLinks(link -> link.getPeer().kind() == NodeId.Kind.MATCHER, "the format IDs of this node have changed");
     }
 
-    private void closeLinks(Predicate<NodeId> isSelected, String reason) {
+    private void closeLinks(Predicate<Link> isSelected, String reason) {
         links.closeLinks(isSelected, reason);
         if (matcherLinkMover != null) {
             matcherLinkMover.closeLinks(isSelected, reason);
         }
     }
 
+    private void closeRevokedLinks() {
+        Keyring current = authenticator.getKeyring();
+        if (!current.equals(keyring)) {
+            keyring = current;
+            closeLinks(
+                    link -> !current.acceptsCredential(link.getPeerCredential()), "the peer's credential was revoked");
+        }
+    }
+
     private void checkTimers(long nowNs) {
+        closeRevokedLinks();
+        for (int i = announcers.size() - 1; i >= 0; i--) {
+            announcers.get(i).checkTimers(nowNs);
+        }
         for (int i = 0; i < dialers.size(); i++) {
             dialers.get(i).checkTimers(nowNs);
         }
@@ -170,13 +201,18 @@ public final class LinkTransport implements Transport {
             inboundHandshakes.removeFirst().abort("too many unauthenticated connections");
         }
         Acceptor acceptor = new Acceptor(connection.getRemoteHost(), handler);
-        Handshake handshake = new Handshake(authenticator, filter, null, acceptor, getNanoTime());
+        Handshake handshake = new Handshake(authenticator, filter, duplicates, null, acceptor, getNanoTime());
         handshake.setConnection(connection);
         inboundHandshakes.addLast(handshake);
         return handshake;
     }
 
     private @Nullable ConnectionHandler openLink(Connection connection, PeerHello hello, LinkHandler handler) {
+        if (!authenticator.getKeyring().acceptsCredential(hello.key().credential())) {
+            // It was revoked during the handshake.
+            connection.close();
+            return null;
+        }
         if (matcherLinkMover == null || hello.nodeId().kind() != NodeId.Kind.MATCHER) {
             return links.openLink(connection, hello, handler);
         }
@@ -221,6 +257,46 @@ public final class LinkTransport implements Transport {
         }
     }
 
+    /** See {@link #announceTo}. */
+    private final class Announcer implements Handshake.Listener {
+        private final NodeId peer;
+        private final InetSocketAddress address;
+        private @Nullable Handshake handshake;
+        private long nextAttemptNs = getNanoTime() + ANNOUNCEMENT_INTERVAL_NS;
+
+        Announcer(NodeId peer, InetSocketAddress address) {
+            this.peer = peer;
+            this.address = address;
+        }
+
+        void checkTimers(long nowNs) {
+            if (hasLink(peer) || findDialer(peer) != null) {
+                announcers.remove(this);
+                if (handshake != null) {
+                    handshake.abort("the peer has a link");
+                }
+            } else if (handshake != null) {
+                handshake.checkTimeout(nowNs);
+            } else if (nowNs >= nextAttemptNs) {
+                nextAttemptNs = nowNs + ANNOUNCEMENT_INTERVAL_NS;
+                handshake = new Handshake(authenticator, filter, duplicates, peer, this, nowNs);
+                handshake.setConnection(network.connect(address, handshake));
+            }
+        }
+
+        @Override
+        public @Nullable ConnectionHandler onAuthenticated(Connection connection, PeerHello authenticatedPeer) {
+            handshake = null;
+            connection.close();
+            return null;
+        }
+
+        @Override
+        public void onFailed(String reason, boolean isRefusal) {
+            handshake = null;
+        }
+    }
+
     /** Starts a handshake whenever its peer has no link. */
     private final class Dialer implements Handshake.Listener {
         private final NodeId peer;
@@ -245,14 +321,14 @@ public final class LinkTransport implements Transport {
             if (handshake != null) {
                 handshake.abort("address changed");
             }
-            closeLinks(peer::equals, "address changed");
+            closeLinks(link -> link.getPeer().equals(peer), "address changed");
         }
 
         void checkTimers(long nowNs) {
             if (handshake != null) {
                 handshake.checkTimeout(nowNs);
             } else if (nowNs >= nextDialNs && !hasLink(peer)) {
-                handshake = new Handshake(authenticator, filter, peer, this, nowNs);
+                handshake = new Handshake(authenticator, filter, duplicates, peer, this, nowNs);
                 handshake.setConnection(network.connect(address, handshake));
             }
         }

@@ -13,7 +13,9 @@ public interface PeerFilter {
         ACCEPT,
         /** This node does not know its own cluster yet. */
         RETRY,
-        REFUSE
+        REFUSE,
+        /** An earlier process with the peer's ID is still running. */
+        DUPLICATE
     }
 
     Verdict checkPeer(NodeId peer, FormatIds peerIds);

@@ -23,6 +23,7 @@ final class RingLink implements Link {
     private final Link socketLink;
     private final NodeId peer;
     private final int peerMaxVersion;
+    private final Credential peerCredential;
     private final MessageRing ring;
     private final int maxQueuedBytes;
     private final MessageQueue output = new MessageQueue();
@@ -38,6 +39,7 @@ final class RingLink implements Link {
         this.maxQueuedBytes = maxQueuedBytes;
         peer = socketLink.getPeer();
         peerMaxVersion = socketLink.getPeerMaxVersion();
+        peerCredential = socketLink.getPeerCredential();
     }
 
     @Override
@@ -48,6 +50,11 @@ final class RingLink implements Link {
     @Override
     public int getPeerMaxVersion() {
         return peerMaxVersion;
+    }
+
+    @Override
+    public Credential getPeerCredential() {
+        return peerCredential;
     }
 
     @Override

@@ -11,6 +11,8 @@ import static javax.net.ssl.SSLEngineResult.Status.OK;
 
 import io.holdfast.platform.Connection;
 import java.nio.ByteBuffer;
+import java.security.SecureRandom;
+import javax.net.ssl.ExtendedSSLSession;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLEngineResult;
@@ -21,6 +23,8 @@ import org.jspecify.annotations.Nullable;
 
 /** One {@link SSLEngine} with its buffers. One thread at a time uses it: a worker in a handshake step, else the loop. */
 final class TlsCodec {
+    private static final int CHANNEL_BINDING_LENGTH = 32;
+
     /** What the handshake needs after a step. */
     enum HandshakeResult {
         NEEDS_INPUT,
@@ -181,6 +185,19 @@ final class TlsCodec {
 
     private TlsBuffers getBuffers() {
         return requireNonNull(buffers);
+    }
+
+    /** Returns the tls-exporter value of RFC 9266. The handshake must be complete. */
+    byte[] exportChannelBinding() {
+        try {
+            return ((ExtendedSSLSession) requireNonNull(engine).getSession())
+                    .exportKeyingMaterialData("EXPORTER-Channel-Binding", new byte[0], CHANNEL_BINDING_LENGTH);
+        } catch (SSLException | IllegalStateException e) {
+            // As for TLS 1.2 without an extended master secret. No peer can match these bytes.
+            byte[] randomBytes = new byte[CHANNEL_BINDING_LENGTH];
+            new SecureRandom().nextBytes(randomBytes);
+            return randomBytes;
+        }
     }
 
     private SSLEngine createEngine() throws SSLException {

@@ -112,6 +112,11 @@ final class TlsConnection implements Connection, ConnectionHandler {
     }
 
     @Override
+    public byte[] getChannelBinding() {
+        return codec.exportChannelBinding();
+    }
+
+    @Override
     public String getRemoteHost() {
         return getSocket().getRemoteHost();
     }

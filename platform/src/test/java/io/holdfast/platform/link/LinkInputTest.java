@@ -9,6 +9,7 @@ import static io.holdfast.platform.link.LinkFixture.MATCHER;
 import static io.holdfast.platform.link.LinkFixture.MILLISECOND_NS;
 import static io.holdfast.platform.link.LinkFixture.SECOND_NS;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.holdfast.platform.FormatIds;
@@ -20,13 +21,16 @@ import java.util.List;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
+import javax.crypto.spec.SecretKeySpec;
 import org.junit.jupiter.api.Test;
 
 /** Malformed and missing input from a scripted peer. */
 final class LinkInputTest {
+    private static final int PROOF_OFFSET = HELLO_LENGTH + Authenticator.EXTENSION_LENGTH;
+
     @Test
     void refusesEverySingleByteChangeOfTheHandshake() {
-        for (int index = 0; index < HELLO_LENGTH + PROOF_LENGTH; index++) {
+        for (int index = 0; index < PROOF_OFFSET + PROOF_LENGTH; index++) {
             LinkFixture fixture = new LinkFixture(index);
             ScriptedPeer peer = runHandshake(fixture, index);
             assertThat(peer.hasReachedEnd()).as("index %d", index).isTrue();
@@ -38,14 +42,14 @@ final class LinkInputTest {
     void sendsNoFormatIdsToPeerThatAnnouncesNone() {
         LinkFixture fixture = new LinkFixture(1);
         fixture.matcherNode.start();
-        Authenticator authenticator = new Authenticator(GATEWAY, CREDENTIALS, fixture.simulator.getRandom());
+        Authenticator authenticator = new Authenticator(GATEWAY, CREDENTIALS, fixture.simulator.getRandom(), 1);
         ScriptedPeer peer = ScriptedPeer.connect(fixture.simulator, ADDRESS);
         byte[] hello = flipBit(authenticator.createHello(), HELLO_LENGTH - 16);
         byte[] message = fixture.createBytes(10);
 
         peer.sendBytes(hello);
         fixture.simulator.runFor(10 * MILLISECOND_NS);
-        peer.sendBytes(authenticator.createProof(true, hello, peer.getReceivedBytes()));
+        peer.sendBytes(createDialerProof(authenticator, hello, peer.getReceivedBytes()));
         peer.sendBytes(encodeFrame(message, 0));
         fixture.simulator.runFor(10 * MILLISECOND_NS);
 
@@ -105,7 +109,7 @@ final class LinkInputTest {
     @Test
     void tellsTheDialerOfAnUnknownVersion() {
         LinkFixture fixture = new LinkFixture(1);
-        byte[] hello = new Authenticator(MATCHER, CREDENTIALS, fixture.simulator.getRandom()).createHello();
+        byte[] hello = new Authenticator(MATCHER, CREDENTIALS, fixture.simulator.getRandom(), 1).createHello();
         hello[4] = 9;
         startScriptedAcceptor(fixture).sendBytes(Arrays.copyOf(hello, Authenticator.PREAMBLE_LENGTH));
         fixture.simulator.runFor(10 * MILLISECOND_NS);
@@ -115,7 +119,8 @@ final class LinkInputTest {
 
     @Test
     void sendsTheWireVersionWhereTheFirstReleaseReadsIt() {
-        byte[] hello = new Authenticator(MATCHER, CREDENTIALS, new LinkFixture(1).simulator.getRandom()).createHello();
+        byte[] hello =
+                new Authenticator(MATCHER, CREDENTIALS, new LinkFixture(1).simulator.getRandom(), 1).createHello();
         assertThat(hello).startsWith('H', 'F', 'L', 'K', 2, 0);
     }
 
@@ -123,9 +128,11 @@ final class LinkInputTest {
     void refusesAnAcceptorThatReturnsTheDialersProof() {
         LinkFixture fixture = new LinkFixture(1);
         ScriptedPeer acceptor = startScriptedAcceptor(fixture);
-        acceptor.sendBytes(new Authenticator(MATCHER, CREDENTIALS, fixture.simulator.getRandom()).createHello());
+        acceptor.sendBytes(new Authenticator(MATCHER, CREDENTIALS, fixture.simulator.getRandom(), 1).createHello());
+        acceptor.sendBytes(new byte[Authenticator.EXTENSION_LENGTH]);
         fixture.simulator.runFor(10 * MILLISECOND_NS);
-        acceptor.sendBytes(Arrays.copyOfRange(acceptor.getReceivedBytes(), HELLO_LENGTH, HELLO_LENGTH + PROOF_LENGTH));
+        assertThat(acceptor.getReceivedBytes()).hasSize(PROOF_OFFSET + PROOF_LENGTH);
+        acceptor.sendBytes(Arrays.copyOfRange(acceptor.getReceivedBytes(), PROOF_OFFSET, PROOF_OFFSET + PROOF_LENGTH));
         fixture.simulator.runFor(10 * MILLISECOND_NS);
         assertThat(acceptor.hasReachedEnd()).isTrue();
         assertThat(fixture.gateway.events).isEmpty();
@@ -162,17 +169,30 @@ final class LinkInputTest {
     /** Dials the matcher, and changes the byte at {@code corruptedIndex} of the dialer's hello and proof, if any. */
     private static ScriptedPeer runHandshake(LinkFixture fixture, int corruptedIndex) {
         fixture.matcherNode.start();
-        Authenticator authenticator = new Authenticator(GATEWAY, CREDENTIALS, fixture.simulator.getRandom());
+        Authenticator authenticator = new Authenticator(GATEWAY, CREDENTIALS, fixture.simulator.getRandom(), 1);
         ScriptedPeer peer = ScriptedPeer.connect(fixture.simulator, ADDRESS);
-        byte[] hello = authenticator.createHello();
+        byte[] hello = concatenateBytes(
+                authenticator.createHello(), authenticator.createExtension(authenticator.getKeyring()));
         peer.sendBytes(flipBit(hello, corruptedIndex));
         fixture.simulator.runFor(10 * MILLISECOND_NS);
-        byte[] proof = authenticator.createProof(true, hello, peer.getReceivedBytes());
-        peer.sendBytes(flipBit(proof, corruptedIndex - HELLO_LENGTH));
+        byte[] proof = createDialerProof(authenticator, hello, peer.getReceivedBytes());
+        peer.sendBytes(flipBit(proof, corruptedIndex - PROOF_OFFSET));
         peer.sendBytes(Authenticator.encodeFormatIds(FormatIds.NONE));
         peer.sendBytes(Authenticator.encodeVerdict(PeerFilter.Verdict.ACCEPT));
         fixture.simulator.runFor(10 * MILLISECOND_NS);
         return peer;
+    }
+
+    private static byte[] createDialerProof(Authenticator authenticator, byte[] sent, byte[] received) {
+        return authenticator.createProof(
+                new SecretKeySpec("secret".getBytes(UTF_8), Keyring.ALGORITHM), true, concatenateBytes(sent, received));
+    }
+
+    private static byte[] concatenateBytes(byte[] first, byte[] second) {
+        return ByteBuffer.allocate(first.length + second.length)
+                .put(first)
+                .put(second)
+                .array();
     }
 
     private static byte[] flipBit(byte[] message, int index) {

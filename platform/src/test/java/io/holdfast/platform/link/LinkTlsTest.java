@@ -60,7 +60,7 @@ final class LinkTlsTest {
     }
 
     private static ClusterCredentials createCredentials(SSLContext context) {
-        return new ClusterCredentials(CREDENTIALS.clusterId(), CREDENTIALS.secret(), 0, 1, 1, context);
+        return new ClusterCredentials(CREDENTIALS.clusterId(), CREDENTIALS.keyring(), 0, 1, 1, context);
     }
 
     private void verifyNoLinkOpens() {

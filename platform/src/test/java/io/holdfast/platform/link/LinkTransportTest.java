@@ -162,24 +162,24 @@ final class LinkTransportTest {
     @Test
     void refusesAWrongSecret() {
         fixture.gatewayCredentials = new ClusterCredentials("venue", "other".getBytes(UTF_8));
-        verifyRefusal("authentication failed: matcher-0 has a different cluster secret");
+        verifyRefusal("authentication failed: matcher-0 has a different cluster secret, or accepts none");
     }
 
     @Test
     void refusesAnotherCluster() {
-        fixture.gatewayCredentials = new ClusterCredentials("staging", CREDENTIALS.secret());
+        fixture.gatewayCredentials = new ClusterCredentials("staging", CREDENTIALS.keyring(), 0, 1, 1, null);
         verifyRefusal("the peer belongs to cluster venue, expected staging");
     }
 
     @Test
     void refusesDisjointClusterVersions() {
-        fixture.matcherCredentials = new ClusterCredentials("venue", CREDENTIALS.secret(), 0, 2, 3, null);
+        fixture.matcherCredentials = new ClusterCredentials("venue", CREDENTIALS.keyring(), 0, 2, 3, null);
         verifyRefusal("the peer supports cluster versions 2 to 3, expected one of 1 to 1");
     }
 
     @Test
     void linksOverlappingClusterVersions() {
-        fixture.matcherCredentials = new ClusterCredentials("venue", CREDENTIALS.secret(), 0, 1, 3, null);
+        fixture.matcherCredentials = new ClusterCredentials("venue", CREDENTIALS.keyring(), 0, 1, 3, null);
         openLink();
         assertThat(fixture.gateway.link.getPeerMaxVersion()).isEqualTo(3);
         assertThat(fixture.matcher.link.getPeerMaxVersion()).isEqualTo(1);
@@ -187,8 +187,8 @@ final class LinkTransportTest {
 
     @Test
     void refusesAnotherMatcherCount() {
-        fixture.matcherCredentials = new ClusterCredentials("venue", CREDENTIALS.secret(), 3, 1, 1, null);
-        fixture.gatewayCredentials = new ClusterCredentials("venue", CREDENTIALS.secret(), 1, 1, 1, null);
+        fixture.matcherCredentials = new ClusterCredentials("venue", CREDENTIALS.keyring(), 3, 1, 1, null);
+        fixture.gatewayCredentials = new ClusterCredentials("venue", CREDENTIALS.keyring(), 1, 1, 1, null);
         verifyRefusal("the cluster.toml of matcher-0 has a matcher count of 3, expected 1");
     }
 

@@ -34,7 +34,7 @@ class ArchitectureTest {
 
     /** The code that also runs in the simulator. */
     private static final String[] NODE_PACKAGES = Stream.of(
-                    "cancel", "consensus", "engine", "fix", "gateway", "matcher", "protocol", "platform.link")
+                    "admin", "cancel", "consensus", "engine", "fix", "gateway", "matcher", "protocol", "platform.link")
             .map(name -> ROOT_PACKAGE + name + "..")
             .toArray(String[]::new);
 
@@ -67,12 +67,13 @@ class ArchitectureTest {
                 "protocol: ''",
                 "platform: ''",
                 "config: platform protocol",
+                "admin: platform protocol",
                 "cancel: platform protocol",
                 "consensus: platform",
                 "engine: platform protocol",
                 "fix: protocol",
-                "gateway: cancel config fix platform protocol",
-                "matcher: cancel config consensus engine platform protocol",
+                "gateway: admin cancel config fix platform protocol",
+                "matcher: admin cancel config consensus engine platform protocol",
                 "loadgen: config fix platform protocol"
             })
     void moduleUsesOnlyLowerModules(String module, String allowedModules) {

@@ -153,7 +153,7 @@ class SingleMatcherOperationsTest {
         assertThat(Files.readString(nodes.getLogFile(GATEWAY)) + Files.readString(nodes.getLogFile(MATCHER)))
                 .contains(session.senderCompId())
                 .doesNotContain(wrongPassword, session.password(), "sha256:")
-                .doesNotContain(Files.readString(cluster.getDirectory().resolve("cluster.secret"))
+                .doesNotContain(Files.readString(cluster.getDirectory().resolve("private-gateway-0.key"))
                         .strip());
     }
 

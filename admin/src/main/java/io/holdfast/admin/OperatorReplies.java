@@ -1,4 +1,4 @@
-package io.holdfast.matcher.operator;
+package io.holdfast.admin;
 
 import io.holdfast.platform.link.Link;
 import io.holdfast.protocol.Messages;
@@ -11,10 +11,10 @@ import org.agrona.ExpandableArrayBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /** Sends replies to operators. A link that cannot take one is closed, so a reply is never lost silently. */
-final class OperatorReplies {
+public final class OperatorReplies {
     private OperatorReplies() {}
 
-    static void sendResult(Link link, long commandId, CommandOutcome outcome) {
+    public static void sendResult(Link link, long commandId, CommandOutcome outcome) {
         UnsafeBuffer buffer = new UnsafeBuffer(new byte[Messages.HEADER_LENGTH + CommandResultEncoder.BLOCK_LENGTH]);
         new CommandResultEncoder()
                 .wrapAndApplyHeader(buffer, 0, new MessageHeaderEncoder())
@@ -23,7 +23,7 @@ final class OperatorReplies {
         sendReply(link, buffer, buffer.capacity());
     }
 
-    static void sendPage(Link link, long commandId, long nextCursor, DirectBuffer items, int itemBytes) {
+    public static void sendPage(Link link, long commandId, long nextCursor, DirectBuffer items, int itemBytes) {
         ExpandableArrayBuffer page = new ExpandableArrayBuffer();
         int bodyLength = new ResultPageEncoder()
                 .wrapAndApplyHeader(page, 0, new MessageHeaderEncoder())
@@ -34,7 +34,7 @@ final class OperatorReplies {
         sendReply(link, page, Messages.HEADER_LENGTH + bodyLength);
     }
 
-    static void sendReply(Link link, DirectBuffer buffer, int length) {
+    public static void sendReply(Link link, DirectBuffer buffer, int length) {
         if (!link.offer(buffer, 0, length)) {
             link.close("the send buffer is full");
         }

@@ -1,0 +1,95 @@
+package io.holdfast.admin;
+
+import io.holdfast.platform.Clock;
+import io.holdfast.platform.NodeId;
+import io.holdfast.platform.RefusalLog;
+import io.holdfast.platform.link.Credential;
+import io.holdfast.platform.link.Keyring;
+import io.holdfast.platform.link.Link;
+import io.holdfast.platform.link.LinkHandler;
+import io.holdfast.protocol.MessageLayout;
+import io.holdfast.protocol.Messages;
+import io.holdfast.protocol.sbe.CheckDefinitionsDecoder;
+import io.holdfast.protocol.sbe.CommandOutcome;
+import io.holdfast.protocol.sbe.ListControlsDecoder;
+import io.holdfast.protocol.sbe.ListHistoryDecoder;
+import io.holdfast.protocol.sbe.ListInstrumentsDecoder;
+import io.holdfast.protocol.sbe.ListNumberedMessagesDecoder;
+import io.holdfast.protocol.sbe.ListReportsDecoder;
+import io.holdfast.protocol.sbe.ListSessionsDecoder;
+import io.holdfast.protocol.sbe.OperatorCommandDecoder;
+import io.holdfast.protocol.sbe.QueryCredentialsDecoder;
+import io.holdfast.protocol.sbe.QueryNodeDecoder;
+import java.util.Set;
+import java.util.function.Supplier;
+import org.agrona.DirectBuffer;
+
+/** Stands before a node's handler of operators: refuses what a role does not allow, and records each command. */
+public final class OperatorGuard implements LinkHandler {
+    /** Every other request, also one that is added later, needs the operator role. */
+    private static final Set<Integer> READ_ONLY_TEMPLATE_IDS = Set.of(
+            QueryNodeDecoder.TEMPLATE_ID,
+            ListSessionsDecoder.TEMPLATE_ID,
+            ListInstrumentsDecoder.TEMPLATE_ID,
+            ListControlsDecoder.TEMPLATE_ID,
+            ListReportsDecoder.TEMPLATE_ID,
+            ListNumberedMessagesDecoder.TEMPLATE_ID,
+            CheckDefinitionsDecoder.TEMPLATE_ID,
+            ListHistoryDecoder.TEMPLATE_ID,
+            QueryCredentialsDecoder.TEMPLATE_ID);
+
+    private final NodeId nodeId;
+    private final Clock clock;
+    private final LinkHandler service;
+    private final NodeQueries queries;
+    private final CommandRecorder recorder;
+    private final RefusalLog refusalLog;
+
+    public OperatorGuard(NodeId nodeId, Clock clock, History history, Supplier<Keyring> keyring, LinkHandler service) {
+        this.nodeId = nodeId;
+        this.clock = clock;
+        this.service = service;
+        queries = new NodeQueries(history, keyring);
+        recorder = new CommandRecorder(history);
+        refusalLog = new RefusalLog(clock);
+    }
+
+    @Override
+    public void onLinkOpened(Link link) {
+        if (link.getPeer().kind() == NodeId.Kind.OPERATOR) {
+            service.onLinkOpened(link);
+        } else {
+            link.close(link.getPeer() + " is not an operator");
+        }
+    }
+
+    @Override
+    public boolean onMessage(Link link, DirectBuffer buffer, int offset, int length) {
+        int templateId =
+                length < Messages.HEADER_LENGTH ? MessageLayout.MALFORMED : Messages.getTemplateId(buffer, offset);
+        if (READ_ONLY_TEMPLATE_IDS.contains(templateId)) {
+            return queries.tryAnswerQuery(link, buffer, offset, length)
+                    || service.onMessage(link, buffer, offset, length);
+        }
+        Credential operator = link.getPeerCredential();
+        if (length < Messages.HEADER_LENGTH + Long.BYTES) {
+            link.close("a command of length " + length + " does not start with a commandId");
+        } else if (operator.role() != Credential.Role.OPERATOR) {
+            refusalLog.logRefusal(
+                    operator.name(), "a read-only operator sent the command with templateId " + templateId);
+            OperatorReplies.sendResult(link, buffer.getLong(offset + Messages.HEADER_LENGTH), CommandOutcome.FORBIDDEN);
+        } else if (!service.onMessage(link, buffer, offset, length)) {
+            return false;
+        } else if (templateId != OperatorCommandDecoder.TEMPLATE_ID && link.isOpen()) {
+            recorder.recordNodeCommand(clock.getEpochNanos(), operator.name(), nodeId, buffer, offset, length);
+        }
+        return true;
+    }
+
+    @Override
+    public void onLinkClosed(Link link, String reason) {
+        if (link.getPeer().kind() == NodeId.Kind.OPERATOR) {
+            service.onLinkClosed(link, reason);
+        }
+    }
+}
