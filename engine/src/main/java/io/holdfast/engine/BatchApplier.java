@@ -157,6 +157,7 @@ final class BatchApplier {
             return;
         }
         OrderRequestDecoder request = state.heldRequests.loadRequest(buffer, offset);
+        long sentSeqNum = request.inboundSeqNum();
         boolean isOvertaken = state.heldRequests.isLoadedRequestOvertaken();
         boolean mayBeAnswered = state.heldRequests.mayLoadedRequestBeResent();
         boolean precedesClose = state.heldRequests.doesLoadedRequestPrecedeClose();
@@ -169,7 +170,7 @@ final class BatchApplier {
             onOrderProgress(
                     (state.version.isAtLeast(ClusterVersion.V3) && !mayBeAnswered)
                             ? state.matching.applyHeldRequest(
-                                    request, maxOrderId, noticeOrderId, precedesClose, timestampNs)
+                                    request, sentSeqNum, maxOrderId, noticeOrderId, precedesClose, timestampNs)
                             : state.matching.applyVersion2HeldRequest(
                                     request, maxOrderId, isOvertaken, mayBeAnswered, timestampNs));
         }

@@ -3,31 +3,14 @@ package io.holdfast.simulation;
 import static io.holdfast.simulation.Durations.SECOND_NS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.holdfast.config.GatewaySettings;
-import io.holdfast.config.MatcherSettings;
-import io.holdfast.platform.simulation.SimulatedNode;
-import io.holdfast.platform.simulation.Simulator;
 import io.holdfast.protocol.ClusterVersion;
-import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The GTC order X rests with 30 of 200 filled. Requests name it by a superseded or a refused ClOrdID. */
-class ClOrdIdChainScenarioTest {
-    private static final String BUY = "|55=SYM0|54=1";
-    private static final String TERMS = BUY + "|38=200|40=2|44=5|59=1";
-    private static final String OPEN_STATE = "37=1|14=30|151=170";
-
-    private final ClusterPlan plan =
-            Scenarios.createPlan(ClusterPlan.createConfig(3, 2, MatcherSettings.DEFAULT, GatewaySettings.DEFAULT)
-                    .withDefinitions(List.of(ClusterPlan.createSession(0)), ClusterPlan.createInstruments(1)));
-    private final Simulator simulator = new Simulator(1, plan.machines());
-    private final SimulatedCluster cluster = new SimulatedCluster(plan, simulator, new RunReport(simulator, false));
-    private final SimulatedNode primary = cluster.gateways.getFirst().node;
-    private final ScriptedBroker broker = new ScriptedBroker(simulator, plan.createBroker(0));
-
+/** Requests name the order X by a superseded or a refused ClOrdID. */
+class ClOrdIdChainScenarioTest extends RestingOrderScenario {
     /** What happens between the use of a ClOrdID and the request that names it. */
     enum Event {
         NONE,
@@ -197,10 +180,7 @@ class ClOrdIdChainScenarioTest {
         startOutage();
         assertNotices(OPEN_STATE, "X");
         endOutage();
-        for (int index = 0; index < 2000; index++) {
-            broker.sendMessage("D", "11=IOC" + index + TERMS.replace("59=1", "59=3"));
-        }
-        simulator.runFor(2 * SECOND_NS);
+        addFinishedOrders(2000);
         logOn(false, false);
         startOutage();
         refuseReplace("Y", "CANCEL-X");
@@ -278,16 +258,41 @@ class ClOrdIdChainScenarioTest {
     void showsTheFirstFinishedOrderOfTheDayInThePendingNotice(Event event) {
         startVenue(ClusterVersion.LATEST);
         assertResponse("F", "11=C|41=X" + BUY, "150=4");
-        for (int index = 0; index < 2000; index++) {
-            broker.sendMessage("D", "11=IOC" + index + TERMS.replace("59=1", "59=3"));
-        }
-        simulator.runFor(2 * SECOND_NS);
+        addFinishedOrders(2000);
         applyEvent(event);
         simulator.runFor(2 * SECOND_NS);
 
         startOutage();
 
         assertNotices("37=1|14=30|151=0", "X", "C");
+    }
+
+    @Test
+    void showsTheFirstFinishedOrderOfTheDayRightAfterTheLogonReply() {
+        startVenue(ClusterVersion.LATEST);
+        assertResponse("F", "11=C|41=X" + BUY, "150=4");
+        addFinishedOrders(2000);
+        logOn(true, false);
+        startOutage();
+
+        assertNotices("37=1|14=30|151=0", "X", "C");
+    }
+
+    @Test
+    void sendsNoNoticeForAFinishedOrderThatExceededTheGatewaysBudget() {
+        primary.setMaxHeapBytes(1 << 20);
+        startVenue(ClusterVersion.LATEST);
+        assertResponse("F", "11=C|41=X" + BUY, "150=4");
+        addFinishedOrders(20_000);
+        startOutage();
+
+        broker.sendMessage("F", "11=LATE|41=X" + BUY);
+        broker.sendMessage("D", "11=REFUSED" + TERMS);
+        assertNotices("37=NONE|39=6", "REFUSED");
+        endOutage();
+
+        assertResponse("H", "11=X" + BUY, "150=I|37=1");
+        assertThat(broker.listMessages("11=LATE")).singleElement().asString().contains("|35=9|", "|37=1|");
     }
 
     @Test
@@ -311,14 +316,6 @@ class ClOrdIdChainScenarioTest {
         startOutage();
 
         assertNotices(OPEN_STATE, "X", "ACCEPTED0", "REJECTED0", "Z");
-    }
-
-    private void startVenue(int clusterVersion) {
-        cluster.members.forEach(member -> member.setMaxClusterVersion(clusterVersion));
-        endOutage();
-        logOn(false, true);
-        assertResponse("D", "11=X" + TERMS, "150=0|37=1");
-        assertResponse("D", "11=SELL|55=SYM0|54=2|38=30|40=2|44=5", "150=F|39=2");
     }
 
     private void applyEvent(Event event) {
@@ -362,62 +359,5 @@ class ClOrdIdChainScenarioTest {
         simulator.runFor(SECOND_NS);
         assertThat(broker.listMessages("150=5")).hasSize(replaceCount);
         assertThat(broker.listMessages("35=9")).hasSize(replaceCount);
-    }
-
-    private void logOn(boolean isAtBackup, boolean isReset) {
-        if (isAtBackup) {
-            broker.logOnAtBackup(isReset);
-        } else {
-            broker.logOn(isReset);
-        }
-        cluster.waitUntil("the Logon", () -> !broker.listMessages("35=A").isEmpty());
-    }
-
-    /** Ends an outage of the matchers, while the primary stays down with its journal. */
-    private void moveToBackup(boolean isReset) {
-        broker.disconnect();
-        primary.powerOff();
-        cluster.matchers.forEach(matcher -> matcher.node.start());
-        simulator.runFor(20 * SECOND_NS);
-        logOn(true, isReset);
-    }
-
-    private void closeDay() {
-        SimulatedOperator.closeDay(simulator, cluster.findLeader().orElseThrow());
-        simulator.runFor(SECOND_NS);
-    }
-
-    private void startOutage() {
-        cluster.matchers.forEach(matcher -> matcher.node.kill());
-        simulator.runFor(SECOND_NS);
-    }
-
-    private void endOutage() {
-        cluster.repairAll();
-        cluster.waitUntilLive();
-    }
-
-    private void refuseReplace(String clOrdId, String origClOrdId) {
-        broker.sendMessage("G", "11=" + clOrdId + "|41=" + origClOrdId + TERMS);
-        simulator.runFor(2 * SECOND_NS);
-        assertLastMessage("35=j", "380=4|379=" + clOrdId);
-    }
-
-    private void assertNotices(String expectedFields, String... origClOrdIds) {
-        for (String origClOrdId : origClOrdIds) {
-            assertResponse("F", "11=CANCEL-%s|41=%<s".formatted(origClOrdId) + BUY, "150=6|" + expectedFields);
-        }
-    }
-
-    /** {@code fields} starts with the ClOrdID. */
-    private void assertResponse(String msgType, String fields, String expectedFields) {
-        broker.sendMessage(msgType, fields);
-        simulator.runFor(2 * SECOND_NS);
-        assertLastMessage(fields.substring(0, fields.indexOf('|')), expectedFields);
-    }
-
-    private void assertLastMessage(String selectedField, String expectedFields) {
-        assertThat(broker.listMessages(selectedField).getLast().split("\\|", -1))
-                .contains(expectedFields.split("\\|", -1));
     }
 }

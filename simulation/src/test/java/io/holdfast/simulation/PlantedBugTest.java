@@ -109,15 +109,11 @@ class PlantedBugTest {
     void findsLateCopyThatCancelsLaterOrder() throws ReflectiveOperationException {
         MutatingClassLoader.Mutation noNoticeOrderId = new MutatingClassLoader.Mutation(
                 BATCH_APPLIER, "HeldRequestDecoder.orderId", code -> code.pop().lconst_0());
-        MutatingClassLoader.Mutation noOrderAgeCheck = new MutatingClassLoader.Mutation(
-                REQUEST_HANDLER, "Orders.getOrderId", code -> code.pop2().lconst_0());
-
         assertThat(runMutated(
                                 LateCopySeedSearch.class,
                                 noNoticeOrderId,
-                                noOrderAgeCheck,
                                 skipClOrdIdAgeCheck(REQUEST_HANDLER),
-                                skipClOrdIdAgeCheck(MATCHING_PACKAGE + ".HeldCancelTargets"))
+                                skipClOrdIdAgeCheck(MATCHING_PACKAGE + ".RequestValidator"))
                         .apply("^REPORT_OUT_OF_ORDER.* 150=4 "))
                 .isNotEmpty();
     }
@@ -161,7 +157,7 @@ class PlantedBugTest {
     private static MutatingClassLoader.Mutation skipClOrdIdAgeCheck(String className) {
         return new MutatingClassLoader.Mutation(
                 className,
-                "HeldCancelTargets.isStoredAfter",
+                "RequestPositions.isSentAfter",
                 code -> code.pop2().pop2().iconst_0());
     }
 

@@ -21,9 +21,6 @@ final class ClOrdIdChains extends RegionView {
     /** A text takes at least two words, so half of its handle is unique. */
     private static final int HANDLES_PER_LINK = 2;
 
-    /** In a link: the ClOrdID is that of a held request or a refused replace. */
-    private static final int HELD_BIT = 1 << 31;
-
     private final TextPool texts;
     private final Orders orders;
 
@@ -76,7 +73,7 @@ final class ClOrdIdChains extends RegionView {
 
     /** Returns {@code clOrdId} if its order has no other. */
     int getNextClOrdId(int clOrdId) {
-        int next = getInt(toAddress(clOrdId)) & ~HELD_BIT;
+        int next = getInt(toAddress(clOrdId));
         return next == 0 ? clOrdId : next;
     }
 
@@ -85,14 +82,6 @@ final class ClOrdIdChains extends RegionView {
         if (getInt(toAddress(clOrdId)) != 0) {
             putInt(toAddress(clOrdId), 0);
         }
-    }
-
-    void markHeld(int clOrdId) {
-        putInt(toAddress(clOrdId), getInt(toAddress(clOrdId)) | HELD_BIT);
-    }
-
-    boolean isHeld(int clOrdId) {
-        return (getInt(toAddress(clOrdId)) & HELD_BIT) != 0;
     }
 
     /** Queues the links of about the next {@code count} new ClOrdIDs. */
@@ -105,7 +94,7 @@ final class ClOrdIdChains extends RegionView {
     }
 
     private void setNextClOrdId(int clOrdId, int next) {
-        putInt(toAddress(clOrdId), (getInt(toAddress(clOrdId)) & HELD_BIT) | next);
+        putInt(toAddress(clOrdId), next);
     }
 
     private static long toAddress(int clOrdId) {

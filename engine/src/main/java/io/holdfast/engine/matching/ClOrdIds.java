@@ -22,6 +22,7 @@ final class ClOrdIds {
     private final TextPool texts;
     private final ClOrdIdIndex index;
     private final ClOrdIdChains chains;
+    private final RequestPositions positions;
     private final Orders orders;
     private final Counters counters;
 
@@ -35,12 +36,14 @@ final class ClOrdIds {
             ClOrdIdIndex index,
             TextPool texts,
             ClOrdIdChains chains,
+            RequestPositions positions,
             Orders orders,
             Counters counters) {
         this.seed = new RegionView(memory, "matching.clOrdIds.seed");
         this.texts = texts;
         this.index = index;
         this.chains = chains;
+        this.positions = positions;
         this.orders = orders;
         this.counters = counters;
     }
@@ -133,6 +136,7 @@ final class ClOrdIds {
         if (clOrdId != 0 && isReleased(clOrdId)) {
             removeFromIndex(clOrdId);
             chains.clearLink(clOrdId);
+            positions.removeClOrdId(clOrdId);
             texts.freeText(clOrdId);
         }
         return clOrdId;

@@ -1,31 +1,12 @@
 package io.holdfast.engine.matching;
 
-import io.holdfast.engine.memory.LongTable;
-import io.holdfast.engine.memory.PrefetchQueue;
 import io.holdfast.engine.memory.RegionView;
 import io.holdfast.engine.memory.StateMemory;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.Long2LongHashMap;
 
-/** Finds the order of a held cancel by its OrderID, and tells which ClOrdIDs belong to requests that overtook it. */
+/** Finds the order of a held request by its OrderID. */
 final class HeldCancelTargets {
-    /** A text takes at least two words, so half of its handle is unique. */
-    private static final int HANDLES_PER_TEXT = 2;
-
-    private static final long SEQ_NUM_MASK = 0xFFFF_FFFFL;
-
-    /** By session: the OrderID that was allocated when it last went on without all of its held requests. */
-    private final LongTable sessionBarriers;
-
-    /** By ClOrdID: a barrier that preceded it. That is its session's last one, if its order is older than that. */
-    private final LongTable clOrdIdBarriers;
-
-    /** By the ClOrdID of a held request: its position, which is its session epoch and then its inbound number. */
-    private final LongTable heldPositions;
-
-    /** By session: the last epoch before its latest sequence reset. */
-    private final LongTable resetEpochs;
-
     /** The order handles by OrderID, counted from the last close. */
     private final RegionView todaysOrders;
 
@@ -62,60 +43,14 @@ final class HeldCancelTargets {
     }
 
     HeldCancelTargets(StateMemory memory, Orders orders, SessionOrders sessionOrders, Counters counters) {
-        sessionBarriers = new LongTable(memory, "matching.heldBarriers", 1);
-        clOrdIdBarriers = new LongTable(memory, "matching.clOrdIds.barriers", 1);
-        heldPositions = new LongTable(memory, "matching.clOrdIds.heldPositions", 1);
-        resetEpochs = new LongTable(memory, "matching.resetEpochs", 1);
         todaysOrders = new RegionView(memory, "matching.ordersById");
         this.orders = orders;
         this.sessionOrders = sessionOrders;
         this.counters = counters;
     }
 
-    /** Separates the session's requests so far from its later ones, and returns the maxOrderId of the former. */
-    long addBarrier(int sessionId) {
-        long barrier = counters.allocateOrderId();
-        sessionBarriers.setValue(sessionId, 0, barrier);
-        return barrier - 1;
-    }
-
     void onOrderAccepted(int order, long orderId) {
         todaysOrders.putInt((orderId - counters.getEndOfDayBarrier()) * Integer.BYTES, order);
-    }
-
-    void setResetEpoch(int sessionId, int lastEpoch) {
-        resetEpochs.setValue(sessionId, 0, lastEpoch);
-    }
-
-    void onClOrdIdStored(Request request, int clOrdId, int order) {
-        if (request.sessionEpoch != 0) {
-            heldPositions.setValue(clOrdId / HANDLES_PER_TEXT, 0, computePosition(request));
-        }
-        long barrier = Math.min(sessionBarriers.getValue(request.sessionId, 0), request.maxOrderId);
-        if (barrier != 0 && order != 0 && orders.getOrderId(order) <= barrier) {
-            clOrdIdBarriers.setValue(clOrdId / HANDLES_PER_TEXT, 0, barrier);
-        }
-    }
-
-    /** Tells whether {@code clOrdId} did not yet lead to {@code order}, which may be 0, when {@code request} was sent. */
-    boolean isStoredAfter(Request request, int clOrdId, int order) {
-        long orderId = order == 0 ? 0 : orders.getOrderId(order);
-        return orderId == 0
-                || Math.max(orderId, clOrdIdBarriers.getValue(clOrdId / HANDLES_PER_TEXT, 0)) > request.maxOrderId;
-    }
-
-    /** Tells whether the held request with {@code heldClOrdId} was sent after {@code request}, and so has overtaken it. */
-    boolean isSentAfter(Request request, int heldClOrdId) {
-        long position = heldPositions.getValue(heldClOrdId / HANDLES_PER_TEXT, 0);
-        if (request.sessionEpoch != 0) {
-            return position > computePosition(request);
-        }
-        return position >> Integer.SIZE > resetEpochs.getValue(request.sessionId, 0)
-                && (position & SEQ_NUM_MASK) > request.inboundSeqNum;
-    }
-
-    boolean isReplacedAfter(Request request, int openOrder) {
-        return request.maxOrderId != Long.MAX_VALUE && isStoredAfter(request, orders.getClOrdId(openOrder), openOrder);
     }
 
     /** Returns the session's order with {@code orderId} if it is open or has finished today, else 0. */
@@ -124,16 +59,8 @@ final class HeldCancelTargets {
         return order != 0 && orders.getSessionId(order) == sessionId ? order : findEarlierOrder(sessionId, orderId);
     }
 
-    void prefetchSession(int sessionId, PrefetchQueue queue) {
-        sessionBarriers.prefetchRow(sessionId, queue);
-    }
-
     void dropIndexes() {
         orderIndexes.clear();
-    }
-
-    private static long computePosition(Request request) {
-        return (long) request.sessionEpoch << Integer.SIZE | Math.min(Math.abs(request.inboundSeqNum), SEQ_NUM_MASK);
     }
 
     private int findTodaysOrder(long orderId) {

@@ -152,16 +152,24 @@ public final class MatchingEngine {
     /**
      * Like {@link #applyRequest}, for a request that got a pending notice. It leaves the group as it is.
      *
+     * @param sentSeqNum the MsgSeqNum under which the broker sent the request
      * @param maxOrderId from {@link #addHeldRequestBarrier}, or Long.MAX_VALUE if no later request has been applied
      * @param noticeOrderId the OrderID of the notice, or 0
      * @param precedesClose whether the day closed between the request and that barrier
      */
     public boolean applyHeldRequest(
-            OrderRequestDecoder decoder, long maxOrderId, long noticeOrderId, boolean precedesClose, long timestampNs) {
-        heldRequest.sessionEpoch = decoder.sessionEpoch();
+            OrderRequestDecoder decoder,
+            long sentSeqNum,
+            long maxOrderId,
+            long noticeOrderId,
+            boolean precedesClose,
+            long timestampNs) {
+        heldRequest.decodeRequest(decoder);
+        heldRequest.isHeld = true;
+        heldRequest.sentSeqNum = sentSeqNum;
         heldRequest.noticeOrderId = noticeOrderId;
         heldRequest.isFromEarlierDay = precedesClose || state.counters.getEndOfDayBarrier() > maxOrderId;
-        return startHeldRequest(heldRequest, decoder, maxOrderId, timestampNs);
+        return startHeldRequest(heldRequest, maxOrderId, timestampNs);
     }
 
     /**
@@ -176,25 +184,27 @@ public final class MatchingEngine {
             boolean isOvertaken,
             boolean mayBeAnswered,
             long timestampNs) {
+        version2HeldRequest.decodeRequest(decoder);
         version2HeldRequest.isOvertaken = isOvertaken;
         version2HeldRequest.mayBeAnswered = mayBeAnswered;
-        return startHeldRequest(version2HeldRequest, decoder, maxOrderId, timestampNs);
+        return startHeldRequest(version2HeldRequest, maxOrderId, timestampNs);
     }
 
     /** Lets a session go on without its missing held requests, and returns the highest OrderID that they may affect. */
     public long addHeldRequestBarrier(int sessionId) {
-        return state.heldCancelTargets.addBarrier(sessionId);
+        long maxOrderId = state.counters.allocateOrderId() - 1;
+        state.positions.setMaxOrderId(sessionId, maxOrderId);
+        return maxOrderId;
     }
 
     /** Notes that a reset gives out the inbound numbers of the epochs up to {@code lastEpoch} again. */
     public void onSequenceReset(int sessionId, int lastEpoch) {
-        state.heldCancelTargets.setResetEpoch(sessionId, lastEpoch);
+        state.positions.setResetEpoch(sessionId, lastEpoch);
         state.subscriptions.removeSubscriptions(sessionId);
     }
 
-    private boolean startHeldRequest(Request held, OrderRequestDecoder decoder, long maxOrderId, long timestampNs) {
+    private boolean startHeldRequest(Request held, long maxOrderId, long timestampNs) {
         requireFinishedRequest();
-        held.decodeRequest(decoder);
         held.maxOrderId = maxOrderId;
         held.instrument = state.instruments.findInstrument(held.symbol);
         state.clOrdIds.hashRequest(held);
@@ -203,7 +213,14 @@ public final class MatchingEngine {
 
     /** Called once cluster version 3 is active. From then on {@link #scanOpenOrders} lists every ClOrdID of an order. */
     public void startLinkingClOrdIds() {
+        if (state.clOrdIdChains.isLinking()) {
+            return;
+        }
         state.clOrdIdChains.startLinking();
+        // An image of an earlier version lacks these values, so replicas may differ until now.
+        for (int sessionId = 0; state.policies.isDefined(sessionId); sessionId++) {
+            state.positions.setMaxOrderId(sessionId, state.counters.getLastOrderId());
+        }
     }
 
     private boolean startRequest(Request nextRequest, long timestampNs) {

@@ -23,6 +23,7 @@ final class MatchingState {
     final Orders orders;
     final ClOrdIds clOrdIds;
     final ClOrdIdChains clOrdIdChains;
+    final RequestPositions positions;
     final RefusedClOrdIds refusedClOrdIds;
     final PriceLevels levels;
     final OrderBooks books;
@@ -51,7 +52,8 @@ final class MatchingState {
         attributes = new AttributePool(memory, "matching.attributes");
         orders = new Orders(memory, clOrdIdTexts, texts, attributes);
         clOrdIdChains = new ClOrdIdChains(memory, clOrdIdTexts, orders);
-        clOrdIds = new ClOrdIds(memory, stages.clOrdIdIndex, clOrdIdTexts, clOrdIdChains, orders, counters);
+        positions = new RequestPositions(memory, orders);
+        clOrdIds = new ClOrdIds(memory, stages.clOrdIdIndex, clOrdIdTexts, clOrdIdChains, positions, orders, counters);
         refusedClOrdIds = new RefusedClOrdIds(memory);
         sessionOrders = new SessionOrders(sessionRecords, orders, counters);
         firms = new Firms(memory, policies, orders, sessionOrders);

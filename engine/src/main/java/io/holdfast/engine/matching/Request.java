@@ -26,9 +26,15 @@ final class Request {
     final Attributes attributes = new Attributes();
 
     int sessionId;
+    int sessionEpoch;
+    /** The MsgSeqNum under which the broker sent the request. */
+    long sentSeqNum;
+    /** What the answer reports in its place, which differs for a held request of an earlier connection. */
     long inboundSeqNum;
+
     RequestType type = RequestType.NONE;
     Reason refusal = Reason.NONE;
+    boolean isPossDup;
     boolean isPossResend;
     byte side;
     OrderType orderType = OrderType.NONE;
@@ -45,9 +51,8 @@ final class Request {
     /** A request that was held while its session went on knows only the orders up to this ID. */
     long maxOrderId = Long.MAX_VALUE;
 
-    /** The session epoch of a held request or a refused replace, which may be applied out of order. Else 0. */
-    int sessionEpoch;
-
+    /** It has had a pending notice or a BusinessMessageReject, and may be applied out of order. */
+    boolean isHeld;
     /** The OrderID of a held request's pending notice, or 0. */
     long noticeOrderId;
 
@@ -116,9 +121,12 @@ final class Request {
     private void decodeFixedFields(byte[] bytes, int block) {
         sessionId = ByteArrays.getInt(bytes, block + OrderRequestDecoder.sessionIdEncodingOffset());
         inboundSeqNum = ByteArrays.getLong(bytes, block + OrderRequestDecoder.inboundSeqNumEncodingOffset());
+        sentSeqNum = inboundSeqNum;
+        sessionEpoch = ByteArrays.getInt(bytes, block + OrderRequestDecoder.sessionEpochEncodingOffset());
         type = EnumTables.getRequestType(
                 Byte.toUnsignedInt(bytes[block + OrderRequestDecoder.requestTypeEncodingOffset()]));
         refusal = EnumTables.getRefusal(Byte.toUnsignedInt(bytes[block + OrderRequestDecoder.refusalEncodingOffset()]));
+        isPossDup = bytes[block + OrderRequestDecoder.possDupEncodingOffset()] == Flag.TRUE.value();
         isPossResend = bytes[block + OrderRequestDecoder.possResendEncodingOffset()] == Flag.TRUE.value();
         side = bytes[block + OrderRequestDecoder.sideEncodingOffset()];
         orderType = EnumTables.getOrderType(

@@ -58,19 +58,13 @@ final class RequestHandler {
         int previous = findRefusal(request);
         if (previous != 0) {
             int previousOrder = clOrdIds.getOrder(previous);
-            if (order == 0
-                    || order == previousOrder
-                    || (previousOrder != 0
-                            && state.heldCancelTargets.isStoredAfter(request, previous, previousOrder))) {
+            boolean namesNoOrder = order == 0 && request.noticeOrderId == 0;
+            if (namesNoOrder || order == previousOrder || isSentAfter(request, previous)) {
                 return;
             }
             clOrdIds.removeFromIndex(previous);
         }
         storeClOrdId(request, request.clOrdIdHash, order);
-    }
-
-    private boolean isFromLaterHeldRequest(Request request, int clOrdId) {
-        return state.clOrdIdChains.isHeld(clOrdId) && state.heldCancelTargets.isSentAfter(request, clOrdId);
     }
 
     /** Returns the reusable ClOrdID with the text of the request's own, or 0. */
@@ -110,9 +104,11 @@ final class RequestHandler {
 
     /** A ClOrdID that a later day has used again does not make a held cancel a duplicate. */
     private boolean mayCancelWithReusedClOrdId(Request request, int firstUse) {
+        int order = clOrdIds.getOrder(firstUse);
+        // Without an accepted order, a ClOrdID lasts only for the day on which it was stored.
         return request.isFromEarlierDay
                 && (request.type == RequestType.CANCEL || request.type == RequestType.MASS_CANCEL)
-                && state.heldCancelTargets.isStoredAfter(request, firstUse, clOrdIds.getOrder(firstUse));
+                && (order == 0 || orders.getOrderId(order) == 0 || isSentAfter(request, firstUse));
     }
 
     /** Stores no ClOrdID. If the ClOrdID is in use or a resend may have had the answer, only a cancel's effect remains. */
@@ -215,10 +211,9 @@ final class RequestHandler {
         if (isHidden) {
             clOrdIds.removeFromIndex(clOrdId);
         }
-        if (request.sessionEpoch != 0) {
-            state.clOrdIdChains.markHeld(clOrdId);
+        if (order != 0 && state.isVersion3Active()) {
+            state.positions.addClOrdId(request, clOrdId, order);
         }
-        state.heldCancelTargets.onClOrdIdStored(request, clOrdId, order);
         return clOrdId;
     }
 
@@ -228,23 +223,40 @@ final class RequestHandler {
     }
 
     private int findAmendedOrder(Request request) {
-        int origClOrdId = findOrderClOrdId(request.sessionId, request.origClOrdId, request.origClOrdIdHash);
-        int order = clOrdIds.getOrder(origClOrdId);
-        if (request.noticeOrderId == 0) {
-            // A resent replace is refused, and follows the copies of later cancels.
-            if (request.refusal != Reason.NONE && order != 0 && isFromLaterHeldRequest(request, origClOrdId)) {
-                return 0;
-            }
-            if (request.isFromEarlierDay && state.heldCancelTargets.isStoredAfter(request, origClOrdId, order)) {
-                return 0;
-            }
-        } else if (order == 0 || orders.getOrderId(order) != request.noticeOrderId) {
-            order = state.heldCancelTargets.findOrder(request.sessionId, request.noticeOrderId);
-            if (order != 0) {
-                closer.applyBarriers(request.sessionId, order);
+        return findNamedOrder(request, request.origClOrdId, request.origClOrdIdHash);
+    }
+
+    /**
+     * Returns the order to which {@code text} leads through the requests that the session sent before {@code request}, or 0.
+     * The OrderID of a notice stands in for those of them that are missing here, until a close frees its order's ClOrdIDs.
+     */
+    private int findNamedOrder(Request request, Text text, int hash) {
+        int order = findOrderOfEarlierRequest(request, text, hash);
+        if (request.noticeOrderId != 0 && !isNoticeOrFinishedOrder(request, order)) {
+            int noticeOrder = state.heldCancelTargets.findOrder(request.sessionId, request.noticeOrderId);
+            if (noticeOrder != 0) {
+                closer.applyBarriers(request.sessionId, noticeOrder);
+                return noticeOrder;
             }
         }
-        return order != 0 && orders.getOrderId(order) <= request.maxOrderId ? order : 0;
+        return order != 0 ? order : findOrderOfEarlierRequest(request, text, ClOrdIds.toReusableHash(hash));
+    }
+
+    /** A gateway may lack a finished order, and then takes a duplicate of its ClOrdID for a first use. */
+    private boolean isNoticeOrFinishedOrder(Request request, int order) {
+        long orderId = order == 0 ? 0 : orders.getOrderId(order);
+        return orderId == request.noticeOrderId || (orderId != 0 && !orders.isOpen(order));
+    }
+
+    private int findOrderOfEarlierRequest(Request request, Text text, int hash) {
+        int clOrdId = findClOrdId(request.sessionId, text, hash);
+        boolean yieldsToNotice = request.noticeOrderId != 0 && state.positions.mayHaveBeenDuplicate(clOrdId);
+        return yieldsToNotice || isSentAfter(request, clOrdId) ? 0 : clOrdIds.getOrder(clOrdId);
+    }
+
+    private boolean isSentAfter(Request request, int clOrdId) {
+        int order = clOrdIds.getOrder(clOrdId);
+        return order != 0 && state.positions.isSentAfter(request, clOrdId, order);
     }
 
     private void cancelOrder(Request request, int order) {
@@ -298,11 +310,7 @@ final class RequestHandler {
 
     /** It ignores a gateway's refusal, whose 39=8 would be false for a live order and no cheaper than the truth. */
     private void handleStatus(Request request) {
-        int clOrdId = request.isTruncated
-                ? 0
-                : findOrderClOrdId(
-                        request.sessionId, request.clOrdId, clOrdIds.computeHash(request.sessionId, request.clOrdId));
-        int order = clOrdId == 0 || isFromLaterHeldRequest(request, clOrdId) ? 0 : clOrdIds.getOrder(clOrdId);
+        int order = request.isTruncated ? 0 : findNamedOrder(request, request.clOrdId, request.clOrdIdHash);
         if (order != 0 && request.namesOtherOrderId(orders.getOrderId(order))) {
             reports.reportAnswer(request, 0, FixCodes.EXEC_ORDER_STATUS, Reason.ORDER_ID_MISMATCH);
         } else {
@@ -340,13 +348,8 @@ final class RequestHandler {
             return 0;
         }
         int hash = clOrdIds.computeHash(request.sessionId, clOrdId);
-        return clOrdIds.getOrder(findOrderClOrdId(request.sessionId, clOrdId, hash));
-    }
-
-    /** Returns the ClOrdID with {@code text} that leads to an order, which may be a reusable one, or 0. */
-    private int findOrderClOrdId(int sessionId, Text text, int hash) {
-        int clOrdId = findClOrdId(sessionId, text, hash);
-        return clOrdIds.getOrder(clOrdId) != 0 ? clOrdId : findClOrdId(sessionId, text, ClOrdIds.toReusableHash(hash));
+        int order = clOrdIds.getOrder(findClOrdId(request.sessionId, clOrdId, hash));
+        return order != 0 ? order : findOrderOfEarlierRequest(request, clOrdId, ClOrdIds.toReusableHash(hash));
     }
 
     /** Looks a ClOrdID up as if all background work were done, so an order's last report precedes any reuse of it. */

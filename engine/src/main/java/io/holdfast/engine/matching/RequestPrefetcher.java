@@ -96,7 +96,7 @@ final class RequestPrefetcher {
         for (int index = 0; index < group.size; index++) {
             state.policies.prefetchSession(group.getSessionIds()[index], queue);
             sink.prefetchStream(group.getSessionIds()[index], queue);
-            state.heldCancelTargets.prefetchSession(group.getSessionIds()[index], queue);
+            state.positions.prefetchSession(group.getSessionIds()[index], queue);
         }
         for (int index = 0; index < group.bookVisits.count; index++) {
             levels.prefetchChild(group.bookVisits.getOwnBook(index), queue);

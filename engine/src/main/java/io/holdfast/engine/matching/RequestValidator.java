@@ -64,7 +64,7 @@ final class RequestValidator {
         if (!orders.isOpen(order)) {
             return Reason.ORDER_NOT_OPEN;
         }
-        if (state.heldCancelTargets.isReplacedAfter(request, order)) {
+        if (state.positions.isSentAfter(request, orders.getClOrdId(order), order)) {
             return Reason.ORDER_REPLACED_LATER;
         }
         Instrument instrument = request.instrument;

@@ -40,10 +40,9 @@ public final class StateLayout {
         addRegions(new Region(1, ClusterVersion.V3), """
                 held-requests.closes held-requests.range-applied held-requests.range-applied.free-nodes
                 held-requests.range-applied.lists held-requests.range-applied.nodes held-requests.range-histories
-                matching.clOrdIds.links matching.heldBarriers matching.clOrdIds.barriers matching.ordersById
+                matching.clOrdIds.links matching.ordersById matching.positions.clOrdIds matching.positions.sessions
                 matching.calendar matching.firms matching.priceBands matching.statusChanges matching.subscribers
                 matching.subscriptions matching.subscriptions.buckets matching.subscriptions.overflow
-                matching.clOrdIds.heldPositions matching.resetEpochs
                 """);
     }
 

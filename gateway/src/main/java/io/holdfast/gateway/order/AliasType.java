@@ -2,11 +2,11 @@ package io.holdfast.gateway.order;
 
 /** Why a ClOrdID other than an order's last accepted one leads to that order. */
 enum AliasType {
-    /** The entry is no alias: it holds the order's state. */
+    /** No alias: the order's last accepted ClOrdID. */
     NONE,
     /** The matchers have stored the ClOrdID, so another request with it is a duplicate. */
     COMMITTED,
-    /** Its replace got a BusinessMessageReject, so the broker may use the ClOrdID again. */
+    /** Its request got a BusinessMessageReject, so the broker may use the ClOrdID again. */
     REUSABLE,
     PENDING_REPLACE,
     PENDING_CANCEL

@@ -3,8 +3,8 @@ package io.holdfast.gateway.order;
 import org.agrona.DirectBuffer;
 
 /**
- * The last reported state of one session's orders, by a seeded 64-bit hash of the ClOrdID, for pending notices. The state is
- * under the last accepted ClOrdID, and every other ClOrdID of the order is an alias that lasts as long as the state.
+ * The last reported state of one session's orders, by a seeded 64-bit hash of the ClOrdID, for pending notices. Every ClOrdID
+ * of an order but its last accepted one is an <em>alias</em>.
  */
 public final class OrderCache {
     private static final long MULTIPLIER = 0x9E37_79B9_7F4A_7C15L;
@@ -15,17 +15,15 @@ public final class OrderCache {
     private static final int STORED_ORDERS_PER_FREE_ENTRY = 3;
 
     private final OrderTable table;
-    private final int owner;
+    private final OrderOwner owner;
     private final long seed;
-    private long openOrderCount;
-    private boolean hasDroppedOrders;
     private boolean isReleased;
 
     /** The orders take space in {@code table} until {@link #releaseOrders}. */
     public OrderCache(OrderTable table) {
         this.table = table;
         owner = table.addOwner();
-        seed = mixWord(table.getSeed(), owner);
+        seed = mixWord(table.getSeed(), owner.id);
     }
 
     /** Returns the key of a ClOrdID, which is never 0. */
@@ -43,12 +41,12 @@ public final class OrderCache {
     }
 
     public boolean containsOrder(long key) {
-        return resolveKey(key) != 0;
+        return getOrderHandle(key) != 0;
     }
 
-    /** Returns the key of the last accepted ClOrdID of the order that {@code key} leads to, or 0. */
-    long resolveKey(long key) {
-        return table.resolveKey(owner, key);
+    /** See {@link OrderTable#getOrderHandle}. */
+    int getOrderHandle(long key) {
+        return table.getOrderHandle(owner, key);
     }
 
     /** Fills {@code state} and returns true if {@code key} is known. */
@@ -63,33 +61,45 @@ public final class OrderCache {
     /** Stores {@code state}. A {@code finished} entry is dropped when the table needs its slot. */
     public void putOrder(long key, OrderState state, boolean finished, long nowNs) {
         if (!finished && !isWithinShare(STORED_ORDERS_PER_FREE_ENTRY) && !containsOrder(key)) {
-            hasDroppedOrders = true;
+            owner.hasDroppedOrders = true;
         } else if (!isReleased) {
-            openOrderCount += table.putOrder(owner, key, state, finished, nowNs);
+            table.putOrder(owner, key, state, finished, nowNs);
         }
     }
 
     /** Makes {@code key} lead to the order that {@code targetKey} leads to. Does nothing if there is none. */
     void addAlias(long key, AliasType type, long targetKey, long nowNs) {
-        long orderKey = resolveKey(targetKey);
-        if (orderKey != 0) {
-            putAlias(key, type, orderKey, nowNs);
+        if (!isReleased) {
+            table.putAlias(owner, key, type, targetKey, nowNs);
         }
     }
 
-    /** Superseded ClOrdIDs lead to one entry for the OrderID, so a replace redirects all of them in one step. */
-    void supersedeKey(long oldKey, long newKey, long orderId, long nowNs) {
-        long orderIdKey = mixWord(mixWord(~seed, orderId), seed) | 1;
-        putAlias(orderIdKey, AliasType.COMMITTED, newKey, nowNs);
-        putAlias(oldKey, AliasType.COMMITTED, orderIdKey, nowNs);
+    /** Makes {@code newKey} the last accepted ClOrdID of the order that {@code oldKey} leads to. */
+    void supersedeKey(long oldKey, long newKey, long nowNs) {
+        addAlias(newKey, AliasType.NONE, oldKey, nowNs);
+        addAlias(oldKey, AliasType.COMMITTED, newKey, nowNs);
     }
 
     void removeKey(long key, long nowNs) {
-        putAlias(key, AliasType.COMMITTED, 0, nowNs);
+        if (!isReleased) {
+            table.removeKey(owner, key, nowNs);
+        }
+    }
+
+    /**
+     * Takes note of a pending request whose ClOrdID {@code key} is in use. If the key passes to another order before {@link
+     * #removePendingReuse}, so do the aliases of the refused and pending requests that have named it since this call.
+     */
+    void addPendingReuse(long key, long nowNs) {
+        table.addPendingReuse(owner, key, nowNs);
+    }
+
+    void removePendingReuse(long key, long nowNs) {
+        table.removePendingReuse(owner, key, nowNs);
     }
 
     public long getOpenOrderCount() {
-        return openOrderCount;
+        return owner.openOrderCount;
     }
 
     /** Tells whether the table's budget allows this session another open order. */
@@ -99,24 +109,22 @@ public final class OrderCache {
 
     /** Tells whether an open order or one of its ClOrdIDs may be missing, because the table had no room for it. */
     public boolean hasDroppedOrders() {
-        return hasDroppedOrders || table.hasEvictedAliases(owner);
+        return owner.hasDroppedOrders;
+    }
+
+    /** Tells whether the table has evicted a ClOrdID of an order that finished at or after {@code epochNs}. */
+    boolean hasEvictedOrdersSince(long epochNs) {
+        return owner.evictedFinishTimeNs >= epochNs;
     }
 
     /** Lets the table drop every order of this cache, also those that are stored later. */
     public void releaseOrders() {
-        table.removeOwner(owner, openOrderCount);
-        openOrderCount = 0;
+        table.removeOwner(owner);
         isReleased = true;
     }
 
-    private void putAlias(long key, AliasType type, long targetKey, long nowNs) {
-        if (!isReleased && key != targetKey) {
-            openOrderCount += table.putAlias(owner, key, type, targetKey, nowNs);
-        }
-    }
-
     private boolean isWithinShare(int ordersPerFreeEntry) {
-        return openOrderCount < (table.getMaxOpenOrderCount() - table.getOpenOrderCount()) * ordersPerFreeEntry;
+        return owner.openOrderCount < (table.getMaxOpenOrderCount() - table.getOpenOrderCount()) * ordersPerFreeEntry;
     }
 
     private static long mixWord(long hash, long word) {

@@ -9,6 +9,6 @@ public final class OrderState {
     public int leavesQuantity;
     public byte ordStatus;
 
-    /** For a finished order: a log time within the trading day to which its ClOrdIDs belong. */
+    /** The log time of the report, which is kept once the order has finished: its ClOrdIDs belong to that trading day. */
     long finishTimeNs;
 }

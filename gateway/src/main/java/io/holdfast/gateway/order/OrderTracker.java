@@ -54,13 +54,15 @@ public final class OrderTracker {
         readState(report);
         long key = readKey(cache, report);
         long origKey = report.origClOrdIdLength() == 0 ? 0 : readKey(cache, report);
-        boolean isCancelAnswer = origKey != 0 && execType == EXEC_TYPE_CANCELED;
-        cache.putOrder(isCancelAnswer ? origKey : key, state, state.leavesQuantity == 0, nowNs);
-        // A late copy of a cancel may have a ClOrdID that another order has taken since a close.
-        if (isCancelAnswer && !isInUse(cache, key)) {
+        boolean isAmendment = origKey != 0 && (execType == EXEC_TYPE_CANCELED || execType == EXEC_TYPE_REPLACED);
+        cache.putOrder(isAmendment ? origKey : key, state, state.leavesQuantity == 0, nowNs);
+        if (!isAmendment || origKey == key) {
+            return;
+        }
+        if (execType == EXEC_TYPE_REPLACED) {
+            cache.supersedeKey(origKey, key, nowNs);
+        } else if (takesClOrdId(cache, key, report)) {
             cache.addAlias(key, AliasType.COMMITTED, origKey, nowNs);
-        } else if (origKey != 0 && origKey != key && execType == EXEC_TYPE_REPLACED) {
-            cache.supersedeKey(origKey, key, state.orderId, nowNs);
         }
     }
 
@@ -75,10 +77,7 @@ public final class OrderTracker {
             cache.putOrder(key, state, state.leavesQuantity == 0, nowNs);
         }
         long aliasKey = report.origClOrdIdLength() == 0 ? 0 : readKey(cache, report);
-        if (aliasKey != 0
-                && !cache.containsOrder(aliasKey)
-                && cache.findOrder(key, state)
-                && state.orderId == report.orderId()) {
+        if (aliasKey != 0 && !cache.containsOrder(aliasKey) && leadsToOrder(cache, key, report.orderId())) {
             cache.addAlias(
                     aliasKey, report.reason() == Reason.EXPIRED ? AliasType.REUSABLE : AliasType.COMMITTED, key, nowNs);
         }
@@ -90,11 +89,28 @@ public final class OrderTracker {
         request.sbeRewind().wrapClOrdId(clOrdId);
         request.wrapOrigClOrdId(origClOrdId);
         long key = computeKey(cache, clOrdId);
-        if (isInUse(cache, key) || hasFinishedToday(cache, key)) {
+        if (isInUse(cache, key)) {
             return false;
         }
         cache.addAlias(key, AliasType.REUSABLE, computeKey(cache, origClOrdId), nowNs);
         return true;
+    }
+
+    /** Takes note that the ClOrdID of a new order that gets a BusinessMessageReject leads to no order. */
+    public void trackRefusedOrder(OrderCache cache, OrderRequestDecoder request, long nowNs, long epochNs) {
+        request.sbeRewind().wrapClOrdId(clOrdId);
+        long key = computeKey(cache, clOrdId);
+        if (!cache.containsOrder(key)) {
+            setUnreportedState(request);
+            state.finishTimeNs = epochNs;
+            cache.putOrder(key, state, true, nowNs);
+            cache.addAlias(key, AliasType.REUSABLE, key, nowNs);
+        }
+    }
+
+    /** Tells whether {@code cache} has lost a ClOrdID of an order that finished on the current trading day. */
+    public boolean hasEvictedTodaysOrders(OrderCache cache) {
+        return cache.hasEvictedOrdersSince(dayStartNs.getAsLong());
     }
 
     /** Returns the OrderID that the OrigClOrdID leads to, or 0 for a pending or unknown order. */
@@ -161,8 +177,8 @@ public final class OrderTracker {
     private void findState(OrderCache cache, PendingAmendments amendments, OrderRequestDecoder request) {
         RequestType type = request.requestType();
         boolean isNew = type == RequestType.NEW_ORDER;
-        long origKey = cache.resolveKey(computeKey(cache, origClOrdId));
-        boolean known = !isNew && cache.findOrder(origKey, state);
+        long origKey = computeKey(cache, origClOrdId);
+        boolean known = !isNew && cache.findOrder(origKey, state) && (state.orderId != 0 || state.leavesQuantity > 0);
         if (!known) {
             setUnreportedState(request);
         }
@@ -173,44 +189,42 @@ public final class OrderTracker {
         boolean isAmendment =
                 type == RequestType.CANCEL || (type == RequestType.REPLACE && request.possDup() != Flag.TRUE);
         if (isAmendment && known && state.leavesQuantity > 0) {
-            amendments.addAmendment(type == RequestType.CANCEL, request.inboundSeqNum(), state.orderId, origKey);
+            amendments.addAmendment(
+                    type == RequestType.CANCEL, request.inboundSeqNum(), state.orderId, cache.getOrderHandle(origKey));
         }
     }
 
-    /** The ClOrdID of a refused request leads to its order, whose last accepted ClOrdID the reject names. */
     private void trackRefusal(OrderCache cache, ReportDecoder reject, long nowNs) {
         long key = readKey(cache, reject);
-        if (isPending(cache, key)) {
+        if (reject.kind() == ReportKind.CANCEL_REJECT
+                && reject.orderId() != 0
+                && reject.reason() != Reason.DUPLICATE_CL_ORD_ID
+                && takesClOrdId(cache, key, reject)) {
+            trackRefusedAmendment(cache, key, reject, nowNs);
+        } else if (isPending(cache, key)) {
             cache.removeKey(key, nowNs);
         }
-        if (reject.kind() != ReportKind.CANCEL_REJECT
-                || reject.orderId() == 0
-                || reject.reason() == Reason.DUPLICATE_CL_ORD_ID
-                || isInUse(cache, key)) {
-            return;
-        }
+        cache.removePendingReuse(key, nowNs);
+    }
+
+    /** The ClOrdID {@code key} leads to the order of {@code reject}, whose next field is its last accepted ClOrdID. */
+    private void trackRefusedAmendment(OrderCache cache, long key, ReportDecoder reject, long nowNs) {
+        long origKey = readKey(cache, reject);
+        boolean isOpen = reject.leavesQuantity() > 0;
+        // The last ClOrdID of a finished order may be that of a late copy, and belong to another order.
+        long orderKey = isOpen || leadsToOrder(cache, origKey, reject.orderId()) ? origKey : key;
         readState(reject);
-        if (reject.leavesQuantity() > 0) {
-            long origKey = readKey(cache, reject);
-            cache.putOrder(origKey, state, false, nowNs);
-            cache.addAlias(key, AliasType.COMMITTED, origKey, nowNs);
-        } else {
-            cache.putOrder(key, state, true, nowNs);
-        }
+        cache.putOrder(orderKey, state, !isOpen, nowNs);
+        cache.addAlias(key, AliasType.COMMITTED, orderKey, nowNs);
     }
 
     /** A later cancel or replace may name this request's ClOrdID before its outcome. */
     private void trackRequest(OrderCache cache, OrderRequestDecoder request, long nowNs) {
         long key = computeKey(cache, clOrdId);
-        boolean isRepeat = request.possDup() == Flag.TRUE || request.possResend() == Flag.TRUE;
-        if (isRepeat ? cache.containsOrder(key) : isInUse(cache, key)) {
-            return;
-        }
-        if (hasFinishedToday(cache, key) && request.requestType() != RequestType.NEW_ORDER) {
-            // A matcher may have accepted an order or replace after a close that this gateway has missed.
-            if (request.requestType() == RequestType.REPLACE) {
-                cache.removeKey(key, nowNs);
-            }
+        // A resend may have had its outcome on an earlier day.
+        if (request.possDup() == Flag.TRUE ? cache.containsOrder(key) : isInUse(cache, key)) {
+            // It is a duplicate, unless a close that this gateway has not seen precedes it in the log.
+            cache.addPendingReuse(key, nowNs);
             return;
         }
         switch (request.requestType()) {
@@ -226,16 +240,20 @@ public final class OrderTracker {
         }
     }
 
-    private boolean hasFinishedToday(OrderCache cache, long key) {
-        return cache.findOrder(key, state)
-                && state.leavesQuantity == 0
-                && state.finishTimeNs >= dayStartNs.getAsLong()
-                && cache.getAliasType(key) != AliasType.REUSABLE;
+    /** The late copy of an earlier connection's request may have a ClOrdID that another order has taken since a close. */
+    private boolean takesClOrdId(OrderCache cache, long key, ReportDecoder answer) {
+        return answer.inboundSeqNum() > 0 || isPending(cache, key) || !isInUse(cache, key);
     }
 
-    /** Tells whether an open order has the ClOrdID. */
+    private boolean leadsToOrder(OrderCache cache, long key, long orderId) {
+        return cache.findOrder(key, state) && state.orderId == orderId;
+    }
+
+    /** Tells whether the ClOrdID belongs to an order that is open or has finished today. */
     private boolean isInUse(OrderCache cache, long key) {
-        return cache.findOrder(key, state) && state.leavesQuantity > 0 && cache.getAliasType(key) != AliasType.REUSABLE;
+        return cache.findOrder(key, state)
+                && (state.leavesQuantity > 0 || state.finishTimeNs >= dayStartNs.getAsLong())
+                && cache.getAliasType(key) != AliasType.REUSABLE;
     }
 
     private boolean isPending(OrderCache cache, long key) {
@@ -253,6 +271,7 @@ public final class OrderTracker {
         state.cumulativeQuantity = 0;
         state.leavesQuantity = request.requestType() == RequestType.NEW_ORDER ? state.orderQuantity : 0;
         state.ordStatus = PENDING_NEW;
+        state.finishTimeNs = 0;
     }
 
     private static long computeKey(OrderCache cache, DirectBuffer text) {

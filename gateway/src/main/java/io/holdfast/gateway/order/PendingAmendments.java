@@ -11,6 +11,7 @@ public final class PendingAmendments {
     /** Orders with an OrderID are open, which bounds them. Nothing bounds the orders that are pending themselves. */
     private static final int MAX_UNRESOLVED_COUNT = 8192;
 
+    private static final byte EXEC_TYPE_NEW = '0';
     private static final byte EXEC_TYPE_TRADE = 'F';
 
     /** Two longs in a map that has just doubled. */
@@ -18,7 +19,7 @@ public final class PendingAmendments {
 
     private final ByteBudget budget;
 
-    // From an order's key to the inbound number of its last such request. A ClOrdID's key is odd, an OrderID's even.
+    // From an order's key to the inbound number of its last such request. A handle's key is odd, an OrderID's even.
     private Long2LongHashMap cancels = new Long2LongHashMap(0);
     private Long2LongHashMap replaces = new Long2LongHashMap(0);
     private int unresolvedCount;
@@ -44,13 +45,13 @@ public final class PendingAmendments {
         return lastSeqNum == 0;
     }
 
-    /** {@code orderId} is 0 if no report has shown the order that {@code origClOrdIdKey} names. */
-    void addAmendment(boolean isCancel, long inboundSeqNum, long orderId, long origClOrdIdKey) {
+    /** {@code orderId} is 0 if no report has shown the order that has {@code orderHandle} in the cache. */
+    void addAmendment(boolean isCancel, long inboundSeqNum, long orderId, int orderHandle) {
         if (usedBytes < budget.limitSize(Integer.MAX_VALUE)
                 && (orderId != 0 || unresolvedCount++ < MAX_UNRESOLVED_COUNT)) {
             usedBytes += ENTRY_BYTES;
             budget.addBytes(ENTRY_BYTES);
-            (isCancel ? cancels : replaces).put(orderId == 0 ? origClOrdIdKey : orderId << 1, inboundSeqNum);
+            (isCancel ? cancels : replaces).put(orderId == 0 ? toHandleKey(orderHandle) : orderId << 1, inboundSeqNum);
             lastSeqNum = inboundSeqNum;
         }
     }
@@ -64,10 +65,12 @@ public final class PendingAmendments {
         if (isEmpty() || report.orderId() == 0) {
             return NOT_PENDING;
         }
-        long clOrdIdKey = OrderTracker.readKey(cache, report);
+        // After the acknowledgement, the handle may be one that a rejected order had.
+        boolean isAcknowledgement = report.execType() == EXEC_TYPE_NEW;
+        long handleKey = toHandleKey(isAcknowledgement ? cache.getOrderHandle(OrderTracker.readKey(cache, report)) : 0);
         report.sbeRewind();
-        boolean isCancelPending = resolveOrder(cancels, report.orderId(), clOrdIdKey) > answeredSeqNum;
-        boolean isReplacePending = resolveOrder(replaces, report.orderId(), clOrdIdKey) > answeredSeqNum;
+        boolean isCancelPending = resolveOrder(cancels, report.orderId(), handleKey) > answeredSeqNum;
+        boolean isReplacePending = resolveOrder(replaces, report.orderId(), handleKey) > answeredSeqNum;
         if (report.execType() != EXEC_TYPE_TRADE || report.leavesQuantity() == 0) {
             return NOT_PENDING;
         }
@@ -76,9 +79,13 @@ public final class PendingAmendments {
                 : isReplacePending ? OrderTracker.PENDING_REPLACE : NOT_PENDING;
     }
 
-    /** Moves the entry of a ClOrdID to its order, and returns the order's inbound number, or 0. */
-    private static long resolveOrder(Long2LongHashMap seqNums, long orderId, long clOrdIdKey) {
-        long seqNum = Math.max(seqNums.remove(clOrdIdKey), seqNums.get(orderId << 1));
+    private static long toHandleKey(int orderHandle) {
+        return (long) orderHandle << 1 | 1;
+    }
+
+    /** Moves the entry of a handle to its OrderID, and returns the order's inbound number, or 0. */
+    private static long resolveOrder(Long2LongHashMap seqNums, long orderId, long handleKey) {
+        long seqNum = Math.max(seqNums.remove(handleKey), seqNums.get(orderId << 1));
         if (seqNum != 0) {
             seqNums.put(orderId << 1, seqNum);
         }

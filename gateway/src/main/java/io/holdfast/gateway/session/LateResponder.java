@@ -81,6 +81,10 @@ final class LateResponder {
                 metrics.unavailableRejects.increment();
                 if (request.requestType() == RequestType.REPLACE) {
                     holdRefusedReplace(orders, outbound, isConnected);
+                } else if (request.requestType() == RequestType.NEW_ORDER
+                        && orders.mayLackClOrdIds(outbound.getReportIndex())) {
+                    // A cancel that names an unknown ClOrdID would get no notice.
+                    orderTracker.trackRefusedOrder(orders.getCache(), request, clock.getNowNs(), clock.getEpochNs());
                 }
                 sendResponse(
                         flow,
@@ -190,9 +194,9 @@ final class LateResponder {
                 .limit();
     }
 
-    /** Returns 0 if the order is not loaded yet. The request's outcome is then its first response. */
+    /** Returns 0 if the cache may lack the order. The request's outcome is then its first response. */
     private int encodeNotice(ReportedOrders orders, OutboundSequence outbound) {
-        if (!orders.hasAllOrders(outbound.getReportIndex())
+        if (orders.mayLackClOrdIds(outbound.getReportIndex())
                 && orderTracker.namesUnknownOrder(orders.getCache(), request)) {
             return 0;
         }

@@ -49,7 +49,7 @@ final class LogonReplyGate {
 
     /** With {@code isOutputFull}, the reports after {@code sentReportIndex} cannot be queued behind the reply. */
     void openIfDue(ReportedOrders orders, long sentReportIndex, boolean isOutputFull) {
-        if (orders.hasAllOrders(sentReportIndex)
+        if (orders.hasAllOpenOrders(sentReportIndex)
                 || (orders.isComplete() && isOutputFull)
                 || clock.getNowNs() - logonNs >= MAX_DELAY_NS) {
             open();

@@ -23,11 +23,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A session's orders as its broker knows them: those of earlier connections, and those reported since. */
 final class ReportedOrders implements Fetch {
-    /** The Logon reply waits for the page that reaches this many ClOrdIDs of finished orders. */
-    private static final int LOADED_FINISHED_COUNT = 128;
-
-    /** The order table keeps no more than this. */
-    private static final int MAX_FINISHED_COUNT = 980_000;
+    /** The Logon reply waits for the day's finished orders until the load has taken this long. */
+    private static final long FINISHED_ORDERS_TIMEOUT_NS = 250_000_000L;
 
     private final LoopClock clock;
     private final FetchScheduler fetches;
@@ -43,8 +40,10 @@ final class ReportedOrders implements Fetch {
     private @Nullable RefusedReplaces refusedReplaces;
 
     private long cursor;
-    private int finishedCount;
+    private long loadStartNs;
+    /** The Logon reply waits for no further page. */
     private boolean complete;
+
     private boolean hasOlderOrders;
 
     /** The newest report whose effect the loaded orders may show. */
@@ -69,6 +68,7 @@ final class ReportedOrders implements Fetch {
 
     /** Starts loading, unless the session has never had a report. */
     void startLoading(LogonGrant grant) {
+        loadStartNs = clock.getNowNs();
         complete = grant.lastReportIndex() == 0;
         if (!complete) {
             fetches.schedule(this);
@@ -84,8 +84,13 @@ final class ReportedOrders implements Fetch {
     }
 
     /** Tells whether the cache holds every order that is open after the report {@code sentReportIndex}. */
-    boolean hasAllOrders(long sentReportIndex) {
+    boolean hasAllOpenOrders(long sentReportIndex) {
         return complete && !cache.hasDroppedOrders() && sentReportIndex >= lastReportIndex;
+    }
+
+    /** Tells whether the cache may lack a ClOrdID of an order that is open or has finished today. */
+    boolean mayLackClOrdIds(long sentReportIndex) {
+        return !hasAllOpenOrders(sentReportIndex) || cursor != 0 || orderTracker.hasEvictedTodaysOrders(cache);
     }
 
     OrderCache getCache() {
@@ -156,17 +161,19 @@ final class ReportedOrders implements Fetch {
         }
         int position = reply.limit() + OpenOrdersDecoder.ordersHeaderLength();
         int limit = position + reply.ordersLength();
+        boolean hasReachedFinishedOrders = false;
         for (; position < limit; position += LENGTH_PREFIX_SIZE + buffer.getInt(position)) {
-            if (orderTracker.loadOrder(cache, buffer, position + LENGTH_PREFIX_SIZE, clock.getNowNs())) {
-                finishedCount++;
-            }
+            hasReachedFinishedOrders |=
+                    orderTracker.loadOrder(cache, buffer, position + LENGTH_PREFIX_SIZE, clock.getNowNs());
         }
         cursor = reply.cursor();
-        complete = cursor == 0 || finishedCount >= LOADED_FINISHED_COUNT;
+        complete |= cursor == 0
+                || (hasReachedFinishedOrders && clock.getNowNs() - loadStartNs >= FINISHED_ORDERS_TIMEOUT_NS);
         if (!complete) {
             fetches.schedule(this);
         }
-        hasOlderOrders = complete && cursor != 0 && finishedCount < MAX_FINISHED_COUNT;
+        hasOlderOrders = complete && cursor != 0 && !orderTracker.hasEvictedTodaysOrders(cache);
+        loadOlderOrders();
         session.onOpenOrdersLoaded();
         return true;
     }

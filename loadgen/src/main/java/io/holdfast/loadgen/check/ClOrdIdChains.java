@@ -24,7 +24,6 @@ final class ClOrdIdChains {
 
     // By the index of the request.
     private final BitSet hasResponse = new BitSet();
-    private final BitSet hasGatewayResponse = new BitSet();
     private final BitSet hasCancelReject = new BitSet();
     private final Int2IntHashMap reuseAcceptanceIndexes = new Int2IntHashMap(0);
 
@@ -39,8 +38,6 @@ final class ClOrdIdChains {
         hasResponse.set(response.getLink());
         if (response.getType() == EventType.CANCEL_REJECT) {
             hasCancelReject.set(response.getLink());
-        } else if (response.isPendingNotice() || response.getType() == EventType.BUSINESS_REJECT) {
-            hasGatewayResponse.set(response.getLink());
         }
     }
 
@@ -85,9 +82,7 @@ final class ClOrdIdChains {
             return null;
         }
         OrderState first = findOrderOfRequest(clOrdId, report);
-        int reuseIndex = allowsDayClose || mayBeResolvedByGateway(clOrdId, requestIndex, report)
-                ? findReuseIndex(clOrdId, requestIndex)
-                : 0;
+        int reuseIndex = allowsDayClose ? findReuseIndex(clOrdId, requestIndex) : 0;
         if (reuseIndex == 0 || (first != null && first.isOpen())) {
             return first;
         }
@@ -116,24 +111,14 @@ final class ClOrdIdChains {
                 && mustLeadToOrder(event.getOrigClOrdId(), clOrdId, report);
     }
 
-    /** Returns whether a gateway may have followed a reuse from {@code clOrdId} to an order without an acknowledgement. */
-    boolean mayNameUnacknowledgedOrder(int clOrdId, int requestIndex, Event report) {
-        int reuseIndex =
-                mayBeResolvedByGateway(clOrdId, requestIndex, report) ? findReuseIndex(clOrdId, requestIndex) : 0;
+    /** Returns whether {@code clOrdId} leads to an order without an acknowledgement if a close has allowed each reuse. */
+    boolean mayNameUnacknowledgedOrder(int clOrdId, int requestIndex) {
+        int reuseIndex = findReuseIndex(clOrdId, requestIndex);
         return IntStream.of(clOrdId, reuseIndex)
                 .anyMatch(index -> index != 0
                         && orders[index] == null
                         && (history.getEvent(index, event).getType().isNewOrder()
-                                || mayNameUnacknowledgedOrder(event.getOrigClOrdId(), index, report)));
-    }
-
-    /** A gateway does not keep the ClOrdIDs of finished orders, so without a majority it takes a reused one as new. */
-    private boolean mayBeResolvedByGateway(int clOrdId, int requestIndex, Event report) {
-        return requestIndex != UNSOLICITED
-                && (hasGatewayResponse.get(report.getLink())
-                        || hasGatewayResponse.get(requestIndex)
-                        || hasGatewayResponse.get(findReuseIndex(clOrdId, requestIndex))
-                        || history.getEvent(requestIndex, event).hasFlag(Event.GAP_FILLED | Event.POSS_DUP));
+                                || mayNameUnacknowledgedOrder(event.getOrigClOrdId(), index)));
     }
 
     private boolean isAcceptedBefore(int reuseIndex, int eventIndex) {

@@ -239,9 +239,7 @@ final class OrderChecker {
     /** Takes an answer that finds no order by {@code clOrdId}. */
     private void checkUnknownOrder(Event report, int clOrdId) {
         OrderState order = isHeldCancel && noticeOrder != null ? noticeOrder : findRequiredOrder(report, clOrdId);
-        if (order != null
-                && !chains.mayBeForgotten(order)
-                && (order.isOpen() || !chains.mayNameUnacknowledgedOrder(clOrdId, request.getIndex(), report))) {
+        if (order != null && !chains.mayBeForgotten(order)) {
             findings.addViolation(ViolationKind.ORDER_LOST, report, order);
         }
     }
@@ -303,10 +301,13 @@ final class OrderChecker {
             return notice.getCumulativeQuantity() == order.cumulativeQuantity
                     && notice.getLeavesQuantity() == order.getLeavesQuantity();
         }
-        return notice.getCumulativeQuantity() == 0
-                && (notice.getLeavesQuantity() == 0
-                        || chains.mayNameUnacknowledgedOrder(request.getOrigClOrdId(), request.getIndex(), notice))
-                && (!order.isOpen() || findRequiredOrder(notice, request.getOrigClOrdId()) == null);
+        if (notice.getCumulativeQuantity() != 0) {
+            return false;
+        }
+        int origClOrdId = request.getOrigClOrdId();
+        return chains.mayBeForgotten(order)
+                ? notice.getLeavesQuantity() == 0 || chains.mayNameUnacknowledgedOrder(origClOrdId, request.getIndex())
+                : notice.getLeavesQuantity() == 0 && findRequiredOrder(notice, origClOrdId) == null;
     }
 
     private boolean isAnswerTo(Event report, EventType expectedType) {

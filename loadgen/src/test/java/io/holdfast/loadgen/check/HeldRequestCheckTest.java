@@ -28,6 +28,7 @@ class HeldRequestCheckTest {
             new SessionProfile("S", "F", false, false, false, false, false), ChunkPool.createOnHeap(), 0);
     private int nextSeqNum = 1;
     private long closeEpochNs = CheckOptions.NO_CLOSE;
+    private boolean allowsDayClose = true;
     private Event order;
 
     @BeforeEach
@@ -99,6 +100,21 @@ class HeldRequestCheckTest {
         receiveReport(cancel, Codes.PENDING_CANCEL).setOrderIdHash(0);
         receiveReport(cancel, Codes.CANCELED);
 
+        assertThat(findViolations()).containsExactly(ViolationKind.WRONG_PENDING_NOTICE);
+    }
+
+    @Test
+    void reportsNoticeWithoutOrderIdOfFinishedOrderUnlessTheDayMayClose() {
+        receiveReport(sendRequest(EventType.CANCEL, order.getIndex()), Codes.CANCELED);
+        int lastClOrdId = history.getEventCount() - 2;
+        Event cancel = sendRequest(EventType.CANCEL, lastClOrdId);
+        Event notice = receiveReport(cancel, Codes.PENDING_CANCEL);
+        notice.setOrderIdHash(0);
+        notice.setLeavesQuantity(0);
+        receiveCancelReject(cancel, Codes.CANCELED, Codes.CANCEL_TOO_LATE);
+
+        assertThat(findViolations()).isEmpty();
+        allowsDayClose = false;
         assertThat(findViolations()).containsExactly(ViolationKind.WRONG_PENDING_NOTICE);
     }
 
@@ -191,7 +207,7 @@ class HeldRequestCheckTest {
                 defaults.responseTimeout(),
                 defaults.gateways(),
                 /* allowOperatorCancels= */ false,
-                /* allowDayClose= */ true,
+                allowsDayClose,
                 closeEpochNs,
                 defaults.maxClockError());
         Recording recording = new Recording(
