@@ -44,9 +44,55 @@ message since the copy was made, as is normal for a busy session.
 ## What no mark can detect
 
 A disk image taken during an outage, or in the 250 ms before it, and restored after the gateway sent more in that same
-outage, looks current. Treating every journal that ends inside an outage as suspect would close this, at the price of
-exact numbering after every crash during an outage, which is the far likelier event. The limit is in
-`docs/guarantees.md`.
+outage, looks current. The question was opened again after gateways got held copies on other nodes and a witness file.
+A script ran three histories. In each, a session is logged on, all other nodes are killed, and 2 s later an image of the
+gateway's disk is taken. The gateway later loses power, and all nodes start.
+
+| after the image | the broker has received | all five disks at the start | Logon reply |
+| --- | --- | --- | --- |
+| The gateway sends nothing, and its disk stays | 34=1 | Reference | 34=2, right |
+| It answers two TestRequests, and the image is restored | 34=1 to 3 | Equal hashes | 34=2, reused |
+| The same with a full disk, as in seed 6200925 | 34=1 to 3 | Equal hashes | 34=2, reused |
+
+The broker sent the same messages in all three, and the clocks agree. So whatever the venue does after the restore, it
+also does after the ordinary crash. One behaviour would have to be right for both, and none is. Let R be a committed
+report above the committed frontier, and N the first number above it:
+
+- In an ordinary crash, the gateway may have sent R as N, since a report needs no record. With an intact disk, R must not
+  repeat under a new number. So R keeps N.
+- Before a restore, the gateway may have sent a heartbeat as N, and never received R. The broker will not ask for N again,
+  and no committed report may be lost. So R needs a new number.
+
+| option | why it fails |
+| --- | --- |
+| Skip the lease unless the disk is proven current | No disk can be proven current: to the other nodes, a power loss looks like a partition in which the gateway goes on sending. So every crash would repeat reports with 97=Y, which the interface allows only after a move, a lost disk or a reset. A 32-bit MsgSeqNum would last for 500 crashes. |
+| Skip it only if the journal ends inside an outage | An image from just before the outage has an empty journal. A crash in an outage would still repeat reports. |
+| Number the reports exactly, and then skip the lease | The Logon is high enough, but R is lost silently. Today the broker's engine at least refuses a Logon that is too low. |
+| The witness file, or a second file with the mark | The image restores it too. |
+| Send each mark to the nodes that store held copies | It exposes the image if one of them was reachable in the outage and is at the restart. A gateway that is cut off from all must still respond within 2 s, which is the script above. Not built. |
+| Compare the journal's inode or change time | A volume snapshot keeps both. A `chown` or a move of an intact directory changes them. |
+| Send nothing without a commit | Heartbeats and responses stop in every outage. |
+
+Only the broker knows. One whose NextExpectedMsgSeqNum exceeds the reply's number is refused with a Logout, and an operator can set the number.
+An emptied disk is always detected, so `docs/guarantees.md` says to empty a gateway's disk instead of restoring it.
+
+## Undelivered local messages
+
+A close reclaimed every notice and BusinessMessageReject of an expired day, because only reports had a delivery frontier.
+In seed 7108165, with a retention of 0, a resend then gap-filled a status request's only outcome. With the default
+retention, a broker that stays away for four days loses it too.
+
+| option | verdict |
+| --- | --- |
+| Keep a local message until a later report is delivered | No new field, but a session without further reports would keep its rejects for ever. |
+| Store it as a report | It would be repeated after a reset, where its RefSeqNum means another request. |
+| A frontier of all written numbers | Each heartbeat would cause a second record. |
+| A frontier of the stored local messages, `deliveredSeqNum` | Chosen. It costs 8 bytes in each record, and one watermark for each connection. |
+
+The gateway does not know which numbers before its Logon reply are stored messages. So it reports no frontier until the
+broker has responded and has then needed no resend for 5 s. The delay costs nothing, since only a close reads the frontier.
+What a pass under cluster version 2 reclaimed stays reclaimed, although its runs may still be listed: the first later pass
+records that position. Two cases of `ReclaimScenarioTest` got a gap fill before the change.
 
 ## Moves between running gateways
 

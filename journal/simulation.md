@@ -168,7 +168,7 @@ No sentence covers these. Each limits the faults under which a promise can hold.
 | A gateway's restart counts as a lost disk | Its disk was full, hung or failing, and it has not had a leader and a working disk for 2 s since | It goes on without its journal. | |
 | No old image is restored on a gateway | It is in that same state | It has sent more than any mark records, like the image that was always excluded. | 15146 |
 | A response takes over 2 s | The gateway's disk hangs, or all its writes fail while it has no majority | A restart would reuse the numbers of anything that it sent. | |
-| Reports are gap-filled, and the numbering is not checked | The retention is 0, and the operator closed the day twice | They were reclaimed. | 172 |
+| Received messages are gap-filled, and the numbering of a session with a lease of events is not checked | The retention is 0, and the operator closed the day twice | They were reclaimed. [Undelivered ones are not](sequence-numbers.md#undelivered-local-messages). | 172 |
 | The scheduled close does not happen | The operator closed the day | That replaces an overdue close. | 3717 |
 | TransactTime is off by a clock's error | That clock is a gateway's, or is outside the minority | A majority of the clocks may be wrong, and a gateway stamps its own notices. | |
 | TransactTime is off by the load's duration too | A clock was set back, and any matcher may fail | Log time stands still until a majority of the clocks has passed it. | 348, 1041515 |
@@ -229,15 +229,10 @@ gateway read the rest at the documented 120 a second.
 
 ## What stays open
 
-The old gateway disk that no mark detects (sequence-numbers.md) has no sound fix inside the venue: during an outage
-nothing but that disk knows what was sent. The schedule reads the mark from the journal and skips those images.
-It misses one case (seed 6200925 at 2028f4d): a gateway with a full disk overwrites its mark with 0, sends from memory and
-restarts, and an image with the last committed mark is restored in the same outage.
-
-With a retention of 0, two closes reclaim a BusinessMessageReject that the broker has not received, and a resend gap-fills
-it. In seed 7108165 that was the only outcome of a throttled status request. The schedule permits the closes because no
-session has a sequence gap, although responses wait for a majority. Keeping undelivered local messages, as undelivered
-reports are kept, would change the replicated reclaim rule.
+The old gateway disk that no mark detects [has no sound fix inside the venue](sequence-numbers.md#what-no-mark-can-detect).
+The schedule reads the mark from the journal and skips those images. It misses one of them, so seed 6200925 at 2028f4d
+stays failing: a gateway with a full disk overwrites its mark with 0, sends from memory and restarts, and an image with the
+last committed mark is restored in the same outage. The exclusion was not widened for it.
 
 Seeds 8100391 at e57a710 and 9128711 at 6e0df75 fail in the same way. In an outage, a new order with 97=Y reuses a ClOrdID
 that a close frees, and gets 150=A. A replace Y of it gets 380=4. The order is then accepted, but a replace with 41=Y gets

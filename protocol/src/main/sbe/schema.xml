@@ -247,6 +247,8 @@
            description="Not 0: the report at reportIndex was sent with this OrdStatus(39)"/>
     <field name="reconnectTimeoutS" id="10" type="uint16" sinceVersion="3"
            description="Read only with closesSession. Not 0: an operator asked for the Logout, and cancel-on-disconnect waits this long"/>
+    <field name="deliveredSeqNum" id="11" type="int64" sinceVersion="3"
+           description="Every stored local message through this MsgSeqNum was written to the socket of the broker"/>
     <data name="body" id="8" type="Payload"
            description="Empty for a session message, else a PendingNotice or BusinessReject"/>
   </sbe:message>

@@ -59,6 +59,7 @@ class EndOfDayTest {
         absent.logOn(PRIMARY);
         busy.logOn(PRIMARY);
         absent.sendBusinessReject(2, 0);
+        absent.sendRecord(record -> record.deliveredSeqNum(2));
         executeTrades(absent, 2);
         absent.close(8, 6);
         executeTrades(busy, 1000);
@@ -84,6 +85,46 @@ class EndOfDayTest {
         fixture.takeSnapshot();
         assertThat(listSegments()).hasSize(1);
         assertThat(absent.resendAll()).isEmpty();
+    }
+
+    @Test
+    void compactsSegmentsToUndeliveredLocalMessages() {
+        TestSession absent = fixture.addSession("F");
+        TestSession busy = fixture.addSession("G");
+        absent.logOn(PRIMARY);
+        busy.logOn(PRIMARY);
+        for (int seqNum = 2; seqNum <= 201; seqNum++) {
+            absent.sendBusinessReject(seqNum, 0);
+            executeTrades(busy, 5);
+        }
+        absent.sendRecord(record -> record.deliveredSeqNum(51));
+        busy.sendWatermark(4000, 4000);
+        closeDay();
+        closeDay();
+
+        assertThat(fixture.restoreAndScrub(fixture.takeSnapshot())).isTrue();
+        assertThat(countSegmentBytes()).isLessThan(3 * SEGMENT_SIZE);
+        assertThat(absent.resendAll()).hasSize(150).startsWith("52=local");
+
+        absent.sendRecord(record -> record.deliveredSeqNum(201));
+        closeDay();
+        fixture.takeSnapshot();
+        assertThat(listSegments()).hasSize(1);
+        assertThat(absent.resendAll()).isEmpty();
+    }
+
+    @Test
+    void keepsLocalMessageWhoseNumberWasDeliveredBeforeReset() {
+        TestSession session = fixture.addSession("F");
+        session.logOn(PRIMARY);
+        session.sendBusinessReject(2, 0);
+        session.sendRecord(record -> record.deliveredSeqNum(2));
+        session.logOn(PRIMARY, true);
+        session.sendBusinessReject(2, 0);
+        closeDay();
+        closeDay();
+
+        assertThat(session.resendAll()).containsExactly("2=local");
     }
 
     @Test

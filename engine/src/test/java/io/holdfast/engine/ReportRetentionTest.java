@@ -56,6 +56,29 @@ class ReportRetentionTest {
         assertThat(tradeAndClose(0)).isEqualTo(2);
     }
 
+    @Test
+    void keepsUndeliveredLocalMessagesOnlyFromVersionThree() {
+        startVenue(ClusterVersion.V2);
+        setRetentionHours(0);
+        session.sendBusinessReject(2, 0);
+        closeDay();
+        session.sendBusinessReject(3, 0);
+        closeDay();
+        assertThat(session.resendAll()).containsExactly("3=local");
+
+        fixture.applyCommands(TestMessages.encodeActivation(ClusterVersion.V3));
+        assertThat(session.resendAll()).containsExactly("3=local");
+        closeDay();
+        closeDay();
+
+        assertThat(session.resendAll()).containsExactly("3=local");
+    }
+
+    private void closeDay() {
+        fixture.applyCommands(encodeCloseDay(0));
+        fixture.finishBackgroundWork();
+    }
+
     private void startVenue(int clusterVersion) {
         fixture = new EngineFixture(1, EngineConfig.forSimulation(), clusterVersion);
         session = fixture.addSession("F");

@@ -56,9 +56,10 @@ final class RecordingChecker {
                 .filter(violation -> !(mayHaveReclaimed && violation.kind() == ViolationKind.REPORT_GAP_FILLED))
                 .forEach(violation -> report.addFailure(violation.toString()));
         result.counts().forEach((counter, count) -> report.addCount("brokers " + counter, count));
-        if (!mayHaveReclaimed) {
-            recording.sessions().forEach(history -> checkNumbering(history, originNs));
-        }
+        long sequenceLease = plan.config().matcherSettings().sequenceLease();
+        recording.sessions().stream()
+                .filter(history -> !mayHaveReclaimed || history.getEventCount() < sequenceLease)
+                .forEach(history -> checkNumbering(history, originNs));
         recording.sessions().forEach(this::checkConnections);
     }
 

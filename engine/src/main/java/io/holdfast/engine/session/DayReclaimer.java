@@ -4,10 +4,11 @@ import io.holdfast.engine.memory.LongTable;
 import io.holdfast.engine.memory.StateMemory;
 import io.holdfast.engine.store.Locator;
 import io.holdfast.engine.store.SegmentTable;
+import io.holdfast.protocol.ClusterVersion;
 
 /**
- * Frees the delivered reports of closed days, one session after another, and marks the segments that hold undelivered
- * ones. Its steps are driven by the log, so every replica reclaims the same.
+ * Frees the delivered reports and local messages of closed days, one session after another, and marks the segments that
+ * hold undelivered ones. Its steps are driven by the log, so every replica reclaims the same.
  */
 public final class DayReclaimer {
     private static final int SESSION_ID = 0;
@@ -23,6 +24,9 @@ public final class DayReclaimer {
     private static final int RUNS_PER_SLICE = 64;
 
     private final LongTable cursor;
+    /** The local messages of the current session's runs below it are marked. */
+    private final LongTable runCursor;
+
     private final SessionDirectory directory;
     private final SessionTable table;
     private final ReportStreams streams;
@@ -38,6 +42,7 @@ public final class DayReclaimer {
             SequenceRuns runs,
             SegmentTable segments) {
         this.cursor = new LongTable(memory, "reclaim-cursor", COLUMN_COUNT);
+        this.runCursor = new LongTable(memory, "reclaim-cursor.run", 1);
         this.directory = directory;
         this.table = table;
         this.streams = streams;
@@ -55,6 +60,9 @@ public final class DayReclaimer {
     }
 
     public void startPass(long timestampNs) {
+        if (table.version.isAtLeast(ClusterVersion.V3)) {
+            runs.keepUndeliveredMessages();
+        }
         segments.startReclaimPass(retention.closeDay(timestampNs));
         moveToSession(0);
     }
@@ -69,7 +77,8 @@ public final class DayReclaimer {
             }
             if (trimReports(sessionId)
                     && runs.trimRuns(sessionId, RUNS_PER_SLICE) < RUNS_PER_SLICE
-                    && markNextSegment(sessionId)) {
+                    && markNextSegment(sessionId)
+                    && markLocalMessages(sessionId)) {
                 moveToSession(sessionId + 1);
             }
         }
@@ -103,7 +112,22 @@ public final class DayReclaimer {
         return false;
     }
 
+    /** Returns true if nothing is left to mark. */
+    private boolean markLocalMessages(int sessionId) {
+        long firstRun = Math.max(runCursor.getValue(0, 0), runs.getFirstRun(sessionId));
+        for (long run = firstRun; run < firstRun + RUNS_PER_SLICE; run++) {
+            if (!runs.mayHaveLocalMessage(sessionId, run, segments.getReclaimPosition())) {
+                return true;
+            }
+            runs.findLocalMessage(sessionId, run)
+                    .ifPresent(locator -> segments.markSegment(Locator.getPosition(locator)));
+        }
+        runCursor.setValue(0, 0, firstRun + RUNS_PER_SLICE);
+        return false;
+    }
+
     private void moveToSession(int sessionId) {
+        runCursor.setValue(0, 0, 0);
         cursor.setValue(0, SESSION_ID, sessionId);
         cursor.setValue(0, MARK_POSITION, 0);
     }

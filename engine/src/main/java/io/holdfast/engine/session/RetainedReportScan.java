@@ -53,7 +53,7 @@ public final class RetainedReportScan implements RetainedRecords {
     /** Returns false if the session has no further local message in the range. */
     private boolean visitRun(LongConsumer consumer) {
         run = Math.max(run, runs.getFirstRun(sessionId));
-        if (run >= runs.getEndRun(sessionId) || runs.isLocalMessageReclaimed(range.end() - 1)) {
+        if (!runs.mayHaveLocalMessage(sessionId, run, range.end())) {
             return false;
         }
         runs.findLocalMessage(sessionId, run++).ifPresent(locator -> passIfInRange(locator, consumer));

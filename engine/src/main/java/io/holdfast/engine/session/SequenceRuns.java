@@ -20,10 +20,18 @@ public final class SequenceRuns {
     private static final long COUNT_MASK = (1L << PENDING_STATUS_SHIFT) - 2;
     private static final int RUN_SIZE = 3;
 
+    private static final int KEEPS_UNDELIVERED_MESSAGES = 0;
+    /** The passes before cluster version 3 reclaimed every local message below it. */
+    private static final int EARLIER_RECLAIM_POSITION = 1;
+
+    private static final int COLUMN_COUNT = 2;
+
     private final LongListPool elements;
     /** The runs below it were dropped by a reset, and wait for the next reclamation. */
     private final LongTable firstValidRuns;
 
+    private final LongTable header;
+    private final LongTable deliveredSeqNums;
     private final ReportStreams streams;
     private final SegmentTable segments;
 
@@ -35,6 +43,8 @@ public final class SequenceRuns {
     public SequenceRuns(StateMemory memory, ReportStreams streams, SegmentTable segments) {
         this.elements = new LongListPool(memory, "sequence-runs");
         this.firstValidRuns = new LongTable(memory, "sequence-runs.first-valid", 1);
+        this.header = new LongTable(memory, "sequence-runs.header", COLUMN_COUNT);
+        this.deliveredSeqNums = new LongTable(memory, "sequence-runs.delivered", 1);
         this.streams = streams;
         this.segments = segments;
     }
@@ -111,15 +121,27 @@ public final class SequenceRuns {
 
     void dropRuns(int sessionId) {
         firstValidRuns.setValue(sessionId, 0, getEndRun(sessionId));
+        deliveredSeqNums.setValue(sessionId, 0, 0);
     }
 
-    /** Frees at most {@code maxRunCount} leading runs that resolve to nothing, and returns how many. */
+    void raiseDeliveredSeqNum(int sessionId, long seqNum) {
+        deliveredSeqNums.raiseValue(sessionId, 0, seqNum);
+    }
+
+    /** From the next pass on, a local message stays until its run is trimmed. */
+    void keepUndeliveredMessages() {
+        if (!header.getFlag(0, KEEPS_UNDELIVERED_MESSAGES)) {
+            header.setFlag(0, KEEPS_UNDELIVERED_MESSAGES, true);
+            header.setValue(0, EARLIER_RECLAIM_POSITION, segments.getReclaimPosition());
+        }
+    }
+
+    /** Frees at most {@code maxRunCount} leading runs that no resend needs, and returns how many. */
     int trimRuns(int sessionId, int maxRunCount) {
         long start = elements.getStartIndex(sessionId) / RUN_SIZE;
         long limit = Math.min(getEndRun(sessionId), start + maxRunCount);
         long run = start;
-        while (run < limit
-                && (run < getFirstRun(sessionId) || countReclaimed(sessionId, run) == getLength(sessionId, run))) {
+        while (run < limit && (run < getFirstRun(sessionId) || canTrimRun(sessionId, run))) {
             run++;
         }
         firstValidRuns.raiseValue(sessionId, 0, run);
@@ -127,13 +149,23 @@ public final class SequenceRuns {
         return (int) (run - start);
     }
 
-    boolean isLocalMessageReclaimed(long position) {
-        return position < segments.getReclaimPosition();
+    /** Returns false if no run from {@code run} on has a local message below the store position {@code endPosition}. */
+    boolean mayHaveLocalMessage(int sessionId, long run, long endPosition) {
+        if (run >= getEndRun(sessionId) || isLocalMessageReclaimed(endPosition - 1)) {
+            return false;
+        }
+        long target = getField(sessionId, run, TARGET);
+        if (isLocalMessage(sessionId, run)) {
+            return Locator.getPosition(target) < endPosition;
+        }
+        // A local message is stored after every report that is numbered before it.
+        return target < streams.getFirstReportIndex(sessionId)
+                || Locator.getPosition(streams.getLocator(sessionId, target)) < endPosition;
     }
 
     /** Returns the locator of the run's local message, unless it is reclaimed or the run holds reports. */
     OptionalLong findLocalMessage(int sessionId, long run) {
-        return getField(sessionId, run, COUNT_AND_FLAG) == 0 && countReclaimed(sessionId, run) == 0
+        return isLocalMessage(sessionId, run) && countReclaimed(sessionId, run) == 0
                 ? OptionalLong.of(getField(sessionId, run, TARGET))
                 : OptionalLong.empty();
     }
@@ -153,9 +185,27 @@ public final class SequenceRuns {
         return low;
     }
 
+    private boolean isLocalMessage(int sessionId, long run) {
+        return getField(sessionId, run, COUNT_AND_FLAG) == 0;
+    }
+
+    private boolean isLocalMessageReclaimed(long position) {
+        return position
+                < (header.getFlag(0, KEEPS_UNDELIVERED_MESSAGES)
+                        ? header.getValue(0, EARLIER_RECLAIM_POSITION)
+                        : segments.getReclaimPosition());
+    }
+
+    private boolean canTrimRun(int sessionId, long run) {
+        return countReclaimed(sessionId, run) == getLength(sessionId, run)
+                || (isLocalMessage(sessionId, run)
+                        && Locator.getPosition(getField(sessionId, run, TARGET)) < segments.getReclaimPosition()
+                        && getField(sessionId, run, FIRST_SEQ_NUM) <= deliveredSeqNums.getValue(sessionId, 0));
+    }
+
     private long countReclaimed(int sessionId, long run) {
         long target = getField(sessionId, run, TARGET);
-        if (getField(sessionId, run, COUNT_AND_FLAG) == 0) {
+        if (isLocalMessage(sessionId, run)) {
             return isLocalMessageReclaimed(Locator.getPosition(target)) ? 1 : 0;
         }
         return Math.clamp(streams.getFirstReportIndex(sessionId) - target, 0, getLength(sessionId, run));
@@ -179,7 +229,7 @@ public final class SequenceRuns {
         return firstValidRuns.getValue(sessionId, 0);
     }
 
-    long getEndRun(int sessionId) {
+    private long getEndRun(int sessionId) {
         return elements.getEndIndex(sessionId) / RUN_SIZE;
     }
 

@@ -336,6 +336,10 @@ public final class SessionNumbering {
         }
         long numberedIndex = rows.getValue(sessionId, NUMBERED_REPORT_INDEX);
         rows.raiseValue(sessionId, DELIVERED_REPORT_INDEX, Math.min(record.deliveredReportIndex(), numberedIndex));
+        if (table.version.isAtLeast(ClusterVersion.V3)) {
+            runs.raiseDeliveredSeqNum(
+                    sessionId, Math.min(record.deliveredSeqNum(), table.getNextSeqNum(sessionId) - 1));
+        }
     }
 
     private void freezeFrontier(int clientId, SequenceRecordDecoder record) {

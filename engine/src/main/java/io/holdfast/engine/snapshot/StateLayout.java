@@ -38,6 +38,7 @@ public final class StateLayout {
                 matching.foregroundCredits matching.refusedClOrdIds matching.statusCredits retention retention.closed-days
                 """);
         addRegions(new Region(1, ClusterVersion.V3), """
+                reclaim-cursor.run sequence-runs.delivered sequence-runs.header
                 held-requests.closes held-requests.range-applied held-requests.range-applied.free-nodes
                 held-requests.range-applied.lists held-requests.range-applied.nodes held-requests.range-histories
                 matching.clOrdIds.links matching.ordersById matching.positions.clOrdIds matching.positions.sessions

@@ -25,6 +25,7 @@ final class OutboundSequence {
     private long uncommittedLocalCount;
     private long recordedProgress;
     private long lastHeldSeqNum;
+    private long lastStoredSeqNum;
 
     OutboundSequence(
             RecordWriter recordWriter,
@@ -52,6 +53,11 @@ final class OutboundSequence {
     /** Returns the index of the last report that has a number. */
     long getReportIndex() {
         return reportIndex;
+    }
+
+    /** Returns the MsgSeqNum of this epoch's last local message that a resend reproduces, or 0. */
+    long getLastStoredSeqNum() {
+        return lastStoredSeqNum;
     }
 
     /** Returns the local messages that count against the lease. */
@@ -104,7 +110,9 @@ final class OutboundSequence {
     void sendLocalMessage(DirectBuffer body, int length) {
         beginLocalRecord();
         output.holdUntil(recordWriter.appendRecord(body, length));
-
+        if (length > 0) {
+            lastStoredSeqNum = nextSeqNum;
+        }
         encoder.writeStoredMessage(
                 output.getMessages(), nextSeqNum++, body, 0, PendingAmendments.NOT_PENDING, false, false);
     }
@@ -141,11 +149,15 @@ final class OutboundSequence {
         return recordWriter
                 .beginRecord(sessionId, grant.sessionEpoch(), reportIndex)
                 .nextInboundSeqNum(durableInboundSeqNum.getAsLong())
-                .deliveredReportIndex(delivery.getDeliveredReportIndex());
+                .deliveredReportIndex(delivery.getDeliveredReportIndex())
+                .deliveredSeqNum(delivery.getDeliveredSeqNum());
     }
 
-    /** Sums the three values of a watermark. Each only rises, so the sum changes exactly when one of them does. */
+    /** Sums the values of a watermark. Each only rises, so the sum changes exactly when one of them does. */
     private long measureProgress() {
-        return reportIndex + durableInboundSeqNum.getAsLong() + delivery.getDeliveredReportIndex();
+        return reportIndex
+                + durableInboundSeqNum.getAsLong()
+                + delivery.getDeliveredReportIndex()
+                + delivery.getDeliveredSeqNum();
     }
 }

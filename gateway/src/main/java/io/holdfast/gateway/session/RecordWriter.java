@@ -35,6 +35,7 @@ public final class RecordWriter {
                 .reportIndex(reportIndex)
                 .nextInboundSeqNum(0)
                 .deliveredReportIndex(0)
+                .deliveredSeqNum(0)
                 .pendingStatus(PendingAmendments.NOT_PENDING)
                 .closesSession(Flag.FALSE);
     }

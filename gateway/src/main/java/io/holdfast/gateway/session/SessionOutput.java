@@ -114,7 +114,7 @@ final class SessionOutput {
         }
         logonGate.setBacklogBytes(queue.getBacklogBytes());
         if (queue.getBacklogBytes() == 0) {
-            delivery.onWritten(outbound.getReportIndex());
+            delivery.onWritten(outbound.getReportIndex(), outbound.getLastStoredSeqNum());
         }
         return true;
     }
