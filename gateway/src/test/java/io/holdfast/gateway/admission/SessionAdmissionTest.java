@@ -86,6 +86,16 @@ class SessionAdmissionTest {
     }
 
     @Test
+    void restoresNoAllowanceForRefusalsAndTestRequestsAtALogon() {
+        countUntilSuspended(() -> admitRequest(RequestType.NEW_ORDER));
+        nowNs += SECOND_NS;
+
+        admission.onLogon(nowNs);
+
+        assertThat(countUntilSuspended(() -> admission.onSessionReply(nowNs))).isBetween(1, 100);
+    }
+
+    @Test
     void givesANewConnectionOnlyTheAllowanceThatTimeHasRestored() {
         countUntilSuspended(() -> admission.onInvalidMessage(nowNs));
         assertThat(admission.canLogOn(nowNs + SECOND_NS)).isFalse();
