@@ -4,6 +4,7 @@ import static io.holdfast.protocol.Messages.HEADER_LENGTH;
 
 import io.holdfast.gateway.journal.RecordStream;
 import io.holdfast.gateway.metrics.GatewayMetrics;
+import io.holdfast.platform.BatchInterval;
 import io.holdfast.platform.DurationSampler;
 import io.holdfast.platform.Environment;
 import io.holdfast.platform.link.Link;
@@ -40,6 +41,10 @@ public final class ClusterClient implements LinkHandler, RecordStream.EntryConsu
     /** That window grows with the backlog, so that a busy or distant gateway drains it as fast as the others. */
     private static final int BACKLOG_ROUND_TRIP_COUNT = 32;
 
+    private static final int BATCHES_PER_COMMIT = 8;
+    private static final long MAX_BATCH_INTERVAL_NS = 1_000_000;
+    private static final int SMOOTHED_COMMIT_COUNT = 16;
+
     private final int clientId;
     private final int maxClusterVersion;
     private final long incarnation;
@@ -53,7 +58,8 @@ public final class ClusterClient implements LinkHandler, RecordStream.EntryConsu
     private final int recordSlotCount;
     private final FailoverLog failoverLog;
     private final DurationSampler commitSampler;
-    private final BatchInterval batchInterval = new BatchInterval();
+    private final BatchInterval batchInterval =
+            new BatchInterval(BATCHES_PER_COMMIT, 0, MAX_BATCH_INTERVAL_NS, SMOOTHED_COMMIT_COUNT);
     private final MessageHeaderDecoder headerDecoder = new MessageHeaderDecoder();
     private final MatcherStatusDecoder statusDecoder = new MatcherStatusDecoder();
     private final CommitPositionDecoder positionDecoder = new CommitPositionDecoder();

@@ -5,6 +5,7 @@ import io.holdfast.consensus.ReplicatedLog;
 import io.holdfast.consensus.Role;
 import io.holdfast.matcher.channel.EngineProxy;
 import io.holdfast.matcher.channel.EntryCodec;
+import io.holdfast.platform.BatchInterval;
 import io.holdfast.platform.ring.MessageQueue;
 import io.holdfast.protocol.ClusterVersion;
 import java.util.function.IntConsumer;
@@ -32,9 +33,11 @@ final class EntryProposer implements EngineProxy.Listener {
     private static final int ENTRIES_PER_COMMIT = 6;
 
     private static final long MAX_ENTRY_INTERVAL_NS = 800_000;
-    private static final int SMOOTHING_DIVISOR = 64;
+    private static final int SMOOTHED_COMMIT_COUNT = 64;
 
     private final EntryCodec codec = new EntryCodec();
+    private final BatchInterval entryInterval =
+            new BatchInterval(ENTRIES_PER_COMMIT, MIN_ENTRY_INTERVAL_NS, MAX_ENTRY_INTERVAL_NS, SMOOTHED_COMMIT_COUNT);
     private final ReplicatedLog log;
     private final int maxEntryLength;
     private final LongLongConsumer onEngineEntryProposed;
@@ -56,7 +59,6 @@ final class EntryProposer implements EngineProxy.Listener {
     private long unappliedBytes;
     private boolean mayCompress;
     private boolean wasRefused;
-    private long entryIntervalNs = MIN_ENTRY_INTERVAL_NS;
     private long nextEntryNs = Long.MIN_VALUE;
 
     EntryProposer(
@@ -164,7 +166,7 @@ final class EntryProposer implements EngineProxy.Listener {
         unappliedIndexes.addLong(log.getLastIndex());
         unappliedLengths.addLong(length);
         proposalTimesNs.addLong(nowNs);
-        nextEntryNs = nowNs + entryIntervalNs;
+        nextEntryNs = nowNs + entryInterval.getIntervalNs();
         unappliedBytes += length;
         return true;
     }
@@ -187,8 +189,7 @@ final class EntryProposer implements EngineProxy.Listener {
             unappliedBytes -= unappliedLengths.pollLong();
             long latencyNs = nowNs - proposalTimesNs.pollLong();
             commitLatency.recordDuration(latencyNs);
-            long targetNs = Math.clamp(latencyNs / ENTRIES_PER_COMMIT, MIN_ENTRY_INTERVAL_NS, MAX_ENTRY_INTERVAL_NS);
-            entryIntervalNs += (targetNs - entryIntervalNs) / SMOOTHING_DIVISOR;
+            entryInterval.onCommit(latencyNs);
         }
     }
 
