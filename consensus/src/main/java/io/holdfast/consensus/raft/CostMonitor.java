@@ -33,7 +33,9 @@ final class CostMonitor {
 
     /** {@code isUrgent} tells that a decision waits for current costs. */
     void sendProbesIfDue(boolean isUrgent, long nowNs) {
-        long intervalNs = isUrgent ? timing.getHeartbeatIntervalNs(false) : timing.getProbeIntervalNs(replica.isBusy);
+        long intervalNs = isUrgent
+                ? timing.getHeartbeatIntervalNs(false)
+                : timing.getProbeIntervalNs(replica.detector.isLeaderBusy());
         if (nowNs - probeSentNs < intervalNs) {
             return;
         }

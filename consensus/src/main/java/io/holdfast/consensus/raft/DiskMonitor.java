@@ -11,12 +11,11 @@ import java.util.List;
  * operation, so a blocked segment allocation, checkpoint or repair counts like a blocked fsync.
  */
 final class DiskMonitor {
-    private record WatchedReader(LogReader reader, DelayEstimator delay) {}
 
     private final LogStore log;
     private final long stallTimeoutNs;
     private final DelayEstimator writeDelay = new DelayEstimator();
-    private final List<WatchedReader> readers = new ArrayList<>();
+    private final List<LogReader> readers = new ArrayList<>();
     private long stateReadStallNs;
     private long delayNs;
     private boolean isStalled;
@@ -27,7 +26,7 @@ final class DiskMonitor {
     }
 
     void watchReader(LogReader reader) {
-        readers.add(new WatchedReader(reader, new DelayEstimator()));
+        readers.add(reader);
     }
 
     void setStateReadStallNs(long stallNs) {
@@ -40,11 +39,14 @@ final class DiskMonitor {
 
     void doWork(long nowNs) {
         boolean isWriting = log.getDurableIndex() < log.getLastIndex() || !log.isVoteDurable() || log.isSuspended();
-        long ageNs = Math.max(stateReadStallNs, measureAgeNs(writeDelay, isWriting, nowNs));
+        if (isWriting) {
+            writeDelay.onStarted(nowNs);
+        } else {
+            writeDelay.onCompleted(nowNs);
+        }
+        long ageNs = Math.max(stateReadStallNs, writeDelay.getAgeNs(nowNs));
         for (int readerIndex = 0; readerIndex < readers.size(); readerIndex++) {
-            WatchedReader watched = readers.get(readerIndex);
-            ageNs = Math.max(
-                    ageNs, measureAgeNs(watched.delay(), watched.reader().isLoading(), nowNs));
+            ageNs = Math.max(ageNs, readers.get(readerIndex).measureLoadAgeNs(nowNs));
         }
         isStalled = ageNs > stallTimeoutNs;
         // Only a leader reads, and no order waits for that, so a read counts only once it has stalled.
@@ -61,14 +63,5 @@ final class DiskMonitor {
 
     boolean isStalled() {
         return isStalled;
-    }
-
-    private static long measureAgeNs(DelayEstimator delay, boolean isWaiting, long nowNs) {
-        if (isWaiting) {
-            delay.onStarted(nowNs);
-        } else {
-            delay.onCompleted(nowNs);
-        }
-        return delay.getAgeNs(nowNs);
     }
 }

@@ -86,8 +86,7 @@ final class Election {
                 && term == replica.getTerm()
                 && term == suspectedTerm
                 && nowNs - suspicionStartNs < 2 * config.timing().getBaseTimeoutNs()
-                && offersVote()
-                && replica.membership.isQuorum(getOfferingSet(nowNs) | replica.selfSet);
+                && isMajorityOffering(nowNs);
     }
 
     void onStatus(Peer peer, long nowNs) {
@@ -159,7 +158,7 @@ final class Election {
         if (replica.getState() == Replica.State.SUSPECTING
                 && offersVote()
                 && !replica.diskMonitor.isStalled()
-                && hasMajorityOffer(nowNs)) {
+                && canWinElection(nowNs)) {
             considerCampaign(nowNs);
         } else {
             majoritySinceNs = NEVER;
@@ -226,7 +225,7 @@ final class Election {
         // A restarted replica that lacks entries is no alternative, however cheap it looks.
         isLeaderTooCostly = policy.isLeaderTooCostly(leaderPeer, nowNs)
                 && replica.getLastPosition().covers(gate.getRequiredPosition());
-        if (offersVote() && replica.membership.isQuorum(getOfferingSet(nowNs) | replica.selfSet)) {
+        if (isMajorityOffering(nowNs)) {
             HandoverReason reason = policy.recordReplacement(leaderPeer, nowNs);
             policy.countHandover(reason);
             LOG.info("A majority replaces matcher-{}: {}", leaderPeer.index, reason.getDescription());
@@ -254,7 +253,12 @@ final class Election {
         return offeringSet;
     }
 
-    private boolean hasMajorityOffer(long nowNs) {
+    private boolean isMajorityOffering(long nowNs) {
+        return offersVote() && replica.membership.isQuorum(getOfferingSet(nowNs) | replica.selfSet);
+    }
+
+    /** Counts only the offers of members that would accept this replica's log. */
+    private boolean canWinElection(long nowNs) {
         LogPosition last = replica.getLastPosition();
         int offeringSet = replica.selfSet;
         for (Peer peer : replica.peers) {
@@ -271,8 +275,7 @@ final class Election {
 
     /** The best-ranked member campaigns at once. Any other that can win does so after a random delay. */
     private void considerCampaign(long nowNs) {
-        long voteDelayNs =
-                Math.min(replica.cost.majorityDelayNs, config.timing().getBaseTimeoutNs());
+        long voteDelayNs = replica.getVoteDelayNs();
         if (majoritySinceNs == NEVER) {
             majoritySinceNs = nowNs;
             long delayNs = detector.getTimeoutNs() + voteDelayNs;
@@ -323,7 +326,7 @@ final class Election {
         campaignStartNs = nowNs;
         agreementNs = nowNs - suspicionStartNs;
         majoritySinceNs = NEVER;
-        detector.startElectionTimer(replica.cost.majorityDelayNs, nowNs);
+        detector.startElectionTimer(replica.getVoteDelayNs(), nowNs);
         replica.changeState(Replica.State.CAMPAIGNING, ReplicatedLog.NO_NODE, "it can win an election");
     }
 }

@@ -14,6 +14,7 @@ final class FailureDetector {
     private final RaftConfig.Timing timing;
     private final LongConsumer gapListener;
     private final GapQuantile gaps;
+    private boolean isLeaderBusy;
     private long heartbeatIntervalNs;
     private long sharedJitterNs;
     private long expectedTickNs;
@@ -23,6 +24,7 @@ final class FailureDetector {
     private int suspectedIndex = ReplicatedLog.NO_NODE;
     private long suspectedSilenceStartNs;
     private long stalledNs;
+    private long resumeEndNs = Long.MIN_VALUE;
 
     FailureDetector(RaftConfig.Timing timing, long nowNs, LongConsumer gapListener) {
         this.timing = timing;
@@ -51,6 +53,11 @@ final class FailureDetector {
         return stalledNs;
     }
 
+    /** Tells whether a pause of this replica has ended so recently that its measurements still contain it. */
+    boolean isResuming(long nowNs) {
+        return nowNs < resumeEndNs;
+    }
+
     long getSilenceNs(long nowNs) {
         return nowNs - silenceStartNs;
     }
@@ -72,6 +79,9 @@ final class FailureDetector {
             suspectedSilenceStartNs += latenessNs;
             stalledNs += latenessNs;
         }
+        if (latenessNs > timing.getContactTimeoutNs()) {
+            resumeEndNs = nowNs + timing.getContactTimeoutNs();
+        }
         expectedTickNs = nowNs + heartbeatIntervalNs * 3 / 2;
         gaps.advanceTime(nowNs);
     }
@@ -90,17 +100,19 @@ final class FailureDetector {
 
     /** A busy leader promises its next message sooner. */
     void setLeaderBusy(boolean isBusy) {
+        isLeaderBusy = isBusy;
         heartbeatIntervalNs = timing.getHeartbeatIntervalNs(isBusy);
     }
 
-    /**
-     * Allows an election twice the time of the one before, so that slow disks cannot prevent every one.
-     *
-     * @param majorityDelayNs how long a round of votes is expected to take
-     */
-    void startElectionTimer(long majorityDelayNs, long nowNs) {
+    /** Tells whether the leader has so many entries to send that frequent heartbeats and Probes add little. */
+    boolean isLeaderBusy() {
+        return isLeaderBusy;
+    }
+
+    /** Allows an election twice the time of the one before, so that slow disks cannot prevent every one. */
+    void startElectionTimer(long expectedVoteDelayNs, long nowNs) {
         electionCount = Math.min(electionCount + 1, MAX_ELECTION_DOUBLINGS);
-        voteDelayNs = Math.min(majorityDelayNs, timing.getBaseTimeoutNs());
+        voteDelayNs = expectedVoteDelayNs;
         silenceStartNs = nowNs;
     }
 

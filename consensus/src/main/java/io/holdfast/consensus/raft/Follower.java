@@ -55,8 +55,7 @@ final class Follower {
             return true;
         }
         followLeader(member, nowNs);
-        replica.isBusy = append.isBusy() == 1;
-        replica.detector.setLeaderBusy(replica.isBusy);
+        replica.detector.setLeaderBusy(append.isBusy() == 1);
         if (!gate.canAcknowledge() || log.isSuspended()) {
             resetMatch();
             return true;

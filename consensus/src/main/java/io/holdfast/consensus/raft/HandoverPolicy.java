@@ -136,7 +136,7 @@ final class HandoverPolicy {
                 reachNs = 0;
             }
             long excessNs = sign * Cost.computeExcessNs(replica.cost.getTotalNs(), replica.getCostNs(peer, nowNs));
-            excess.update(excessNs + reachNs > marginNs, nowNs);
+            excess.update(excessNs + reachNs > marginNs && !replica.detector.isResuming(nowNs), nowNs);
         }
 
         HandoverReason findReason(long nowNs) {

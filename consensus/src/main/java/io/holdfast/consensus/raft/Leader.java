@@ -90,7 +90,7 @@ final class Leader {
         replicationSampler.discardSample();
 
         replica.detector.onLeaderFound(nowNs);
-        replica.detector.setLeaderBusy(false);
+
         replica.changeState(Replica.State.LEADING, config.selfIndex(), "a majority voted for it");
         for (ReplicationStream stream : streams) {
             LogPosition last = stream.peer.last;
@@ -143,7 +143,9 @@ final class Leader {
         if (successor != null) {
             return targetIndex == ReplicatedLog.NO_NODE || targetIndex == successor.peer.index;
         }
-        ReplicationStream target = selector.findSuccessor(targetIndex, nowNs);
+        ReplicationStream target = reason == HandoverReason.SNAPSHOT
+                ? selector.findLatestSnapshotWriter(nowNs)
+                : selector.findSuccessor(targetIndex, nowNs);
         if (target != null) {
             startHandover(target, reason, nowNs);
         }
@@ -211,8 +213,8 @@ final class Leader {
 
     /** A leader is busy while it has more entries than an idle one has heartbeats. */
     private void reviewLoadAndSuccessor(long nowNs) {
-        replica.isBusy = (log.getLastIndex() - reviewedIndex) * config.timing().getHeartbeatIntervalNs(false)
-                > nowNs - reviewedNs;
+        long entryCount = log.getLastIndex() - reviewedIndex;
+        replica.detector.setLeaderBusy(entryCount * config.timing().getHeartbeatIntervalNs(false) > nowNs - reviewedNs);
         reviewedNs = nowNs;
         reviewedIndex = log.getLastIndex();
         ReplicationStream best = selector.findSuccessor(ReplicatedLog.NO_NODE, nowNs);

@@ -41,9 +41,6 @@ final class Replica {
     /** How many gateways this replica reaches both ways. */
     int clientCount;
 
-    /** Whether the leader has so many entries to send that frequent heartbeats and Probes add little. */
-    boolean isBusy;
-
     /** The member that the latest leader has designated to follow it. */
     int successorIndex = ReplicatedLog.NO_NODE;
 
@@ -103,6 +100,11 @@ final class Replica {
         return Math.max(peer.cost.getTotalNs(), peer.roundTrip.getDelayNs(nowNs) - excusedNs);
     }
 
+    /** Returns how long a round of votes is expected to take. */
+    long getVoteDelayNs() {
+        return Math.min(cost.majorityDelayNs, config.timing().getBaseTimeoutNs());
+    }
+
     /** Returns the members of {@link #getHeardSet} whose disks have stalled. */
     int getStalledSet(long nowNs) {
         int stalledSet = diskMonitor.isStalled() ? selfSet : 0;
@@ -148,7 +150,7 @@ final class Replica {
     boolean observeTerm(long term, long nowNs) {
         if (term > getTerm()) {
             log.advanceTerm(term);
-            detector.startElectionTimer(cost.majorityDelayNs, nowNs);
+            detector.startElectionTimer(getVoteDelayNs(), nowNs);
             changeState(State.WAITING, ReplicatedLog.NO_NODE, "a member has a higher term");
         }
         return term == getTerm();

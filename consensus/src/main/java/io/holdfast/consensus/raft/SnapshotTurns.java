@@ -19,7 +19,7 @@ final class SnapshotTurns {
     private final Leader leader;
     private long dueSinceNs = NEVER;
     private long peersIdleNs;
-    private int lastWriterIndex = ReplicatedLog.NO_NODE;
+
     /** The longest since this replica wrote its own. */
     private long peerSnapshotDurationNs;
 
@@ -56,9 +56,6 @@ final class SnapshotTurns {
         for (Peer peer : replica.peers) {
             if (peer.isHeard(nowNs) && peer.isWritingSnapshot) {
                 peerSnapshotDurationNs = Math.max(peerSnapshotDurationNs, nowNs - peersIdleNs);
-                boolean isDistant = Cost.computeExcessNs(peer.cost.majorityDelayNs, replica.cost.majorityDelayNs)
-                        > replica.config.timing().getBaseTimeoutNs() / 2;
-                lastWriterIndex = isDistant ? lastWriterIndex : peer.index;
                 return;
             }
         }
@@ -68,14 +65,11 @@ final class SnapshotTurns {
     /** A long snapshot costs a busy leader's orders more than a handover does. Returns true while that runs. */
     private boolean awaitHandover(long nowNs) {
         if (replica.isLeading()
-                && replica.isBusy
+                && replica.detector.isLeaderBusy()
                 && !hasRequestedHandover
                 && peerSnapshotDurationNs > replica.config.timing().getStallTimeoutNs()) {
             hasRequestedHandover = true;
-            // Any other member may be due next, and would then hand over again.
-            if (!leader.requestHandover(lastWriterIndex, HandoverReason.SNAPSHOT, nowNs)) {
-                leader.requestHandover(ReplicatedLog.NO_NODE, HandoverReason.SNAPSHOT, nowNs);
-            }
+            leader.requestHandover(ReplicatedLog.NO_NODE, HandoverReason.SNAPSHOT, nowNs);
         }
         return leader.isHandingOver();
     }

@@ -33,6 +33,25 @@ final class SuccessorSelector {
         return best;
     }
 
+    /** Returns the follower whose next snapshot is furthest away, among those about as near as the best one. */
+    @Nullable
+    ReplicationStream findLatestSnapshotWriter(long nowNs) {
+        ReplicationStream best = findSuccessor(ReplicatedLog.NO_NODE, nowNs);
+        if (best == null) {
+            return null;
+        }
+        ReplicationStream latest = best;
+        for (ReplicationStream stream : streams) {
+            long excessNs = Cost.computeExcessNs(stream.peer.cost.majorityDelayNs, best.peer.cost.majorityDelayNs);
+            if (stream.peer.snapshotIndex > latest.peer.snapshotIndex
+                    && excessNs <= replica.config.timing().getBaseTimeoutNs() / 2
+                    && isEligible(stream, nowNs)) {
+                latest = stream;
+            }
+        }
+        return latest;
+    }
+
     /** Returns the best of the followers that should lead instead of this replica. */
     @Nullable
     ReplicationStream findCheaperFollower(long nowNs) {

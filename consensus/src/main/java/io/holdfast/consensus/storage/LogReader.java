@@ -12,6 +12,8 @@ public final class LogReader {
     private final Clock clock;
     private long missingIndex;
     private long retryNs;
+    private boolean wasLoading;
+    private long loadStartNs;
 
     LogReader(LogIndex index, EntryCache cache, DiskCursor cursor, Clock clock) {
         this.index = index;
@@ -23,6 +25,13 @@ public final class LogReader {
     /** Tells whether a read from disk is running. */
     public boolean isLoading() {
         return cursor.isLoading();
+    }
+
+    /** Returns for how long every call has found a read from disk running. */
+    public long measureLoadAgeNs(long nowNs) {
+        loadStartNs = wasLoading && isLoading() ? loadStartNs : nowNs;
+        wasLoading = isLoading();
+        return nowNs - loadStartNs;
     }
 
     /**

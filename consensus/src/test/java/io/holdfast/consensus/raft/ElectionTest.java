@@ -48,6 +48,26 @@ class ElectionTest {
         assertThat(cluster.getLog(follower).getFailureTimeoutNs()).isEqualTo(10 * MS);
     }
 
+    /** In some rounds the leader finds a Status and a cost of one follower that are as old as the pause. */
+    @Test
+    void keepsLeaderThatReturnsFirstFromPauseOfAllMembers() {
+        for (int round = 0; round < 6; round++) {
+            IntStream.range(0, 5)
+                    .filter(member -> member != follower)
+                    .forEach(member -> cluster.getNode(member).pause());
+            cluster.runFor(7 * MS);
+            cluster.getNode(follower).pause();
+            cluster.runFor(1500 * MS);
+
+            cluster.getNode(leader).resume();
+            cluster.runFor(20 * MS);
+            IntStream.range(0, 5).forEach(member -> cluster.getNode(member).resume());
+            cluster.runFor((3000 + 5 * round) * MS);
+
+            assertLeader(leader, term);
+        }
+    }
+
     @Test
     void keepsLeaderWhenIsolatedFollowersReturn() {
         network.isolate(cluster.getNode(follower));
