@@ -121,7 +121,7 @@ public final class GatewayNode implements Agent {
                 metrics,
                 settings,
                 environment.getRandom(),
-                restarter -> new SessionScheduler(sessions, client, environment.getClock(), restarter));
+                restarter -> new SessionScheduler(sessions, client, records, environment.getClock(), restarter));
         scheduler = logons.getScheduler();
         router = new MatcherMessageRouter(clock, directory, fetches, logons);
         ClusterCredentials credentials = config.createCredentials(nodeId);

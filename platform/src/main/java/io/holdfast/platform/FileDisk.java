@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.FileStore;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.OpenOption;
@@ -43,6 +44,7 @@ public final class FileDisk implements Disk, AutoCloseable {
     private static final Set<String> UNSUPPORTED_REASONS = Set.of("Invalid argument", "Operation not supported");
 
     private final Path root;
+    private final FileStore fileStore;
     private final FileChannel lockChannel;
     private final FileReclaimer reclaimer = new FileReclaimer();
     private final Set<ChannelFile> openFiles = ConcurrentHashMap.newKeySet();
@@ -53,6 +55,7 @@ public final class FileDisk implements Disk, AutoCloseable {
         root = dataDirectory.toAbsolutePath().normalize();
         try {
             createDirectory(root);
+            fileStore = Files.getFileStore(root);
             lockChannel = FileChannel.open(root.resolve(LOCK_FILE), Set.of(CREATE, WRITE), FILE_MODE);
             if (!acquireLock(lockChannel)) {
                 lockChannel.close();
@@ -141,7 +144,7 @@ public final class FileDisk implements Disk, AutoCloseable {
     @Override
     public long getUsableBytes() {
         try {
-            return Files.getFileStore(root).getUsableSpace();
+            return fileStore.getUsableSpace();
         } catch (IOException e) {
             throw describeFailure("get the free space of", root, e);
         }
@@ -199,7 +202,7 @@ public final class FileDisk implements Disk, AutoCloseable {
         if (directOptions == null) {
             Path probe = root.resolve(PROBE_FILE);
             FileChannel.open(probe, BUFFERED_OPTIONS, FILE_MODE).close();
-            directOptions = probeDirectOptions(probe, Files.getFileStore(root).getBlockSize());
+            directOptions = probeDirectOptions(probe, fileStore.getBlockSize());
             Files.delete(probe);
         }
         return directOptions;

@@ -9,6 +9,8 @@ import io.holdfast.gateway.buffer.ByteQueue;
  * queued apart and cut in only between whole messages.
  */
 public final class OutputQueue {
+    public static final long NO_HOLD = Long.MAX_VALUE;
+
     private static final int HOLD_LENGTH = 2 * Long.BYTES;
     private static final long SLOW_READER_BALANCE_NS = 500_000_000L;
     private static final long MAX_BALANCE_NS = 2_000_000_000L;
@@ -59,8 +61,9 @@ public final class OutputQueue {
         return !socket.getBudget().isExhausted();
     }
 
-    public int getHoldCount() {
-        return holds.getSize() / HOLD_LENGTH;
+    /** Returns the stream position that the first held message waits for, or {@link #NO_HOLD}. */
+    public long getAwaitedPosition() {
+        return holds.isEmpty() ? NO_HOLD : holds.getBuffer().getLong(holds.getHeadOffset() + Long.BYTES);
     }
 
     public boolean isEmpty() {
@@ -117,9 +120,8 @@ public final class OutputQueue {
     /** Drops the holds that are released and returns the position of the first that is not. */
     private long releaseHolds(long releasedStreamPosition) {
         while (!holds.isEmpty()) {
-            int offset = holds.getHeadOffset();
-            if (holds.getBuffer().getLong(offset + Long.BYTES) > releasedStreamPosition) {
-                return holds.getBuffer().getLong(offset);
+            if (getAwaitedPosition() > releasedStreamPosition) {
+                return holds.getBuffer().getLong(holds.getHeadOffset());
             }
             holds.consume(HOLD_LENGTH);
         }

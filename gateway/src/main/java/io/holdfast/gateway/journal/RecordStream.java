@@ -25,7 +25,7 @@ public final class RecordStream {
     private static final long COMMIT_TIMEOUT_NS = 200_000_000L;
 
     /** Commits may be late because a disk shared with a matcher is busy, and unpaced fsyncs would keep it so. */
-    private static final long GROUP_COMMIT_INTERVAL_NS = 10_000_000L;
+    private static final long GROUP_COMMIT_INTERVAL_NS = 40_000_000L;
 
     private static final long MARK_INTERVAL_NS = 250_000_000L;
     private static final int MAX_UNRELEASED_BYTES = 4 * 1024 * 1024;

@@ -46,6 +46,7 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
     boolean queuedForWork;
 
     boolean queuedForTransmit;
+    long awaitedPosition = OutputQueue.NO_HOLD;
 
     private final LoopClock clock;
     private final ClusterClient client;
@@ -243,7 +244,8 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
         if (state == State.CONNECTED && output.isDrained()) {
             closeIfRequested();
         }
-        return isEnding || state == State.SETTLING || output.isWaiting() || flow.isResponseDue();
+        scheduler.scheduleAtRelease(this, output.getAwaitedPosition());
+        return isEnding || state == State.SETTLING || isResending() || flow.isResponseDue();
     }
 
     void onTimer(long nowNs) {

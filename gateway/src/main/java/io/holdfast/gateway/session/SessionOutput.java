@@ -64,9 +64,9 @@ final class SessionOutput {
         return queue.isEmpty() && resender.isIdle();
     }
 
-    /** Tells whether output waits for a commit or a resend, neither of which sends the session an event. */
-    boolean isWaiting() {
-        return queue.getHoldCount() > 0 || !resender.isIdle();
+    /** See {@link OutputQueue#getAwaitedPosition}. */
+    long getAwaitedPosition() {
+        return queue.getAwaitedPosition();
     }
 
     boolean hasSlowReader(long nowNs) {

@@ -2,11 +2,14 @@ package io.holdfast.gateway.session;
 
 import io.holdfast.fix.session.LogonRequest;
 import io.holdfast.gateway.broker.BrokerSocket;
+import io.holdfast.gateway.broker.OutputQueue;
 import io.holdfast.gateway.cluster.ClusterClient;
+import io.holdfast.gateway.journal.RecordStream;
 import io.holdfast.platform.Clock;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.PriorityQueue;
 import org.agrona.collections.ArrayListUtil;
 
 /** Gives the active sessions their turns: at the cluster client's window, at their sockets and at their timers. */
@@ -22,11 +25,14 @@ public final class SessionScheduler {
 
     private final SessionFactory factory;
     private final ClusterClient client;
+    private final RecordStream records;
     private final Clock clock;
     private final LogonRestarter restarter;
     private final ArrayList<ActiveSession> sessions = new ArrayList<>();
     private final ArrayDeque<ActiveSession> transmitQueue = new ArrayDeque<>();
     private final ArrayDeque<ActiveSession> workQueue = new ArrayDeque<>();
+    private final PriorityQueue<ActiveSession> releaseQueue =
+            new PriorityQueue<>((first, second) -> Long.compare(first.awaitedPosition, second.awaitedPosition));
     private int connectedCount;
     private int timerCursor;
     private long timerCredit;
@@ -37,9 +43,11 @@ public final class SessionScheduler {
         void restartLogon(BrokerSocket socket, SessionEntry entry, LogonRequest logon);
     }
 
-    public SessionScheduler(SessionFactory factory, ClusterClient client, Clock clock, LogonRestarter restarter) {
+    public SessionScheduler(
+            SessionFactory factory, ClusterClient client, RecordStream records, Clock clock, LogonRestarter restarter) {
         this.factory = factory;
         this.client = client;
+        this.records = records;
         this.clock = clock;
         this.restarter = restarter;
     }
@@ -78,12 +86,13 @@ public final class SessionScheduler {
 
     /** Tells whether a session waits for something that sends it no event. */
     public boolean hasWaitingSessions() {
-        return !workQueue.isEmpty();
+        return !workQueue.isEmpty() || hasReleasedSession();
     }
 
     /** Runs the timers that are due, then the sessions that have work. Returns how many of them had no turn. */
     public int doWork(long nowNs) {
         runTimers(nowNs);
+        scheduleReleasedSessions();
         long endNs = clock.getNanoTime() + MAX_STEP_NS;
         int remaining = workQueue.size();
         for (; remaining > 0 && clock.getNanoTime() - endNs < 0; remaining--) {
@@ -107,6 +116,14 @@ public final class SessionScheduler {
         }
     }
 
+    /** Gives {@code session} a turn once the record stream has released {@code position}, unless it awaits an earlier one. */
+    void scheduleAtRelease(ActiveSession session, long position) {
+        if (position != OutputQueue.NO_HOLD && session.awaitedPosition == OutputQueue.NO_HOLD) {
+            session.awaitedPosition = position;
+            releaseQueue.add(session);
+        }
+    }
+
     void scheduleTransmit(ActiveSession session) {
         if (!session.queuedForTransmit) {
             session.queuedForTransmit = true;
@@ -116,6 +133,18 @@ public final class SessionScheduler {
 
     void restartLogon(BrokerSocket socket, SessionEntry entry, LogonRequest logon) {
         restarter.restartLogon(socket, entry, logon);
+    }
+
+    private boolean hasReleasedSession() {
+        return !releaseQueue.isEmpty() && releaseQueue.element().awaitedPosition <= records.getReleasedPosition();
+    }
+
+    private void scheduleReleasedSessions() {
+        while (hasReleasedSession()) {
+            ActiveSession session = releaseQueue.remove();
+            session.awaitedPosition = OutputQueue.NO_HOLD;
+            scheduleWork(session);
+        }
     }
 
     /** Visits each session once per scan period, spread evenly so that their heartbeats do not come in one burst. */
