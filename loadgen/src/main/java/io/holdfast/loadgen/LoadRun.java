@@ -24,8 +24,8 @@ import org.jspecify.annotations.Nullable;
 
 /** One load run against a live venue. One thread controls it; {@link #markFault} may be called from any thread. */
 public final class LoadRun implements AutoCloseable {
-    private static final double REQUESTS_PER_SECOND_PER_THREAD = 19_000;
-    private static final double TLS_REQUESTS_PER_SECOND_PER_THREAD = 15_000;
+    private static final double REQUESTS_PER_SECOND_PER_THREAD = 30_000;
+    private static final double TLS_REQUESTS_PER_SECOND_PER_THREAD = 22_000;
     private static final int MAX_AUTOMATIC_THREAD_COUNT = 10;
     private static final int CORES_PER_THREAD = 3;
     private static final double MAX_RECORD_MEMORY_SHARE = 0.7;
@@ -102,6 +102,11 @@ public final class LoadRun implements AutoCloseable {
     /** See {@link BrokerFleet#setLoadSuspended}. */
     public void setLoadSuspended(boolean isSuspended) {
         fleet.setLoadSuspended(isSuspended);
+    }
+
+    /** See {@link BrokerFleet#setRate}. */
+    public void setRate(double rate) {
+        fleet.setRate(rate);
     }
 
     /** Ends the load before its duration is over. The drain and the audit still run. */

@@ -150,14 +150,19 @@ final class Bench implements AutoCloseable {
         }
     }
 
-    /** Invalidates {@code figures} if any of {@code disruptions} occurred, or if the load was not offered. */
-    static void checkUndisturbed(Figures figures, LoadResult result, List<Counter> disruptions) {
+    /** Invalidates {@code figures} if any of {@code disruptions} occurred. */
+    static void checkCounters(Figures figures, LoadResult result, List<Counter> disruptions) {
         for (Counter counter : disruptions) {
             long count = result.check().getCount(counter);
             if (count > 0) {
                 figures.markInvalid(count + " " + counter.name().toLowerCase(Locale.ROOT));
             }
         }
+    }
+
+    /** Invalidates {@code figures} if any of {@code disruptions} occurred, or if the load was not offered. */
+    static void checkUndisturbed(Figures figures, LoadResult result, List<Counter> disruptions) {
+        checkCounters(figures, result, disruptions);
         if (!result.isLoadOffered()) {
             figures.markInvalid(String.format(
                     Locale.ROOT,

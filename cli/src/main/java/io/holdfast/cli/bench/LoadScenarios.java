@@ -5,23 +5,15 @@ import io.holdfast.loadgen.check.Counter;
 import io.holdfast.loadgen.options.LoadOptions;
 import io.holdfast.loadgen.report.LatencySummary;
 import io.holdfast.loadgen.report.LatencyWindow;
-import io.holdfast.loadgen.report.LoadResult;
 import java.time.Duration;
-import java.util.Collections;
-import java.util.List;
 
 /** The scenarios without a fault. */
 final class LoadScenarios {
     private static final int LARGE_DAY_FACTOR = 10;
     private static final int SOAK_DAYS_PER_CLUSTER = 2;
     private static final int CL_ORD_IDS_PER_RESTING_ORDER = 5;
-    private static final long MAX_RATE_P99_US = 10_000;
-    private static final int MAX_DOUBLING_COUNT = 8;
-    private static final int FEW_SESSIONS_COUNT = 200;
     private static final double CONTENDED_CPU_SHARE = 0.2;
     private static final int COLD_SECOND_COUNT = 8;
-    private static final int BISECTION_COUNT = 3;
-    private static final Duration MAX_TRIAL_DURATION = Duration.ofSeconds(10);
 
     private LoadScenarios() {}
 
@@ -135,29 +127,6 @@ final class LoadScenarios {
                 "gateway_bytes_per_order", allocatedBytes.getGatewayDeltas().sum() / requestCount, Target.atMost(1));
     }
 
-    /** Doubles the rate until it fails, then bisects. */
-    static void runMaxRate(Bench bench, Figures figures) {
-        long passedRate = 0;
-        long failedRate = bench.options.testbed.getRate();
-        for (int count = 0; count < MAX_DOUBLING_COUNT && sustainsRate(bench, figures, failedRate); count++) {
-            passedRate = failedRate;
-            failedRate *= 2;
-        }
-        for (int count = 0; count < BISECTION_COUNT; count++) {
-            long rate = (passedRate + failedRate) / 2;
-            if (sustainsRate(bench, figures, rate)) {
-                passedRate = rate;
-            } else {
-                failedRate = rate;
-            }
-        }
-        figures.addFigure(
-                "orders_per_s",
-                (double) passedRate,
-                Target.atLeast(
-                        bench.getCluster().readVenue().brokers().size() <= FEW_SESSIONS_COUNT ? 800_000 : 450_000));
-    }
-
     static void addLatencyFigures(Measurement measurement, Figures figures) {
         LatencySummary latency = measurement.result().latency();
         figures.addFigure("p50_ms", latency.p50Us() / 1e3, Target.atMost(1.2));
@@ -182,18 +151,5 @@ final class LoadScenarios {
         figures.addFigure("matchers_cpu_us", cpuNs.getMatcherDeltas().sum() / 1e3 / requestCount);
         hopTimes.addFigures(figures);
         new ResourceUsage(bench.getCluster()).addMemoryFigures(figures, 1);
-    }
-
-    /** Each trial gets a new cluster, so that it inherits neither the data nor the backlog of the one before. */
-    private static boolean sustainsRate(Bench bench, Figures figures, long rate) {
-        bench.removeCluster();
-        Figures trial = figures.createGroup("at_" + rate);
-        Duration duration = Collections.min(List.of(bench.options.duration, MAX_TRIAL_DURATION));
-        LoadResult result = bench.runLoad(
-                        trial, bench.planLoad(duration).setRate((double) rate), Steps::waitUntilLoadEnds)
-                .result();
-        trial.addDiagnostic("generator_lag_p99_ms", result.generator().lagP99Ns() / 1e6);
-        trial.addTrialFigure("p99_ms", result.latency().p99Us() / 1e3, result.isValidMeasurement());
-        return result.isValidMeasurement() && result.latency().p99Us() < MAX_RATE_P99_US;
     }
 }

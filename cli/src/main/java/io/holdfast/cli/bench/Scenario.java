@@ -29,7 +29,7 @@ enum Scenario {
     QUIET_FAILOVER(LeaderFaultScenarios::runQuietFailover),
     OUTAGE(OutageScenario::runOutage),
     SOAK(LoadScenarios::runSoak),
-    MAX_RATE(LoadScenarios::runMaxRate),
+    MAX_RATE(MaxRateScenario::runSearch),
     MATCHER_RATE(MatcherRateScenario::runSearch),
     IDLE(LoadScenarios::runIdle),
     ALLOCATION(LoadScenarios::runAllocation),

@@ -83,6 +83,11 @@ public final class BrokerFleet {
         barrier.setLoadSuspended(isSuspended);
     }
 
+    /** Changes the requests per second to a positive {@code rate}. The run's statistics keep the planned one as their target. */
+    public void setRate(double rate) {
+        barrier.setRateFactor(rate / options.rate());
+    }
+
     public void addFault(Fault fault) {
         faults.add(fault);
     }

@@ -108,7 +108,7 @@ final class BrokerGroup implements Agent {
             loadDriver.discardDueArrivals(nowNs);
             return 0;
         }
-        return loadDriver.generateLoad(nowNs);
+        return loadDriver.generateLoad(barrier.getRateFactor(), nowNs);
     }
 
     private int runUntimedPhase(long nowNs) {

@@ -76,7 +76,8 @@ final class LoadDriver {
     }
 
     /** Queues the requests that are due, and returns their count. */
-    int generateLoad(long nowNs) {
+    int generateLoad(double rateFactor, long nowNs) {
+        arrivals.setRateFactor(rateFactor);
         boolean isBehind = arrivals.getNextArrivalNs() < nowNs - STALL_THRESHOLD_NS;
         stallCount += isBehind && !isStalled ? 1 : 0;
         isStalled = isBehind;

@@ -15,6 +15,7 @@ final class PhaseBarrier {
     private volatile boolean isStopRequested;
     private volatile boolean isLogoutDeferred;
     private volatile boolean isLoadSuspended;
+    private volatile double rateFactor = 1;
 
     PhaseBarrier(int threadCount) {
         this.threadCount = threadCount;
@@ -56,6 +57,14 @@ final class PhaseBarrier {
 
     boolean isLoadSuspended() {
         return isLoadSuspended;
+    }
+
+    void setRateFactor(double factor) {
+        rateFactor = factor;
+    }
+
+    double getRateFactor() {
+        return rateFactor;
     }
 
     boolean isStopRequested() {

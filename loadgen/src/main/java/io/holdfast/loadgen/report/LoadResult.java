@@ -61,9 +61,14 @@ public record LoadResult(
 
     /** Returns true if the generator kept its schedule and sent the configured rate. */
     public boolean isLoadOffered() {
-        double expectedCount = generator.targetRate() * timedSeconds;
+        return generator.lagP99Ns() <= MAX_LAG_P99_NS
+                && isCountReached(sentRate * timedSeconds, generator.targetRate() * timedSeconds);
+    }
+
+    /** Tells whether {@code requestCount} is plausible for Poisson arrivals with a mean of at least {@code expectedCount}. */
+    public static boolean isCountReached(double requestCount, double expectedCount) {
         double tolerance = expectedCount * MAX_RATE_SHORTFALL + POISSON_SIGMA_COUNT * Math.sqrt(expectedCount);
-        return generator.lagP99Ns() <= MAX_LAG_P99_NS && sentRate * timedSeconds >= expectedCount - tolerance;
+        return requestCount >= expectedCount - tolerance;
     }
 
     /** Returns true if the latency figures may be quoted: no violation, lost session or unacknowledged request. */

@@ -11,6 +11,7 @@ public final class ArrivalProcess {
     private final RandomGenerator random;
     private final double baseRatePerNs;
     private final double burstFactor;
+    private double rateFactor = 1;
     private long nextArrivalNs = Long.MAX_VALUE;
 
     public ArrivalProcess(double ratePerSecond, double burstFactor, RandomGenerator random) {
@@ -27,6 +28,11 @@ public final class ArrivalProcess {
         }
     }
 
+    /** Multiplies the rate by a positive {@code factor}, after the next arrival. */
+    public void setRateFactor(double factor) {
+        rateFactor = factor;
+    }
+
     public long getNextArrivalNs() {
         return nextArrivalNs;
     }
@@ -34,7 +40,7 @@ public final class ArrivalProcess {
     /** Returns the time of the next arrival, and draws the one after it. */
     public long takeArrival() {
         long arrivalNs = nextArrivalNs;
-        double remainingNs = random.nextExponential() / baseRatePerNs;
+        double remainingNs = random.nextExponential() / (baseRatePerNs * rateFactor);
         // If a gap spans a whole burst cycle, bursts only scale it.
         if (remainingNs > SLOT_NS * SLOTS_PER_BURST) {
             nextArrivalNs += (long) Math.min(1e15, remainingNs / (1 + (burstFactor - 1) / SLOTS_PER_BURST));
