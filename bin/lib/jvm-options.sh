@@ -26,6 +26,16 @@ add_node_options() {
   fi
 }
 
+# A node runs the packages $@ of io.holdfast only in its warm-up, where they would take most of the compiler's time and memory.
+# With this limit the optimizing compiler gives up at once, and they stay in the first tier. See journal/warm-up.md.
+skip_optimization() {
+  jvm_options+=(-XX:CompileCommand=quiet)
+  local package_name
+  for package_name in jdk.internal.classfile "${@/#/io.holdfast.}"; do
+    jvm_options+=("-XX:CompileCommand=MaxNodeLimit,$package_name.*::*,1")
+  done
+}
+
 # Linux stalls a threaded process for 10 to 30 ms each time that its file descriptor table doubles. Using a high
 # descriptor once grows the table of this shell, which the JVM inherits. See journal/session-isolation.md.
 reserve_file_descriptors() {
@@ -42,6 +52,7 @@ select_jvm_options() {
   case $1 in
     matcher)
       add_node_options 256m 384m 2g
+      skip_optimization platform.simulation loadgen gateway fix
       # The JVM option covers only the heap and code; this asks for huge pages for the off-heap state too.
       export GLIBC_TUNABLES=${GLIBC_TUNABLES:-glibc.malloc.hugetlb=1}
       ;;
@@ -49,8 +60,10 @@ select_jvm_options() {
       # Growing the heap stalls the allocating thread for 20 to 300 ms, so neither garbage nor an outage's queues may
       # make it grow. Below 1 GiB, ZGC's medium pages are 16 MiB instead of 32. See journal/response-deadline.md.
       add_node_options 288m 192m 1000m
+      skip_optimization platform.simulation loadgen matcher engine consensus
       # The C library would keep about 70 MB that the compiler has freed.
       jvm_options+=(-XX:TrimNativeHeapInterval=15000)
+      export GLIBC_TUNABLES=${GLIBC_TUNABLES:-glibc.malloc.mmap_threshold=131072:glibc.malloc.arena_max=2}
       reserve_file_descriptors
       ;;
     load | check | demo | bench | chaos)

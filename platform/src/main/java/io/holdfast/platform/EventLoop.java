@@ -9,6 +9,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -180,6 +181,16 @@ public final class EventLoop implements Environment, Executor, AutoCloseable {
         if (isSpinning != spins) {
             isSpinning = spins;
         }
+    }
+
+    /** Trades latency for CPU time while the sockets are busy; see {@link PollPacer}. Call it before {@link #run}. */
+    public void enablePollPacing() {
+        network.enablePollPacing();
+    }
+
+    /** Opens a TCP connection from this loop to itself, and passes each end to {@code acceptor}. It blocks briefly. */
+    public void openConnectionPair(Function<Connection, ConnectionHandler> acceptor) {
+        network.openConnectionPair(acceptor);
     }
 
     /** Makes {@link #run} return after its current iteration. */

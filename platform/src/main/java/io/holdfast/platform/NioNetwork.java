@@ -2,6 +2,7 @@ package io.holdfast.platform;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.StandardSocketOptions;
 import java.nio.ByteBuffer;
@@ -13,9 +14,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.agrona.CloseHelper;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -43,6 +46,7 @@ final class NioNetwork implements Network {
             Thread.ofPlatform().name("resolver-", 0).daemon().factory());
 
     private long acceptRetryNs;
+    private @Nullable PollPacer pacer;
 
     NioNetwork(EventLoop loop, Clock clock) {
         this.loop = loop;
@@ -89,8 +93,23 @@ final class NioNetwork implements Network {
         return connection;
     }
 
+    void enablePollPacing() {
+        pacer = new PollPacer();
+    }
+
     /** Dispatches the ready events and returns their count. A {@code timeoutMs} of 0 does not block. */
     int poll(long timeoutMs) {
+        if (pacer == null) {
+            return selectEvents(timeoutMs);
+        }
+        LockSupport.parkNanos(pacer.computeDelayNs(clock.getNanoTime()));
+        long startNs = clock.getNanoTime();
+        int eventCount = selectEvents(timeoutMs);
+        pacer.recordPoll(startNs, eventCount);
+        return eventCount;
+    }
+
+    private int selectEvents(long timeoutMs) {
         if (!suspendedListeners.isEmpty() && clock.getNanoTime() >= acceptRetryNs) {
             suspendedListeners.forEach(key -> key.interestOps(SelectionKey.OP_ACCEPT));
             suspendedListeners.clear();
@@ -106,6 +125,16 @@ final class NioNetwork implements Network {
         NioConnection connection = new NioConnection(loop, selector, transferBuffer, remoteHost);
         connection.attachAcceptedChannel(channel);
         connection.setHandler(acceptor.apply(connection));
+    }
+
+    void openConnectionPair(Function<Connection, ConnectionHandler> acceptor) {
+        InetAddress host = InetAddress.getLoopbackAddress();
+        try (ServerSocketChannel listener = ServerSocketChannel.open().bind(new InetSocketAddress(host, 0))) {
+            addChannel(SocketChannel.open(listener.getLocalAddress()), host.getHostAddress(), acceptor);
+            addChannel(listener.accept(), host.getHostAddress(), acceptor);
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot open a connection on " + host + ": " + e.getMessage(), e);
+        }
     }
 
     void wakeUp() {

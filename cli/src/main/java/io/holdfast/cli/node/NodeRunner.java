@@ -50,6 +50,9 @@ final class NodeRunner {
                     nodeId,
                     dataDirectory,
                     ProcessHandle.current().pid());
+            if (nodeId.kind() == NodeId.Kind.GATEWAY && spinNs == 0) {
+                loop.enablePollPacing();
+            }
             Node node = factory.apply(loop);
             certificates.addMetrics(node.metrics());
             addVersionMetrics(node.metrics(), config);

@@ -81,9 +81,11 @@ final class WarmUpCluster {
         oldLeader.resume();
     }
 
-    void pauseMatchers(Duration duration) {
+    void pauseMatchers() {
         matcherNodes.forEach(SimulatedNode::pause);
-        runFor(duration);
+    }
+
+    void resumeMatchers() {
         matcherNodes.forEach(SimulatedNode::resume);
     }
 

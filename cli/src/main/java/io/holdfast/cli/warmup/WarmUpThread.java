@@ -7,7 +7,6 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
-import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -17,19 +16,22 @@ public final class WarmUpThread {
     /** Brokers that wait for a restarted gateway log on within this time, and then need the compiler themselves. */
     private static final Duration GATEWAY_START_DELAY = Duration.ofSeconds(1);
 
+    static final int GATEWAY_LEADER_CHANGE_COUNT = 6;
+    static final int MATCHER_LEADER_CHANGE_COUNT = 30;
+
     private WarmUpThread() {}
 
     /** On shared cores the failure timeout is so long that cold code adds little, and the warm-up would slow the start. */
     public static void startForMatcher(ClusterConfig config) {
         if (detectProfile(config).hasCorePerNode()) {
-            startThread(Duration.ZERO, LeaderWarmUp::runWarmUp);
+            startThread(Duration.ZERO, MATCHER_LEADER_CHANGE_COUNT, () -> false);
         }
     }
 
     /** Returns a test of whether the warm-up is still running. */
     public static BooleanSupplier startForGateway(ClusterConfig config, BooleanSupplier hasSessions) {
         return detectProfile(config).hasCorePerNode()
-                ? startThread(GATEWAY_START_DELAY, () -> GatewayWarmUp.runWarmUp(hasSessions))::isAlive
+                ? startThread(GATEWAY_START_DELAY, GATEWAY_LEADER_CHANGE_COUNT, hasSessions)::isAlive
                 : () -> false;
     }
 
@@ -37,12 +39,13 @@ public final class WarmUpThread {
         return MachineProfile.detectProfile(config.matchers(), config.gateways());
     }
 
-    private static Thread startThread(Duration delay, Supplier<Record> warmUp) {
+    private static Thread startThread(Duration delay, int leaderChangeCount, BooleanSupplier isCancelled) {
         return Thread.ofPlatform().name("warm-up").daemon().start(() -> {
             LockSupport.parkNanos(delay.toNanos());
             long startNs = System.nanoTime();
             try {
-                Record result = warmUp.get();
+                SocketWarmUp.runWarmUp(isCancelled);
+                VenueWarmUp.Result result = VenueWarmUp.runWarmUp(leaderChangeCount, isCancelled);
                 LOG.info(
                         "the warm-up took {} ms: {}",
                         TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNs),

@@ -47,7 +47,7 @@ public final class GatewayMetrics {
             registry.addCounter("gateway_budget_refusals", "New orders refused for the gateway's open-order budget.");
     public final Metrics.Histogram commitLatency = registry.addHistogram(
             "gateway_commit_seconds", "From a batch's transmission until the leader reports it applied; sampled.");
-    private final Metrics.Counter failovers = registry.addCounter("gateway_failovers", "Leader changes settled.");
+    public final Metrics.Counter failovers = registry.addCounter("gateway_failovers", "Leader changes settled.");
     private final Metrics.Histogram failoverDuration = registry.addHistogram(
             "gateway_failover_seconds", "From the old leader's last answer until nothing was in doubt.");
     private final Metrics.Counter inDoubtOrders =

@@ -19,17 +19,18 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Runs simulated brokers through a gateway, with reconnections, leader changes and an outage, so that the JIT compiles
- * the gateway's code before real brokers arrive. See journal/response-deadline.md.
+ * a node's code before real brokers, a failover or an outage wait for it. See journal/warm-up.md.
  */
-public final class GatewayWarmUp {
+final class VenueWarmUp {
     private static final int MAX_IN_FLIGHT_COUNT = 1024;
-    private static final int RATE = 10_000;
-    private static final int RESTING_ORDER_COUNT = 10_000;
-    private static final double DISCONNECTS_PER_SECOND = 40;
-    private static final int LEADER_CHANGE_COUNT = 20;
-    private static final Duration TERM_DURATION = Duration.ofMillis(100);
+    private static final int RATE = 40_000;
+    private static final int RESTING_ORDER_COUNT = 2_000;
+    private static final double DISCONNECTS_PER_SECOND = 8;
+
+    /** The load under all leaders together, and again at the start of the outage. */
+    private static final Duration LOAD_DURATION = Duration.ofMillis(300);
     /** Longer than a gateway lets a request wait, so that it sends pending notices and rejects. */
-    private static final Duration OUTAGE_DURATION = Duration.ofMillis(1500);
+    private static final Duration OUTAGE_DURATION = Duration.ofMillis(1200);
 
     private static final Duration MAX_LOAD_DURATION = Duration.ofMinutes(1);
 
@@ -38,9 +39,9 @@ public final class GatewayWarmUp {
     private @Nullable GatewayNode gateway;
 
     /** What a warm-up has exercised. */
-    public record Result(long requestCount, long pendingNoticeCount, long resentMessageCount) {}
+    record Result(long failoverCount, long requestCount, long pendingNoticeCount, long resentMessageCount) {}
 
-    private GatewayWarmUp(BooleanSupplier isCancelled) {
+    private VenueWarmUp(BooleanSupplier isCancelled) {
         cluster = new WarmUpCluster(isCancelled);
         brokers = new BrokerFleet(createLoad(cluster.config), /* runId= */ 1, /* groupCount= */ 1);
     }
@@ -50,11 +51,11 @@ public final class GatewayWarmUp {
      *
      * @throws java.util.concurrent.CancellationException as soon as {@code isCancelled} holds
      */
-    public static Result runWarmUp(BooleanSupplier isCancelled) {
-        return new GatewayWarmUp(isCancelled).run();
+    static Result runWarmUp(int leaderChangeCount, BooleanSupplier isCancelled) {
+        return new VenueWarmUp(isCancelled).run(leaderChangeCount);
     }
 
-    private Result run() {
+    private Result run(int leaderChangeCount) {
         cluster.startNode(
                 NodeId.ofGateway(0),
                 environment -> gateway = new GatewayNode(
@@ -63,16 +64,23 @@ public final class GatewayWarmUp {
                 .addNode("brokers", environment -> brokers.createHeapGroup(0, environment))
                 .start();
         runUntilPhase(Phase.TIMED);
-        for (int count = 0; count < LEADER_CHANGE_COUNT; count++) {
-            cluster.changeLeader(/* isHandover= */ false);
-            cluster.runFor(TERM_DURATION);
+        for (int count = 0; count < leaderChangeCount; count++) {
+            cluster.changeLeader(/* isHandover= */ count % 2 == 0);
+            cluster.runFor(LOAD_DURATION.dividedBy(leaderChangeCount));
         }
-        cluster.pauseMatchers(OUTAGE_DURATION);
+        cluster.pauseMatchers();
+        cluster.runFor(LOAD_DURATION);
+        brokers.setLoadSuspended(true);
+        cluster.runFor(OUTAGE_DURATION);
+        cluster.resumeMatchers();
         brokers.requestStop();
         runUntilPhase(Phase.DONE);
         GatewayMetrics metrics = requireNonNull(gateway).getMetrics();
         return new Result(
-                metrics.requests.getValue(), metrics.pendingNotices.getValue(), metrics.resentMessages.getValue());
+                metrics.failovers.getValue(),
+                metrics.requests.getValue(),
+                metrics.pendingNotices.getValue(),
+                metrics.resentMessages.getValue());
     }
 
     private void runUntilPhase(Phase phase) {
