@@ -92,6 +92,7 @@ public record ClusterConfig(
     /** Tells whether a definition has no effect before cluster version 3. */
     public boolean hasVersion3Definition() {
         return !controls.equals(ControlDefinitions.NONE)
+                || !gatewaySettings.regulatoryTags().isEmpty()
                 || sessions.stream().anyMatch(SessionDefinition::needsVersion3)
                 || instruments.stream().anyMatch(InstrumentDefinition::needsVersion3);
     }

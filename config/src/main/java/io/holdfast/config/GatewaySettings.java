@@ -1,6 +1,7 @@
 package io.holdfast.config;
 
 import java.time.Duration;
+import java.util.List;
 
 /**
  * Limits that every gateway applies to broker connections.
@@ -10,13 +11,15 @@ import java.time.Duration;
  * @param maxFailedLogonsPerMinute how many Logons of one session from one remote host may fail in a minute
  * @param sendingTimeTolerance how far SendingTime(52) may differ from the gateway's clock
  * @param slowReaderTimeout how long a broker's socket may accept nothing while output waits
+ * @param regulatoryTags the tags that are kept with an order beside the default ones
  */
 public record GatewaySettings(
         Duration logonTimeout,
         int maxPendingLogons,
         int maxFailedLogonsPerMinute,
         Duration sendingTimeTolerance,
-        Duration slowReaderTimeout) {
-    public static final GatewaySettings DEFAULT =
-            new GatewaySettings(Duration.ofSeconds(10), 4096, 600, Duration.ofSeconds(120), Duration.ofSeconds(10));
+        Duration slowReaderTimeout,
+        List<Integer> regulatoryTags) {
+    public static final GatewaySettings DEFAULT = new GatewaySettings(
+            Duration.ofSeconds(10), 4096, 600, Duration.ofSeconds(120), Duration.ofSeconds(10), List.of());
 }

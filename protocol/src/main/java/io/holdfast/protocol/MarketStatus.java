@@ -7,7 +7,7 @@ import io.holdfast.protocol.sbe.RequestType;
  * How the requests for a TradingSessionStatus, a SecurityStatus or a SecurityList travel in an OrderRequest, and their
  * answers in a Report of kind MARKET_STATUS. So they are ordered, numbered and resent like those of orders.
  *
- * <p>Both have the request's ID in {@code origClOrdId}. A request has SubscriptionRequestType(263) in {@code side}. A
+ * <p>Both have the request's ID in {@code origClOrdId}. A request has SubscriptionRequestType(263) in {@code side}, and its MsgType(35) in {@code clOrdId}. A
  * report has execType I and one of the states below in {@code ordStatus}, and the getters read its other values.
  */
 public final class MarketStatus {

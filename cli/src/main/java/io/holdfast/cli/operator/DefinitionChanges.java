@@ -44,7 +44,7 @@ public record DefinitionChanges(List<RowChange> rows, List<String> unlistedSessi
             }
         }
         if (config.hasVersion3Definition()) {
-            client.requireVersion3("a setting in the CSV files");
+            client.requireVersion3("a setting in the configuration");
             rows.addAll(findControlChanges(client, config.controls()));
         }
         return new DefinitionChanges(

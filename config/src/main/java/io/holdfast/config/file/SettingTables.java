@@ -5,9 +5,12 @@ import io.holdfast.config.MatcherSettings;
 import io.holdfast.config.StorageSettings;
 import io.holdfast.config.TlsSettings;
 import io.holdfast.config.TradingDay;
+import io.holdfast.protocol.AttributeFormat;
+import io.holdfast.protocol.RegulatoryTags;
 import java.time.Duration;
 import java.time.LocalTime;
 import java.time.ZoneId;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -45,14 +48,38 @@ final class SettingTables {
                         "max_pending_logons",
                         "max_failed_logons_per_minute",
                         "sending_time_tolerance_ms",
-                        "slow_reader_timeout_ms"));
+                        "slow_reader_timeout_ms",
+                        "regulatory_tags"));
         GatewaySettings defaults = GatewaySettings.DEFAULT;
         return new GatewaySettings(
                 getTimeout(table, "logon_timeout_ms", defaults.logonTimeout()),
                 table.getInt("max_pending_logons", 1, defaults.maxPendingLogons()),
                 table.getInt("max_failed_logons_per_minute", 1, defaults.maxFailedLogonsPerMinute()),
                 getTimeout(table, "sending_time_tolerance_ms", defaults.sendingTimeTolerance()),
-                getTimeout(table, "slow_reader_timeout_ms", defaults.slowReaderTimeout()));
+                getTimeout(table, "slow_reader_timeout_ms", defaults.slowReaderTimeout()),
+                readRegulatoryTags(table));
+    }
+
+    private static List<Integer> readRegulatoryTags(Fields table) {
+        String key = "regulatory_tags";
+        List<Integer> tags = table.hasValue(key)
+                ? table.parseValue(
+                        key,
+                        text -> Arrays.stream(text.split("[,\\s]+", -1))
+                                .map(Integer::valueOf)
+                                .toList(),
+                        "tag numbers such as \"376 5001\"")
+                : List.of();
+        for (int tag : tags) {
+            if (tag < 0 || !RegulatoryTags.canBeKept(tag)) {
+                throw table.createError(
+                        key,
+                        "tag " + tag + " cannot be kept with an order; expected a user-defined tag from 5000 to "
+                                + AttributeFormat.MAX_TAG
+                                + ", or a standard field that an order may have without effect and an ExecutionReport has too");
+            }
+        }
+        return tags;
     }
 
     static @Nullable TlsSettings readTlsSettings(TomlDocument document, String tableName) {

@@ -33,18 +33,23 @@ final class Enumeration {
     /** Tells whether the field from {@code offset} to {@code limit}, which is not empty, holds only defined values. */
     boolean acceptsField(byte[] bytes, int offset, int limit) {
         int start = offset;
-        if (type == FieldType.INTEGER) {
-            while (start < limit - 1 && bytes[start] == '0') {
-                start++;
-            }
-        } else if (type == FieldType.MULTIPLE_VALUES) {
-            for (int index = offset; index < limit; index++) {
-                if (bytes[index] == ' ') {
-                    if (!hasValue(bytes, start, index)) {
-                        return false;
-                    }
-                    start = index + 1;
+        while (type == FieldType.INTEGER && start < limit - 1 && bytes[start] == '0') {
+            start++;
+        }
+        return hasListedValues(bytes, start, limit)
+                || (firstPrivateNumber != Long.MAX_VALUE
+                        && Numbers.parseInteger(bytes, start, limit) >= firstPrivateNumber);
+    }
+
+    /** Like {@link #acceptsField}, without leading zeros and the numbers of bilateral agreement. */
+    boolean hasListedValues(byte[] bytes, int offset, int limit) {
+        int start = offset;
+        for (int index = offset; type == FieldType.MULTIPLE_VALUES && index < limit; index++) {
+            if (bytes[index] == ' ') {
+                if (!hasValue(bytes, start, index)) {
+                    return false;
                 }
+                start = index + 1;
             }
         }
         return hasValue(bytes, start, limit);
@@ -59,6 +64,6 @@ final class Enumeration {
                 return true;
             }
         }
-        return Numbers.parseInteger(bytes, offset, limit) >= firstPrivateNumber && firstPrivateNumber != Long.MAX_VALUE;
+        return false;
     }
 }

@@ -148,7 +148,12 @@ public final class FixMessage {
         return tags[field];
     }
 
-    int getLengthAt(int field) {
+    /** Returns the offset of the value in {@link #getBuffer()}. */
+    public int getOffsetAt(int field) {
+        return frameOffset + valueOffsets[field];
+    }
+
+    public int getLengthAt(int field) {
         return valueLimits[field] - valueOffsets[field];
     }
 

@@ -29,6 +29,13 @@ public final class FixValidator {
         return msgType == MsgTypes.USER_DEFINED || Dictionary.INSTANCE.hasMsgType(msgType, version);
     }
 
+    /** Tells whether a stock dictionary of {@code version} accepts the first {@code length} bytes as the value of {@code tag}. */
+    public static boolean isListedValue(int tag, FixVersion version, byte[] value, int length) {
+        Enumeration enumeration =
+                Dictionary.isStandardTag(tag) ? Dictionary.INSTANCE.getEnumerations(version)[tag] : null;
+        return enumeration == null || enumeration.hasListedValues(value, 0, length);
+    }
+
     /** Returns the tags of the standard that belong to neither the header nor the trailer. */
     public static BitSet createStandardBodyTags() {
         BitSet tags = new BitSet();

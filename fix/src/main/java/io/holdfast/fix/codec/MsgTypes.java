@@ -18,9 +18,17 @@ public final class MsgTypes {
     public static final int ORDER_CANCEL_REQUEST = 'F';
     public static final int ORDER_CANCEL_REPLACE_REQUEST = 'G';
     public static final int ORDER_STATUS_REQUEST = 'H';
+    public static final int SECURITY_DEFINITION_REQUEST = 'c';
+    public static final int SECURITY_DEFINITION = 'd';
+    public static final int SECURITY_STATUS_REQUEST = 'e';
+    public static final int SECURITY_STATUS = 'f';
+    public static final int TRADING_SESSION_STATUS_REQUEST = 'g';
+    public static final int TRADING_SESSION_STATUS = 'h';
     public static final int BUSINESS_MESSAGE_REJECT = 'j';
     public static final int ORDER_MASS_CANCEL_REQUEST = 'q';
     public static final int ORDER_MASS_CANCEL_REPORT = 'r';
+    public static final int SECURITY_LIST_REQUEST = 'x';
+    public static final int SECURITY_LIST = 'y';
     public static final int ORDER_MASS_STATUS_REQUEST = 'A' << Byte.SIZE | 'F';
 
     /** Every value that starts with U, which the standard leaves to bilateral agreement. */

@@ -1,22 +1,24 @@
 package io.holdfast.fix.venue;
 
+import static io.holdfast.protocol.AttributeFormat.ENTRY_HEADER_LENGTH;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
 import io.holdfast.fix.codec.FixMessage;
 import io.holdfast.fix.codec.RoutingTags;
 import io.holdfast.fix.codec.Tags;
+import io.holdfast.protocol.AttributeFormat;
 import io.holdfast.protocol.Messages;
+import java.util.BitSet;
+import java.util.function.IntPredicate;
 import org.agrona.AsciiEncoding;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
  * Encodes the {@code attributes} of a request or stored message: FIX fields that its answers need and the engine does
- * not. The format is stored: each entry is the request's tag as a little-endian uint16, a uint8 length, and the value
- * as FIX text. {@link StoredAttributes} reads it, and skips the tags that it does not know.
+ * not, in the {@link AttributeFormat}. {@link StoredAttributes} reads it, and skips the tags that it does not know.
  */
 public final class Attributes {
-    static final int ENTRY_HEADER_LENGTH = Short.BYTES + Byte.BYTES;
 
     private final UnsafeBuffer buffer = new UnsafeBuffer(new byte[Messages.MAX_ATTRIBUTES_LENGTH]);
     private int length;
@@ -29,10 +31,26 @@ public final class Attributes {
         for (int index = 0; index < RoutingTags.COUNT; index++) {
             int tag = RoutingTags.getTag(index);
             if (message.hasField(tag)) {
-                addField(message, tag);
+                addField(tag, message.getBuffer(), message.getOffset(tag), message.getLength(tag));
             }
         }
         return length;
+    }
+
+    /** Appends Parties and the fields with {@code keptTags}, as far as they fit. A message without any adds nothing. */
+    void addRegulatoryFields(FixMessage message, BitSet keptTags) {
+        int routingLength = length;
+        addEntry(AttributeFormat.SEPARATOR_TAG, 0);
+        int emptyLength = length;
+        for (int field = FixMessage.FIRST_FIELD_INDEX; field < message.getFieldLimit(); field++) {
+            if (keptTags.get(Math.max(0, message.getTagAt(field)))) {
+                addFieldAt(message, field);
+            }
+        }
+        if (message.hasField(Tags.NO_PARTY_IDS)) {
+            addParties(message);
+        }
+        length = length == emptyLength ? routingLength : length;
     }
 
     /** Returns the buffer whose content starts at offset 0. */
@@ -57,13 +75,56 @@ public final class Attributes {
         }
     }
 
-    private void addField(FixMessage message, int tag) {
-        int valueLength = message.getLength(tag);
-        if (addEntry(tag, valueLength)) {
-            buffer.putBytes(length - valueLength, message.getBuffer(), message.getOffset(tag), valueLength);
-        } else {
-            omittedTag = tag;
+    /** Stock engines expect the members of a group in the standard's order, which a request need not have. */
+    private void addParties(FixMessage message) {
+        int groupOffset = length;
+        boolean isComplete = addEntry(Tags.NO_PARTY_IDS, 0);
+        for (int field = FixMessage.FIRST_FIELD_INDEX; isComplete && field < message.getFieldLimit(); field++) {
+            if (message.getTagAt(field) == Tags.PARTY_ID) {
+                isComplete = addFieldAt(message, field)
+                        && addMembers(message, field, tag -> tag == Tags.PARTY_ID_SOURCE)
+                        && addMembers(message, field, tag -> tag == Tags.PARTY_ROLE)
+                        && addMembers(
+                                message,
+                                field,
+                                tag -> tag == Tags.NO_PARTY_SUB_IDS
+                                        || tag == Tags.PARTY_SUB_ID
+                                        || tag == Tags.PARTY_SUB_ID_TYPE);
+            }
         }
+        if (isComplete) {
+            buffer.putByte(
+                    groupOffset + AttributeFormat.LENGTH_OFFSET, (byte) (length - groupOffset - ENTRY_HEADER_LENGTH));
+        } else {
+            length = groupOffset;
+            omittedTag = Tags.NO_PARTY_IDS;
+        }
+    }
+
+    /** Adds the selected members of the party that starts at {@code partyField}, and tells whether they fit. */
+    private boolean addMembers(FixMessage message, int partyField, IntPredicate isSelected) {
+        for (int field = partyField + 1;
+                field < message.getFieldLimit() && message.getTagAt(field) != Tags.PARTY_ID;
+                field++) {
+            if (isSelected.test(message.getTagAt(field)) && !addFieldAt(message, field)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private boolean addFieldAt(FixMessage message, int field) {
+        return addField(
+                message.getTagAt(field), message.getBuffer(), message.getOffsetAt(field), message.getLengthAt(field));
+    }
+
+    private boolean addField(int tag, DirectBuffer source, int valueOffset, int valueLength) {
+        if (addEntry(tag, valueLength)) {
+            buffer.putBytes(length - valueLength, source, valueOffset, valueLength);
+            return true;
+        }
+        omittedTag = tag;
+        return false;
     }
 
     /** Adds an entry whose value the caller writes, or returns false if it does not fit. */
@@ -72,7 +133,7 @@ public final class Attributes {
             return false;
         }
         buffer.putChar(length, (char) tag, LITTLE_ENDIAN);
-        buffer.putByte(length + Short.BYTES, (byte) valueLength);
+        buffer.putByte(length + AttributeFormat.LENGTH_OFFSET, (byte) valueLength);
         length += ENTRY_HEADER_LENGTH + valueLength;
         return true;
     }

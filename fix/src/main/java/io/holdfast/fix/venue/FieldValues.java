@@ -9,6 +9,8 @@ import org.jspecify.annotations.Nullable;
 final class FieldValues {
     static final char SIDE_BUY = '1';
     static final char SIDE_SELL = '2';
+    static final char SIDE_SELL_SHORT = '5';
+    static final char SIDE_SELL_SHORT_EXEMPT = '6';
     static final char SIDE_UNDISCLOSED = '7';
 
     /** Values of MassCancelRequestType(530) and MassStatusReqType(585). */

@@ -37,10 +37,14 @@ final class OrderFields {
         origClOrdId.writeRequired(writer, Tags.ORIG_CL_ORD_ID, NO_ID);
     }
 
+    void writeRequiredSymbol(FixWriter writer) {
+        symbol.writeRequired(writer, Tags.SYMBOL, NO_SYMBOL);
+    }
+
     /** Writes Account(1), Symbol(55) and Side(54). A drop copy's version may lack the side that the origin sent. */
     void writeInstrument(FixWriter writer, byte side, FixVersion version) {
         account.writeOptional(writer, Tags.ACCOUNT);
-        symbol.writeRequired(writer, Tags.SYMBOL, NO_SYMBOL);
+        writeRequiredSymbol(writer);
         writer.putChar(
                 Tags.SIDE, FieldValues.isDefinedSide(side, version) ? (char) side : FieldValues.SIDE_UNDISCLOSED);
     }

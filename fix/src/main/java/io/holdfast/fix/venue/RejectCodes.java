@@ -20,17 +20,19 @@ final class RejectCodes {
     static int getOrdRejReason(Reason reason, FixVersion version) {
         int code = switch (reason) {
             case UNKNOWN_SYMBOL -> 1;
-            case INSTRUMENT_HALTED -> 2;
-            case QUANTITY_LIMIT, NOTIONAL_LIMIT, OPEN_ORDER_LIMIT -> 3;
+            case INSTRUMENT_HALTED, VENUE_CLOSED -> 2;
+            case QUANTITY_LIMIT, NOTIONAL_LIMIT, OPEN_ORDER_LIMIT, FIRM_NOTIONAL_LIMIT -> 3;
             case UNKNOWN_ORDER, NO_MATCHING_ORDERS, ORDER_ID_MISMATCH -> 5;
             case DUPLICATE_CL_ORD_ID -> 6;
             case EXPIRED, RESENT_UNSEEN -> 8;
             case UNSUPPORTED_SIDE,
+                    SIDE_NOT_BUY_OR_SELL,
                     UNSUPPORTED_ORDER_TYPE,
                     UNSUPPORTED_TIME_IN_FORCE,
                     UNSUPPORTED_SCOPE,
                     UNSUPPORTED_INSTRUCTION -> 11;
             case INVALID_QUANTITY -> 13;
+            case OUTSIDE_PRICE_BAND -> version == FixVersion.FIX_5_0_SP2 ? 16 : OTHER;
             default -> OTHER;
         };
         return version == FixVersion.FIX_4_2 && code > MAX_FIX_4_2_ORD_REJ_REASON ? ORD_REJ_BROKER_OPTION : code;
@@ -41,6 +43,12 @@ final class RejectCodes {
         return switch (reason) {
             case ORDER_NOT_OPEN -> 0;
             case UNKNOWN_ORDER -> 1;
+            case OUTSIDE_PRICE_BAND ->
+                switch (version) {
+                    case FIX_5_0_SP2 -> 8;
+                    case FIX_4_2 -> CXL_REJ_BROKER_OPTION;
+                    default -> OTHER;
+                };
             case DUPLICATE_CL_ORD_ID -> version == FixVersion.FIX_4_2 ? CXL_REJ_BROKER_OPTION : 6;
             default -> version == FixVersion.FIX_4_2 ? CXL_REJ_BROKER_OPTION : OTHER;
         };
@@ -49,7 +57,7 @@ final class RejectCodes {
     /** Returns MassCancelRejectReason(532). FIX 4.4 types it as one character, so clients refuse its own code 99. */
     static int getMassCancelRejectReason(Reason reason, FixVersion version) {
         return switch (reason) {
-            case UNSUPPORTED_SCOPE, UNSUPPORTED_SIDE -> 0;
+            case UNSUPPORTED_SCOPE, UNSUPPORTED_SIDE, SIDE_NOT_BUY_OR_SELL -> 0;
             case UNKNOWN_SYMBOL -> 1;
             default -> version == FixVersion.FIX_5_0_SP2 ? OTHER : NO_CODE;
         };

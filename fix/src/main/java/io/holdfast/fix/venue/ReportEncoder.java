@@ -12,6 +12,7 @@ import io.holdfast.protocol.sbe.Reason;
 import io.holdfast.protocol.sbe.ReportDecoder;
 import io.holdfast.protocol.sbe.ReportKind;
 import io.holdfast.protocol.sbe.RequestType;
+import java.util.List;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +31,7 @@ public final class ReportEncoder {
     private final BusinessRejectDecoder businessReject = new BusinessRejectDecoder();
     private final OrderFields fields = new OrderFields();
     private final StoredAttributes attributes = new StoredAttributes();
+    private final RegulatoryFieldWriter regulatoryFields = new RegulatoryFieldWriter(attributes);
     private final StoredText refMsgType = new StoredText();
     private final StoredText refId = new StoredText();
 
@@ -47,6 +49,12 @@ public final class ReportEncoder {
             case PendingNoticeDecoder.TEMPLATE_ID -> notice.transactTimeNs();
             default -> businessReject.transactTimeNs();
         };
+    }
+
+    /** Returns the regulatory fields as {@code tag=value}, including those that a FIX version cannot carry. */
+    public List<String> listRegulatoryFields(DirectBuffer buffer, int offset) {
+        attributes.wrapField(buffer, wrapTexts(buffer, wrapMessage(buffer, offset)), header.version());
+        return regulatoryFields.listFields();
     }
 
     /** Writes the body alone. */
@@ -100,6 +108,7 @@ public final class ReportEncoder {
     private int getReportMsgType(FixVersion version) {
         return switch (report.kind()) {
             case CANCEL_REJECT -> MsgTypes.ORDER_CANCEL_REJECT;
+            case MARKET_STATUS -> MarketStatusWriter.getMsgType(report, version);
             case MASS_CANCEL ->
                 version == FixVersion.FIX_4_2 ? MsgTypes.EXECUTION_REPORT : MsgTypes.ORDER_MASS_CANCEL_REPORT;
             default -> MsgTypes.EXECUTION_REPORT;
@@ -108,14 +117,21 @@ public final class ReportEncoder {
 
     private void writeReport(FixWriter writer, FixVersion version) {
         ReportKind kind = report.kind();
+        if (kind == ReportKind.MARKET_STATUS) {
+            MarketStatusWriter.writeReport(writer, report, fields, version);
+            return;
+        }
         if (kind == ReportKind.CANCEL_REJECT) {
             writeCancelReject(writer, version);
+            regulatoryFields.writeSecondaryClOrdId(writer, version);
         } else if (kind != ReportKind.MASS_CANCEL) {
             ExecutionReportWriter.writeReport(writer, report, fields, version);
+            regulatoryFields.writeExecutionReportFields(writer, version);
         } else if (version == FixVersion.FIX_4_2) {
             ExecutionReportWriter.writeFix42MassCancelReport(writer, report, fields);
         } else {
             writeMassCancelReport(writer, version);
+            regulatoryFields.writeSecondaryClOrdId(writer, version);
         }
         writer.putTimestamp(Tags.TRANSACT_TIME, report.transactTimeNs());
         ReportTexts.writeReportText(writer, report.reason(), header.version(), attributes);
@@ -164,6 +180,7 @@ public final class ReportEncoder {
 
     private void writePendingNotice(FixWriter writer, FixVersion version) {
         ExecutionReportWriter.writePendingNotice(writer, notice, fields, version);
+        regulatoryFields.writeExecutionReportFields(writer, version);
         writer.putTimestamp(Tags.TRANSACT_TIME, notice.transactTimeNs());
         ReportTexts.writeNoticeText(writer, header.version());
     }

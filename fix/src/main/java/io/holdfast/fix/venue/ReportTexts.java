@@ -70,7 +70,7 @@ final class ReportTexts {
     }
 
     /** Returns Text(58), which is empty for NONE. */
-    private static String getText(Reason reason) {
+    static String getText(Reason reason) {
         return switch (reason) {
             case NONE, NULL_VAL, SBE_UNKNOWN -> "";
             case UNKNOWN_SYMBOL -> "Unknown Symbol(55)";

@@ -4,7 +4,11 @@ import io.holdfast.fix.codec.FixMessage;
 import io.holdfast.fix.codec.MsgTypes;
 import io.holdfast.fix.codec.SessionRejectReason;
 import io.holdfast.fix.codec.Tags;
+import io.holdfast.protocol.ClusterVersion;
+import io.holdfast.protocol.MarketStatus;
 import io.holdfast.protocol.Messages;
+import io.holdfast.protocol.RegulatoryTags;
+import io.holdfast.protocol.sbe.FixVersion;
 import io.holdfast.protocol.sbe.MessageHeaderEncoder;
 import io.holdfast.protocol.sbe.OrderRequestEncoder;
 import io.holdfast.protocol.sbe.OrderType;
@@ -12,6 +16,9 @@ import io.holdfast.protocol.sbe.Reason;
 import io.holdfast.protocol.sbe.RequestType;
 import io.holdfast.protocol.sbe.TimeInForce;
 import java.nio.charset.StandardCharsets;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.IntSupplier;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
 
@@ -29,13 +36,36 @@ public final class RequestTranslator {
     /** Reports hold filled and open quantities as int32. */
     private static final long MAX_QUANTITY = Integer.MAX_VALUE;
 
+    // Values of SecurityListRequestType(559), and one of SecurityRequestType(321).
+    private static final int LIST_BY_SYMBOL = 0;
+    private static final int LIST_ALL_SECURITIES = 4;
+    private static final int DEFINITION_LIST_SECURITIES = 3;
+
     private final MessageHeaderEncoder headerEncoder = new MessageHeaderEncoder();
     private final OrderRequestEncoder encoder = new OrderRequestEncoder();
     private final Attributes attributes = new Attributes();
+    private final BitSet regulatoryTags = new BitSet();
+    private final IntSupplier clusterVersion;
     private int refTag;
 
-    public static boolean isRequest(int msgType) {
-        return getRequestType(msgType) != RequestType.NONE;
+    public RequestTranslator() {
+        this(() -> ClusterVersion.LATEST, List.of());
+    }
+
+    /** {@code configuredTags} are kept with an order beside the {@link RegulatoryTags#DEFAULT_TAGS} and Parties. */
+    public RequestTranslator(IntSupplier clusterVersion, List<Integer> configuredTags) {
+        this.clusterVersion = clusterVersion;
+        RegulatoryTags.DEFAULT_TAGS.forEach(regulatoryTags::set);
+        configuredTags.forEach(regulatoryTags::set);
+    }
+
+    /** Tells whether the cluster serves this message type to a session of {@code version}. */
+    public boolean isRequest(int msgType, FixVersion version) {
+        RequestType requestType = getRequestType(msgType);
+        return MarketStatus.isMarketRequest(requestType)
+                ? isVersion3Active()
+                        && (msgType != MsgTypes.SECURITY_DEFINITION_REQUEST || version == FixVersion.FIX_4_2)
+                : requestType != RequestType.NONE;
     }
 
     /** Returns NONE for a message type that is not a request. */
@@ -47,6 +77,9 @@ public final class RequestTranslator {
             case MsgTypes.ORDER_STATUS_REQUEST -> RequestType.STATUS;
             case MsgTypes.ORDER_MASS_CANCEL_REQUEST -> RequestType.MASS_CANCEL;
             case MsgTypes.ORDER_MASS_STATUS_REQUEST -> RequestType.MASS_STATUS;
+            case MsgTypes.TRADING_SESSION_STATUS_REQUEST -> RequestType.TRADING_SESSION_STATUS;
+            case MsgTypes.SECURITY_STATUS_REQUEST -> RequestType.SECURITY_STATUS;
+            case MsgTypes.SECURITY_LIST_REQUEST, MsgTypes.SECURITY_DEFINITION_REQUEST -> RequestType.SECURITY_LIST;
             default -> RequestType.NONE;
         };
     }
@@ -65,8 +98,10 @@ public final class RequestTranslator {
             MutableDirectBuffer buffer,
             int offset) {
         RequestType requestType = getRequestType(message.getMsgType());
-        attributes.encodeFields(message);
         refTag = findUnrepresentableTag(message, requestType);
+        if (refTag == Tags.NONE) {
+            refTag = encodeAttributes(message, requestType);
+        }
         if (refTag != Tags.NONE) {
             return REJECTED;
         }
@@ -98,6 +133,19 @@ public final class RequestTranslator {
         return refTag;
     }
 
+    /** Returns a tag that does not fit and that the request cannot do without, or {@link Tags#NONE}. */
+    private int encodeAttributes(FixMessage message, RequestType requestType) {
+        attributes.encodeFields(message);
+        if (attributes.getOmittedTag() != Tags.NONE || Messages.isQuery(requestType) || !isVersion3Active()) {
+            return attributes.getOmittedTag();
+        }
+        attributes.addRegulatoryFields(message, regulatoryTags);
+        // A cancel must work whatever it carries.
+        return requestType == RequestType.NEW_ORDER || requestType == RequestType.REPLACE
+                ? attributes.getOmittedTag()
+                : Tags.NONE;
+    }
+
     /** Encodes the fields that depend on the request type, and returns the first business fault or NONE. */
     private Reason encodeRequest(FixMessage message, RequestType requestType) {
         // INVALID is negative, so an absent or unrepresentable value becomes 0.
@@ -106,7 +154,10 @@ public final class RequestTranslator {
         if (requestType == RequestType.MASS_CANCEL || requestType == RequestType.MASS_STATUS) {
             return encodeMassRequest(message, requestType);
         }
-        encodeTexts(message, getSecondIdTag(requestType), true);
+        if (MarketStatus.isMarketRequest(requestType)) {
+            return encodeMarketRequest(message, requestType);
+        }
+        encodeTexts(message, Tags.CL_ORD_ID, getSecondIdTag(requestType), true);
         return switch (requestType) {
             case NEW_ORDER, REPLACE -> encodeOrderTerms(message, quantity, requestType == RequestType.REPLACE);
             case CANCEL -> checkInstructions(message, false);
@@ -127,7 +178,7 @@ public final class RequestTranslator {
         long price = orderType == OrderType.LIMIT ? Math.max(0, message.getPrice(Tags.PRICE)) : 0;
         encoder.orderType(orderType).timeInForce(timeInForce).price(price);
         if (!isSupportedSide(message.getChar(Tags.SIDE))) {
-            return Reason.UNSUPPORTED_SIDE;
+            return getSideRefusal();
         }
         if (orderType == OrderType.NONE) {
             return Reason.UNSUPPORTED_ORDER_TYPE;
@@ -166,7 +217,7 @@ public final class RequestTranslator {
         // A refused mass cancel carries its scope in origClOrdId, because the answer must echo it.
         int secondIdTag =
                 isCancel && fault != Reason.NONE ? Tags.MASS_CANCEL_REQUEST_TYPE : getSecondIdTag(requestType);
-        encodeTexts(message, secondIdTag, scope != FieldValues.SCOPE_ALL);
+        encodeTexts(message, Tags.CL_ORD_ID, secondIdTag, scope != FieldValues.SCOPE_ALL);
         return fault;
     }
 
@@ -180,12 +231,25 @@ public final class RequestTranslator {
         }
         return !message.hasField(Tags.SIDE) || isSupportedSide(message.getChar(Tags.SIDE))
                 ? checkInstructions(message, false)
-                : Reason.UNSUPPORTED_SIDE;
+                : getSideRefusal();
     }
 
-    private void encodeTexts(FixMessage message, int secondIdTag, boolean includesSymbol) {
+    private Reason encodeMarketRequest(FixMessage message, RequestType requestType) {
+        long listType = message.getLong(Tags.SECURITY_LIST_REQUEST_TYPE);
+        encoder.side((byte) message.getChar(Tags.SUBSCRIPTION_REQUEST_TYPE));
+        encodeTexts(message, Tags.MSG_TYPE, getSecondIdTag(requestType), listType != LIST_ALL_SECURITIES);
+        boolean isSupported = switch (message.getMsgType()) {
+            case MsgTypes.SECURITY_LIST_REQUEST -> listType == LIST_BY_SYMBOL || listType == LIST_ALL_SECURITIES;
+            case MsgTypes.SECURITY_DEFINITION_REQUEST ->
+                message.getLong(Tags.SECURITY_REQUEST_TYPE) == DEFINITION_LIST_SECURITIES;
+            default -> true;
+        };
+        return isSupported ? Reason.NONE : Reason.UNSUPPORTED_SCOPE;
+    }
+
+    private void encodeTexts(FixMessage message, int firstIdTag, int secondIdTag, boolean includesSymbol) {
         DirectBuffer source = message.getBuffer();
-        encoder.putClOrdId(source, message.getOffset(Tags.CL_ORD_ID), message.getLength(Tags.CL_ORD_ID));
+        encoder.putClOrdId(source, message.getOffset(firstIdTag), message.getLength(firstIdTag));
         if (secondIdTag == Tags.NONE) {
             encoder.putOrigClOrdId(source, 0, 0);
         } else {
@@ -196,17 +260,31 @@ public final class RequestTranslator {
     }
 
     /** Returns the tag that the origClOrdId field holds for {@code requestType}. */
-    private static int getSecondIdTag(RequestType requestType) {
+    public static int getSecondIdTag(RequestType requestType) {
         return switch (requestType) {
             case CANCEL, REPLACE -> Tags.ORIG_CL_ORD_ID;
             case STATUS -> Tags.ORD_STATUS_REQ_ID;
             case MASS_STATUS -> Tags.MASS_STATUS_REQ_ID;
+            case TRADING_SESSION_STATUS -> Tags.TRAD_SES_REQ_ID;
+            case SECURITY_STATUS -> Tags.SECURITY_STATUS_REQ_ID;
+            case SECURITY_LIST -> Tags.SECURITY_REQ_ID;
             default -> Tags.NONE;
         };
     }
 
-    private static boolean isSupportedSide(char side) {
-        return side == FieldValues.SIDE_BUY || side == FieldValues.SIDE_SELL;
+    private boolean isSupportedSide(char side) {
+        return side == FieldValues.SIDE_BUY
+                || side == FieldValues.SIDE_SELL
+                || ((side == FieldValues.SIDE_SELL_SHORT || side == FieldValues.SIDE_SELL_SHORT_EXEMPT)
+                        && isVersion3Active());
+    }
+
+    private Reason getSideRefusal() {
+        return isVersion3Active() ? Reason.SIDE_NOT_BUY_OR_SELL : Reason.UNSUPPORTED_SIDE;
+    }
+
+    private boolean isVersion3Active() {
+        return clusterVersion.getAsInt() >= ClusterVersion.V3;
     }
 
     private int findUnrepresentableTag(FixMessage message, RequestType requestType) {
@@ -223,7 +301,7 @@ public final class RequestTranslator {
         if (message.getLength(Tags.ACCOUNT) > Messages.MAX_ACCOUNT_LENGTH) {
             return Tags.ACCOUNT;
         }
-        return attributes.getOmittedTag();
+        return Tags.NONE;
     }
 
     private static boolean isValidId(FixMessage message, int tag) {

@@ -5,16 +5,21 @@ import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import io.holdfast.fix.codec.FixWriter;
 import io.holdfast.fix.codec.RoutingTags;
 import io.holdfast.fix.codec.Tags;
+import io.holdfast.protocol.AttributeFormat;
 import io.holdfast.protocol.sbe.ReportDecoder;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
-/** A view of the {@link Attributes} that end a stored message. */
+/** A view of the {@link Attributes} that end a stored message, or of the members of a group in them, as a cursor. */
 final class StoredAttributes {
-    private final StoredText value = new StoredText();
+    /** The value of the current entry. */
+    final StoredText value = new StoredText();
+
     private DirectBuffer buffer = new UnsafeBuffer(new byte[0]);
     private int offset;
     private int limit;
+    private int entryOffset;
+    private int nextOffset;
 
     /** A message whose {@code schemaVersion} precedes the field has no attributes. */
     void wrapField(DirectBuffer buffer, int fieldOffset, int schemaVersion) {
@@ -24,11 +29,49 @@ final class StoredAttributes {
         limit = offset + (isPresent ? buffer.getChar(fieldOffset, LITTLE_ENDIAN) : 0);
     }
 
+    /** Wraps the members of the group that is the current entry of {@code parent}. */
+    void wrapGroup(StoredAttributes parent) {
+        buffer = parent.buffer;
+        offset = parent.entryOffset + AttributeFormat.ENTRY_HEADER_LENGTH;
+        limit = parent.nextOffset;
+    }
+
+    boolean isEmpty() {
+        return offset == limit;
+    }
+
+    void rewindCursor() {
+        nextOffset = offset;
+    }
+
+    /** Returns false at the end. */
+    boolean moveToNextEntry() {
+        if (nextOffset >= limit) {
+            return false;
+        }
+        entryOffset = nextOffset;
+        nextOffset = value.wrapField(buffer, entryOffset + AttributeFormat.LENGTH_OFFSET);
+        return true;
+    }
+
+    /** Moves to the first entry with {@code tag}, or returns false. */
+    boolean moveToEntry(int tag) {
+        for (rewindCursor(); moveToNextEntry(); ) {
+            if (getTag() == tag) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    int getTag() {
+        return buffer.getChar(entryOffset, LITTLE_ENDIAN);
+    }
+
     /** Writes the request's routing fields under their reverse tags, which belong to the header. */
     void writeRoutingFields(FixWriter writer) {
-        for (int position = offset; position < limit; ) {
-            int answerTag = RoutingTags.reverseTag(buffer.getChar(position, LITTLE_ENDIAN));
-            position = value.wrapField(buffer, position + Short.BYTES);
+        for (rewindCursor(); moveToNextEntry(); ) {
+            int answerTag = RoutingTags.reverseTag(getTag());
             if (answerTag != Tags.NONE) {
                 value.writeOptional(writer, answerTag);
             }
@@ -37,13 +80,6 @@ final class StoredAttributes {
 
     /** Returns the field that made the gateway refuse the request, or {@link Tags#NONE}. */
     int findRefTag() {
-        for (int position = offset; position < limit; ) {
-            int tag = buffer.getChar(position, LITTLE_ENDIAN);
-            position = value.wrapField(buffer, position + Short.BYTES);
-            if (tag == Tags.REF_TAG_ID) {
-                return value.parseNumber();
-            }
-        }
-        return Tags.NONE;
+        return moveToEntry(Tags.REF_TAG_ID) ? value.parseNumber() : Tags.NONE;
     }
 }

@@ -1,6 +1,9 @@
 package io.holdfast.fix.venue;
 
+import io.holdfast.fix.codec.FixValidator;
 import io.holdfast.fix.codec.FixWriter;
+import io.holdfast.protocol.sbe.FixVersion;
+import java.nio.charset.StandardCharsets;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -18,6 +21,10 @@ final class StoredText {
         return offset + length;
     }
 
+    void wrapText(StoredText other) {
+        wrapField(other.buffer, other.offset - 1);
+    }
+
     boolean isEmpty() {
         return length == 0;
     }
@@ -25,6 +32,18 @@ final class StoredText {
     /** Returns the value if it is one byte, or else 0. */
     char getChar() {
         return length == 1 ? (char) (buffer.getByte(offset) & 0xFF) : 0;
+    }
+
+    /** Tells whether a stock dictionary of {@code version} accepts this value for {@code tag}. */
+    boolean isListedValue(int tag, FixVersion version, byte[] scratch) {
+        buffer.getBytes(offset, scratch, 0, length);
+        return FixValidator.isListedValue(tag, version, scratch, length);
+    }
+
+    String getString() {
+        byte[] bytes = new byte[length];
+        buffer.getBytes(offset, bytes);
+        return new String(bytes, StandardCharsets.ISO_8859_1);
     }
 
     int parseNumber() {

@@ -67,7 +67,7 @@ class RequestFuzzTest {
     private void processMessage(FixVersion version) {
         if (validator.validate(message, version) != null) {
             rejectedCount++;
-        } else if (RequestTranslator.isRequest(message.getMsgType())
+        } else if (translator.isRequest(message.getMsgType(), FixVersion.FIX_4_4)
                 && translator.translate(message, 1, 1, Reason.NONE, request, 0) > 0) {
             oracle.encodeAndValidate(StoredMessages.createRefusal(request), version, "");
             echoedCount++;

@@ -61,7 +61,7 @@ class RequestTranslatorTest {
                     D,  54=1|40=1|38=-1|,                     INVALID_QUANTITY
                     D,  54=1|40=1|38=4294967297|,             INVALID_QUANTITY
                     D,  54=1|40=1|38=18446744073709551617|,   INVALID_QUANTITY
-                    D,  54=8|40=1|38=1|,                      UNSUPPORTED_SIDE
+                    D,  54=8|40=1|38=1|,                      SIDE_NOT_BUY_OR_SELL
                     D,  54=1|40=3|38=1|,                      UNSUPPORTED_ORDER_TYPE
                     D,  54=1|40=1|38=1|59=6|,                 UNSUPPORTED_TIME_IN_FORCE
                     D,  54=1|40=1|38=5|110=2|,                UNSUPPORTED_INSTRUCTION
@@ -82,7 +82,7 @@ class RequestTranslatorTest {
                     D,  54=1|40=1|38=5|18=1 B|110=1|111=5|99=0|, NONE
                     F,  54=1|38=1.5|,                         NONE
                     q,  530=7|54=2|,                          NONE
-                    q,  530=7|54=8|,                          UNSUPPORTED_SIDE
+                    q,  530=7|54=8|,                          SIDE_NOT_BUY_OR_SELL
                     q,  530=1|,                               UNKNOWN_SYMBOL
                     q,  530=3|,                               UNSUPPORTED_SCOPE
                     AF, 585=1|,                               UNKNOWN_SYMBOL

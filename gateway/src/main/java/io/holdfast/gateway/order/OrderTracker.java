@@ -2,6 +2,7 @@ package io.holdfast.gateway.order;
 
 import static io.holdfast.protocol.Messages.HEADER_LENGTH;
 
+import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.Flag;
 import io.holdfast.protocol.sbe.MessageHeaderDecoder;
 import io.holdfast.protocol.sbe.MessageHeaderEncoder;
@@ -46,7 +47,7 @@ public final class OrderTracker {
     public void trackReport(OrderCache cache, ReportDecoder report, long nowNs) {
         byte execType = report.execType();
         if (report.kind() != ReportKind.EXECUTION || execType == EXEC_TYPE_REJECTED || execType == EXEC_TYPE_STATUS) {
-            if (report.requestType() != RequestType.STATUS && report.requestType() != RequestType.MASS_STATUS) {
+            if (!Messages.isQuery(report.requestType())) {
                 trackRefusal(cache, report, nowNs);
             }
             return;

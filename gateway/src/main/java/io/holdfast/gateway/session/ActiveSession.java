@@ -20,6 +20,7 @@ import io.holdfast.gateway.metrics.GatewayMetrics;
 import io.holdfast.gateway.order.PendingAmendments;
 import io.holdfast.gateway.order.RequestSubmitter;
 import io.holdfast.protocol.ClusterVersion;
+import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.BusinessRejectReason;
 import io.holdfast.protocol.sbe.Flag;
 import io.holdfast.protocol.sbe.Reason;
@@ -349,7 +350,7 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
 
     @Override
     public void onApplicationMessage(FixMessage message) {
-        if (!RequestTranslator.isRequest(message.getMsgType())) {
+        if (!flow.isRequest(message)) {
             admission.onSessionReply(clock.getNowNs());
             sendBusinessReject(rejects.encodeUnsupportedReject(message, clock.getEpochNs()));
             return;
@@ -369,7 +370,7 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
             return;
         }
         Reason refusal = flow.findRefusal(type, protocol.isStaleRequest(message), orders);
-        if (refusal == Reason.THROTTLED && (type == RequestType.STATUS || type == RequestType.MASS_STATUS)) {
+        if (refusal == Reason.THROTTLED && Messages.isQuery(type)) {
             // The cluster could refuse it only with 39=8, which is false for a live order.
             sendBusinessReject(
                     rejects.encodeRequestReject(message, BusinessRejectReason.THROTTLED, clock.getEpochNs()));

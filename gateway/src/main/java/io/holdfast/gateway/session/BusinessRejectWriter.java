@@ -6,6 +6,7 @@ import io.holdfast.fix.codec.FixMessage;
 import io.holdfast.fix.codec.Tags;
 import io.holdfast.fix.venue.Attributes;
 import io.holdfast.fix.venue.RequestTranslator;
+import io.holdfast.protocol.MarketStatus;
 import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.BusinessRejectEncoder;
 import io.holdfast.protocol.sbe.BusinessRejectReason;
@@ -42,9 +43,9 @@ final class BusinessRejectWriter {
     /** Refuses a request as it arrives. */
     int encodeRequestReject(FixMessage message, BusinessRejectReason reason, long epochNs) {
         RequestType type = RequestTranslator.getRequestType(message.getMsgType());
-        int idTag = type == RequestType.MASS_STATUS ? Tags.MASS_STATUS_REQ_ID : Tags.CL_ORD_ID;
+        int idTag = hasClOrdId(type) ? Tags.CL_ORD_ID : RequestTranslator.getSecondIdTag(type);
         int idLength = message.getLength(idTag) > Messages.MAX_CL_ORD_ID_LENGTH ? 0 : message.getLength(idTag);
-        beginReject(message.getLong(Tags.MSG_SEQ_NUM), reason, getMsgType(type), epochNs)
+        beginReject(message.getLong(Tags.MSG_SEQ_NUM), reason, message.getString(Tags.MSG_TYPE), epochNs)
                 .putRefId(message.getBuffer(), message.getOffset(idTag), idLength);
         return finishReject(message);
     }
@@ -52,7 +53,10 @@ final class BusinessRejectWriter {
     /** Refuses a request that has waited for a majority in vain. */
     int encodeUnavailableReject(OrderRequestDecoder request, long epochNs) {
         request.sbeRewind().wrapClOrdId(refId);
-        if (request.requestType() == RequestType.MASS_STATUS) {
+        String refMsgType = MarketStatus.isMarketRequest(request.requestType())
+                ? refId.getStringWithoutLengthAscii(0, refId.capacity())
+                : getMsgType(request.requestType());
+        if (!hasClOrdId(request.requestType())) {
             request.wrapOrigClOrdId(refId);
         } else {
             request.skipOrigClOrdId();
@@ -60,7 +64,6 @@ final class BusinessRejectWriter {
         request.skipSymbol();
         request.skipAccount();
         request.wrapAttributes(attributes);
-        String refMsgType = getMsgType(request.requestType());
         beginReject(request.inboundSeqNum(), BusinessRejectReason.CLUSTER_UNAVAILABLE, refMsgType, epochNs)
                 .putRefId(refId, 0, refId.capacity())
                 .putAttributes(attributes, 0, attributes.capacity());
@@ -80,6 +83,10 @@ final class BusinessRejectWriter {
         int length = routingFields.encodeFields(message);
         return HEADER_LENGTH
                 + reject.putAttributes(routingFields.getBuffer(), 0, length).encodedLength();
+    }
+
+    private static boolean hasClOrdId(RequestType type) {
+        return type == RequestType.STATUS || !Messages.isQuery(type);
     }
 
     private static String getMsgType(RequestType type) {

@@ -137,8 +137,7 @@ final class LateResponder {
 
     /** A transmitted query is still answered: it uses up its inbound number, and a takeover may lose the reject. */
     private boolean canRefuse(boolean isTransmitted) {
-        boolean isQuery =
-                request.requestType() == RequestType.STATUS || request.requestType() == RequestType.MASS_STATUS;
+        boolean isQuery = Messages.isQuery(request.requestType());
         boolean mayHaveBeenSeen = isTransmitted || request.possDup() == Flag.TRUE || request.possResend() == Flag.TRUE;
         return isQuery || !(isCancel() || mayHaveBeenSeen);
     }

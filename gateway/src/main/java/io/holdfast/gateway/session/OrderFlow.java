@@ -86,6 +86,10 @@ final class OrderFlow {
         return queue.isEmpty() ? defaultSeqNum : queue.getHeadSeqNum();
     }
 
+    boolean isRequest(FixMessage message) {
+        return translator.isRequest(message.getMsgType(), entry.getDefinition().fixVersion());
+    }
+
     /** Queues a request. Returns false, after a Reject through {@code protocol}, if it cannot be represented. */
     boolean addRequest(FixMessage message, Reason refusal, long arrivalNs, FixSession protocol) {
         int offset = queue.reserveRequest();

@@ -42,7 +42,7 @@ public final class SessionFactory {
     private final ByteBudget totalLogonBacklog = new ByteBudget(MAX_TOTAL_LOGON_BACKLOG_BYTES);
     private final ByteBudget totalRefusedReplaces = new ByteBudget(MAX_TOTAL_REFUSED_REPLACE_BYTES);
     private final OrderTracker orderTracker;
-    private final RequestTranslator translator = new RequestTranslator();
+    private final RequestTranslator translator;
     private final BusinessRejectWriter rejects = new BusinessRejectWriter();
     private final ReportEncoder reportEncoder = new ReportEncoder();
     private final FixWriter writer = new FixWriter();
@@ -66,6 +66,7 @@ public final class SessionFactory {
         this.metrics = metrics;
         rules = new SessionRules(settings.sendingTimeTolerance().toNanos());
         slowReaderTimeoutNs = settings.slowReaderTimeout().toNanos();
+        translator = new RequestTranslator(client::getActiveVersion, settings.regulatoryTags());
         recordWriter = new RecordWriter(records);
         orderTracker = new OrderTracker(() -> client.getDayStartNs(clock.getEpochNs()));
         lateResponder = new LateResponder(clock, client, records, copySender, orderTracker, metrics);

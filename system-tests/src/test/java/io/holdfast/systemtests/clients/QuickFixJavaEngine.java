@@ -7,10 +7,12 @@ import io.holdfast.systemtests.fixture.FixText;
 import io.holdfast.systemtests.fixture.TestSession;
 import java.io.ByteArrayInputStream;
 import java.net.InetSocketAddress;
+import java.util.Arrays;
 import quickfix.ApplicationAdapter;
 import quickfix.CompositeLogFactory;
 import quickfix.ConfigError;
 import quickfix.DefaultMessageFactory;
+import quickfix.Group;
 import quickfix.LogFactory;
 import quickfix.MemoryStoreFactory;
 import quickfix.Message;
@@ -20,6 +22,8 @@ import quickfix.SocketInitiator;
 
 /** A QuickFIX/J initiator in this process. */
 final class QuickFixJavaEngine extends StockEngine {
+    private static final int[] PARTY_TAGS = {448, 447, 452};
+
     private final SocketInitiator initiator;
 
     /** Starts the engine with {@code extraSettings}, which are lines of its settings file. */
@@ -38,8 +42,14 @@ final class QuickFixJavaEngine extends StockEngine {
     @Override
     void sendMessage(String fields) {
         Message message = new Message();
-        FixText.parseFields(fields)
-                .forEach((tag, value) -> (tag == 35 ? message.getHeader() : message).setString(tag, value));
+        Group party = new Group(453, 448, PARTY_TAGS);
+        FixText.parseFields(fields).forEach((tag, value) -> {
+            boolean isPartyField = Arrays.stream(PARTY_TAGS).anyMatch(partyTag -> partyTag == tag);
+            (tag == 35 ? message.getHeader() : isPartyField ? party : message).setString(tag, value);
+        });
+        if (!party.isEmpty()) {
+            message.addGroup(party);
+        }
         assertThat(initiator.getManagedSessions().getFirst().send(message))
                 .as("sent %s", fields)
                 .isTrue();

@@ -26,15 +26,15 @@ abstract class StockEngine implements AutoCloseable {
     @Override
     public abstract void close();
 
-    void expectMessage(String fields) throws InterruptedException {
+    ReceivedMessage expectMessage(String fields) throws InterruptedException {
         ReceivedMessage message = applicationMessages.poll(TestCluster.TIMEOUT.toSeconds(), TimeUnit.SECONDS);
         assertThat(message).as("%s after %s", fields, sessionMessages).isNotNull();
-        message.assertFields(fields);
+        return message.assertFields(fields);
     }
 
-    void expectResponse(String request, String responseFields) throws InterruptedException {
+    ReceivedMessage expectResponse(String request, String responseFields) throws InterruptedException {
         sendMessage(request);
-        expectMessage(responseFields);
+        return expectMessage(responseFields);
     }
 
     void waitUntilLoggedOn(int logonCount) {

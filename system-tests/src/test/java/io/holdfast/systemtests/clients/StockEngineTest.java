@@ -214,7 +214,10 @@ class StockEngineTest {
         engine.expectResponse(formatReplace("A3", "A2", symbol, 50, "5.501"), "35=9|434=2");
         engine.expectResponse(formatStatus("unknown", symbol), broker.getStatusFields() + "|39=8");
         engine.expectResponse(formatMassCancel("G", "530=1|55=UNKNOWN"), broker.isFix42() ? "150=8" : "35=r|531=0");
-        engine.expectResponse("35=e|324=Q|55=" + symbol + "|263=0", "35=j|380=3");
+        engine.expectResponse("35=e|324=Q|55=" + symbol + "|263=0", "35=f|324=Q|326=17");
+        engine.expectResponse("35=g|335=Q|263=0", "35=h|335=Q|340=2");
+        engine.expectResponse((broker.isFix42() ? "35=c|321=3" : "35=x|559=0") + "|320=Q|55=" + symbol, "320=Q|393=1");
+        engine.expectResponse("35=M|66=Q", "35=j|380=3");
     }
 
     private void tradeThroughLeaderKill() throws InterruptedException {

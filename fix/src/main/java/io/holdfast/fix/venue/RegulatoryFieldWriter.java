@@ -1,0 +1,145 @@
+package io.holdfast.fix.venue;
+
+import io.holdfast.fix.codec.FixWriter;
+import io.holdfast.fix.codec.Tags;
+import io.holdfast.protocol.AttributeFormat;
+import io.holdfast.protocol.Messages;
+import io.holdfast.protocol.RegulatoryTags;
+import io.holdfast.protocol.sbe.FixVersion;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Writes the regulatory fields of a stored message. A drop copy may speak another version than the order's session, so a
+ * field or value that the recipient's version lacks is translated if it has a counterpart, and else omitted.
+ */
+final class RegulatoryFieldWriter {
+    // Values of PartyRole(452), for which FIX 4.2 has ExecBroker(76) and ClientID(109).
+    private static final char EXECUTING_FIRM = '1';
+    private static final char CLIENT = '3';
+
+    /** The values that mean the same in Rule80A(47) and OrderCapacity(528). */
+    private static final String COMMON_CAPACITIES = "AIPW";
+
+    private final StoredAttributes members = new StoredAttributes();
+    private final StoredText partyId = new StoredText();
+    private final byte[] scratch = new byte[Messages.MAX_ATTRIBUTES_LENGTH];
+    private final StoredAttributes attributes;
+
+    RegulatoryFieldWriter(StoredAttributes attributes) {
+        this.attributes = attributes;
+    }
+
+    /** A standard field must follow, because an engine would take a user-defined one for a member of Parties. */
+    void writeExecutionReportFields(FixWriter writer, FixVersion version) {
+        if (attributes.isEmpty()) {
+            return;
+        }
+        for (attributes.rewindCursor(); attributes.moveToNextEntry(); ) {
+            if (RegulatoryTags.isReportField(attributes.getTag(), version)) {
+                writeEntry(writer, attributes, version);
+            }
+        }
+        if (version == FixVersion.FIX_4_2) {
+            translateCapacity(writer, Tags.ORDER_CAPACITY, Tags.RULE_80A);
+            translateParty(writer, EXECUTING_FIRM, Tags.EXEC_BROKER);
+            translateParty(writer, CLIENT, Tags.CLIENT_ID);
+        } else {
+            translateCapacity(writer, Tags.RULE_80A, Tags.ORDER_CAPACITY);
+            writeParties(writer, version);
+        }
+    }
+
+    /** It is the only one that OrderCancelReject and OrderMassCancelReport have. */
+    void writeSecondaryClOrdId(FixWriter writer, FixVersion version) {
+        if (version != FixVersion.FIX_4_2 && attributes.moveToEntry(Tags.SECONDARY_CL_ORD_ID)) {
+            writeEntry(writer, attributes, version);
+        }
+    }
+
+    /** Returns every regulatory field as {@code tag=value}, whatever the version. */
+    List<String> listFields() {
+        List<String> fields = new ArrayList<>();
+        attributes.moveToEntry(AttributeFormat.SEPARATOR_TAG);
+        while (attributes.moveToNextEntry()) {
+            if (attributes.getTag() == Tags.NO_PARTY_IDS) {
+                fields.add(Tags.NO_PARTY_IDS + "=" + countParties());
+                for (members.rewindCursor(); members.moveToNextEntry(); ) {
+                    fields.add(members.getTag() + "=" + members.value.getString());
+                }
+            } else if (attributes.getTag() != Tags.REF_TAG_ID) {
+                fields.add(attributes.getTag() + "=" + attributes.value.getString());
+            }
+        }
+        return fields;
+    }
+
+    private void writeParties(FixWriter writer, FixVersion version) {
+        if (attributes.moveToEntry(Tags.NO_PARTY_IDS)) {
+            writePartyCount(writer, countParties());
+            for (members.rewindCursor(); members.moveToNextEntry(); ) {
+                writeEntry(writer, members, version);
+            }
+        } else {
+            writePartyCount(
+                    writer,
+                    (attributes.moveToEntry(Tags.EXEC_BROKER) ? 1 : 0)
+                            + (attributes.moveToEntry(Tags.CLIENT_ID) ? 1 : 0));
+            writeAsParty(writer, Tags.EXEC_BROKER, EXECUTING_FIRM);
+            writeAsParty(writer, Tags.CLIENT_ID, CLIENT);
+        }
+    }
+
+    /** Wraps {@link #members} around the current entry. */
+    private int countParties() {
+        int partyCount = 0;
+        members.wrapGroup(attributes);
+        for (members.rewindCursor(); members.moveToNextEntry(); ) {
+            partyCount += members.getTag() == Tags.PARTY_ID ? 1 : 0;
+        }
+        return partyCount;
+    }
+
+    private static void writePartyCount(FixWriter writer, int partyCount) {
+        if (partyCount != 0) {
+            writer.putLong(Tags.NO_PARTY_IDS, partyCount);
+        }
+    }
+
+    private void writeAsParty(FixWriter writer, int tag, char role) {
+        if (attributes.moveToEntry(tag)) {
+            attributes.value.writeOptional(writer, Tags.PARTY_ID);
+            writer.putChar(Tags.PARTY_ROLE, role);
+        }
+    }
+
+    /** Writes the first party with {@code role} under {@code tag}, unless the order has that tag itself. */
+    private void translateParty(FixWriter writer, char role, int tag) {
+        if (attributes.moveToEntry(tag) || !attributes.moveToEntry(Tags.NO_PARTY_IDS)) {
+            return;
+        }
+        members.wrapGroup(attributes);
+        for (members.rewindCursor(); members.moveToNextEntry(); ) {
+            if (members.getTag() == Tags.PARTY_ID) {
+                partyId.wrapText(members.value);
+            } else if (members.getTag() == Tags.PARTY_ROLE && members.value.getChar() == role) {
+                partyId.writeOptional(writer, tag);
+                return;
+            }
+        }
+    }
+
+    private void translateCapacity(FixWriter writer, int sourceTag, int targetTag) {
+        if (!attributes.moveToEntry(targetTag)
+                && attributes.moveToEntry(sourceTag)
+                && COMMON_CAPACITIES.indexOf(attributes.value.getChar()) >= 0) {
+            attributes.value.writeOptional(writer, targetTag);
+        }
+    }
+
+    private void writeEntry(FixWriter writer, StoredAttributes entries, FixVersion version) {
+        if (entries.value.isListedValue(entries.getTag(), version, scratch)) {
+            entries.value.writeOptional(writer, entries.getTag());
+        }
+    }
+}

@@ -1,0 +1,92 @@
+package io.holdfast.fix.venue;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.holdfast.fix.codec.Frames;
+import io.holdfast.fix.codec.MsgTypes;
+import io.holdfast.fix.codec.StandardDictionary;
+import io.holdfast.fix.codec.StandardDictionary.Occurrence;
+import io.holdfast.fix.codec.Tags;
+import io.holdfast.protocol.ClusterVersion;
+import io.holdfast.protocol.RegulatoryTags;
+import io.holdfast.protocol.sbe.FixVersion;
+import io.holdfast.protocol.sbe.Reason;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.junit.jupiter.api.Test;
+
+class RegulatoryFieldsTest {
+    private static final String PARTIES = "453=2|448=LEI|447=D|452=1|802=1|523=DESK|803=2|448=C7|452=3|";
+    private static final List<Integer> ALL_TAGS =
+            IntStream.range(0, 6000).filter(RegulatoryTags::canBeKept).boxed().toList();
+
+    private final QuickFixOracle oracle = new QuickFixOracle();
+    private final UnsafeBuffer request = StoredMessages.createBuffer();
+    private RequestTranslator translator = new RequestTranslator(() -> ClusterVersion.LATEST, List.of(376));
+
+    @Test
+    void reportHasDefaultAndConfiguredFieldsAndPartiesInStandardOrder() {
+        String shuffledParties = PARTIES.replace("447=D|452=1|", "452=1|5001=X|447=D|");
+        assertThat(echoFields("526=S|" + shuffledParties + "376=ALGO|528=A|377=Y|", FixVersion.FIX_4_4))
+                .contains("|526=S|376=ALGO|528=A|" + PARTIES + "60=")
+                .doesNotContain("|5001=", "|377=");
+    }
+
+    @Test
+    void dropCopyOfOtherVersionGetsTheCounterparts() {
+        assertThat(echoFields("526=S|528=P|" + PARTIES, FixVersion.FIX_4_2)).contains("|47=P|76=LEI|109=C7|60=");
+        assertThat(echoFields("47=A|109=C7|", FixVersion.FIX_4_4)).contains("|528=A|453=1|448=C7|452=3|60=");
+    }
+
+    @Test
+    void everyValueOfEveryVersionPassesTheDictionaryOfEveryVersion() throws Exception {
+        translator = new RequestTranslator(() -> ClusterVersion.LATEST, ALL_TAGS);
+        for (FixVersion version : Frames.VERSIONS) {
+            StandardDictionary dictionary =
+                    new StandardDictionary(version.name().replace("_", "") + ".xml");
+            for (Occurrence occurrence : StandardDictionary.listOccurrences(
+                    Objects.requireNonNull(dictionary.getMessages().get("D")))) {
+                List<String> values = occurrence.field().values();
+                for (String value :
+                        values.isEmpty() ? List.of(occurrence.field().getSampleValue()) : values) {
+                    String fields = occurrence.encoder().apply(value);
+                    if (fields.startsWith("453=")
+                            || RegulatoryTags.isReportField(occurrence.field().tag(), version)) {
+                        Frames.VERSIONS.forEach(recipientVersion -> echoFields(fields, recipientVersion));
+                        assertThat(echoFields(fields, version)).contains("|" + fields);
+                    }
+                }
+            }
+        }
+    }
+
+    @Test
+    void orderWithoutThemIsAsLongAsBeforeAndVersion2KeepsNone() {
+        int plainLength = translate("D", Frames.ORDER);
+        translator = new RequestTranslator(() -> ClusterVersion.V2, List.of());
+        assertThat(translate("D", Frames.ORDER + PARTIES)).isEqualTo(plainLength);
+        assertThat(translator.isRequest(MsgTypes.SECURITY_STATUS_REQUEST, FixVersion.FIX_4_4))
+                .isFalse();
+    }
+
+    @Test
+    void partiesBeyondTheLimitRejectOrderButNotCancel() {
+        String parties = "453=3|" + ("448=" + "P".repeat(80) + "|").repeat(3);
+        assertThat(translate("D", Frames.ORDER + parties)).isEqualTo(RequestTranslator.REJECTED);
+        assertThat(translator.getRefTag()).isEqualTo(Tags.NO_PARTY_IDS);
+        assertThat(translate("F", "11=B|41=A|55=S|54=1|526=S|" + parties)).isPositive();
+        assertThat(new ReportEncoder().listRegulatoryFields(StoredMessages.createRefusal(request), 0))
+                .containsExactly("526=S");
+    }
+
+    private String echoFields(String fields, FixVersion recipientVersion) {
+        assertThat(translate("D", Frames.ORDER + fields)).isPositive();
+        return oracle.encodeAndValidate(StoredMessages.createRefusal(request), recipientVersion, "");
+    }
+
+    private int translate(String msgType, String fields) {
+        return translator.translate(Frames.parseMessage(msgType, fields), 1, 1, Reason.NONE, request, 0);
+    }
+}
