@@ -2,9 +2,13 @@ package io.holdfast.cli;
 
 import io.holdfast.cli.admin.ApplyConfigCommand;
 import io.holdfast.cli.admin.AuditCommand;
+import io.holdfast.cli.admin.CanStopCommand;
 import io.holdfast.cli.admin.CredentialsCommand;
 import io.holdfast.cli.admin.FirmsCommand;
+import io.holdfast.cli.admin.HistoryCommand;
 import io.holdfast.cli.admin.InstrumentsCommand;
+import io.holdfast.cli.admin.MembershipCommands;
+import io.holdfast.cli.admin.MoveCommands;
 import io.holdfast.cli.admin.NodeAdminCommands;
 import io.holdfast.cli.admin.SessionsCommand;
 import io.holdfast.cli.admin.StatusCommand;
@@ -60,7 +64,11 @@ public final class HoldfastCommand {
             VenueCommands.CloseDay.class,
             CredentialsCommand.class,
             NodeAdminCommands.TransferLeader.class,
-            NodeAdminCommands.DrainGateway.class,
+            CanStopCommand.class,
+            HistoryCommand.class,
+            MoveCommands.DrainGateway.class,
+            MembershipCommands.AddGateway.class,
+            MembershipCommands.RetireGateway.class,
             NodeAdminCommands.ReplaceMatcher.class,
             NodeAdminCommands.Snapshot.class,
             NodeAdminCommands.ConfirmDisks.class,

@@ -5,6 +5,7 @@ import io.holdfast.platform.Disk;
 import io.holdfast.platform.NodeId;
 import io.holdfast.platform.link.ClusterCredentials;
 import io.holdfast.protocol.ClusterVersion;
+import io.holdfast.protocol.GatewaySet;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
@@ -130,11 +131,15 @@ public record ClusterConfig(
                 newMaxClusterVersion);
     }
 
-    /** Returns the matchers, then the gateways. */
+    public GatewaySet getGatewaySet() {
+        return GatewayConfig.toGatewaySet(gateways);
+    }
+
+    /** Returns the matchers, then the gateways that are not retired. */
     public List<NodeId> listNodes() {
         return Stream.concat(
                         IntStream.range(0, matchers.size()).mapToObj(NodeId::ofMatcher),
-                        IntStream.range(0, gateways.size()).mapToObj(NodeId::ofGateway))
+                        getGatewaySet().streamMembers().mapToObj(NodeId::ofGateway))
                 .toList();
     }
 

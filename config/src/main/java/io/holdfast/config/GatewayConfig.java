@@ -1,14 +1,23 @@
 package io.holdfast.config;
 
+import io.holdfast.protocol.GatewaySet;
 import java.net.InetSocketAddress;
+import java.util.List;
 
 /**
  * The addresses of one gateway. Brokers dial {@code fixPort} and operator commands {@code adminPort}, both on {@code
- * host}; the gateway itself listens on {@code bindHost}. A {@code metricsPort} of 0 turns the HTTP endpoints off.
+ * host}; the gateway itself listens on {@code bindHost}. A {@code metricsPort} of 0 turns the HTTP endpoints off. A retired
+ * gateway stays listed, so that its ID is never reused.
  */
-public record GatewayConfig(String host, String bindHost, int fixPort, int adminPort, int metricsPort) {
+public record GatewayConfig(
+        String host, String bindHost, int fixPort, int adminPort, int metricsPort, boolean isRetired) {
     public GatewayConfig(String host, int fixPort, int adminPort, int metricsPort) {
-        this(host, host, fixPort, adminPort, metricsPort);
+        this(host, host, fixPort, adminPort, metricsPort, /* isRetired= */ false);
+    }
+
+    /** Returns the membership of {@code gateways}, whose indexes are their IDs. */
+    public static GatewaySet toGatewaySet(List<GatewayConfig> gateways) {
+        return GatewaySet.ofPredicate(gateways.size(), id -> gateways.get(id).isRetired());
     }
 
     public InetSocketAddress getFixAddress() {

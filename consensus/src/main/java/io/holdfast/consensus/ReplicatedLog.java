@@ -3,6 +3,8 @@ package io.holdfast.consensus;
 import io.holdfast.platform.Agent;
 import io.holdfast.platform.ScrubCounters;
 import io.holdfast.platform.link.LinkHandler;
+import java.util.BitSet;
+import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -80,6 +82,17 @@ public interface ReplicatedLog extends Agent, LinkHandler {
     default long getHandoverCount(HandoverReason reason) {
         return 0;
     }
+
+    /** Sets who learns of each handover that this replica starts, and of each election that it wins. */
+    default void setLeaderChangeListener(Consumer<LeaderChange> listener) {}
+
+    /** Returns the set of the members that follow this leader, have caught up and can write, itself included, or 0. */
+    default int getHealthySet() {
+        return 0;
+    }
+
+    /** Replaces the gateways that the recovery gate waits for by those below {@code idCount} that are not retired. */
+    default void setClients(int idCount, BitSet retiredIds) {}
 
     /** Reports for how long the state machine has waited for one read. A replica whose disk is stalled does not lead. */
     default void setReadStallNs(long stallNs) {}

@@ -2,6 +2,7 @@ package io.holdfast.engine;
 
 import io.holdfast.engine.session.SessionDirectory;
 import io.holdfast.protocol.ClusterVersion;
+import io.holdfast.protocol.GatewaySet;
 import io.holdfast.protocol.sbe.CancelFirmOrdersDecoder;
 import io.holdfast.protocol.sbe.ClientLostDecoder;
 import io.holdfast.protocol.sbe.CloseDayDecoder;
@@ -17,6 +18,7 @@ import io.holdfast.protocol.sbe.MessageHeaderDecoder;
 import io.holdfast.protocol.sbe.OperatorCommandDecoder;
 import io.holdfast.protocol.sbe.RegisterClientDecoder;
 import io.holdfast.protocol.sbe.SetFirmBlockedDecoder;
+import io.holdfast.protocol.sbe.SetGatewayMembershipDecoder;
 import io.holdfast.protocol.sbe.SetSequenceNumbersDecoder;
 import io.holdfast.protocol.sbe.SetStorageQuotaDecoder;
 import io.holdfast.protocol.sbe.StageDefinitionsDecoder;
@@ -53,6 +55,9 @@ final class CommandApplier {
     void startEntry(long timestampNs, boolean hasCommands) {
         if (hasCommands) {
             state.matching.getControls().advanceTime(timestampNs);
+        }
+        if (hasCommands && state.movingSessions.startEntry(timestampNs)) {
+            budget.chargeOperations(OPERATIONS_PER_SCAN);
         }
         if (state.dayCloser.startEntry(timestampNs, hasCommands)) {
             budget.chargeOperations(OPERATIONS_PER_SCAN);
@@ -120,6 +125,8 @@ final class CommandApplier {
                 cancelFirmOrders(new CancelFirmOrdersDecoder().wrapAndApplyHeader(buffer, offset, header));
             case SetFirmBlockedDecoder.TEMPLATE_ID ->
                 setFirmBlocked(new SetFirmBlockedDecoder().wrapAndApplyHeader(buffer, offset, header));
+            case SetGatewayMembershipDecoder.TEMPLATE_ID ->
+                setGatewayMembership(new SetGatewayMembershipDecoder().wrapAndApplyHeader(buffer, offset, header));
             case SetSequenceNumbersDecoder.TEMPLATE_ID ->
                 setSequenceNumbers(new SetSequenceNumbersDecoder().wrapAndApplyHeader(buffer, offset, header));
             default -> {
@@ -156,12 +163,34 @@ final class CommandApplier {
             state.venue.recordMalformedMessage();
             return;
         }
+        if (state.gateways.isRetired(clientId)) {
+            return;
+        }
         if (state.clients.getEpoch(clientId) == 0 || state.clients.getIncarnation(clientId) != command.incarnation()) {
             budget.chargeOperations(OPERATIONS_PER_SCAN);
             boolean isJournalTrusted = state.clients.startEpoch(clientId, command.incarnation(), command.journalMark());
             state.numbering.orphanSessions(clientId, isJournalTrusted);
         }
         listener.onClientRegistered(clientId);
+    }
+
+    /** A retirement fences the gateway, and treats its sessions like those of one that has lost its disk. */
+    private CommandOutcome setGatewayMembership(SetGatewayMembershipDecoder command) {
+        int clientId = command.clientId();
+        boolean isRetired = command.retiredRaw() == Flag.TRUE.value();
+        if (clientId < 0 || clientId >= GatewaySet.MAX_ID_COUNT) {
+            return CommandOutcome.INVALID;
+        }
+        if (state.gateways.isRetired(clientId)) {
+            return isRetired ? CommandOutcome.OK : CommandOutcome.CONFLICT;
+        }
+        state.gateways.setMembership(clientId, isRetired);
+        if (isRetired) {
+            budget.chargeOperations(OPERATIONS_PER_SCAN);
+            state.clients.startEpoch(clientId, /* incarnation= */ 0, /* journalMark= */ 0);
+            state.numbering.orphanSessions(clientId, /* isJournalTrusted= */ false);
+        }
+        return CommandOutcome.OK;
     }
 
     private void applyClientLoss(ClientLostDecoder command) {

@@ -5,6 +5,7 @@ import io.holdfast.engine.memory.StateMemory;
 import io.holdfast.engine.pipeline.PipelineConfig;
 import io.holdfast.engine.session.DayReclaimer;
 import io.holdfast.engine.session.HeldRequestTable;
+import io.holdfast.engine.session.MovingSessions;
 import io.holdfast.engine.session.ReportStreams;
 import io.holdfast.engine.session.SequenceRuns;
 import io.holdfast.engine.session.SessionDirectory;
@@ -23,6 +24,8 @@ final class EngineState {
     final VenueState venue;
     final ReportChecksums checksums;
     final ClientTable clients;
+    final GatewayTable gateways;
+    final MovingSessions movingSessions;
     final SessionDirectory directory;
     final StagedDefinitions stagedDefinitions;
     final ReportStreams streams;
@@ -62,8 +65,10 @@ final class EngineState {
                         ? matching.addHeldRequestBarrier(sessionId)
                         : matching.getLastOrderId(),
                 matching::onSequenceReset);
-        this.numbering = new SessionNumbering(
-                directory, sessions, streams, runs, store, heldRequests, matching::cancelOnDisconnect, listener);
+        this.gateways = new GatewayTable(memory);
+        this.movingSessions = new MovingSessions(memory, directory, matching::cancelOnDisconnect);
+        this.numbering =
+                new SessionNumbering(directory, sessions, streams, runs, store, heldRequests, movingSessions, listener);
         this.reclaimer = new DayReclaimer(memory, directory, sessions, streams, runs, store.getSegments());
         this.dayCloser = new DayCloser(venue, version, this::closeDay);
     }

@@ -26,6 +26,7 @@ import io.holdfast.protocol.sbe.RegisterClientDecoder;
 import io.holdfast.protocol.sbe.RequestBatchDecoder;
 import io.holdfast.protocol.sbe.SequenceRecordDecoder;
 import io.holdfast.protocol.sbe.SetFirmBlockedDecoder;
+import io.holdfast.protocol.sbe.SetGatewayMembershipDecoder;
 import io.holdfast.protocol.sbe.SetSequenceNumbersDecoder;
 import io.holdfast.protocol.sbe.SetStorageQuotaDecoder;
 import io.holdfast.protocol.sbe.StageDefinitionsDecoder;
@@ -79,6 +80,7 @@ public final class MessageValidator {
                 CloseDayDecoder.class,
                 CancelFirmOrdersDecoder.class,
                 SetSequenceNumbersDecoder.class,
+                SetGatewayMembershipDecoder.class,
                 StageDefinitionsDecoder.class,
                 CommitDefinitionsDecoder.class,
                 DefineFirmDecoder.class,

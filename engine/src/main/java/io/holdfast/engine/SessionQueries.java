@@ -1,6 +1,8 @@
 package io.holdfast.engine;
 
 import io.holdfast.engine.session.SessionSummary;
+import io.holdfast.protocol.GatewaySet;
+import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.agrona.DirectBuffer;
@@ -25,6 +27,29 @@ public final class SessionQueries {
 
     public long getLastRequestNumber(int clientId) {
         return getState().clients.getLastRequestNumber(clientId);
+    }
+
+    /** Returns the gateways that the log has added and retired. */
+    public GatewaySet getGateways() {
+        return getState().gateways.toGatewaySet();
+    }
+
+    /** Returns a number that changes with {@link #getGateways}. */
+    public long getGatewayChangeCount() {
+        return getState().gateways.getChangeCount();
+    }
+
+    /** Returns the SenderCompIDs of the sessions that have not logged on since a drain or a move. */
+    public List<String> listAbsentSessions() {
+        return getState()
+                .movingSessions
+                .streamAbsentSessions()
+                .mapToObj(sessionId -> getSessionSummary(sessionId).senderCompId())
+                .toList();
+    }
+
+    public long countAbsentSessions() {
+        return getState().movingSessions.streamAbsentSessions().count();
     }
 
     public boolean isDropCopy(int sessionId) {

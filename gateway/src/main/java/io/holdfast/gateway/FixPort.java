@@ -1,6 +1,7 @@
 package io.holdfast.gateway;
 
 import io.holdfast.gateway.logon.LogonService;
+import io.holdfast.gateway.session.SessionMove;
 import io.holdfast.platform.ListeningSocket;
 import io.holdfast.platform.Network;
 import java.io.UncheckedIOException;
@@ -11,22 +12,24 @@ final class FixPort {
     private final Network network;
     private final InetSocketAddress address;
     private final LogonService logons;
+    private final int maxConnectionCount;
     private ListeningSocket socket;
 
-    FixPort(Network network, InetSocketAddress address, LogonService logons) {
+    FixPort(Network network, InetSocketAddress address, LogonService logons, int maxConnectionCount) {
+        this.maxConnectionCount = maxConnectionCount;
         this.network = network;
         this.address = address;
         this.logons = logons;
-        socket = network.listen(address, logons::acceptConnection);
+        socket = openSocket();
     }
 
     boolean isDraining() {
         return logons.isDraining();
     }
 
-    void startDrain(String logoutText) {
+    void startDrain(SessionMove move) {
         socket.close();
-        logons.setDraining(true, logoutText);
+        logons.getScheduler().setDrain(move);
     }
 
     /**
@@ -36,8 +39,21 @@ final class FixPort {
      */
     void endDrain() {
         if (isDraining()) {
-            socket = network.listen(address, logons::acceptConnection);
-            logons.setDraining(false, "");
+            socket = openSocket();
+            logons.getScheduler().setDrain(null);
         }
+    }
+
+    void stopServing() {
+        socket.close();
+        logons.stopSessions("The gateway is stopping; log on at the backup address");
+    }
+
+    boolean moveSession(String senderCompId, SessionMove move) {
+        return logons.moveSession(senderCompId, move);
+    }
+
+    private ListeningSocket openSocket() {
+        return network.listen(address, connection -> logons.acceptConnection(connection, maxConnectionCount));
     }
 }

@@ -70,8 +70,11 @@ public final class GatewayNode implements Agent {
     private final FixPort fixPort;
     private final SessionScheduler scheduler;
     private final MatcherMessageRouter router;
+    private final IncidentRecorder incidents;
+    private final MembershipView membership;
     private @Nullable Runnable onShutdown;
     private long shutdownDeadlineNs;
+
     private BooleanSupplier isWarmingUp = () -> false;
 
     public GatewayNode(ClusterConfig config, int index, Environment environment) {
@@ -108,7 +111,8 @@ public final class GatewayNode implements Agent {
                 records,
                 environment.getRandom().nextLong(),
                 environment.getClock().getNanoTime());
-        copyLinks = new CopyLinks(environment, matcherCount, config.gateways().size(), client, copySender);
+        copyLinks = new CopyLinks(environment, matcherCount, config.getGatewaySet(), client, copySender);
+        membership = new MembershipView(nodeId, config.getGatewaySet(), copyLinks::setGateways, environment::stopNode);
         sessions = new SessionFactory(
                 settings, clock, client, records, copySender, fetches, directory, orderTable, metrics);
         logons = new LogonService(
@@ -133,8 +137,16 @@ public final class GatewayNode implements Agent {
                 new ClusterBinding(environment, dataDirectory, nodeId));
 
         GatewayConfig addresses = config.gateways().get(index);
-        fixPort = new FixPort(createFixNetwork(config.fixTls(), environment), addresses.getFixBindAddress(), logons);
+        fixPort = new FixPort(
+                createFixNetwork(config.fixTls(), environment),
+                addresses.getFixBindAddress(),
+                logons,
+                environment
+                        .getDescriptorBudget()
+                        .getMaxBrokerConnectionCount(config.listNodes().size()));
         History history = new History(environment);
+        incidents = new IncidentRecorder(environment.getClock(), history, client, metrics);
+        client.setFailoverListener(incidents::recordFailover);
         OperatorService operators = new OperatorService(client, metrics, fixPort, transport, matcherCount);
         transport.listen(
                 addresses.getAdminBindAddress(),
@@ -166,7 +178,7 @@ public final class GatewayNode implements Agent {
     public void requestShutdown(Runnable onDone) {
         onShutdown = onDone;
         shutdownDeadlineNs = environment.getClock().getNanoTime() + SHUTDOWN_TIMEOUT_NS;
-        fixPort.startDrain("The gateway is stopping; log on at the backup address");
+        fixPort.stopServing();
     }
 
     @Override
@@ -186,6 +198,7 @@ public final class GatewayNode implements Agent {
         if (scheduler.hasWaitingSessions() || fetches.hasWaitingFetches()) {
             environment.requestWakeUp(nowNs + POLL_INTERVAL_NS);
         }
+        incidents.pollClient(nowNs);
         publishState(nowNs);
         finishShutdownIfDue(nowNs);
         clock.expireTime();
@@ -239,6 +252,7 @@ public final class GatewayNode implements Agent {
         @Override
         public void onMatcherLinkOpened(Link link) {
             copyLinks.onLinkOpened(link);
+            membership.onMatcherLinkOpened(link);
         }
 
         @Override
@@ -248,7 +262,7 @@ public final class GatewayNode implements Agent {
 
         @Override
         public void onMatcherMessage(Link link, DirectBuffer buffer, int offset) {
-            if (!router.routeMessage(buffer, offset)) {
+            if (!router.routeMessage(buffer, offset) && !membership.tryHandleMessage(buffer, offset)) {
                 link.close("unexpected message template " + Messages.getTemplateId(buffer, offset));
             }
         }

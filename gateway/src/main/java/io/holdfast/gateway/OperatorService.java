@@ -2,8 +2,10 @@ package io.holdfast.gateway;
 
 import static io.holdfast.protocol.Messages.HEADER_LENGTH;
 
+import io.holdfast.admin.OperatorReplies;
 import io.holdfast.gateway.cluster.ClusterClient;
 import io.holdfast.gateway.metrics.GatewayMetrics;
+import io.holdfast.gateway.session.SessionMove;
 import io.holdfast.platform.NodeId;
 import io.holdfast.platform.link.Link;
 import io.holdfast.platform.link.LinkHandler;
@@ -11,11 +13,11 @@ import io.holdfast.platform.link.Transport;
 import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.CommandOutcome;
-import io.holdfast.protocol.sbe.CommandResultEncoder;
 import io.holdfast.protocol.sbe.DrainGatewayDecoder;
 import io.holdfast.protocol.sbe.Flag;
 import io.holdfast.protocol.sbe.MessageHeaderDecoder;
 import io.holdfast.protocol.sbe.MessageHeaderEncoder;
+import io.holdfast.protocol.sbe.MoveSessionDecoder;
 import io.holdfast.protocol.sbe.NodeStatusEncoder;
 import io.holdfast.protocol.sbe.QueryNodeDecoder;
 import io.holdfast.protocol.sbe.SetMatcherAddressDecoder;
@@ -64,6 +66,7 @@ final class OperatorService implements LinkHandler {
             switch (templateId) {
                 case QueryNodeDecoder.TEMPLATE_ID -> sendStatus(link);
                 case DrainGatewayDecoder.TEMPLATE_ID -> drainGateway(link, message);
+                case MoveSessionDecoder.TEMPLATE_ID -> moveSession(link, message);
                 case SetMatcherAddressDecoder.TEMPLATE_ID -> setMatcherAddress(link, message);
                 default -> link.close("unexpected message template " + templateId);
             }
@@ -95,7 +98,8 @@ final class OperatorService implements LinkHandler {
         DrainGatewayDecoder command = new DrainGatewayDecoder().wrapAndApplyHeader(message, 0, headerDecoder);
         CommandOutcome outcome = CommandOutcome.OK;
         if (command.draining() == Flag.TRUE) {
-            fixPort.startDrain("The gateway is draining; log on at the backup address");
+            fixPort.startDrain(new SessionMove(
+                    "The gateway is draining; log on at the backup address", command.reconnectTimeoutS()));
         } else {
             try {
                 fixPort.endDrain();
@@ -104,7 +108,16 @@ final class OperatorService implements LinkHandler {
                 outcome = CommandOutcome.CONFLICT;
             }
         }
-        sendResult(link, command.commandId(), outcome);
+        OperatorReplies.sendResult(link, command.commandId(), outcome);
+    }
+
+    private void moveSession(Link link, DirectBuffer message) {
+        MoveSessionDecoder command = new MoveSessionDecoder().wrapAndApplyHeader(message, 0, headerDecoder);
+        boolean isLoggedOn = fixPort.moveSession(
+                command.senderCompId(),
+                new SessionMove("The session is moving; log on at the primary address", command.reconnectTimeoutS()));
+        OperatorReplies.sendResult(
+                link, command.commandId(), isLoggedOn ? CommandOutcome.OK : CommandOutcome.NOT_FOUND);
     }
 
     private void setMatcherAddress(Link link, DirectBuffer message) {
@@ -115,14 +128,6 @@ final class OperatorService implements LinkHandler {
                     new InetSocketAddress(InetAddress.ofLiteral(command.ipAddress()), command.port());
             transport.dial(NodeId.ofMatcher(command.matcherIndex()), address, client);
         }
-        sendResult(link, command.commandId(), exists ? CommandOutcome.OK : CommandOutcome.NOT_FOUND);
-    }
-
-    private void sendResult(Link link, long commandId, CommandOutcome outcome) {
-        CommandResultEncoder result = new CommandResultEncoder()
-                .wrapAndApplyHeader(reply, 0, headerEncoder)
-                .commandId(commandId)
-                .outcome(outcome);
-        link.offer(reply, 0, HEADER_LENGTH + result.encodedLength());
+        OperatorReplies.sendResult(link, command.commandId(), exists ? CommandOutcome.OK : CommandOutcome.NOT_FOUND);
     }
 }

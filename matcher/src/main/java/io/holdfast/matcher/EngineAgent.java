@@ -5,6 +5,7 @@ import io.holdfast.admin.History;
 import io.holdfast.admin.OperatorGuard;
 import io.holdfast.config.ClusterConfig;
 import io.holdfast.config.Metrics;
+import io.holdfast.consensus.LeaderChange;
 import io.holdfast.consensus.ReplicatedLog;
 import io.holdfast.consensus.StateMachine;
 import io.holdfast.engine.Engine;
@@ -22,6 +23,7 @@ import io.holdfast.matcher.operator.StatusReporter;
 import io.holdfast.matcher.repair.RecordExchange;
 import io.holdfast.matcher.replica.ChecksumGuard;
 import io.holdfast.matcher.replica.GatewayLiveness;
+import io.holdfast.matcher.replica.KnownGateways;
 import io.holdfast.matcher.replica.Proposer;
 import io.holdfast.matcher.replica.Replica;
 import io.holdfast.platform.Agent;
@@ -30,6 +32,7 @@ import io.holdfast.platform.NodeId;
 import io.holdfast.platform.link.Keyring;
 import io.holdfast.platform.link.LinkBridge;
 import io.holdfast.platform.link.LinkForwarder;
+import io.holdfast.protocol.GatewaySet;
 import io.holdfast.protocol.sbe.ChecksumVoteDecoder;
 import io.holdfast.protocol.sbe.CommandOutcome;
 import io.holdfast.protocol.sbe.CommitHeldCopiesDecoder;
@@ -64,6 +67,8 @@ final class EngineAgent implements Agent {
     private final HeldCopyService heldCopies;
     private final OperatorService operators;
     private final CommandRecorder commandRecorder;
+    private final IncidentRecorder incidents;
+    private final MembershipPublisher membership;
     private final EngineMetrics engineMetrics;
     private final BudgetMonitor budgetMonitor;
     private long lastLeaderTerm = -1;
@@ -75,6 +80,7 @@ final class EngineAgent implements Agent {
             UnaryOperator<StateMachine> replicaDecorator,
             NodeControl.AddressBook addressBook,
             Supplier<Keyring> keyring,
+            KnownGateways knownGateways,
             Consumer<NodeState> stateListener) {}
 
     EngineAgent(
@@ -97,7 +103,7 @@ final class EngineAgent implements Agent {
                 new EngineEvents());
         replica = new Replica(engine, new ReplicaEvents());
         int ringBytes = options.threading().ringBytes();
-        LinkRouter router = new LinkRouter(config, index, environment.getClock());
+        LinkRouter router = new LinkRouter(config, index, connections.knownGateways(), environment.getClock());
         clientBridge = new LinkBridge(connections.ioLoop(), environment, ringBytes, options.linkOptions(), router);
         memberBridge =
                 new LinkBridge(connections.consensusLoop(), environment, ringBytes, options.linkOptions(), router);
@@ -159,15 +165,31 @@ final class EngineAgent implements Agent {
                 liveness,
                 () -> log.getStatus().leaderIndex());
         matcherLinks.addService(heldCopies, CommitHeldCopiesDecoder.class, HeldCopiesCommittedDecoder.class);
-        router.setHandler(NodeId.Kind.MATCHER, peerVersions.observeLinks(matcherLinks));
+        operators.setRetirementListener(peerVersions::excludeGateway);
+        Consumer<GatewaySet> setGateways = gateways -> {
+            connections.knownGateways().mergeWith(gateways);
+            peerVersions.setGateways(gateways);
+            liveness.setGateways(gateways);
+            gatewayOutput.setGatewayCount(gateways.countMembers());
+        };
+        setGateways.accept(config.getGatewaySet());
+        membership = new MembershipPublisher(config.getGatewaySet(), engine, setGateways);
+        router.setHandler(NodeId.Kind.MATCHER, peerVersions.observeLinks(matcherLinks, _ -> {}));
         router.setHandler(
                 NodeId.Kind.GATEWAY,
-                peerVersions.observeLinks(new GatewayInput(gatewayOutput, log, liveness, heldCopies)));
+                peerVersions.observeLinks(
+                        new GatewayInput(gatewayOutput, log, liveness, heldCopies), membership::onLinkOpened));
         History history = new History(environment);
         commandRecorder = new CommandRecorder(history);
+        incidents = new IncidentRecorder(nodeId, environment.getClock(), history);
         router.setHandler(
                 NodeId.Kind.OPERATOR,
                 new OperatorGuard(nodeId, environment.getClock(), history, connections.keyring(), operators));
+    }
+
+    /** Any loop may call it. */
+    void recordLeaderChange(LeaderChange change) {
+        environment.execute(() -> incidents.recordLeaderChange(change));
     }
 
     EngineProxy getProxy() {
@@ -188,6 +210,7 @@ final class EngineAgent implements Agent {
     @Override
     public int doWork(long nowNs) {
         liveness.advanceClock(nowNs);
+        incidents.pollStatus(log.getStatus(), nowNs);
         int workCount = log.readEvents();
         workCount += proposer.proposeEntry(replica.getTerm());
         if (replica.isLeader()) {
@@ -199,6 +222,7 @@ final class EngineAgent implements Agent {
         workCount += log.applyEntries();
         log.publishEngineState(engine.isVersionServed(), engine.getActiveVersion(), measureReadStallNs(nowNs));
         log.flush();
+        membership.publishChanges();
         workCount += gatewayOutput.doWork(nowNs);
         workCount += engine.doWork(nowNs);
         recordExchange.doWork(nowNs);
@@ -252,6 +276,7 @@ final class EngineAgent implements Agent {
         public void onEntryApplied(long index, long term, DirectBuffer buffer, int offset, int length) {
             proposer.onEntryApplied(index);
             operators.onEntryApplied(term);
+            incidents.onEntryApplied(index, replica.getLastEntryTimeNs());
             if (ChecksumGuard.isCheckpoint(buffer, offset, length)) {
                 checksumGuard.onCheckpointApplied(index, engine.getChecksum());
             }

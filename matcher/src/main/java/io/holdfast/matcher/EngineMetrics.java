@@ -42,6 +42,10 @@ final class EngineMetrics {
                 metrics, "snapshot", engine.getStorageCounters().image())::updateMetrics);
         samplers.addGauge("leader", "1 if this matcher is the leader.", () -> replica.isLeader() ? 1 : 0);
         samplers.addGauge("cluster_version", "The cluster version in force.", engine::getActiveVersion);
+        samplers.addGauge(
+                "absent_sessions",
+                "Sessions that have not logged on since a drain or a move.",
+                () -> engine.getSessions().countAbsentSessions());
         samplers.addGauge("resting_orders", "Orders in the books.", () -> counters.restingOrderCount());
         samplers.addGauge("cl_ord_ids", "ClOrdIDs in use.", () -> counters.clOrdIdCount());
         samplers.addGauge("state_bytes", "Memory of the replicated state.", () -> counters.stateBytes());

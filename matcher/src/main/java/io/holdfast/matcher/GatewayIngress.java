@@ -1,18 +1,24 @@
 package io.holdfast.matcher;
 
+import static java.util.Objects.requireNonNull;
+
 import io.holdfast.consensus.ReplicatedLog;
 import io.holdfast.matcher.channel.CommandChannel;
+import io.holdfast.matcher.replica.KnownGateways;
 import io.holdfast.matcher.replica.MessageChecker;
 import io.holdfast.platform.Clock;
 import io.holdfast.platform.link.Link;
 import io.holdfast.platform.link.LinkHandler;
+import io.holdfast.protocol.GatewaySet;
 import io.holdfast.protocol.Messages;
+import io.holdfast.protocol.sbe.GatewayMembershipDecoder;
 import io.holdfast.protocol.sbe.GatewayStatusDecoder;
 import io.holdfast.protocol.sbe.MessageHeaderDecoder;
 import io.holdfast.protocol.sbe.RegisterClientDecoder;
 import io.holdfast.protocol.sbe.RequestBatchDecoder;
-import java.util.Arrays;
+import java.util.BitSet;
 import org.agrona.DirectBuffer;
+import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,6 +36,7 @@ final class GatewayIngress implements LinkHandler {
     private final MessageChecker checker = new MessageChecker()
             .allowMessage(RequestBatchDecoder.class)
             .allowMessage(RegisterClientDecoder.class)
+            .allowMessage(GatewayMembershipDecoder.class)
             .allowMessage(GatewayStatusDecoder.class);
     private final MessageHeaderDecoder header = new MessageHeaderDecoder();
     private final RequestBatchDecoder requestBatch = new RequestBatchDecoder();
@@ -39,20 +46,25 @@ final class GatewayIngress implements LinkHandler {
     private final LinkHandler engine;
     private final Clock clock;
     private final int maxCommandLength;
-    private final LastStatus[] lastStatuses;
+    private final KnownGateways knownGateways;
+    private final Int2ObjectHashMap<LastStatus> lastStatuses = new Int2ObjectHashMap<>();
 
-    GatewayIngress(int gatewayCount, int maxEntryLength, CommandChannel consensus, LinkHandler engine, Clock clock) {
+    GatewayIngress(
+            KnownGateways knownGateways,
+            int maxEntryLength,
+            CommandChannel consensus,
+            LinkHandler engine,
+            Clock clock) {
         this.consensus = consensus;
         this.engine = engine;
         this.clock = clock;
         maxCommandLength = maxEntryLength - Messages.LENGTH_PREFIX_SIZE;
-        lastStatuses = new LastStatus[gatewayCount];
-        Arrays.setAll(lastStatuses, _ -> new LastStatus());
+        this.knownGateways = knownGateways;
     }
 
     @Override
     public void onLinkOpened(Link link) {
-        lastStatuses[link.getPeer().index()].length = 0;
+        lastStatuses.put(link.getPeer().index(), new LastStatus());
         engine.onLinkOpened(link);
     }
 
@@ -79,6 +91,12 @@ final class GatewayIngress implements LinkHandler {
                         buffer,
                         offset,
                         length);
+            case GatewayMembershipDecoder.TEMPLATE_ID -> {
+                // A gateway may add to the witnesses, but only the log and cluster.toml retire one.
+                knownGateways.mergeWith(
+                        new GatewaySet(GatewaySet.decodeMessage(buffer, offset).idCount(), new BitSet()));
+                yield true;
+            }
             default -> onStatus(link, buffer, offset, length);
         };
     }
@@ -94,7 +112,7 @@ final class GatewayIngress implements LinkHandler {
         MessageChecker.requireInRange(
                 "clientId", clientId, link.getPeer().index(), link.getPeer().index());
         MessageChecker.requireInRange("command length", length, 0, maxCommandLength);
-        LastStatus last = lastStatuses[clientId];
+        LastStatus last = requireNonNull(lastStatuses.get(clientId));
         if (last.length > 0 && clock.getNanoTime() - last.forwardedNs > STATUS_REPEAT_INTERVAL_NS) {
             // The next status waits behind commands, so the gateway is neither silent nor unreachable.
             forwardStatus(link, last);
@@ -112,7 +130,7 @@ final class GatewayIngress implements LinkHandler {
         MessageChecker.requireInRange("directoryVersion", status.directoryVersion(), 0, Long.MAX_VALUE);
         MessageChecker.requireInRange("witnessedTerm", status.witnessedTerm(), 0, ReplicatedLog.MAX_TERM);
         MessageChecker.requireInRange("fenceTerm", status.fenceTerm(), 0, ReplicatedLog.MAX_TERM);
-        LastStatus last = lastStatuses[link.getPeer().index()];
+        LastStatus last = requireNonNull(lastStatuses.get(link.getPeer().index()));
         if (length > last.buffer.capacity()) {
             last.buffer.wrap(new byte[length]);
         }

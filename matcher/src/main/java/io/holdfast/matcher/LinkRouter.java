@@ -1,13 +1,16 @@
 package io.holdfast.matcher;
 
 import io.holdfast.config.ClusterConfig;
+import io.holdfast.matcher.replica.KnownGateways;
 import io.holdfast.platform.Clock;
 import io.holdfast.platform.NodeId;
 import io.holdfast.platform.RefusalLog;
 import io.holdfast.platform.link.Link;
 import io.holdfast.platform.link.LinkHandler;
 import io.holdfast.platform.link.MalformedMessageException;
+import java.util.ArrayList;
 import java.util.EnumMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.agrona.DirectBuffer;
@@ -18,9 +21,14 @@ final class LinkRouter implements LinkHandler {
     private final Map<NodeId.Kind, LinkHandler> handlers = new EnumMap<>(NodeId.Kind.class);
     private final ClusterConfig config;
     private final int selfIndex;
+    private final KnownGateways knownGateways;
+    /** Their peers may become known before they are reported closed. */
+    private final List<Link> unknownLinks = new ArrayList<>();
+
     private final RefusalLog refusalLog;
 
-    LinkRouter(ClusterConfig config, int selfIndex, Clock clock) {
+    LinkRouter(ClusterConfig config, int selfIndex, KnownGateways knownGateways, Clock clock) {
+        this.knownGateways = knownGateways;
         this.refusalLog = new RefusalLog(clock);
         this.config = config;
         this.selfIndex = selfIndex;
@@ -35,6 +43,7 @@ final class LinkRouter implements LinkHandler {
         if (isKnownPeer(link.getPeer())) {
             getHandler(link).onLinkOpened(link);
         } else {
+            unknownLinks.add(link);
             refuseLink(link, "the configuration of this matcher has no such peer");
         }
     }
@@ -51,7 +60,7 @@ final class LinkRouter implements LinkHandler {
 
     @Override
     public void onLinkClosed(Link link, String reason) {
-        if (isKnownPeer(link.getPeer())) {
+        if (!unknownLinks.remove(link)) {
             getHandler(link).onLinkClosed(link, reason);
         }
     }
@@ -60,7 +69,7 @@ final class LinkRouter implements LinkHandler {
         int index = peer.index();
         return switch (peer.kind()) {
             case MATCHER -> index >= 0 && index < config.matchers().size() && index != selfIndex;
-            case GATEWAY -> index >= 0 && index < config.gateways().size();
+            case GATEWAY -> index >= 0 && index < knownGateways.getGateways().idCount();
             case OPERATOR -> true;
         };
     }

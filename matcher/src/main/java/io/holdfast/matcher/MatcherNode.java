@@ -10,6 +10,7 @@ import io.holdfast.consensus.raft.RaftLog;
 import io.holdfast.consensus.storage.LogDirectory;
 import io.holdfast.matcher.channel.CommandChannel;
 import io.holdfast.matcher.log.ConsensusAgent;
+import io.holdfast.matcher.replica.KnownGateways;
 import io.holdfast.platform.Agent;
 import io.holdfast.platform.ChildLoop;
 import io.holdfast.platform.DataDirectory;
@@ -75,12 +76,14 @@ public final class MatcherNode implements Agent {
         ClusterCredentials credentials = config.createCredentials(nodeId);
         transport = new LinkTransport(ioLoop, nodeId, credentials, options.linkOptions(), binding);
 
+        KnownGateways knownGateways = new KnownGateways(config.getGatewaySet());
         EngineAgent.Connections connections = new EngineAgent.Connections(
                 ioLoop,
                 consensusLoop,
                 replica -> logFactory.decorateReplica(index, replica),
                 (member, address) -> ioLoop.execute(() -> transport.changeAddress(NodeId.ofMatcher(member), address)),
                 credentials.keyring(),
+                knownGateways,
                 this::onStateChanged);
         EngineAgent engine = new EngineAgent(config, index, engineLoop, options, hostMemoryBytes, connections, metrics);
 
@@ -91,19 +94,20 @@ public final class MatcherNode implements Agent {
                 options.deliveryLimits().totalWindowBytes() + (long) gatewayCount * MAX_BYTES_BEYOND_WINDOW);
         ReplicatedLog log = logFactory.createLog(
                 createLogConfig(config, nodeId, origin, options), consensusLoop, transport, engine.getProxy());
+        log.setLeaderChangeListener(engine::recordLeaderChange);
         consensus = new ConsensusAgent(
-                config, index, consensusLoop, log, maxEntryLength, engine.getProxy(), commands, metrics);
+                config, index, knownGateways, consensusLoop, log, maxEntryLength, engine.getProxy(), commands, metrics);
 
         LinkForwarder clientForwarder = engine.getClientForwarder();
-        LinkRouter clientRouter = new LinkRouter(config, index, ioLoop.getClock());
+        LinkRouter clientRouter = new LinkRouter(config, index, knownGateways, ioLoop.getClock());
         clientRouter.setHandler(
                 NodeId.Kind.GATEWAY,
-                new GatewayIngress(gatewayCount, maxEntryLength, commands, clientForwarder, ioLoop.getClock()));
+                new GatewayIngress(knownGateways, maxEntryLength, commands, clientForwarder, ioLoop.getClock()));
         clientRouter.setHandler(NodeId.Kind.OPERATOR, clientForwarder);
         ioChild.setAgent(createIoAgent(commands, clientForwarder));
 
         LinkForwarder memberForwarder = engine.getMemberForwarder();
-        LinkRouter memberRouter = new LinkRouter(config, index, consensusLoop.getClock());
+        LinkRouter memberRouter = new LinkRouter(config, index, knownGateways, consensusLoop.getClock());
         memberRouter.setHandler(NodeId.Kind.MATCHER, consensus.createLinkHandler(memberForwarder));
         consensusChild.setAgent(
                 createConsensusAgent(transport.moveMatcherLinks(consensusLoop, memberRouter), memberForwarder));

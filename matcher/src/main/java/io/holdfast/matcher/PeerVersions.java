@@ -5,19 +5,27 @@ import io.holdfast.platform.NodeId;
 import io.holdfast.platform.link.Link;
 import io.holdfast.platform.link.LinkHandler;
 import io.holdfast.protocol.ClusterVersion;
+import io.holdfast.protocol.GatewaySet;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
 
 /** Tracks the cluster versions that the other matchers and the gateways have announced on their open links. */
 final class PeerVersions {
     private final Map<NodeId, Integer> maxVersions = new HashMap<>();
-    private final int peerCount;
+    private final int matcherCount;
     private final int ownMaxVersion;
+    private GatewaySet gateways;
+    /** Gateways whose retirement waits for the cluster version that can commit it. */
+    private final BitSet retiringIds = new BitSet();
+
     private int commonVersion = ClusterVersion.MIN_SERVED;
 
     PeerVersions(ClusterConfig config) {
-        peerCount = config.listNodes().size() - 1;
+        matcherCount = config.matchers().size();
+        gateways = config.getGatewaySet();
         ownMaxVersion = config.maxClusterVersion();
     }
 
@@ -26,12 +34,26 @@ final class PeerVersions {
         return commonVersion;
     }
 
-    /** Returns a handler that tracks each link, and passes every event to {@code handler}. */
-    LinkHandler observeLinks(LinkHandler handler) {
+    void setGateways(GatewaySet newGateways) {
+        gateways = newGateways;
+        updateCommonVersion();
+    }
+
+    /** A dead gateway would otherwise keep cluster version 3, and so its own retirement, from ever being committed. */
+    void excludeGateway(int clientId) {
+        if (clientId >= 0 && clientId < gateways.idCount()) {
+            retiringIds.set(clientId);
+            updateCommonVersion();
+        }
+    }
+
+    /** Returns a handler that tracks each link, passes every event to {@code handler}, and each new link to {@code openListener}. */
+    LinkHandler observeLinks(LinkHandler handler, Consumer<Link> openListener) {
         return new LinkHandler() {
             @Override
             public void onLinkOpened(Link link) {
                 addLink(link);
+                openListener.accept(link);
                 handler.onLinkOpened(link);
             }
 
@@ -50,14 +72,23 @@ final class PeerVersions {
 
     private void addLink(Link link) {
         maxVersions.put(link.getPeer(), link.getPeerMaxVersion());
-        if (maxVersions.size() == peerCount) {
-            commonVersion = maxVersions.values().stream().reduce(ownMaxVersion, Math::min);
-        }
+        updateCommonVersion();
     }
 
     private void removeLink(Link link) {
-        if (maxVersions.remove(link.getPeer()) != null) {
-            commonVersion = ClusterVersion.MIN_SERVED;
-        }
+        maxVersions.remove(link.getPeer());
+        updateCommonVersion();
+    }
+
+    private void updateCommonVersion() {
+        long linkedMatcherCount = maxVersions.keySet().stream()
+                .filter(peer -> peer.kind() == NodeId.Kind.MATCHER)
+                .count();
+        boolean areAllLinked = linkedMatcherCount == matcherCount - 1
+                && gateways.streamMembers()
+                        .allMatch(id -> retiringIds.get(id) || maxVersions.containsKey(NodeId.ofGateway(id)));
+        commonVersion = areAllLinked
+                ? maxVersions.values().stream().reduce(ownMaxVersion, Math::min)
+                : ClusterVersion.MIN_SERVED;
     }
 }

@@ -22,6 +22,10 @@ public interface Environment {
         return 1000L * 1024 * 1024;
     }
 
+    default DescriptorBudget getDescriptorBudget() {
+        return DescriptorBudget.UNLIMITED;
+    }
+
     /** Starts a background thread for blocking work. */
     Worker createWorker(String name);
 

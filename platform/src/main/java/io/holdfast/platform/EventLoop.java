@@ -1,5 +1,7 @@
 package io.holdfast.platform;
 
+import com.sun.management.UnixOperatingSystemMXBean;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.ArrayList;
@@ -243,6 +245,13 @@ public final class EventLoop implements Environment, Executor, AutoCloseable {
     @Override
     public long getMaxHeapBytes() {
         return Runtime.getRuntime().maxMemory();
+    }
+
+    @Override
+    public DescriptorBudget getDescriptorBudget() {
+        return ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean system
+                ? new DescriptorBudget((int) Math.min(Integer.MAX_VALUE, system.getMaxFileDescriptorCount()))
+                : DescriptorBudget.UNLIMITED;
     }
 
     @Override

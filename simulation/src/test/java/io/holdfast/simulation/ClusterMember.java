@@ -33,17 +33,22 @@ abstract sealed class ClusterMember permits MatcherMember, GatewayMember {
     /** When a process last completed an iteration. */
     long lastIterationNs;
 
+    /** False for a gateway that is not yet added or is retired. No process then starts. */
+    boolean isInService = true;
+
     private final RunReport report;
     private final SplittableRandom formatRandom;
     private final List<Metrics> metricsByProcess = new ArrayList<>();
     private final Set<StopCause> allowedStopCauses = EnumSet.noneOf(StopCause.class);
     private int maxClusterVersion = ClusterVersion.LATEST;
+    private ClusterConfig config;
     private int damagedIdentityCount;
     private long clockOffsetNs;
 
     ClusterMember(NodeId id, ClusterPlan plan, Simulator simulator, RunReport report) {
         this.id = id;
         this.plan = plan;
+        config = plan.config();
         this.report = report;
         this.simulator = simulator;
         faults = new FaultHistory(simulator);
@@ -78,7 +83,21 @@ abstract sealed class ClusterMember permits MatcherMember, GatewayMember {
     }
 
     final ClusterConfig getConfig() {
-        return plan.config().withMaxClusterVersion(maxClusterVersion);
+        return config.withMaxClusterVersion(maxClusterVersion);
+    }
+
+    /** Gives the later processes a cluster.toml that lists only the first {@code gatewayCount} gateways. */
+    final void setListedGatewayCount(int gatewayCount) {
+        config = new ClusterConfig(
+                        config.clusterId(),
+                        ClusterPlan.SECRET,
+                        config.matchers(),
+                        config.gateways().subList(0, gatewayCount),
+                        config.matcherSettings(),
+                        config.gatewaySettings(),
+                        config.sessions(),
+                        config.instruments())
+                .withControls(config.controls());
     }
 
     /** Selects the release of the next process. */
@@ -104,7 +123,7 @@ abstract sealed class ClusterMember permits MatcherMember, GatewayMember {
 
     /** Starts a process unless one is running. It fails the run if no fault explains a refusal or the last stop. */
     final void startIfStopped() {
-        if (node.isRunning()) {
+        if (node.isRunning() || !isInService) {
             return;
         }
         checkStopReason();

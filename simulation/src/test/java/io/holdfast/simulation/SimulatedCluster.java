@@ -84,6 +84,12 @@ final class SimulatedCluster {
         isForcedRecoveryAllowed = true;
     }
 
+    /** Takes the last gateway out of service and out of the cluster.toml of every other node, before any has started. */
+    void omitLastGateway() {
+        gateways.getLast().isInService = false;
+        members.subList(0, members.size() - 1).forEach(member -> member.setListedGatewayCount(gateways.size() - 1));
+    }
+
     void expectVersion(int version) {
         expectedVersion = version;
     }
@@ -91,7 +97,7 @@ final class SimulatedCluster {
     boolean isServedBy(List<MatcherMember> servingMatchers) {
         return findLeader().isPresent()
                 && servingMatchers.stream().allMatch(MatcherMember::isServing)
-                && gateways.stream().allMatch(gateway -> gateway.hasState(NodeState.READY));
+                && gateways.stream().allMatch(gateway -> !gateway.isInService || gateway.hasState(NodeState.READY));
     }
 
     void waitUntilLive() {

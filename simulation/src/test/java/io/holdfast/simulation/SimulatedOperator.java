@@ -10,14 +10,18 @@ import io.holdfast.platform.link.LinkHandler;
 import io.holdfast.platform.link.LinkTransport;
 import io.holdfast.platform.simulation.SimulatedNode;
 import io.holdfast.platform.simulation.Simulator;
+import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.CloseDayEncoder;
+import io.holdfast.protocol.sbe.DrainGatewayEncoder;
 import io.holdfast.protocol.sbe.MessageHeaderEncoder;
+import io.holdfast.protocol.sbe.MoveSessionEncoder;
 import io.holdfast.protocol.sbe.OperatorCommandEncoder;
+import io.holdfast.protocol.sbe.SetGatewayMembershipEncoder;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
-/** One run of an operator's command, which sends one message to one matcher and ignores the reply. */
+/** One run of an operator's command, which sends one message to one node and ignores the reply. */
 final class SimulatedOperator implements Agent, LinkHandler {
     private static final long TIMEOUT_NS = 500 * MILLISECOND_NS;
 
@@ -25,11 +29,11 @@ final class SimulatedOperator implements Agent, LinkHandler {
     private final DirectBuffer message;
     private boolean isSent;
 
-    private SimulatedOperator(Environment environment, MatcherMember matcher, DirectBuffer message) {
+    private SimulatedOperator(Environment environment, ClusterMember target, DirectBuffer message) {
         this.message = message;
         transport = new LinkTransport(
-                environment, NodeId.OPERATOR, matcher.getConfig().createCredentials(NodeId.OPERATOR));
-        transport.dial(matcher.id, matcher.getConfig().getOperatorAddress(matcher.id), this);
+                environment, NodeId.OPERATOR, target.getConfig().createCredentials(NodeId.OPERATOR));
+        transport.dial(target.id, target.getConfig().getOperatorAddress(target.id), this);
     }
 
     /** {@code holdfast close-day}. */
@@ -46,9 +50,39 @@ final class SimulatedOperator implements Agent, LinkHandler {
                 .wrapAndApplyHeader(new ExpandableArrayBuffer(), 0, new MessageHeaderEncoder())
                 .commandId(1)
                 .putPayload(payload, 0, payload.capacity());
-        DirectBuffer message = new UnsafeBuffer(command.buffer(), 0, command.limit());
+        sendMessage(simulator, leader, new UnsafeBuffer(command.buffer(), 0, command.limit()));
+    }
+
+    /** {@code holdfast add-gateway} or {@code retire-gateway}. */
+    static void setMembership(Simulator simulator, MatcherMember leader, GatewayMember gateway, boolean isRetired) {
+        SetGatewayMembershipEncoder command = new SetGatewayMembershipEncoder()
+                .wrapAndApplyHeader(new ExpandableArrayBuffer(), 0, new MessageHeaderEncoder())
+                .clientId(gateway.id.index())
+                .retired(Messages.toFlag(isRetired));
+        commitCommand(simulator, leader, new UnsafeBuffer(command.buffer(), 0, command.limit()));
+    }
+
+    /** {@code holdfast drain-gateway}. */
+    static void setDraining(Simulator simulator, GatewayMember gateway, boolean isDraining, int reconnectTimeoutS) {
+        DrainGatewayEncoder command = new DrainGatewayEncoder()
+                .wrapAndApplyHeader(new ExpandableArrayBuffer(), 0, new MessageHeaderEncoder())
+                .draining(Messages.toFlag(isDraining))
+                .reconnectTimeoutS(reconnectTimeoutS);
+        sendMessage(simulator, gateway, new UnsafeBuffer(command.buffer(), 0, command.limit()));
+    }
+
+    /** {@code holdfast sessions move}, for a session at {@code gateway}. */
+    static void moveSession(Simulator simulator, GatewayMember gateway, String senderCompId, int reconnectTimeoutS) {
+        MoveSessionEncoder command = new MoveSessionEncoder()
+                .wrapAndApplyHeader(new ExpandableArrayBuffer(), 0, new MessageHeaderEncoder())
+                .reconnectTimeoutS(reconnectTimeoutS)
+                .senderCompId(senderCompId);
+        sendMessage(simulator, gateway, new UnsafeBuffer(command.buffer(), 0, command.limit()));
+    }
+
+    private static void sendMessage(Simulator simulator, ClusterMember target, DirectBuffer message) {
         SimulatedNode node =
-                simulator.addNode("operator", environment -> new SimulatedOperator(environment, leader, message));
+                simulator.addNode("operator", environment -> new SimulatedOperator(environment, target, message));
         node.start();
         simulator.schedule(TIMEOUT_NS, node::kill);
     }

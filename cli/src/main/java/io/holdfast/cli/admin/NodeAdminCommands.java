@@ -14,8 +14,9 @@ import io.holdfast.protocol.sbe.NodeState;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -41,6 +42,13 @@ public final class NodeAdminCommands {
         return matchers;
     }
 
+    static String checkHost(String option, String host) {
+        if (!ClusterFile.isHost(host)) {
+            throw new IllegalArgumentException(option + " is '" + host + "'; expected a host name or an IP address");
+        }
+        return host;
+    }
+
     private static NodeId parseMatcher(ClusterFile file, String name) {
         return NodeNames.parseNode(file.config(), NodeId.Kind.MATCHER, name);
     }
@@ -57,26 +65,6 @@ public final class NodeAdminCommands {
             output.printResult(
                     "The leader is " + leader.node() + ", in term " + leader.term() + ".",
                     new Row().addValue("leader", leader.node().toString()).addValue("term", leader.term()));
-        }
-    }
-
-    /** {@code holdfast drain-gateway}. */
-    @Command(name = "drain-gateway", description = "Log a gateway's sessions out and close its FIX port.")
-    public static final class DrainGateway extends AdminCommand {
-        @Parameters(paramLabel = "GATEWAY", description = "For example gateway-0.")
-        private String gatewayName = "";
-
-        @Option(names = "--undo", description = "Open the port again.")
-        private boolean isUndo;
-
-        @Override
-        void runCommand(ClusterFile file, OperatorClient client) {
-            NodeId gateway = NodeNames.parseNode(file.config(), NodeId.Kind.GATEWAY, gatewayName);
-            String description = (isUndo ? "opening the FIX port of " : "the drain of ") + gateway;
-            client.sendCommand(gateway, Requests.createDrainGateway(!isUndo), description);
-            output.printResult(
-                    gateway + (isUndo ? " accepts Logons." : " is draining."),
-                    new Row().addValue("node", gateway.toString()).addValue("draining", !isUndo));
         }
     }
 
@@ -169,33 +157,36 @@ public final class NodeAdminCommands {
             // harmless.
             boolean isMoving =
                     !file.config().matchers().get(matcher.index()).host().equals(host);
-            if (isMoving
-                    && client.getStatus(OperatorClient.STATUS_TIMEOUT)
-                                    .nodes()
-                                    .get(matcher.index())
-                                    .state()
-                            != null) {
+            ClusterStatus status = client.getStatus(OperatorClient.STATUS_TIMEOUT);
+            if (isMoving && status.getNode(matcher).state() != null) {
                 throw new CommandException(CommandException.REFUSED, matcher + " is still running; stop it first");
             }
-            file.replaceMatcherHost(matcher.index(), host);
-            List<NodeId> otherNodes = new ArrayList<>(file.config().listNodes());
-            otherNodes.remove(matcher);
+            Map<Boolean, List<NodeId>> nodesByReachability = status.nodes().stream()
+                    .filter(node -> !node.node().equals(matcher))
+                    .collect(Collectors.partitioningBy(
+                            node -> node.state() != null, Collectors.mapping(NodeStatus::node, Collectors.toList())));
+            List<NodeId> otherNodes = nodesByReachability.getOrDefault(true, List.of());
+            List<String> absentNames = nodesByReachability.getOrDefault(false, List.of()).stream()
+                    .map(NodeId::toString)
+                    .toList();
             int port = file.config().matchers().get(matcher.index()).port();
             Broadcast broadcast = Broadcast.sendToNodes(
                     client, otherNodes, Requests.createSetMatcherAddress(matcher.index(), ipAddress, port));
+            broadcast.checkFailures();
+            file.replaceMatcherHost(matcher.index(), host);
             output.printResult(
                     "Rewrote " + file.path() + " and told " + broadcast.describeNodes() + ". Copy the file to every "
-                            + "host, then start " + matcher + " on " + host + " with an empty data directory.",
-                    broadcast.toRow().addValue("host", host));
-            broadcast.checkFailures();
+                            + "host, then start " + matcher + " on " + host + " with an empty data directory."
+                            + (absentNames.isEmpty()
+                                    ? ""
+                                    : " Start these unreachable nodes with the new file, or repeat this command once they answer: "
+                                            + String.join(", ", absentNames)),
+                    broadcast.toRow().addValue("host", host).addValue("unreachable", absentNames));
         }
 
         private String resolveHost() {
-            if (!ClusterFile.isHost(host)) {
-                throw new IllegalArgumentException("--host is '" + host + "'; expected a host name or an IP address");
-            }
             try {
-                return InetAddress.getByName(host).getHostAddress();
+                return InetAddress.getByName(checkHost("--host", host)).getHostAddress();
             } catch (UnknownHostException e) {
                 throw new IllegalArgumentException("--host cannot be resolved: " + e.getMessage(), e);
             }

@@ -33,14 +33,16 @@ import picocli.CommandLine.Parameters;
  */
 @Command(
         name = "sessions",
-        description = "List, add, disable or re-key FIX sessions, without a restart.",
+        description = "List, add, disable, re-key or move FIX sessions, without a restart.",
         subcommands = {
             SessionsCommand.ListSessions.class,
             SessionsCommand.Add.class,
             SessionsCommand.Disable.class,
             SessionsCommand.Enable.class,
             SessionsCommand.Rekey.class,
-            SessionsCommand.SetSequence.class
+            SessionsCommand.SetSequence.class,
+            MoveCommands.MoveSession.class,
+            MoveCommands.Rebalance.class
         })
 public final class SessionsCommand {
     private SessionsCommand() {}
@@ -132,8 +134,9 @@ public final class SessionsCommand {
             DefinitionChanges.requireNoConflict(
                     DefinitionChanges.ofNewSession(session).findConflicts(client));
             List<GatewayConfig> gateways = file.config().gateways();
+            List<NodeId> members = file.config().listNodes(NodeId.Kind.GATEWAY);
             int gatewayIndex = gatewayName == null
-                    ? sessions.size() % gateways.size()
+                    ? members.get(sessions.size() % members.size()).index()
                     : NodeNames.parseNode(file.config(), NodeId.Kind.GATEWAY, gatewayName)
                             .index();
             BrokerEntry broker = ClusterGenerator.createBroker(session, password, gateways, gatewayIndex);

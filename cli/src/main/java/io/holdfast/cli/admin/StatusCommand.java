@@ -1,7 +1,10 @@
 package io.holdfast.cli.admin;
 
+import io.holdfast.admin.History;
+import io.holdfast.admin.HistoryEvent;
 import io.holdfast.cli.Polling;
 import io.holdfast.cli.operator.ClusterStatus;
+import io.holdfast.cli.operator.HistoryReader;
 import io.holdfast.cli.operator.OperatorClient;
 import io.holdfast.config.file.ClusterFile;
 import java.io.Console;
@@ -11,6 +14,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -23,10 +27,13 @@ public final class StatusCommand extends AdminCommand {
     /** After a very slow start, a late answer is better than one that calls healthy nodes unreachable. */
     private static final long MIN_TIMEOUT_MS = 500;
 
+    /** Only a node with a hung disk takes this long. */
+    private static final Duration HISTORY_TIMEOUT = Duration.ofMillis(150);
+
     private static final Duration WATCH_INTERVAL = Duration.ofSeconds(1);
     private static final String CLEAR_SCREEN = "\033[H\033[2J";
 
-    @Option(names = "--watch", description = "Repeat every second, with the order rate and recent failovers.")
+    @Option(names = "--watch", description = "Repeat every second, with the order rate.")
     private boolean isWatching;
 
     /**
@@ -53,15 +60,19 @@ public final class StatusCommand extends AdminCommand {
                 REPLY_DEADLINE_UPTIME_MS - ManagementFactory.getRuntimeMXBean().getUptime();
         long timeoutMs = Math.clamp(remainingMs, MIN_TIMEOUT_MS, OperatorClient.STATUS_TIMEOUT.toMillis());
         StatusView view = new StatusView();
-        printStatus(view, client.getStatus(Duration.ofMillis(timeoutMs)));
+        printStatus(view, client, client.getStatus(Duration.ofMillis(timeoutMs)));
         while (isWatching) {
             Polling.sleepFor(WATCH_INTERVAL);
-            printStatus(view, client.getStatus(OperatorClient.STATUS_TIMEOUT));
+            printStatus(view, client, client.getStatus(OperatorClient.STATUS_TIMEOUT));
         }
     }
 
-    private void printStatus(StatusView view, ClusterStatus status) {
+    private void printStatus(StatusView view, OperatorClient client, ClusterStatus status) {
         view.addSample(status, System.nanoTime());
+        HistoryReader history = new HistoryReader(client, status);
+        Supplier<List<HistoryEvent>> outages = history.requestRecentEvents(History.Topic.OUTAGES, HISTORY_TIMEOUT);
+        Supplier<List<HistoryEvent>> failovers = history.requestRecentEvents(History.Topic.FAILOVERS, HISTORY_TIMEOUT);
+        view.setIncidents(outages.get(), failovers.get());
         if (isWatching && !output.isJson()) {
             boolean isTerminal = Optional.ofNullable(System.console())
                     .filter(Console::isTerminal)

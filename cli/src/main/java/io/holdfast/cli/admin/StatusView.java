@@ -1,31 +1,26 @@
 package io.holdfast.cli.admin;
 
+import io.holdfast.admin.History;
+import io.holdfast.admin.HistoryEvent;
 import io.holdfast.cli.Output;
 import io.holdfast.cli.Output.Row;
 import io.holdfast.cli.operator.ClusterStatus;
 import io.holdfast.cli.operator.NodeStatus;
-import java.time.Instant;
-import java.time.temporal.ChronoUnit;
-import java.util.ArrayDeque;
-import java.util.Comparator;
-import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** Turns successive status samples into output. The order rate and the failover history need more than one sample. */
+/** Turns successive status samples into output. The order rate needs more than one sample. */
 final class StatusView {
-    private static final int MAX_FAILOVER_COUNT = 5;
+    private static final int MAX_INCIDENT_COUNT = 5;
     private static final long NANOS_PER_SECOND = 1_000_000_000;
 
-    /** Gateways settle one failover at slightly different times. */
-    private static final long SAME_FAILOVER_WINDOW_NS = NANOS_PER_SECOND / 2;
-
-    private final Deque<Row> failovers = new ArrayDeque<>();
+    private List<Row> outages = List.of();
+    private List<Row> failovers = List.of();
     private ClusterStatus status = new ClusterStatus(List.of());
     private long sampleTimeNs;
-    private long lastFailoverTimeNs;
+
     private @Nullable Long requestsPerSecond;
 
     void addSample(ClusterStatus sample, long nowNs) {
@@ -37,7 +32,13 @@ final class StatusView {
                 .orElse(null);
         status = sample;
         sampleTimeNs = nowNs;
-        recordFailover();
+    }
+
+    void setIncidents(List<HistoryEvent> outageEvents, List<HistoryEvent> failoverEvents) {
+        outages = HistoryRows.mergeEvents(History.Topic.OUTAGES, outageEvents, MAX_INCIDENT_COUNT)
+                .reversed();
+        failovers = HistoryRows.mergeEvents(History.Topic.FAILOVERS, failoverEvents, MAX_INCIDENT_COUNT)
+                .reversed();
     }
 
     Row toRow() {
@@ -50,7 +51,8 @@ final class StatusView {
                 .addValue("sessions", countSessions())
                 .addValue("requests_per_second", requestsPerSecond)
                 .addRows("nodes", listNodeRows())
-                .addRows("failovers", List.copyOf(failovers));
+                .addRows("outages", outages)
+                .addRows("failovers", failovers);
     }
 
     String formatText() {
@@ -62,35 +64,11 @@ final class StatusView {
                         .map(leader -> ", cluster version " + leader.activeVersion())
                         .orElse("") + "\n\n"
                 + Output.formatTable(listNodeRows())
-                + (failovers.isEmpty() ? "" : "\n\nRecent failovers\n" + Output.formatTable(List.copyOf(failovers)));
+                + formatSection("Recent outages", outages) + formatSection("Recent failovers", failovers);
     }
 
-    private void recordFailover() {
-        List<NodeStatus> witnesses = status.listGateways().stream()
-                .filter(gateway -> gateway.lastFailoverTimeNs() > lastFailoverTimeNs + SAME_FAILOVER_WINDOW_NS)
-                .toList();
-        witnesses.stream()
-                .max(Comparator.comparingLong(NodeStatus::lastFailoverTimeNs))
-                .ifPresent(latest -> {
-                    lastFailoverTimeNs = latest.lastFailoverTimeNs();
-                    Instant time = Instant.EPOCH.plusNanos(lastFailoverTimeNs).truncatedTo(ChronoUnit.MILLIS);
-                    failovers.addFirst(new Row()
-                            .addValue("time", time.toString())
-                            .addValue("term", latest.term())
-                            .addValue("duration_ms", toMillis(getLongestDurationNs(witnesses))));
-                });
-        if (failovers.size() > MAX_FAILOVER_COUNT) {
-            failovers.removeLast();
-        }
-    }
-
-    /** A gateway whose last failover is an earlier one does not count. */
-    private long getLongestDurationNs(List<NodeStatus> gateways) {
-        return gateways.stream()
-                .filter(gateway -> gateway.lastFailoverTimeNs() >= lastFailoverTimeNs - SAME_FAILOVER_WINDOW_NS)
-                .mapToLong(NodeStatus::lastFailoverDurationNs)
-                .max()
-                .orElseThrow();
+    private static String formatSection(String title, List<Row> rows) {
+        return rows.isEmpty() ? "" : "\n\n" + title + "\n" + Output.formatTable(rows);
     }
 
     private @Nullable String getLeaderName() {
@@ -127,7 +105,7 @@ final class StatusView {
                 .addValue("note", node.isDraining() ? "draining" : node.note());
     }
 
-    private static double toMillis(long durationNs) {
+    static double toMillis(long durationNs) {
         return Math.round(durationNs / 1e4) / 100.0;
     }
 }

@@ -37,6 +37,7 @@ enum Scenario {
     LARGE_DAY(LoadScenarios::runLargeDay),
     GATEWAY_RESTART(GatewayScenarios::runGatewayRestart),
     GATEWAY_TAKEOVER(GatewayScenarios::runGatewayTakeover),
+    GATEWAY_DRAIN(DrainScenario::runDrains),
     CLUSTER_RESTART(GatewayScenarios::runClusterRestart),
     RESTARTS(RestartScenarios::runRestarts),
     LONG_DAY(RestartScenarios::runLongDay),

@@ -2,6 +2,7 @@ package io.holdfast.cli.chaos;
 
 import io.holdfast.platform.ChildLoop;
 import io.holdfast.platform.Clock;
+import io.holdfast.platform.DescriptorBudget;
 import io.holdfast.platform.Disk;
 import io.holdfast.platform.Environment;
 import io.holdfast.platform.Network;
@@ -45,6 +46,11 @@ record FaultyEnvironment(Environment target, FaultyNetwork network, Supplier<Mac
     @Override
     public long getMaxHeapBytes() {
         return target.getMaxHeapBytes();
+    }
+
+    @Override
+    public DescriptorBudget getDescriptorBudget() {
+        return target.getDescriptorBudget();
     }
 
     @Override

@@ -41,6 +41,15 @@ final class MonitoringServer implements AutoCloseable {
         this.lastIterationNs = new AtomicLong(clock.getNanoTime());
     }
 
+    /** Call it before the first server starts, because the JDK reads these properties once. */
+    static void limitConnections(int maxConnectionCount) {
+        System.setProperty("jdk.httpserver.maxConnections", Integer.toString(maxConnectionCount));
+        // Scrapes fail while idle connections fill that limit, so those are closed after 5 s.
+        System.setProperty("sun.net.httpserver.idleInterval", "5");
+        System.setProperty("sun.net.httpserver.maxReqTime", "5");
+        System.setProperty("sun.net.httpserver.clockTick", "1000");
+    }
+
     /** A {@code port} of 0 turns the endpoints off. A node that cannot listen still trades, and fails its scrapes. */
     void startListening(String host, int port) {
         if (port == 0) {

@@ -44,6 +44,7 @@ final class NodeRunner {
         // The HTTP server loads its classes before the node exists, so that no timer of the node runs meanwhile.
         try (EventLoop loop = new EventLoop(dataDirectory, options);
                 MonitoringServer server = new MonitoringServer(loop.getClock())) {
+            MonitoringServer.limitConnections(loop.getDescriptorBudget().getMaxMetricsConnectionCount());
             server.startListening(config.metricsBindHost(), config.getMetricsPort(nodeId));
             LOG.info(
                     "starting {} on {}, process {}",

@@ -1,5 +1,6 @@
 package io.holdfast.cli.operator;
 
+import io.holdfast.platform.NodeId;
 import io.holdfast.protocol.sbe.NodeState;
 import java.util.Comparator;
 import java.util.List;
@@ -21,6 +22,10 @@ public record ClusterStatus(List<NodeStatus> nodes) {
                 .map(NodeStatus::term)
                 .orElseGet(
                         () -> nodes.stream().mapToLong(NodeStatus::term).max().orElse(0));
+    }
+
+    public NodeStatus getNode(NodeId id) {
+        return nodes.stream().filter(node -> node.node().equals(id)).findFirst().orElseThrow();
     }
 
     public List<NodeStatus> listGateways() {

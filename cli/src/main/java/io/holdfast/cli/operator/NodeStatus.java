@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param state null if the node is unreachable, in which case every number is 0
  * @param note why the node is unreachable, what it waits for or what needs attention, else null
+ * @param healthyMatcherSet every bit is set by a release that does not report it
  */
 public record NodeStatus(
         NodeId node,
@@ -29,8 +30,7 @@ public record NodeStatus(
         long latencyP50Ns,
         long latencyP99Ns,
         int failoverCount,
-        long lastFailoverTimeNs,
-        long lastFailoverDurationNs,
+        int healthyMatcherSet,
         boolean isDraining,
         int maxVersion,
         int activeVersion,
@@ -55,7 +55,7 @@ public record NodeStatus(
     }
 
     static NodeStatus createUnreachable(NodeId node, String failure) {
-        return new NodeStatus(node, null, failure, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, false, 0, 0, 0, 0);
+        return new NodeStatus(node, null, failure, 0, 0, 0, 0, 0, 0, 0, 0, 0, false, 0, 0, 0, 0);
     }
 
     static NodeStatus decodeMessage(NodeId node, DirectBuffer buffer) {
@@ -74,8 +74,7 @@ public record NodeStatus(
                 decoder.latencyP50Ns(),
                 decoder.latencyP99Ns(),
                 decoder.failoverCount(),
-                decoder.lastFailoverTimeNs(),
-                decoder.lastFailoverDurationNs(),
+                decoder.healthyMatchers(),
                 decoder.draining() == Flag.TRUE,
                 decoder.maxVersion(),
                 decoder.activeVersion(),
@@ -93,5 +92,9 @@ public record NodeStatus(
 
     public boolean isServing() {
         return isServing(state);
+    }
+
+    public boolean acceptsLogons() {
+        return state == NodeState.READY && !isDraining;
     }
 }

@@ -69,6 +69,10 @@ public final class OperatorClient implements AutoCloseable {
         return queryNodes(config.listNodes(), timeout);
     }
 
+    public NodeStatus queryNode(NodeId node) {
+        return queryNodes(List.of(node), STATUS_TIMEOUT).getNode(node);
+    }
+
     public ClusterStatus queryMatchers() {
         return queryNodes(config.listNodes(NodeId.Kind.MATCHER), STATUS_TIMEOUT);
     }
@@ -79,7 +83,11 @@ public final class OperatorClient implements AutoCloseable {
 
     /** Sends {@code request} to one node, and throws unless the outcome is OK. */
     public void sendCommand(NodeId node, NodeRequest request, String description) {
-        checkOutcome(readOutcome(awaitReply(node, sendRequest(node, request))), description);
+        checkOutcome(requestOutcome(node, request), description);
+    }
+
+    CommandOutcome requestOutcome(NodeId node, NodeRequest request) {
+        return readOutcome(awaitReply(node, sendRequest(node, request)));
     }
 
     /** Commits one log command, and throws unless the outcome is OK. */

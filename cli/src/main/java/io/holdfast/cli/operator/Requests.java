@@ -16,10 +16,12 @@ import io.holdfast.protocol.sbe.ListNumberedMessagesEncoder;
 import io.holdfast.protocol.sbe.ListReportsEncoder;
 import io.holdfast.protocol.sbe.ListSessionsEncoder;
 import io.holdfast.protocol.sbe.MessageHeaderEncoder;
+import io.holdfast.protocol.sbe.MoveSessionEncoder;
 import io.holdfast.protocol.sbe.OperatorCommandEncoder;
 import io.holdfast.protocol.sbe.QueryCredentialsEncoder;
 import io.holdfast.protocol.sbe.QueryNodeEncoder;
 import io.holdfast.protocol.sbe.SetFirmBlockedEncoder;
+import io.holdfast.protocol.sbe.SetGatewayMembershipEncoder;
 import io.holdfast.protocol.sbe.SetMatcherAddressEncoder;
 import io.holdfast.protocol.sbe.SetSequenceNumbersEncoder;
 import io.holdfast.protocol.sbe.StageDefinitionsEncoder;
@@ -125,11 +127,29 @@ public final class Requests {
                 .limit());
     }
 
-    public static NodeRequest createDrainGateway(boolean isDraining) {
+    public static NodeRequest createDrainGateway(boolean isDraining, int reconnectTimeoutS) {
         return commandId -> encodeMessage((buffer, header) -> new DrainGatewayEncoder()
                 .wrapAndApplyHeader(buffer, 0, header)
                 .commandId(commandId)
                 .draining(Messages.toFlag(isDraining))
+                .reconnectTimeoutS(reconnectTimeoutS)
+                .limit());
+    }
+
+    static NodeRequest createMoveSession(String senderCompId, int reconnectTimeoutS) {
+        return commandId -> encodeMessage((buffer, header) -> new MoveSessionEncoder()
+                .wrapAndApplyHeader(buffer, 0, header)
+                .commandId(commandId)
+                .reconnectTimeoutS(reconnectTimeoutS)
+                .senderCompId(senderCompId)
+                .limit());
+    }
+
+    public static DirectBuffer encodeSetGatewayMembership(int gatewayIndex, boolean isRetired) {
+        return encodeMessage((buffer, header) -> new SetGatewayMembershipEncoder()
+                .wrapAndApplyHeader(buffer, 0, header)
+                .clientId(gatewayIndex)
+                .retired(Messages.toFlag(isRetired))
                 .limit());
     }
 

@@ -2,6 +2,7 @@ package io.holdfast.cli.admin;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.holdfast.admin.HistoryEvent;
 import io.holdfast.cli.operator.ClusterStatus;
 import io.holdfast.cli.operator.NodeStatus;
 import io.holdfast.platform.NodeId;
@@ -26,30 +27,54 @@ class StatusViewTest {
     }
 
     @Test
-    void derivesRateAndListsEachFailoverOnce() {
-        NodeStatus gateway = createGateway(0, 60 * SECOND_NS, 23_500_000);
+    void derivesRate() {
+        NodeStatus gateway = createGateway();
         view.addSample(new ClusterStatus(List.of(createMatcher(0, NodeState.LEADER, 2, 1000), gateway)), SECOND_NS);
         view.addSample(new ClusterStatus(List.of(createMatcher(0, NodeState.LEADER, 2, 4000), gateway)), 3 * SECOND_NS);
-        assertThat(view.formatText())
-                .contains("40 sessions logged on, 1500 requests/s")
-                .containsOnlyOnce("1970-01-01T00:01:00Z  2     23.5");
+
+        assertThat(view.formatText()).contains("40 sessions logged on, 1500 requests/s");
     }
 
     @Test
-    void reportsSlowestGatewayOfLatestFailover() {
-        view.addSample(
-                new ClusterStatus(List.of(
-                        createGateway(0, 60 * SECOND_NS - 2_000_000, 25_000_000),
-                        createGateway(1, 60 * SECOND_NS, 11_000_000),
-                        createGateway(2, 30 * SECOND_NS, 90_000_000))),
-                0);
-        assertThat(view.formatText()).endsWith("1970-01-01T00:01:00Z  2     25.0");
+    void listsEachFailoverOnceWithItsSlowestGatewayAndCause() {
+        view.setIncidents(
+                List.of(),
+                List.of(
+                        createEvent(60_000).addField("term", 2).addDuration("duration", 25_000_000),
+                        createEvent(60_002).addField("term", 2).addDuration("duration", 11_000_000),
+                        createEvent(60_001).addField("term", 2).addField("reason", "its disk is slow"),
+                        createEvent(60_009)
+                                .addField("term", 2)
+                                .addField("leader", "matcher-1")
+                                .addField("cause", "the leader handed over")
+                                .addDuration("vote", 900_000),
+                        createEvent(70_000).addField("term", 3).addField("reason", "it was asked to")));
+
+        assertThat(view.formatText())
+                .containsOnlyOnce("1970-")
+                .containsPattern(
+                        "00:01:00Z +2 +25.0 +- +- +0.9 +- +matcher-1 +the leader handed over: its disk is slow$");
+    }
+
+    @Test
+    void mergesOverlappingOutagesAndKeepsOneWithoutEnd() {
+        view.setIncidents(
+                List.of(
+                        createEvent(10_000).addField("cause", "A"),
+                        createEvent(10_000).addDuration("duration", 16 * SECOND_NS),
+                        createEvent(10_000).addDuration("recovery", SECOND_NS).addField("late_responses", 7),
+                        createEvent(10_020).addField("late_responses", 5),
+                        createEvent(20_000).addField("cause", "B"),
+                        createEvent(40_000).addField("cause", "C")),
+                List.of());
+
+        assertThat(view.formatText()).containsPattern("00:00:40Z +- +- +- +C\n.*00:00:10Z +16000.0 +1000.0 +12 +A; B$");
     }
 
     @Test
     void showsLagOfHungDiskSkewAndNote() {
         NodeStatus leader = new NodeStatus(
-                NodeId.ofMatcher(0), NodeState.LEADER, null, 2, 90, 90, 0, 0, 0, 0, 0, 0, 0, false, 2, 2, 90, 0);
+                NodeId.ofMatcher(0), NodeState.LEADER, null, 2, 90, 90, 0, 0, 0, 0, 0, 0, false, 2, 2, 90, 0);
         NodeStatus follower = new NodeStatus(
                 NodeId.ofMatcher(1),
                 NodeState.FOLLOWER,
@@ -57,7 +82,6 @@ class StatusViewTest {
                 2,
                 90,
                 90,
-                0,
                 0,
                 0,
                 0,
@@ -73,30 +97,17 @@ class StatusViewTest {
         assertThat(view.formatText()).containsPattern("matcher-1 +follower +2 +90 +40 +-1000 +3 .*hung");
     }
 
-    private static NodeStatus createGateway(int index, long failoverTimeNs, long durationNs) {
+    private static HistoryEvent createEvent(long timeMs) {
+        return HistoryEvent.ofEpochNanos(timeMs * 1_000_000);
+    }
+
+    private static NodeStatus createGateway() {
         return new NodeStatus(
-                NodeId.ofGateway(index),
-                NodeState.READY,
-                null,
-                2,
-                0,
-                0,
-                40,
-                0,
-                0,
-                0,
-                1,
-                failoverTimeNs,
-                durationNs,
-                false,
-                2,
-                2,
-                0,
-                0);
+                NodeId.ofGateway(0), NodeState.READY, null, 2, 0, 0, 40, 0, 0, 0, 1, 0, false, 2, 2, 0, 0);
     }
 
     private static NodeStatus createMatcher(int index, NodeState state, long term, long requestCount) {
         return new NodeStatus(
-                NodeId.ofMatcher(index), state, null, term, 0, 0, 0, requestCount, 0, 0, 0, 0, 0, false, 2, 2, 0, 0);
+                NodeId.ofMatcher(index), state, null, term, 0, 0, 0, requestCount, 0, 0, 0, 0, false, 2, 2, 0, 0);
     }
 }

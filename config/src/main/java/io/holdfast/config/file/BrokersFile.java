@@ -4,8 +4,10 @@ import static io.holdfast.config.SessionDefinition.MAX_NAME_LENGTH;
 
 import io.holdfast.config.BrokerEntry;
 import io.holdfast.config.Secret;
+import io.holdfast.platform.NodeId;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 
 /** The format of brokers.csv. */
@@ -31,6 +33,17 @@ public final class BrokersFile {
 
     public static List<BrokerEntry> readBrokers(Path file) {
         return FORMAT.readRows(file, BrokersFile::parseBroker);
+    }
+
+    /** Like {@link #readBrokers(Path)}, but each row's gateway must be one of {@code gateways}. */
+    public static List<BrokerEntry> readBrokers(Path file, List<NodeId> gateways) {
+        List<String> names = gateways.stream().map(NodeId::toString).toList();
+        return FORMAT.readRows(file, row -> {
+            if (!names.contains(row.getText("gateway").toLowerCase(Locale.ROOT))) {
+                throw row.createValueError("gateway", "one of " + String.join(", ", names));
+            }
+            return parseBroker(row);
+        });
     }
 
     public static void writeBrokers(Path file, List<BrokerEntry> brokers) {

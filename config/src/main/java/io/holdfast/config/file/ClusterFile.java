@@ -1,5 +1,6 @@
 package io.holdfast.config.file;
 
+import io.holdfast.config.BrokerEntry;
 import io.holdfast.config.ClusterConfig;
 import io.holdfast.config.ConfigException;
 import io.holdfast.config.ControlDefinitions;
@@ -104,6 +105,10 @@ public record ClusterFile(Path path, ClusterConfig config, KeyFiles keyFiles, Pa
                 .withControls(new ControlDefinitions(firms, readCalendar()));
     }
 
+    public List<BrokerEntry> readBrokers() {
+        return BrokersFile.readBrokers(getBrokersPath(), config.listNodes(NodeId.Kind.GATEWAY));
+    }
+
     public Path getBrokersPath() {
         return path.resolveSibling(BrokersFile.FILE_NAME);
     }
@@ -127,6 +132,32 @@ public record ClusterFile(Path path, ClusterConfig config, KeyFiles keyFiles, Pa
                     calendarPath, 1, "its hours need the time_zone of a [trading_day] table in " + path.getFileName());
         }
         return CalendarFile.readCalendar(calendarPath, tradingDay);
+    }
+
+    /** Appends the table of {@code gateway} with the next ID, if the result is valid and {@code commit} then returns. */
+    public void addGateway(GatewayConfig gateway, Runnable commit) {
+        writeAfterCommit(
+                new TomlDocument(path)
+                        .appendText(
+                                ClusterGenerator.formatGateway(config.gateways().size(), gateway)),
+                commit);
+    }
+
+    /** Marks a gateway as retired, if the result is valid and {@code commit} then returns. */
+    public void retireGateway(int gatewayIndex, Runnable commit) {
+        TomlDocument document = new TomlDocument(path);
+        writeAfterCommit(
+                document.setFlag(new NodeTables(document).listGatewayTables().get(gatewayIndex), "retired", "id"),
+                commit);
+    }
+
+    private static void writeAfterCommit(TomlDocument document, Runnable commit) {
+        document.getRootTable(ROOT_KEYS, TABLE_NAMES);
+        NodeTables nodeTables = new NodeTables(document);
+        nodeTables.readMatchers();
+        nodeTables.readGateways();
+        commit.run();
+        document.writeFile();
     }
 
     private static Duration readSpinTime(Fields root, Duration defaultTime) {

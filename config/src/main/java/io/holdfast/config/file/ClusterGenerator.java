@@ -89,19 +89,18 @@ public final class ClusterGenerator {
     /** Returns the client side of {@code session}, with the gateway after {@code gatewayIndex} as its backup. */
     public static BrokerEntry createBroker(
             SessionDefinition session, Secret password, List<GatewayConfig> gateways, int gatewayIndex) {
-        GatewayConfig primary = gateways.get(gatewayIndex);
-        GatewayConfig backup = gateways.get((gatewayIndex + 1) % gateways.size());
         return new BrokerEntry(
-                session.senderCompId(),
-                session.targetCompId(),
-                session.firm(),
-                "gateway-" + gatewayIndex,
-                primary.host(),
-                primary.fixPort(),
-                backup.host(),
-                backup.fixPort(),
-                session.username(),
-                password);
+                        session.senderCompId(),
+                        session.targetCompId(),
+                        session.firm(),
+                        "",
+                        "",
+                        0,
+                        "",
+                        0,
+                        session.username(),
+                        password)
+                .withPrimary(gateways, gatewayIndex);
     }
 
     /** Gives each firm a run of consecutive sessions, so that its sessions land on different gateways. */
@@ -140,16 +139,20 @@ public final class ClusterGenerator {
             text.append(formatText(MATCHER_TEMPLATE, id, matcher.host(), matcher.port(), matcher.metricsPort()));
         }
         for (int id = 0; id < gateways.size(); id++) {
-            GatewayConfig gateway = gateways.get(id);
-            text.append(formatText(
-                    GATEWAY_TEMPLATE,
-                    id,
-                    gateway.host(),
-                    gateway.fixPort(),
-                    gateway.adminPort(),
-                    gateway.metricsPort()));
+            text.append(formatGateway(id, gateways.get(id)));
         }
         return text.toString();
+    }
+
+    static String formatGateway(int id, GatewayConfig gateway) {
+        return formatText(
+                        GATEWAY_TEMPLATE,
+                        id,
+                        gateway.host(),
+                        gateway.fixPort(),
+                        gateway.adminPort(),
+                        gateway.metricsPort())
+                + (gateway.bindHost().equals(gateway.host()) ? "" : "bind_host = \"" + gateway.bindHost() + "\"\n");
     }
 
     @SuppressWarnings("AnnotateFormatMethod")

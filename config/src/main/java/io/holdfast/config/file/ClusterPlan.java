@@ -3,6 +3,7 @@ package io.holdfast.config.file;
 import io.holdfast.config.ClusterConfig;
 import io.holdfast.config.GatewayConfig;
 import io.holdfast.config.MatcherConfig;
+import io.holdfast.protocol.GatewaySet;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -27,7 +28,7 @@ public record ClusterPlan(
     public static final int PORT_COUNT = 500;
 
     private static final int PORT_BLOCK_SIZE = 100;
-    private static final int MAX_GATEWAY_COUNT = 10_000;
+    private static final int MAX_GATEWAY_COUNT = GatewaySet.MAX_ID_COUNT;
     private static final int MAX_ROW_COUNT = 250_000;
 
     public ClusterPlan {

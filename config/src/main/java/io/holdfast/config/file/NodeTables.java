@@ -12,7 +12,7 @@ import java.util.TreeMap;
 final class NodeTables {
     private static final List<String> MATCHER_KEYS = List.of("id", "host", "bind_host", "port", "metrics_port");
     private static final List<String> GATEWAY_KEYS =
-            List.of("id", "host", "bind_host", "fix_port", "admin_port", "metrics_port");
+            List.of("id", "host", "bind_host", "fix_port", "admin_port", "metrics_port", "retired");
 
     private final TomlDocument document;
     private final Map<String, Integer> lineNumbersByAddress = new HashMap<>();
@@ -43,18 +43,33 @@ final class NodeTables {
         return matchers;
     }
 
+    /** Returns the gateways' tables in ID order. */
+    List<Fields> listGatewayTables() {
+        return sortById(document.getTables("gateway", GATEWAY_KEYS));
+    }
+
     List<GatewayConfig> readGateways() {
         List<GatewayConfig> gateways = new ArrayList<>();
-        for (Fields table : sortById(document.getTables("gateway", GATEWAY_KEYS))) {
+        List<Fields> tables = listGatewayTables();
+        for (Fields table : tables) {
             String host = table.getHost("host");
             gateways.add(new GatewayConfig(
                     host,
                     table.getHost("bind_host", host),
                     reservePort(table, "fix_port", table.getPort("fix_port")),
                     reservePort(table, "admin_port", table.getPort("admin_port")),
-                    reservePort(table, "metrics_port", table.getOptionalPort("metrics_port"))));
+                    reservePort(table, "metrics_port", table.getOptionalPort("metrics_port")),
+                    isRetired(table)));
+        }
+        if (gateways.stream().allMatch(GatewayConfig::isRetired)) {
+            throw tables.getLast()
+                    .createError("retired", "every gateway is retired; expected at least one that is not");
         }
         return gateways;
+    }
+
+    private static boolean isRetired(Fields table) {
+        return table.getBoolean("retired", false);
     }
 
     private static List<Fields> sortById(List<Fields> tables) {
@@ -70,6 +85,9 @@ final class NodeTables {
     }
 
     private int reservePort(Fields table, String key, int port) {
+        if (isRetired(table)) {
+            return port;
+        }
         String address = table.getHost("host") + ":" + port;
         Integer firstLineNumber = lineNumbersByAddress.putIfAbsent(address, table.getLineNumber(key));
         if (port != 0 && firstLineNumber != null) {

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * A TOML file of one level of tables, whose keys may be in any letter case. Jackson's tree has no positions, so one
@@ -32,8 +33,12 @@ final class TomlDocument {
     private final JsonNode root;
 
     TomlDocument(Path file) {
+        this(file, TextFiles.readText(file).lines().toList());
+    }
+
+    private TomlDocument(Path file, List<String> lines) {
         this.file = file;
-        this.lines = TextFiles.readText(file).lines().toList();
+        this.lines = lines;
         try {
             this.root = new TomlMapper().readTree(indexLines());
         } catch (JsonProcessingException e) {
@@ -82,7 +87,28 @@ final class TomlDocument {
             }
             newLines.set(lineIndex, lines.get(lineIndex).replaceFirst("[\"'].*?[\"']", '"' + value + '"'));
         });
-        TextFiles.writeText(file, String.join("\n", newLines) + "\n", TextFiles.Access.EVERYONE);
+        new TomlDocument(file, newLines).writeFile();
+    }
+
+    /** Returns a copy with {@code text} at its end. */
+    TomlDocument appendText(String text) {
+        return new TomlDocument(
+                file, Stream.concat(lines.stream(), text.lines()).toList());
+    }
+
+    /** Returns a copy in which {@code key} of {@code table} is true. A new line goes after that of {@code previousKey}. */
+    TomlDocument setFlag(Fields table, String key, String previousKey) {
+        List<String> newLines = new ArrayList<>(lines);
+        if (table.hasValue(key)) {
+            newLines.set(table.getLineNumber(key) - 1, key + " = true");
+        } else {
+            newLines.add(table.getLineNumber(previousKey), key + " = true");
+        }
+        return new TomlDocument(file, newLines);
+    }
+
+    void writeFile() {
+        TextFiles.writeText(file, String.join("\n", lines) + "\n", TextFiles.Access.EVERYONE);
     }
 
     private Fields createFields(JsonNode table, String name, int index, List<String> keys, List<String> tableNames) {

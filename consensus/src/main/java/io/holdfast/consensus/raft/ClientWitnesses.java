@@ -2,6 +2,7 @@ package io.holdfast.consensus.raft;
 
 import io.holdfast.platform.NodeId;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -11,11 +12,19 @@ final class ClientWitnesses {
 
     private final LogPosition position = new LogPosition();
     private final LogPosition report = new LogPosition();
-    private final long[] fenceTerms;
+    private long[] fenceTerms = new long[0];
+    private BitSet retiredIds = new BitSet();
 
     ClientWitnesses(int clientCount) {
-        fenceTerms = new long[clientCount];
-        Arrays.fill(fenceTerms, UNREGISTERED);
+        setClients(clientCount, retiredIds);
+    }
+
+    /** The count never falls, because a gateway that was once known may have seen a commit. */
+    void setClients(int idCount, BitSet newRetiredIds) {
+        int knownCount = fenceTerms.length;
+        fenceTerms = Arrays.copyOf(fenceTerms, Math.max(knownCount, idCount));
+        Arrays.fill(fenceTerms, knownCount, fenceTerms.length, UNREGISTERED);
+        retiredIds = newRetiredIds;
     }
 
     /** A process that has not registered can raise the position, but cannot tell what its predecessor saw. */
@@ -36,19 +45,23 @@ final class ClientWitnesses {
 
     /** Tells whether {@link #getPosition} covers every commit below {@code term} that any gateway will ever accept. */
     boolean haveAllFenced(long term) {
-        for (long fenceTerm : fenceTerms) {
-            if (fenceTerm < term) {
+        for (int clientIndex = 0; clientIndex < fenceTerms.length; clientIndex++) {
+            if (isUnfenced(clientIndex, term)) {
                 return false;
             }
         }
-        return fenceTerms.length > 0;
+        return retiredIds.nextClearBit(0) < fenceTerms.length;
     }
 
     /** Returns the names of the gateways that keep {@link #haveAllFenced} false, separated by commas. */
     String formatUnfenced(long term) {
         return IntStream.range(0, fenceTerms.length)
-                .filter(clientIndex -> fenceTerms[clientIndex] < term)
+                .filter(clientIndex -> isUnfenced(clientIndex, term))
                 .mapToObj(clientIndex -> NodeId.ofGateway(clientIndex).toString())
                 .collect(Collectors.joining(", "));
+    }
+
+    private boolean isUnfenced(int clientIndex, long term) {
+        return fenceTerms[clientIndex] < term && !retiredIds.get(clientIndex);
     }
 }

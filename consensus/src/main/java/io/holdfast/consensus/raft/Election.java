@@ -1,12 +1,14 @@
 package io.holdfast.consensus.raft;
 
 import io.holdfast.consensus.HandoverReason;
+import io.holdfast.consensus.LeaderChange;
 import io.holdfast.consensus.Membership;
 import io.holdfast.consensus.ReplicatedLog;
 import io.holdfast.consensus.sbe.VoteRequestDecoder;
 import io.holdfast.consensus.storage.HardState;
 import io.holdfast.consensus.storage.LogStore;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -44,6 +46,7 @@ final class Election {
     private long agreementNs;
     private long campaignStartNs;
     private long electedNs;
+    private @Nullable String cause;
 
     Election(
             Replica replica,
@@ -167,6 +170,13 @@ final class Election {
 
     /** Logs the phases of the election that this replica has won, now that its first entry is applied. */
     void logElection(long nowNs) {
+        // The first election after a start replaces no leader.
+        if (cause != null) {
+            replica.changeListener.accept(new LeaderChange(
+                    replica.getTerm(),
+                    cause,
+                    new LeaderChange.Phases(detectionNs, agreementNs, electedNs - campaignStartNs, nowNs - electedNs)));
+        }
         LOG.info(
                 "matcher-{} leads term {}: detection {} us, agreement {} us, vote {} us, first commit {} us",
                 config.selfIndex(),
@@ -203,6 +213,7 @@ final class Election {
         if (handoverTerm == replica.getTerm()) {
             handoverTerm = 0;
             if (handoverIndex == log.getLastIndex() && !gate.isClosed() && canVote(replica.getTerm() + 1)) {
+                cause = "the leader handed over";
                 detectionNs = 0;
                 suspicionStartNs = nowNs;
                 startCampaign(replica.getTerm() + 1, nowNs);
@@ -238,6 +249,7 @@ final class Election {
         isLeaderTooCostly = false;
         detectionNs = detector.getSilenceNs(nowNs);
         suspicionStartNs = nowNs;
+        cause = reason;
         replica.suspectLeader(reason);
     }
 

@@ -1,6 +1,7 @@
 package io.holdfast.consensus.raft;
 
 import io.holdfast.consensus.HandoverReason;
+import io.holdfast.consensus.LeaderChange;
 import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.Map;
@@ -85,6 +86,7 @@ final class HandoverPolicy {
 
     void countHandover(HandoverReason reason) {
         handoverCounts.put(reason, getHandoverCount(reason) + 1);
+        replica.changeListener.accept(new LeaderChange(replica.getTerm() + 1, reason.getDescription(), null));
     }
 
     long getHandoverCount(HandoverReason reason) {

@@ -1,6 +1,7 @@
 package io.holdfast.consensus.raft;
 
 import io.holdfast.consensus.HandoverReason;
+import io.holdfast.consensus.LeaderChange;
 import io.holdfast.consensus.LogTimers;
 import io.holdfast.consensus.Membership;
 import io.holdfast.consensus.ReplicatedLog;
@@ -23,6 +24,8 @@ import io.holdfast.platform.Worker;
 import io.holdfast.platform.link.Link;
 import io.holdfast.platform.link.MalformedMessageException;
 import io.holdfast.platform.link.Transport;
+import java.util.BitSet;
+import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -31,6 +34,9 @@ import org.slf4j.LoggerFactory;
 /** A single-threaded Raft. It connects the protocol's parts and runs them on the owner's event loop. */
 public final class RaftLog implements ReplicatedLog {
     private static final Logger LOG = LoggerFactory.getLogger(RaftLog.class);
+
+    /** About a second of entries at peak flow. */
+    private static final long MAX_HEALTHY_LAG_ENTRIES = 10_000;
 
     private final RaftConfig config;
     private final Environment environment;
@@ -240,6 +246,31 @@ public final class RaftLog implements ReplicatedLog {
     @Override
     public void setReachableClientCount(int clientCount) {
         replica.clientCount = clientCount;
+    }
+
+    @Override
+    public void setLeaderChangeListener(Consumer<LeaderChange> listener) {
+        replica.changeListener = listener;
+    }
+
+    @Override
+    public int getHealthySet() {
+        long nowNs = clock.getNanoTime();
+        int followingSet = replica.selfSet;
+        for (Peer peer : replica.peers) {
+            if (peer.isHeard(nowNs)
+                    && peer.leaderIndex == config.selfIndex()
+                    && !peer.isGated
+                    && peer.durable.getIndex() >= log.getCommitIndex() - MAX_HEALTHY_LAG_ENTRIES) {
+                followingSet |= Membership.toSet(peer.index);
+            }
+        }
+        return role == Role.LEADER ? followingSet & ~replica.getStalledSet(nowNs) : 0;
+    }
+
+    @Override
+    public void setClients(int idCount, BitSet retiredIds) {
+        witnesses.setClients(idCount, retiredIds);
     }
 
     @Override

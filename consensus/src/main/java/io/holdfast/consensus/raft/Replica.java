@@ -1,9 +1,11 @@
 package io.holdfast.consensus.raft;
 
+import io.holdfast.consensus.LeaderChange;
 import io.holdfast.consensus.Membership;
 import io.holdfast.consensus.ReplicatedLog;
 import io.holdfast.consensus.storage.LogStore;
 import io.holdfast.consensus.wire.Outbox;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -41,6 +43,7 @@ final class Replica {
     /** How many gateways this replica reaches both ways. */
     int clientCount;
 
+    Consumer<LeaderChange> changeListener = _ -> {};
     /** The member that the latest leader has designated to follow it. */
     int successorIndex = ReplicatedLog.NO_NODE;
 

@@ -35,7 +35,6 @@ import io.holdfast.protocol.sbe.Flag;
 import io.holdfast.protocol.sbe.LogonDecoder;
 import io.holdfast.protocol.sbe.LogonOutcome;
 import io.holdfast.protocol.sbe.SequenceRecordDecoder;
-import java.util.function.IntConsumer;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -54,11 +53,10 @@ public final class SessionNumbering {
     private final ReportStore store;
     private final HeldRequestTable heldRequests;
     private final LogonRules rules;
-    private final IntConsumer cancelOnDisconnect;
+    private final MovingSessions movingSessions;
     private final SessionListener listener;
     private final DirectBuffer body = new UnsafeBuffer(new byte[0]);
 
-    /** {@code cancelOnDisconnect} receives each session that lost its connection, and applies its policy. */
     public SessionNumbering(
             SessionDirectory directory,
             SessionTable table,
@@ -66,7 +64,7 @@ public final class SessionNumbering {
             SequenceRuns runs,
             ReportStore store,
             HeldRequestTable heldRequests,
-            IntConsumer cancelOnDisconnect,
+            MovingSessions movingSessions,
             SessionListener listener) {
         this.directory = directory;
         this.table = table;
@@ -76,7 +74,7 @@ public final class SessionNumbering {
         this.store = store;
         this.heldRequests = heldRequests;
         this.rules = new LogonRules(directory, table);
-        this.cancelOnDisconnect = cancelOnDisconnect;
+        this.movingSessions = movingSessions;
         this.listener = listener;
     }
 
@@ -100,7 +98,7 @@ public final class SessionNumbering {
     /** A closing record overtakes queued orders, so an order may be applied after its session's disconnection. */
     public void cancelOrdersIfDisconnected(int sessionId) {
         if (!table.isLoggedOn(sessionId)) {
-            cancelOnDisconnect.accept(sessionId);
+            movingSessions.cancelUnlessMoving(sessionId);
         }
     }
 
@@ -144,6 +142,7 @@ public final class SessionNumbering {
         rows.raiseValue(sessionId, NEXT_INBOUND_SEQ_NUM, Math.min(record.nextInboundSeqNum(), MAX_SEQ_NUM));
         heldRequests.onInboundRecorded(sessionId, record.nextInboundSeqNum());
         if (record.closesSession() == Flag.TRUE) {
+            startMoveIfRequested(record);
             endConnection(sessionId, CLOSED);
         }
     }
@@ -173,7 +172,7 @@ public final class SessionNumbering {
     public void cancelClientOrders(int clientId) {
         for (int sessionId = 0; sessionId < directory.getSessionCount(); sessionId++) {
             if (table.getOwnerClientId(sessionId) == clientId && table.isLoggedOn(sessionId)) {
-                cancelOnDisconnect.accept(sessionId);
+                movingSessions.cancelUnlessMoving(sessionId);
             }
         }
     }
@@ -280,6 +279,7 @@ public final class SessionNumbering {
 
     private void openConnection(int clientId, LogonDecoder logon) {
         int sessionId = logon.sessionId();
+        movingSessions.finishMove(sessionId);
         endConnection(sessionId, OPEN);
         rows.addValue(sessionId, EPOCH, 1);
         rows.setValue(sessionId, OWNER_CLIENT_ID, clientId);
@@ -296,9 +296,19 @@ public final class SessionNumbering {
         }
     }
 
+    private void startMoveIfRequested(SequenceRecordDecoder record) {
+        int timeoutS = record.reconnectTimeoutS();
+        if (timeoutS != 0
+                && timeoutS != SequenceRecordDecoder.reconnectTimeoutSNullValue()
+                && table.version.isAtLeast(ClusterVersion.V3)
+                && table.isLoggedOn(record.sessionId())) {
+            movingSessions.startMove(record.sessionId(), timeoutS);
+        }
+    }
+
     private void endConnection(int sessionId, long nextConnection) {
         if (table.isLoggedOn(sessionId)) {
-            cancelOnDisconnect.accept(sessionId);
+            movingSessions.cancelUnlessMoving(sessionId);
         }
         rows.setValue(sessionId, CONNECTION, nextConnection);
     }

@@ -41,7 +41,7 @@ public final class StateLayout {
                 reclaim-cursor.run sequence-runs.delivered sequence-runs.header
                 held-requests.closes held-requests.range-applied held-requests.range-applied.free-nodes
                 held-requests.range-applied.lists held-requests.range-applied.nodes held-requests.range-histories
-                matching.clOrdIds.links matching.ordersById matching.positions.clOrdIds matching.positions.sessions
+                gateways moving-sessions matching.clOrdIds.links matching.ordersById matching.positions.clOrdIds matching.positions.sessions
                 matching.calendar matching.firms matching.priceBands matching.statusChanges matching.subscribers
                 matching.subscriptions matching.subscriptions.buckets matching.subscriptions.overflow
                 """);

@@ -30,6 +30,7 @@ public final class FixSession {
     private @Nullable String logoutText;
     private @Nullable LogonRequest resetLogon;
     private boolean isHandlingGapFilledMessage;
+    private boolean acceptsRequestsAfterLogout;
     private long logoutSentNs;
     private long nowNs;
 
@@ -115,7 +116,7 @@ public final class FixSession {
         this.nowNs = nowNs;
         timer.onReceived(nowNs);
         if (state == State.AWAITING_LOGOUT) {
-            onMessageAfterLogout(message);
+            onMessageAfterLogout(message, epochNs);
         } else if (checkHeader(message, epochNs)) {
             sequenceMessage(message, offset, length, epochNs);
             processQueuedMessages();
@@ -164,6 +165,19 @@ public final class FixSession {
         }
     }
 
+    /**
+     * Like {@link #logOut}, but the requests that cross the Logout still execute, and the next connection gets their
+     * reports. Returns false if the session is already ending.
+     */
+    public boolean logOutForMove(String text) {
+        if (state != State.ACTIVE) {
+            return false;
+        }
+        acceptsRequestsAfterLogout = true;
+        logOut(text, DisconnectReason.LOGOUT_BY_VENUE);
+        return true;
+    }
+
     /** Completes a logout or a reset that waited for answers. Returns true while it still waits. */
     public boolean continueEnding(long nowNs) {
         if (state != State.ENDING || host.hasUnansweredRequests()) {
@@ -203,11 +217,30 @@ public final class FixSession {
         return true;
     }
 
-    private void onMessageAfterLogout(FixMessage message) {
-        if (message.getMsgType() == MsgTypes.LOGOUT) {
+    private void onMessageAfterLogout(FixMessage message, long epochNs) {
+        int msgType = message.getMsgType();
+        if (msgType == MsgTypes.LOGOUT) {
             consumeIfExpected(message);
             endSession();
+        } else if (acceptsRequestsAfterLogout && isValidNextMessage(message, epochNs)) {
+            if (MsgTypes.isSessionMessage(msgType)) {
+                // The broker reads nothing after the Logout, and asks again for any gap at its next Logon.
+                consumeIfExpected(message);
+            } else {
+                processMessage(message);
+            }
         }
+    }
+
+    /** Any other message, and so all that follow it, is left to the next connection's ResendRequest. */
+    private boolean isValidNextMessage(FixMessage message, long epochNs) {
+        return message.getLong(Tags.MSG_SEQ_NUM) == inbound.getNextSeqNum()
+                && message.getMsgType() != MsgTypes.SEQUENCE_RESET
+                && !message.getFlag(Tags.POSS_DUP_FLAG)
+                && message.hasBeginString(identity.getVersion())
+                && identity.matchesCompIds(message)
+                && !rules.isInaccurate(message.getTimestampNs(Tags.SENDING_TIME), epochNs, host.getInputDelayNs())
+                && rules.validator().validate(message, identity.getVersion()) == null;
     }
 
     /** Checks what must hold whatever the message's number is. Returns false if the session ends over it. */

@@ -10,6 +10,7 @@ import io.holdfast.platform.NodeId;
 import io.holdfast.platform.link.Link;
 import io.holdfast.platform.link.LinkHandler;
 import io.holdfast.platform.link.MalformedMessageException;
+import io.holdfast.protocol.GatewaySet;
 import io.holdfast.protocol.MessageLayout;
 import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.HeldCopiesCommittedDecoder;
@@ -17,6 +18,7 @@ import io.holdfast.protocol.sbe.HeldCopiesDecoder;
 import io.holdfast.protocol.sbe.HeldCopiesStoredDecoder;
 import io.holdfast.protocol.sbe.HeldProgressDecoder;
 import io.holdfast.protocol.sbe.QueryHeldProgressDecoder;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.agrona.DirectBuffer;
@@ -29,17 +31,28 @@ public final class CopyLinks implements LinkHandler, LeaderChannel {
     private final CopyPoller poller;
 
     /** The next gateway is the backup of this one's sessions, and the previous one the primary of those that moved here. */
-    private final List<NodeId> holderGateways;
+    private List<NodeId> holderGateways = List.of();
+
+    /** The links to the gateways that get no copies. */
+    private final List<Link> otherLinks = new ArrayList<>();
 
     public CopyLinks(
-            Environment environment, int matcherCount, int gatewayCount, ClusterClient client, CopySender sender) {
+            Environment environment, int matcherCount, GatewaySet gateways, ClusterClient client, CopySender sender) {
         this.client = client;
         this.sender = sender;
-        store = new CopyStore(environment, gatewayCount, this);
+        store = new CopyStore(environment, gateways.countMembers(), this);
         poller = new CopyPoller(NodeId.ofGateway(client.getClientId()), matcherCount, store);
+        setGateways(gateways);
+    }
+
+    /** A former neighbor keeps getting copies until its link closes. */
+    public void setGateways(GatewaySet gateways) {
         holderGateways = List.of(
-                NodeId.ofGateway((client.getClientId() + 1) % gatewayCount),
-                NodeId.ofGateway(Math.floorMod(client.getClientId() - 1, gatewayCount)));
+                NodeId.ofGateway(gateways.findNextMember(client.getClientId())),
+                NodeId.ofGateway(gateways.findPreviousMember(client.getClientId())));
+        List<Link> links = List.copyOf(otherLinks);
+        otherLinks.clear();
+        links.forEach(this::onLinkOpened);
     }
 
     public CopyPoller getPoller() {
@@ -56,11 +69,15 @@ public final class CopyLinks implements LinkHandler, LeaderChannel {
         poller.addLink(link);
         if (link.getPeer().kind() == NodeId.Kind.MATCHER || holderGateways.contains(link.getPeer())) {
             sender.addLink(link);
+        } else {
+            otherLinks.add(link);
         }
     }
 
     @Override
-    public void onLinkClosed(Link link, String reason) {}
+    public void onLinkClosed(Link link, String reason) {
+        otherLinks.remove(link);
+    }
 
     @Override
     public boolean onMessage(Link link, DirectBuffer buffer, int offset, int length) {

@@ -25,6 +25,7 @@ import io.holdfast.protocol.sbe.SequenceRecordDecoder;
 import java.util.Objects;
 import java.util.function.Predicate;
 import org.agrona.DirectBuffer;
+import org.agrona.collections.LongLongConsumer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -164,6 +165,16 @@ public final class ClusterClient implements LinkHandler, RecordStream.EntryConsu
         return leader == null ? nowNs - leaderHeardNs : 0;
     }
 
+    /** Returns how long there has been no leader, or no commit of the requests in flight. */
+    public long getStallNs() {
+        return inFlight.isEmpty() ? getLeaderlessNs() : Math.max(getLeaderlessNs(), nowNs - lastProgressNs);
+    }
+
+    /** {@code failoverListener} gets the new term and the duration of each failover that has settled. */
+    public void setFailoverListener(LongLongConsumer failoverListener) {
+        failoverLog.setListener(failoverListener);
+    }
+
     /** Returns the start of the trading day at {@code epochNs}, or Long.MAX_VALUE if the leader does not report it. */
     public long getDayStartNs(long epochNs) {
         return dayEndNs <= 0 ? Long.MAX_VALUE : epochNs >= dayEndNs ? dayEndNs : dayStartNs;
@@ -242,8 +253,7 @@ public final class ClusterClient implements LinkHandler, RecordStream.EntryConsu
         matchers.endIteration();
         followLeader();
         failoverLog.logIfSettled(inFlight.getCommittedNumber(), recipient.getChangedNs(), nowNs);
-        witnessFile.createIfDue(
-                inFlight.isEmpty() ? getLeaderlessNs() : Math.max(getLeaderlessNs(), nowNs - lastProgressNs), nowNs);
+        witnessFile.createIfDue(getStallNs(), nowNs);
         matchers.sendStatusIfDue(listener.getDirectoryVersion(), inFlight.isEmpty() ? nowNs - lastBatchNs : 0, nowNs);
         return transmitRequests();
     }

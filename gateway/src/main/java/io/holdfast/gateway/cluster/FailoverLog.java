@@ -1,6 +1,7 @@
 package io.holdfast.gateway.cluster;
 
 import io.holdfast.gateway.metrics.GatewayMetrics;
+import org.agrona.collections.LongLongConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -9,6 +10,7 @@ final class FailoverLog {
     private static final Logger LOG = LoggerFactory.getLogger(FailoverLog.class);
 
     private final GatewayMetrics metrics;
+    private LongLongConsumer listener = (_, _) -> {};
     private boolean settling;
     private int leaderIndex;
     private long term;
@@ -20,6 +22,10 @@ final class FailoverLog {
 
     FailoverLog(GatewayMetrics metrics) {
         this.metrics = metrics;
+    }
+
+    void setListener(LongLongConsumer listener) {
+        this.listener = listener;
     }
 
     /** Starts a failover. Each order in doubt must then be passed to {@link #countOrder}. */
@@ -51,6 +57,7 @@ final class FailoverLog {
         settling = false;
         int inDoubtCount = committedCount + resubmittedCount + expiredCount;
         metrics.recordFailover(nowNs - startNs, inDoubtCount);
+        listener.accept(term, nowNs - startNs);
         LOG.info(
                 "Failover to matcher-{} in term {}: took_us={} repoint_us={} in_doubt={} committed={} resubmitted={} expired={}",
                 leaderIndex,

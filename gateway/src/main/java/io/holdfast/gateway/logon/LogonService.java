@@ -19,6 +19,7 @@ import io.holdfast.gateway.session.LoopClock;
 import io.holdfast.gateway.session.RecordWriter;
 import io.holdfast.gateway.session.SessionDirectory;
 import io.holdfast.gateway.session.SessionEntry;
+import io.holdfast.gateway.session.SessionMove;
 import io.holdfast.gateway.session.SessionScheduler;
 import io.holdfast.platform.Connection;
 import io.holdfast.platform.ConnectionHandler;
@@ -29,8 +30,10 @@ import io.holdfast.protocol.sbe.LogonOutcome;
 import io.holdfast.protocol.sbe.MessageHeaderEncoder;
 import io.holdfast.protocol.sbe.SessionStateDecoder;
 import java.util.ArrayDeque;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.SequencedSet;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
@@ -52,6 +55,9 @@ public final class LogonService {
 
     /** How long a Logon waits for a reachable gateway to close the session, before it skips that gateway's lease. */
     private static final long HANDOVER_TIMEOUT_NS = 1_500_000_000L;
+
+    /** A later Logon is accepted, because its broker has had the time to try its other address. */
+    private static final long MOVE_REFUSAL_NS = 10_000_000_000L;
 
     private static final long SCAN_INTERVAL_NS = 10_000_000L;
 
@@ -75,6 +81,7 @@ public final class LogonService {
     private final SequencedSet<PendingLogon> authenticated = new LinkedHashSet<>();
     private final Int2ObjectHashMap<PendingLogon> claims = new Int2ObjectHashMap<>();
     private final ArrayDeque<PendingLogon> transmitQueue = new ArrayDeque<>();
+    private final Map<SessionEntry, Long> moveTimesNs = new HashMap<>();
     private final LogoutWriter logoutWriter = new LogoutWriter();
     private final FixMessage logonMessage = new FixMessage();
     private final UnsafeBuffer request = new UnsafeBuffer(new byte[64]);
@@ -84,7 +91,6 @@ public final class LogonService {
     private long lastScanNs;
     private int inFlightCount;
     private int loggedRefusalCount;
-    private boolean draining;
 
     public LogonService(
             LoopClock clock,
@@ -117,26 +123,42 @@ public final class LogonService {
     }
 
     public boolean isDraining() {
-        return draining;
+        return scheduler.getDrain() != null;
     }
 
-    /** Starts or ends draining, during which every session is logged out and no Logon is accepted. */
-    public void setDraining(boolean draining, String logoutText) {
-        this.draining = draining;
-        if (draining) {
-            List.copyOf(authenticated).forEach(pending -> refuseLogon(pending, DisconnectReason.DRAINING));
-            scheduler.logOutAll(logoutText);
-        }
+    /** Logs every session out at once, and refuses the Logons in progress. */
+    public void stopSessions(String logoutText) {
+        SessionMove drain = scheduler.getDrain();
+        scheduler.setDrain(new SessionMove(logoutText, drain == null ? 0 : drain.reconnectTimeoutS()));
+        List.copyOf(authenticated).forEach(pending -> refuseLogon(pending, DisconnectReason.DRAINING));
+        scheduler.getMover().logOutAll();
     }
 
-    public ConnectionHandler acceptConnection(Connection connection) {
-        // Evicting the oldest keeps idle connections from locking out a broker that logs on at once.
-        if (unauthenticated.size() >= settings.maxPendingLogons()) {
-            refuseLogon(unauthenticated.getFirst(), DisconnectReason.TOO_MANY_PENDING_LOGONS);
+    /**
+     * Logs a session out and refuses its next Logon here, which sends an engine that prefers its last address to the other
+     * one. Returns false if the session is not logged on here.
+     */
+    public boolean moveSession(String senderCompId, SessionMove move) {
+        SessionEntry entry = directory.findEntry(senderCompId);
+        ActiveSession session = entry == null ? null : entry.getActive();
+        if (session == null || !session.isConnected()) {
+            return false;
         }
+        moveTimesNs.put(entry, clock.getNowNs());
+        scheduler.getMover().scheduleMove(session, move);
+        return true;
+    }
+
+    /** Keeps the brokers' connections, logged on or not, within {@code maxConnectionCount}. */
+    public ConnectionHandler acceptConnection(Connection connection, int maxConnectionCount) {
         PendingLogon pending = new PendingLogon(this, connection, inputScheduler);
         pending.deadlineNs = clock.getNowNs() + settings.logonTimeout().toNanos();
         unauthenticated.add(pending);
+        int freeCount = maxConnectionCount - scheduler.getConnectedCount() - authenticated.size();
+        // Evicting the oldest keeps idle connections from locking out a broker that logs on at once.
+        if (unauthenticated.size() > Math.min(settings.maxPendingLogons(), freeCount)) {
+            refuseLogon(unauthenticated.getFirst(), DisconnectReason.TOO_MANY_PENDING_LOGONS);
+        }
         return pending.socket;
     }
 
@@ -309,7 +331,8 @@ public final class LogonService {
         pending.claim = claim;
         unauthenticated.remove(pending);
         authenticated.add(pending);
-        if (draining) {
+        Long moveTimeNs = moveTimesNs.remove(claim.entry());
+        if (isDraining() || (moveTimeNs != null && clock.getNowNs() - moveTimeNs < MOVE_REFUSAL_NS)) {
             refuseLogon(pending, DisconnectReason.DRAINING);
         } else {
             queueIfSessionIsFree(pending, claim.entry(), clock.getNowNs());

@@ -74,6 +74,7 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
     private @Nullable DisconnectReason closeReason;
     private @Nullable LogonRequest restartLogon;
     private long nextWatermarkNs;
+    private int reconnectTimeoutS;
 
     private enum State {
         CONNECTED,
@@ -150,6 +151,13 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
     public void logOut(String text) {
         protocol.logOut(text, DisconnectReason.LOGOUT_BY_VENUE);
         scheduler.scheduleWork(this);
+    }
+
+    void logOutForMove(SessionMove move) {
+        if (isConnected() && protocol.logOutForMove(move.logoutText())) {
+            reconnectTimeoutS = move.reconnectTimeoutS();
+            scheduler.scheduleWork(this);
+        }
     }
 
     /** Ends an epoch that a later Logon has fenced. The new owner asks the broker for whatever was not applied. */
@@ -489,7 +497,7 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
         if (!flow.isEmpty()) {
             return true;
         }
-        outbound.appendClosingRecord();
+        outbound.appendClosingRecord(reconnectTimeoutS);
         orders.releaseOrders();
         flow.releaseBudget();
         state = State.FINISHED;

@@ -134,8 +134,8 @@ final class OutboundSequence {
         }
     }
 
-    void appendClosingRecord() {
-        beginRecord().closesSession(Flag.TRUE);
+    void appendClosingRecord(int reconnectTimeoutS) {
+        beginRecord().closesSession(Flag.TRUE).reconnectTimeoutS(reconnectTimeoutS);
         recordWriter.appendRecord();
     }
 

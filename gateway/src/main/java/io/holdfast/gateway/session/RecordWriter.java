@@ -37,6 +37,7 @@ public final class RecordWriter {
                 .deliveredReportIndex(0)
                 .deliveredSeqNum(0)
                 .pendingStatus(PendingAmendments.NOT_PENDING)
+                .reconnectTimeoutS(0)
                 .closesSession(Flag.FALSE);
     }
 

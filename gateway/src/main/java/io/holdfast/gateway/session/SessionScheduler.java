@@ -8,9 +8,9 @@ import io.holdfast.gateway.journal.RecordStream;
 import io.holdfast.platform.Clock;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.List;
 import java.util.PriorityQueue;
 import org.agrona.collections.ArrayListUtil;
+import org.jspecify.annotations.Nullable;
 
 /** Gives the active sessions their turns: at the cluster client's window, at their sockets and at their timers. */
 public final class SessionScheduler {
@@ -33,6 +33,8 @@ public final class SessionScheduler {
     private final ArrayDeque<ActiveSession> workQueue = new ArrayDeque<>();
     private final PriorityQueue<ActiveSession> releaseQueue =
             new PriorityQueue<>((first, second) -> Long.compare(first.awaitedPosition, second.awaitedPosition));
+    private final SessionMover mover = new SessionMover();
+    private @Nullable SessionMove drain;
     private int connectedCount;
     private int timerCursor;
     private long timerCredit;
@@ -59,6 +61,9 @@ public final class SessionScheduler {
         sessions.add(session);
         connectedCount++;
         session.start();
+        if (drain != null) {
+            mover.scheduleMove(session, drain);
+        }
     }
 
     public int getConnectedCount() {
@@ -69,8 +74,21 @@ public final class SessionScheduler {
         return !sessions.isEmpty();
     }
 
-    public void logOutAll(String text) {
-        List.copyOf(sessions).forEach(session -> session.logOut(text));
+    public SessionMover getMover() {
+        return mover;
+    }
+
+    /** Returns the move that every session gets, also one that starts later, or null if the gateway is not draining. */
+    public @Nullable SessionMove getDrain() {
+        return drain;
+    }
+
+    public void setDrain(@Nullable SessionMove move) {
+        drain = move;
+        mover.cancelMoves();
+        if (move != null) {
+            sessions.forEach(session -> mover.scheduleMove(session, move));
+        }
     }
 
     /** Drains the sessions' queues round-robin into the cluster client's window. */
@@ -86,11 +104,12 @@ public final class SessionScheduler {
 
     /** Tells whether a session waits for something that sends it no event. */
     public boolean hasWaitingSessions() {
-        return !workQueue.isEmpty() || hasReleasedSession();
+        return !workQueue.isEmpty() || hasReleasedSession() || mover.hasPendingMoves();
     }
 
     /** Runs the timers that are due, then the sessions that have work. Returns how many of them had no turn. */
     public int doWork(long nowNs) {
+        mover.logOutNextIfDue(nowNs);
         runTimers(nowNs);
         scheduleReleasedSessions();
         long endNs = clock.getNanoTime() + MAX_STEP_NS;

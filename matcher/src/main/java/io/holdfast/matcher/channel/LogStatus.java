@@ -17,11 +17,12 @@ public record LogStatus(
         long durableIndex,
         long agreedTimeNs,
         long clockSkewNs,
+        int healthySet,
         @Nullable String damage,
         @Nullable String waitReason,
         @Nullable String stallReason) {
     static final LogStatus INITIAL =
-            new LogStatus(0, ReplicatedLog.NO_NODE, 0, 0, 0, ReplicatedLog.NO_TIME, 0, null, null, null);
+            new LogStatus(0, ReplicatedLog.NO_NODE, 0, 0, 0, ReplicatedLog.NO_TIME, 0, 0, null, null, null);
 
     public static LogStatus sampleLog(ReplicatedLog log, @Nullable String stallReason, long nowNs) {
         return new LogStatus(
@@ -32,6 +33,7 @@ public record LogStatus(
                 log.getDurableIndex(),
                 log.getAgreedTimeNs(),
                 log.getClockSkewNs(),
+                log.getHealthySet(),
                 log.getDamage(),
                 log.findWaitReason(),
                 stallReason);

@@ -8,6 +8,7 @@ import io.holdfast.platform.link.Link;
 import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.NodeState;
 import io.holdfast.protocol.sbe.ReportDecoder;
+import java.util.Arrays;
 import java.util.function.IntPredicate;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
@@ -18,7 +19,7 @@ public final class GatewayOutput implements Agent {
     private final Engine engine;
     private final Replica replica;
     private final DeliveryLimits limits;
-    private final @Nullable GatewayLink[] gateways;
+    private @Nullable GatewayLink[] gateways;
     private final Subscriptions subscriptions;
     private final CatchUpSender catchUpSender;
     private final FetchServer fetchServer;
@@ -38,6 +39,11 @@ public final class GatewayOutput implements Agent {
         fetchServer = new FetchServer(environment, engine, replica);
         fairRate = new FairRateController(environment.getClock().getNanoTime());
         stateSender = new StateSender(engine, replica, fairRate, limits.getWindowBytes(gatewayCount));
+    }
+
+    /** Divides the total window among {@code gatewayCount} gateways. */
+    public void setGatewayCount(int gatewayCount) {
+        stateSender.setWindowBytes(limits.getWindowBytes(Math.max(1, gatewayCount)));
     }
 
     /** The periodic status needs no wake-up of its own, because an idle loop iterates every 10 ms. */
@@ -143,6 +149,8 @@ public final class GatewayOutput implements Agent {
     }
 
     void addGateway(Link link, CommitAnnouncer announcer, IntPredicate isGatewayReachable) {
+        gateways =
+                Arrays.copyOf(gateways, Math.max(gateways.length, link.getPeer().index() + 1));
         gateways[link.getPeer().index()] = new GatewayLink(
                 link,
                 announcer,

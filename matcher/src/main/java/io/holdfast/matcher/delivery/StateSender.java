@@ -25,12 +25,16 @@ final class StateSender {
     private final Engine engine;
     private final Replica replica;
     private final FairRateController fairRate;
-    private final int windowBytes;
+    private int windowBytes;
 
     StateSender(Engine engine, Replica replica, FairRateController fairRate, int windowBytes) {
         this.fairRate = fairRate;
         this.engine = engine;
         this.replica = replica;
+        this.windowBytes = windowBytes;
+    }
+
+    void setWindowBytes(int windowBytes) {
         this.windowBytes = windowBytes;
     }
 

@@ -5,7 +5,7 @@ import io.holdfast.matcher.replica.GatewayLiveness;
 import io.holdfast.matcher.replica.Proposer;
 import io.holdfast.protocol.sbe.ClientLostEncoder;
 import java.time.Duration;
-import java.util.Arrays;
+import java.util.BitSet;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -19,13 +19,13 @@ final class GatewayLossDetector implements LeaderTask {
     private final Engine engine;
     private final GatewayLiveness liveness;
     private final CommandWriter writer;
-    private final boolean[] isReported;
+    private final BitSet reportedIds = new BitSet();
 
     GatewayLossDetector(Duration timeout, Engine engine, Proposer proposer, GatewayLiveness liveness) {
         this.engine = engine;
         this.liveness = liveness;
         timeoutNs = timeout.toNanos();
-        isReported = new boolean[liveness.getGatewayCount()];
+
         writer = new CommandWriter(proposer);
         clientLost.wrapAndApplyHeader(writer.buffer, 0, writer.header);
     }
@@ -33,16 +33,16 @@ final class GatewayLossDetector implements LeaderTask {
     @Override
     public void restartTask(long nowNs) {
         liveness.resetSilence();
-        Arrays.fill(isReported, false);
+        reportedIds.clear();
     }
 
     @Override
     public void pollTask(long nowNs) {
-        for (int clientId = 0; clientId < isReported.length; clientId++) {
-            if (liveness.getSilenceNs(clientId) < timeoutNs) {
-                isReported[clientId] = false;
-            } else if (!isReported[clientId]) {
-                isReported[clientId] = reportLoss(clientId);
+        for (int clientId = 0; clientId < liveness.getGatewayCount(); clientId++) {
+            if (liveness.getSilenceNs(clientId) < timeoutNs || liveness.isRetired(clientId)) {
+                reportedIds.clear(clientId);
+            } else if (!reportedIds.get(clientId)) {
+                reportedIds.set(clientId, reportLoss(clientId));
             }
         }
     }

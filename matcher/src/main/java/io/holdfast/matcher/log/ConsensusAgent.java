@@ -7,11 +7,13 @@ import io.holdfast.matcher.channel.CommandChannel;
 import io.holdfast.matcher.channel.EngineProxy;
 import io.holdfast.matcher.channel.LogStatus;
 import io.holdfast.matcher.replica.GatewayLiveness;
+import io.holdfast.matcher.replica.KnownGateways;
 import io.holdfast.matcher.replica.MetricSamplers;
 import io.holdfast.platform.Agent;
 import io.holdfast.platform.Environment;
 import io.holdfast.platform.link.LinkHandler;
 import io.holdfast.platform.ring.MessageRing;
+import io.holdfast.protocol.GatewaySet;
 import io.holdfast.protocol.sbe.Flag;
 import io.holdfast.protocol.sbe.GatewayStatusDecoder;
 import io.holdfast.protocol.sbe.MessageHeaderDecoder;
@@ -30,12 +32,15 @@ public final class ConsensusAgent implements Agent {
     private final StallDetector stallDetector;
     private final MetricSamplers samplers;
     private final Shutdown shutdown;
+    private final KnownGateways knownGateways;
+    private GatewaySet witnesses = GatewaySet.EMPTY;
     private long nextStatusNs = Long.MIN_VALUE;
     private int publishedLeaderIndex;
 
     public ConsensusAgent(
             ClusterConfig config,
             int index,
+            KnownGateways knownGateways,
             Environment environment,
             ReplicatedLog log,
             int maxEntryLength,
@@ -45,6 +50,7 @@ public final class ConsensusAgent implements Agent {
         this.environment = environment;
         this.log = log;
         this.engine = engine;
+        this.knownGateways = knownGateways;
         long nowNs = environment.getClock().getNanoTime();
         proposer = new EntryProposer(log, maxEntryLength, engine::confirmProposal, commands::releaseBytes, metrics);
         engine.attachLog(log, proposer);
@@ -109,6 +115,12 @@ public final class ConsensusAgent implements Agent {
         @Override
         public void onGatewayStatus(int clientId, DirectBuffer buffer, int offset) {
             liveness.recordStatus(clientId, status.wrapAndApplyHeader(buffer, offset, header));
+            // A gateway's GatewayMembership precedes its status, so no gateway that it knows is missing here.
+            GatewaySet current = knownGateways.getGateways();
+            if (!current.equals(witnesses)) {
+                witnesses = current;
+                log.setClients(current.idCount(), current.retiredIds());
+            }
             log.onClientWitness(
                     clientId,
                     status.witnessedTerm(),

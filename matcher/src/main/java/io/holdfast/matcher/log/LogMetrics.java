@@ -42,6 +42,10 @@ final class LogMetrics {
                 "clock_skew_milliseconds",
                 "How far this matcher's clock is ahead of the time that a majority agrees on.",
                 () -> TimeUnit.NANOSECONDS.toMillis(log.getClockSkewNs()));
+        samplers.addGauge(
+                "tolerated_failures",
+                "On the leader, how many more matchers can fail without an outage. 0 on the others.",
+                () -> Math.max(0, Integer.bitCount(log.getHealthySet()) - matcherCount / 2 - 1));
         samplers.addGauge("reachable_gateways", "Gateways reached both ways.", liveness::countReachableGateways);
         samplers.addSampler(new ScrubMetrics(metrics, "log", log.getScrubCounters())::updateMetrics);
         addFailoverMetrics(metrics, samplers, log, matcherCount, liveness);

@@ -9,9 +9,11 @@ import io.holdfast.matcher.replica.Proposer;
 import io.holdfast.matcher.replica.Replica;
 import io.holdfast.platform.link.Link;
 import io.holdfast.platform.link.LinkHandler;
+import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.CheckDefinitionsDecoder;
 import io.holdfast.protocol.sbe.CommandOutcome;
 import io.holdfast.protocol.sbe.ConfirmDiskDecoder;
+import io.holdfast.protocol.sbe.Flag;
 import io.holdfast.protocol.sbe.ForceRecoveryDecoder;
 import io.holdfast.protocol.sbe.ListControlsDecoder;
 import io.holdfast.protocol.sbe.ListInstrumentsDecoder;
@@ -21,9 +23,11 @@ import io.holdfast.protocol.sbe.ListSessionsDecoder;
 import io.holdfast.protocol.sbe.MessageHeaderDecoder;
 import io.holdfast.protocol.sbe.OperatorCommandDecoder;
 import io.holdfast.protocol.sbe.QueryNodeDecoder;
+import io.holdfast.protocol.sbe.SetGatewayMembershipDecoder;
 import io.holdfast.protocol.sbe.SetMatcherAddressDecoder;
 import io.holdfast.protocol.sbe.TakeSnapshotDecoder;
 import io.holdfast.protocol.sbe.TransferLeadershipDecoder;
+import java.util.function.IntConsumer;
 import java.util.random.RandomGenerator;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -71,6 +75,7 @@ public final class OperatorService implements LinkHandler {
     private final NodeControl control;
     private final PendingCommands pendingCommands;
     private final Listings listings;
+    private IntConsumer retirementListener = _ -> {};
 
     public OperatorService(
             Engine engine,
@@ -86,6 +91,11 @@ public final class OperatorService implements LinkHandler {
         this.control = control;
         pendingCommands = new PendingCommands(log, proposer, random.nextLong());
         listings = new Listings(engine, replica);
+    }
+
+    /** {@code listener} gets each gateway whose retirement was refused because the cluster version is too low. */
+    public void setRetirementListener(IntConsumer listener) {
+        retirementListener = listener;
     }
 
     @Override
@@ -205,6 +215,7 @@ public final class OperatorService implements LinkHandler {
         }
         if (replica.isLeader() && MessageValidator.getRequiredVersion(buffer, offset) > engine.getActiveVersion()) {
             // A matcher of an earlier release would stop at it.
+            reportRetirement(buffer);
             OperatorReplies.sendResult(link, commandId, CommandOutcome.INVALID);
             return true;
         }
@@ -215,5 +226,16 @@ public final class OperatorService implements LinkHandler {
         }
         OperatorReplies.sendResult(link, commandId, CommandOutcome.NOT_LEADER);
         return true;
+    }
+
+    private void reportRetirement(DirectBuffer buffer) {
+        int payloadOffset = operatorCommand.limit() + OperatorCommandDecoder.payloadHeaderLength();
+        if (Messages.getTemplateId(buffer, payloadOffset) == SetGatewayMembershipDecoder.TEMPLATE_ID) {
+            SetGatewayMembershipDecoder command =
+                    new SetGatewayMembershipDecoder().wrapAndApplyHeader(buffer, payloadOffset, header);
+            if (command.retiredRaw() == Flag.TRUE.value()) {
+                retirementListener.accept(command.clientId());
+            }
+        }
     }
 }

@@ -19,6 +19,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Answers an operator's QueryNode. */
 public final class StatusReporter {
+    private static final int MAX_NAMED_SESSION_COUNT = 10;
+
     /** A condition that an operator should know of. */
     public interface NoteSource {
         /** Returns null while the condition does not hold. */
@@ -40,6 +42,7 @@ public final class StatusReporter {
         this.replica = replica;
         this.log = log;
         this.maxVersion = maxVersion;
+        noteSources.add(this::describeAbsentSessions);
     }
 
     public void addNoteSource(NoteSource source) {
@@ -66,7 +69,16 @@ public final class StatusReporter {
                 .activeVersion(engine.getActiveVersion())
                 .durableIndex(logStatus.durableIndex())
                 .clockSkewNs(logStatus.clockSkewNs())
+                .healthyMatchers((short) logStatus.healthySet())
                 .putNote(note, 0, note.length);
         OperatorReplies.sendReply(link, buffer, status.limit());
+    }
+
+    private @Nullable String describeAbsentSessions() {
+        List<String> names = replica.isLeader() ? engine.getSessions().listAbsentSessions() : List.of();
+        return names.isEmpty()
+                ? null
+                : "not logged on since a drain or move (" + names.size() + "): "
+                        + String.join(", ", names.subList(0, Math.min(names.size(), MAX_NAMED_SESSION_COUNT)));
     }
 }

@@ -1,5 +1,6 @@
 package io.holdfast.matcher.replica;
 
+import io.holdfast.protocol.GatewaySet;
 import io.holdfast.protocol.sbe.Flag;
 import io.holdfast.protocol.sbe.GatewayStatusDecoder;
 import java.util.Arrays;
@@ -15,10 +16,11 @@ public final class GatewayLiveness {
 
     private static final long MAX_ROUND_TRIP_NS = TimeUnit.MINUTES.toNanos(1);
 
-    private final long[] lastHeardNs;
-    private final long[] reachableUntilNs;
-    private final long[] roundTripsNs;
-    private final long[] statusIntervalsNs;
+    private long[] lastHeardNs;
+    private long[] reachableUntilNs;
+    private long[] roundTripsNs;
+    private long[] statusIntervalsNs;
+    private GatewaySet gateways = GatewaySet.EMPTY;
     private long runningTimeNs;
     private long lastIterationNs;
 
@@ -39,16 +41,27 @@ public final class GatewayLiveness {
         return lastHeardNs.length;
     }
 
+    public void setGateways(GatewaySet newGateways) {
+        gateways = newGateways;
+        trackGateway(newGateways.idCount() - 1);
+    }
+
+    public boolean isRetired(int clientId) {
+        return gateways.isRetired(clientId);
+    }
+
     public void recordMessage(int clientId) {
+        trackGateway(clientId);
         lastHeardNs[clientId] = runningTimeNs;
     }
 
     public void setReachable(int clientId, boolean isReachable) {
+        trackGateway(clientId);
         reachableUntilNs[clientId] = isReachable ? runningTimeNs + REACHABLE_TIMEOUT_NS : 0;
     }
 
     public boolean isReachable(int clientId) {
-        return runningTimeNs < reachableUntilNs[clientId];
+        return clientId < reachableUntilNs.length && runningTimeNs < reachableUntilNs[clientId];
     }
 
     public int countReachableGateways() {
@@ -86,5 +99,16 @@ public final class GatewayLiveness {
     /** Counts every gateway's silence from now. */
     public void resetSilence() {
         Arrays.fill(lastHeardNs, runningTimeNs);
+    }
+
+    private void trackGateway(int clientId) {
+        int trackedCount = lastHeardNs.length;
+        if (clientId >= trackedCount) {
+            lastHeardNs = Arrays.copyOf(lastHeardNs, clientId + 1);
+            Arrays.fill(lastHeardNs, trackedCount, clientId + 1, runningTimeNs);
+            reachableUntilNs = Arrays.copyOf(reachableUntilNs, clientId + 1);
+            roundTripsNs = Arrays.copyOf(roundTripsNs, clientId + 1);
+            statusIntervalsNs = Arrays.copyOf(statusIntervalsNs, clientId + 1);
+        }
     }
 }

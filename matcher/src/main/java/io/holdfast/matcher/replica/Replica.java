@@ -29,6 +29,7 @@ public final class Replica implements StateMachine {
     private long term;
     private long lastEntryTerm;
     private long lastEntryIndex;
+    private long lastEntryTimeNs;
 
     public Replica(Engine engine, Listener listener) {
         this.engine = engine;
@@ -72,6 +73,10 @@ public final class Replica implements StateMachine {
         return term;
     }
 
+    public long getLastEntryTimeNs() {
+        return lastEntryTimeNs;
+    }
+
     public long getLastEntryTerm() {
         return lastEntryTerm;
     }
@@ -86,6 +91,7 @@ public final class Replica implements StateMachine {
             long index, long entryTerm, long timestampNs, DirectBuffer buffer, int offset, int length) {
         lastEntryIndex = index;
         lastEntryTerm = entryTerm;
+        lastEntryTimeNs = timestampNs;
         isEntryUnfinished = !engine.applyEntry(index, timestampNs, buffer, offset, length);
         if (isEntryUnfinished) {
             return false;

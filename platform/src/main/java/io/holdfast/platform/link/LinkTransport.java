@@ -19,7 +19,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The {@link Transport} over an {@link Environment}'s network. It keeps at most one link per matcher or gateway. */
 public final class LinkTransport implements Transport {
-    static final int MAX_UNAUTHENTICATED_CONNECTIONS = 256;
 
     private static final long REDIAL_DELAY_NS = 15_000_000;
     private static final long REDIAL_DELAY_AFTER_REFUSAL_NS = 500_000_000;
@@ -93,7 +92,8 @@ public final class LinkTransport implements Transport {
 
     @Override
     public void listen(InetSocketAddress address, LinkHandler handler) {
-        network.listen(address, connection -> acceptConnection(connection, handler));
+        int maxHandshakeCount = environment.getDescriptorBudget().getMaxHandshakeCount();
+        network.listen(address, connection -> acceptConnection(connection, handler, maxHandshakeCount));
     }
 
     @Override
@@ -194,9 +194,9 @@ public final class LinkTransport implements Transport {
         }
     }
 
-    private ConnectionHandler acceptConnection(Connection connection, LinkHandler handler) {
+    private ConnectionHandler acceptConnection(Connection connection, LinkHandler handler, int maxHandshakeCount) {
         inboundHandshakes.removeIf(Handshake::isFinished);
-        if (inboundHandshakes.size() == MAX_UNAUTHENTICATED_CONNECTIONS) {
+        if (inboundHandshakes.size() == maxHandshakeCount) {
             // The oldest goes, so that idle connections cannot lock out a real peer.
             inboundHandshakes.removeFirst().abort("too many unauthenticated connections");
         }

@@ -12,6 +12,7 @@ import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.holdfast.platform.DescriptorBudget;
 import io.holdfast.platform.FormatIds;
 import io.holdfast.platform.simulation.ScriptedPeer;
 import java.nio.ByteBuffer;
@@ -143,7 +144,7 @@ final class LinkInputTest {
         LinkFixture fixture = new LinkFixture(1);
         fixture.matcherNode.start();
         List<ScriptedPeer> peers = Stream.generate(() -> ScriptedPeer.connect(fixture.simulator, ADDRESS))
-                .limit(LinkTransport.MAX_UNAUTHENTICATED_CONNECTIONS + 10)
+                .limit(DescriptorBudget.MAX_HANDSHAKE_COUNT + 10)
                 .toList();
         fixture.simulator.runFor(10 * MILLISECOND_NS);
         assertThat(peers).filteredOn(ScriptedPeer::hasReachedEnd).hasSize(10);

@@ -1,0 +1,58 @@
+package io.holdfast.cli.admin;
+
+import io.holdfast.admin.History;
+import io.holdfast.admin.HistoryEvent;
+import io.holdfast.cli.CommandException;
+import io.holdfast.cli.Output;
+import io.holdfast.cli.operator.ClusterStatus;
+import io.holdfast.cli.operator.HistoryReader;
+import io.holdfast.cli.operator.NodeStatus;
+import io.holdfast.cli.operator.OperatorClient;
+import io.holdfast.config.file.ClusterFile;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Help.Visibility;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code holdfast history}. */
+@Command(
+        name = "history",
+        description = "Print who ran which command, or the outages or failovers, as the nodes recorded them.")
+public final class HistoryCommand extends AdminCommand {
+    /** The most lines that one node writes for one row. */
+    private static final long MAX_LINES_PER_ROW = 3;
+
+    @Parameters(
+            paramLabel = "TOPIC",
+            description = "commands, outages or failovers.",
+            showDefaultValue = Visibility.NEVER)
+    private History.Topic topic = History.Topic.COMMANDS;
+
+    @Option(names = "--limit", paramLabel = "N", description = "Print only the last N.")
+    private int limit = 100;
+
+    @Override
+    void runCommand(ClusterFile file, OperatorClient client) {
+        if (limit < 1) {
+            throw new IllegalArgumentException("--limit is " + limit + "; expected at least 1");
+        }
+        ClusterStatus status = client.getStatus(OperatorClient.STATUS_TIMEOUT);
+        List<NodeStatus> absentNodes =
+                status.nodes().stream().filter(node -> node.state() == null).toList();
+        if (absentNodes.size() == status.nodes().size()) {
+            throw new CommandException(CommandException.UNAVAILABLE, "no node answers: " + status.describeProblems());
+        }
+        absentNodes.forEach(node -> printOmission(node.node() + " is unreachable"));
+        List<HistoryEvent> events = new HistoryReader(client, status)
+                .readEvents(
+                        topic,
+                        MAX_LINES_PER_ROW * limit,
+                        failure -> printOmission(String.valueOf(failure.getMessage())));
+        output.printRows(HistoryRows.mergeEvents(topic, events, limit));
+    }
+
+    private static void printOmission(String cause) {
+        System.err.println("holdfast: the history may be incomplete: " + Output.escapeControls(cause));
+    }
+}

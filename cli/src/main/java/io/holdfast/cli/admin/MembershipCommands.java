@@ -1,0 +1,162 @@
+package io.holdfast.cli.admin;
+
+import io.holdfast.cli.CommandException;
+import io.holdfast.cli.NodeNames;
+import io.holdfast.cli.Output.Row;
+import io.holdfast.cli.operator.OperatorClient;
+import io.holdfast.cli.operator.Requests;
+import io.holdfast.config.BrokerEntry;
+import io.holdfast.config.GatewayConfig;
+import io.holdfast.config.file.BrokersFile;
+import io.holdfast.config.file.ClusterFile;
+import io.holdfast.config.file.CredentialsFile;
+import io.holdfast.config.file.KeyFiles;
+import io.holdfast.platform.FileStatus;
+import io.holdfast.platform.NodeId;
+import io.holdfast.platform.link.Credential;
+import io.holdfast.protocol.sbe.CommandOutcome;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The commands that add and retire gateways. Each commits the change first, and then writes it to the files that are here. */
+public final class MembershipCommands {
+    private MembershipCommands() {}
+
+    /** {@code holdfast add-gateway}. */
+    @Command(
+            name = "add-gateway",
+            description = "Add a gateway with the next ID and a new key, without a restart of any node.")
+    public static final class AddGateway extends AdminCommand {
+        @Option(names = "--host", required = true, paramLabel = "HOST", description = "The address that others dial.")
+        private String host = "";
+
+        @Option(
+                names = "--bind-host",
+                paramLabel = "HOST",
+                description = "The address to listen on; --host by default.")
+        private @Nullable String bindHost;
+
+        @Option(names = "--fix-port", paramLabel = "PORT", description = "By default the last gateway's plus 1.")
+        private @Nullable Integer fixPort;
+
+        @Option(names = "--admin-port", paramLabel = "PORT", description = "By default the last gateway's plus 1.")
+        private @Nullable Integer adminPort;
+
+        @Option(names = "--metrics-port", paramLabel = "PORT", description = "By default the last gateway's plus 1.")
+        private @Nullable Integer metricsPort;
+
+        @Override
+        void runCommand(ClusterFile file, OperatorClient client) {
+            GatewayConfig last = file.config().gateways().getLast();
+            GatewayConfig addresses = new GatewayConfig(
+                    NodeAdminCommands.checkHost("--host", host),
+                    bindHost == null ? host : NodeAdminCommands.checkHost("--bind-host", bindHost),
+                    Objects.requireNonNullElse(fixPort, last.fixPort() + 1),
+                    Objects.requireNonNullElse(adminPort, last.adminPort() + 1),
+                    Objects.requireNonNullElse(metricsPort, last.metricsPort() == 0 ? 0 : last.metricsPort() + 1),
+                    /* isRetired= */ false);
+            NodeId gateway = NodeId.ofGateway(file.config().gateways().size());
+            KeyFiles keys = file.keyFiles();
+            boolean needsKey = !keys.readCredentials().isEmpty();
+            file.addGateway(addresses, () -> commitMembership(client, gateway, /* isRetired= */ false));
+            if (needsKey) {
+                keys.addCredential(gateway.toString(), CredentialsFile.formatRole(Credential.Role.NODE));
+            }
+            output.printResult(
+                    "Added " + gateway + ". Copy " + file.path() + (needsKey ? " and " + keys.credentialsPath() : "")
+                            + " to every host, then start it on " + host
+                            + (needsKey ? " with " + keys.getPrivateKeyPath(gateway.toString()) : "") + ".",
+                    new Row()
+                            .addValue("node", gateway.toString())
+                            .addValue("host", host)
+                            .addValue("fix_port", addresses.fixPort()));
+        }
+    }
+
+    /** {@code holdfast retire-gateway}. */
+    @Command(
+            name = "retire-gateway",
+            description = "Remove a stopped gateway from the cluster for good, without a restart of any node.")
+    public static final class RetireGateway extends AdminCommand {
+        @Parameters(paramLabel = "GATEWAY", description = "For example gateway-2.")
+        private String gatewayName = "";
+
+        @Override
+        void runCommand(ClusterFile file, OperatorClient client) {
+            NodeId gateway = NodeNames.parseNode(file.config(), NodeId.Kind.GATEWAY, gatewayName);
+            List<Credential> credentials = file.keyFiles().readCredentials();
+            List<BrokerEntry> brokers = FileStatus.isPresent(file.getBrokersPath()) ? file.readBrokers() : List.of();
+            if (file.config().getGatewaySet().countMembers() == 1) {
+                throw new CommandException(
+                        CommandException.REFUSED, gateway + " is the last gateway; add another first");
+            }
+            if (client.queryNode(gateway).state() != null) {
+                throw new CommandException(
+                        CommandException.REFUSED, gateway + " is still running; drain and stop it first");
+            }
+            file.retireGateway(gateway.index(), () -> {
+                // Below cluster version 3 this is refused, but the leader then activates that version without the
+                // gateway.
+                if (!client.commitCommands(List.of(Requests.encodeSetGatewayMembership(gateway.index(), true)))
+                        .contains(CommandOutcome.OK)) {
+                    commitMembership(client, gateway, /* isRetired= */ true);
+                }
+            });
+            if (!credentials.isEmpty()) {
+                file.keyFiles()
+                        .writeCredentials(credentials.stream()
+                                .filter(credential -> !credential.name().equals(gateway.toString()))
+                                .toList());
+            }
+            List<String> changedNames = reassignBrokers(ClusterFile.readFile(file.path()), brokers, gateway);
+            output.printResult(
+                    "Retired " + gateway + ". Copy " + file.path()
+                            + (credentials.isEmpty()
+                                    ? ""
+                                    : " and " + file.keyFiles().credentialsPath()) + " to every host."
+                            + (changedNames.isEmpty()
+                                    ? ""
+                                    : " Send these brokers their new rows of " + file.getBrokersPath() + ": "
+                                            + String.join(", ", changedNames)),
+                    new Row().addValue("node", gateway.toString()).addValue("changed_sessions", changedNames));
+        }
+
+        /** A session of the retired gateway gets its backup as its primary, and one that it backed up gets the next gateway. */
+        private static List<String> reassignBrokers(ClusterFile file, List<BrokerEntry> brokers, NodeId retired) {
+            List<GatewayConfig> gateways = file.config().gateways();
+            GatewayConfig address = gateways.get(retired.index());
+            List<String> changedNames = new ArrayList<>();
+            List<BrokerEntry> newBrokers = new ArrayList<>();
+            for (BrokerEntry broker : brokers) {
+                boolean isPrimary = broker.gateway().equalsIgnoreCase(retired.toString());
+                if (isPrimary
+                        || (broker.backupHost().equals(address.host()) && broker.backupPort() == address.fixPort())) {
+                    changedNames.add(broker.senderCompId());
+                    newBrokers.add(broker.withPrimary(
+                            gateways,
+                            isPrimary
+                                    ? file.config().getGatewaySet().findNextMember(retired.index())
+                                    : NodeNames.parseNode(file.config(), broker.gateway())
+                                            .index()));
+                } else {
+                    newBrokers.add(broker);
+                }
+            }
+            if (!changedNames.isEmpty()) {
+                BrokersFile.writeBrokers(file.getBrokersPath(), newBrokers);
+            }
+            return changedNames;
+        }
+    }
+
+    private static void commitMembership(OperatorClient client, NodeId gateway, boolean isRetired) {
+        String description = (isRetired ? "retiring " : "adding ") + gateway;
+        client.requireVersion3(description);
+        client.commitCommand(Requests.encodeSetGatewayMembership(gateway.index(), isRetired), description);
+    }
+}

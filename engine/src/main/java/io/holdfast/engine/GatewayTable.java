@@ -1,0 +1,36 @@
+package io.holdfast.engine;
+
+import io.holdfast.engine.memory.LongTable;
+import io.holdfast.engine.memory.StateMemory;
+import io.holdfast.protocol.GatewaySet;
+
+/** The gateways that operators have added or retired. Those of the first cluster.toml are not in the log. */
+final class GatewayTable {
+    private static final long ID_COUNT_ROW = 0;
+    private static final long CHANGE_COUNT_ROW = 1;
+    private static final long FIRST_RETIRED_FLAG_ROW = 2;
+
+    private final LongTable rows;
+
+    GatewayTable(StateMemory memory) {
+        rows = new LongTable(memory, "gateways", 1);
+    }
+
+    void setMembership(int clientId, boolean isRetired) {
+        rows.raiseValue(ID_COUNT_ROW, 0, clientId + 1L);
+        rows.addValue(CHANGE_COUNT_ROW, 0, 1);
+        rows.setFlag(FIRST_RETIRED_FLAG_ROW + clientId, 0, isRetired);
+    }
+
+    boolean isRetired(int clientId) {
+        return rows.getFlag(FIRST_RETIRED_FLAG_ROW + clientId, 0);
+    }
+
+    long getChangeCount() {
+        return rows.getValue(CHANGE_COUNT_ROW, 0);
+    }
+
+    GatewaySet toGatewaySet() {
+        return GatewaySet.ofPredicate((int) rows.getValue(ID_COUNT_ROW, 0), this::isRetired);
+    }
+}

@@ -1,0 +1,88 @@
+package io.holdfast.engine.session;
+
+import io.holdfast.engine.memory.LongTable;
+import io.holdfast.engine.memory.StateMemory;
+import java.util.concurrent.TimeUnit;
+import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
+
+/** The sessions that a drain or a move has logged out, until their next Logon. Cancel-on-disconnect waits for a deadline. */
+public final class MovingSessions {
+    /** Holds a time at or before the earliest deadline, or {@link #NOT_MOVING} if there is none. */
+    private static final long NEXT_DEADLINE_ROW = 0;
+
+    private static final long MOVING_COUNT_ROW = 1;
+    private static final long FIRST_SESSION_ROW = 2;
+
+    // A session's row holds its deadline in log time, or one of these.
+    private static final long NOT_MOVING = 0;
+    private static final long OVERDUE = -1;
+
+    private final LongTable rows;
+    private final SessionDirectory directory;
+    private final IntConsumer cancelOnDisconnect;
+    private long entryTimeNs;
+
+    public MovingSessions(StateMemory memory, SessionDirectory directory, IntConsumer cancelOnDisconnect) {
+        this.directory = directory;
+        this.cancelOnDisconnect = cancelOnDisconnect;
+        rows = new LongTable(memory, "moving-sessions", 1);
+    }
+
+    /** Fires the deadlines that the entry's time has reached. Returns true if it has scanned the sessions. */
+    public boolean startEntry(long timestampNs) {
+        entryTimeNs = timestampNs;
+        long nextDeadlineNs = rows.getValue(NEXT_DEADLINE_ROW, 0);
+        if (nextDeadlineNs == NOT_MOVING || timestampNs < nextDeadlineNs) {
+            return false;
+        }
+        rows.setValue(NEXT_DEADLINE_ROW, 0, NOT_MOVING);
+        for (int sessionId = 0; sessionId < directory.getSessionCount(); sessionId++) {
+            long deadlineNs = getDeadlineNs(sessionId);
+            if (deadlineNs > timestampNs) {
+                lowerNextDeadline(deadlineNs);
+            } else if (deadlineNs > NOT_MOVING) {
+                rows.setValue(FIRST_SESSION_ROW + sessionId, 0, OVERDUE);
+                cancelOnDisconnect.accept(sessionId);
+            }
+        }
+        return true;
+    }
+
+    /** Applies the policy of a session that has no connection, unless its deadline is still ahead. */
+    public void cancelUnlessMoving(int sessionId) {
+        if (getDeadlineNs(sessionId) <= NOT_MOVING) {
+            cancelOnDisconnect.accept(sessionId);
+        }
+    }
+
+    /** Returns the enabled sessions that have not logged on again, before or after their deadline. */
+    public IntStream streamAbsentSessions() {
+        return IntStream.range(0, rows.getValue(MOVING_COUNT_ROW, 0) == 0 ? 0 : directory.getSessionCount())
+                .filter(sessionId -> getDeadlineNs(sessionId) != NOT_MOVING && directory.isEnabled(sessionId));
+    }
+
+    void startMove(int sessionId, int timeoutS) {
+        long deadlineNs = entryTimeNs + TimeUnit.SECONDS.toNanos(timeoutS);
+        rows.setValue(FIRST_SESSION_ROW + sessionId, 0, deadlineNs);
+        rows.addValue(MOVING_COUNT_ROW, 0, 1);
+        lowerNextDeadline(deadlineNs);
+    }
+
+    void finishMove(int sessionId) {
+        if (getDeadlineNs(sessionId) != NOT_MOVING) {
+            rows.setValue(FIRST_SESSION_ROW + sessionId, 0, NOT_MOVING);
+            rows.addValue(MOVING_COUNT_ROW, 0, -1);
+        }
+    }
+
+    private long getDeadlineNs(int sessionId) {
+        return rows.getValue(FIRST_SESSION_ROW + sessionId, 0);
+    }
+
+    private void lowerNextDeadline(long deadlineNs) {
+        long nextDeadlineNs = rows.getValue(NEXT_DEADLINE_ROW, 0);
+        rows.setValue(
+                NEXT_DEADLINE_ROW, 0, nextDeadlineNs == NOT_MOVING ? deadlineNs : Math.min(nextDeadlineNs, deadlineNs));
+    }
+}

@@ -1,0 +1,115 @@
+package io.holdfast.simulation;
+
+import static io.holdfast.simulation.Durations.MILLISECOND_NS;
+import static io.holdfast.simulation.Durations.SECOND_NS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.holdfast.config.MatcherSettings;
+import io.holdfast.config.SessionLimits;
+import io.holdfast.loadgen.check.Counter;
+import io.holdfast.loadgen.history.EventType;
+import io.holdfast.loadgen.history.SessionHistory;
+import io.holdfast.protocol.sbe.FixVersion;
+import io.holdfast.protocol.sbe.SelfTradePolicy;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Drains and moves sessions that have cancel-on-disconnect, under a load at which requests cross each Logout. */
+class DrainScenarioTest {
+    private static final int SESSION_COUNT = 6;
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void costsOnlyReconnects(boolean killsLeader) {
+        Simulation simulation = createSimulation(3, 6000);
+
+        simulation.runWithFaults(() -> {
+            for (GatewayMember gateway : simulation.cluster.gateways) {
+                simulation.markGatewayFault(gateway.id.toString(), 0);
+                SimulatedOperator.setDraining(simulation.simulator, gateway, true, 90);
+                simulation.simulator.runFor(2 * MILLISECOND_NS);
+                if (killsLeader) {
+                    simulation.cluster.findLeader().orElseThrow().node.kill();
+                }
+                simulation.simulator.runFor(400 * MILLISECOND_NS);
+                assertThat(gateway.getGauge("gateway_sessions")).isZero();
+                assertThat(simulation.getLoggedOnCount()).isEqualTo(SESSION_COUNT);
+                gateway.node.kill();
+                simulation.cluster.repairAll();
+                simulation.cluster.waitUntilLive();
+            }
+            assertThat(simulation.cluster.findLeader().orElseThrow().getGauge("absent_sessions"))
+                    .isZero();
+        });
+
+        assertThat(simulation.report.getFailures()).isEmpty();
+        assertThat(getCount(simulation, Counter.LOGOUTS)).isGreaterThanOrEqualTo(SESSION_COUNT);
+        assertThat(getCount(simulation, Counter.BROKER_RESEND_REQUESTS)).isPositive();
+        assertThat(List.of(
+                        Counter.ORDER_REJECTS,
+                        Counter.OTHER_CANCEL_REJECTS,
+                        Counter.BUSINESS_REJECTS,
+                        Counter.UNSOLICITED_CANCELS,
+                        Counter.ABANDONED_REQUESTS,
+                        Counter.VENUE_RESEND_REQUESTS,
+                        Counter.REPEATED_REPORTS,
+                        Counter.DISCONNECTS))
+                .allSatisfy(counter -> assertThat(getCount(simulation, counter))
+                        .as(counter.name())
+                        .isZero());
+        for (SessionHistory history : simulation.getRecording().sessions()) {
+            assertThat(Scenarios.listEvents(history, event -> event.getType() == EventType.LOGON))
+                    .allMatch(logon -> logon.getSeqNum() < simulation.plan.getSequenceLease());
+        }
+    }
+
+    @Test
+    void cancelsOrdersOfSessionsThatMissTheTimeoutAlsoAfterRestart() {
+        Simulation simulation = createSimulation(1, 200);
+
+        simulation.runWithFaults(() -> {
+            GatewayMember gateway = simulation.cluster.gateways.getFirst();
+            MatcherMember matcher = simulation.cluster.matchers.getFirst();
+            simulation.markGatewayFault(gateway.id.toString(), 0);
+            SimulatedOperator.setDraining(simulation.simulator, gateway, true, 2);
+            simulation.simulator.runFor(300 * MILLISECOND_NS);
+            long restingCount = matcher.getGauge("resting_orders");
+            assertThat(restingCount).isGreaterThan(200);
+            simulation.cluster.matchers.forEach(member -> member.node.kill());
+            simulation.cluster.repairAll();
+            simulation.simulator.runFor(1500 * MILLISECOND_NS);
+            assertThat(matcher.getGauge("resting_orders")).isEqualTo(restingCount);
+
+            simulation.simulator.runFor(SECOND_NS);
+
+            assertThat(matcher.getGauge("resting_orders")).isLessThan(restingCount / 2);
+            assertThat(matcher.getGauge("absent_sessions")).isEqualTo(SESSION_COUNT);
+            SimulatedOperator.setDraining(simulation.simulator, gateway, false, 0);
+        });
+
+        assertThat(simulation.report.getFailures()).isEmpty();
+    }
+
+    private static Simulation createSimulation(int gatewayCount, int rate) {
+        return Scenarios.createSimulation(
+                1,
+                new Scenarios.Scale(3, gatewayCount, SESSION_COUNT, rate, Duration.ofSeconds(4)),
+                MatcherSettings.DEFAULT,
+                index -> ClusterPlan.createSession(
+                        index,
+                        FixVersion.FIX_4_4,
+                        /* dropCopy= */ false,
+                        /* cancelOnDisconnect= */ true,
+                        /* resetAtEndOfDay= */ false,
+                        SelfTradePolicy.ALLOW,
+                        SessionLimits.NONE),
+                300);
+    }
+
+    private static long getCount(Simulation simulation, Counter counter) {
+        return simulation.report.getCount("brokers " + counter);
+    }
+}
