@@ -38,14 +38,19 @@ public record MachineProfile(int coreCount, int nodesPerHost) {
         return coreCount >= nodesPerHost + SPARE_CORE_COUNT;
     }
 
+    public boolean hasCorePerThread() {
+        return coreCount >= SPINNING_CORES_PER_NODE * nodesPerHost;
+    }
+
     /**
      * A loop that spins on a shared core takes it from the node that it waits for, or from a worker. Matchers are few
      * and each order passes them three times, so they get spare cores first.
      */
     public Duration getSpinTime(NodeId.Kind kind) {
-        int requiredCount =
-                kind == NodeId.Kind.MATCHER ? countCoresForSpinningMatchers() : SPINNING_CORES_PER_NODE * nodesPerHost;
-        return coreCount >= requiredCount ? DEDICATED_SPIN_TIME : Duration.ZERO;
+        boolean hasCores = kind == NodeId.Kind.MATCHER
+                ? coreCount >= countCoresForSpinningMatchers()
+                : hasCoresForMatcherThreads() || hasCorePerThread();
+        return hasCores ? DEDICATED_SPIN_TIME : Duration.ZERO;
     }
 
     /** Returns how many of an engine's helper threads, which run only under a backlog, fit beside the nodes' own. */

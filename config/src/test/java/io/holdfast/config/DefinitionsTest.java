@@ -101,7 +101,8 @@ class DefinitionsTest {
     void spinsAndUsesShortestTimeoutOnlyWithCoresToSpare() {
         assertThat(new MachineProfile(32, 17).getMinFailureTimeout()).hasMillis(5);
         assertThat(new MachineProfile(4, 1).getSpinTime(NodeId.Kind.GATEWAY)).isPositive();
-        assertThat(new MachineProfile(32, 17).getSpinTime(NodeId.Kind.GATEWAY)).isZero();
+        assertThat(new MachineProfile(32, 17).getSpinTime(NodeId.Kind.GATEWAY)).isPositive();
+        assertThat(new MachineProfile(28, 17).getSpinTime(NodeId.Kind.GATEWAY)).isZero();
         assertThat(new MachineProfile(32, 17).getSpinTime(NodeId.Kind.MATCHER)).isPositive();
         assertThat(new MachineProfile(2, 5).getMinFailureTimeout()).hasMillis(100);
         assertThat(new MachineProfile(2, 17).getMinFailureTimeout()).hasMillis(250);

@@ -2,6 +2,7 @@ package io.holdfast.matcher;
 
 import io.holdfast.config.ClusterConfig;
 import io.holdfast.config.HostShare;
+import io.holdfast.config.MachineProfile;
 import io.holdfast.config.MatcherConfig;
 import io.holdfast.config.Metrics;
 import io.holdfast.consensus.ReplicatedLog;
@@ -47,7 +48,7 @@ public final class MatcherNode implements Agent {
     /** Creates a matcher that takes nothing from the real machine's size. */
     public MatcherNode(
             ClusterConfig config, int index, Environment environment, MatcherOptions options, LogFactory logFactory) {
-        this(config, index, environment, options, logFactory, Long.MAX_VALUE);
+        this(config, index, environment, options, logFactory, Long.MAX_VALUE, /* sharesFollowerThread= */ true);
     }
 
     private MatcherNode(
@@ -56,10 +57,10 @@ public final class MatcherNode implements Agent {
             Environment environment,
             MatcherOptions options,
             LogFactory logFactory,
-            long hostMemoryBytes) {
+            long hostMemoryBytes,
+            boolean sharesFollowerThread) {
         engineLoop = environment;
-        // Gateways spin only where every node has cores to spare.
-        sharesFollowerThread = config.gatewaySpinTime().isZero();
+        this.sharesFollowerThread = sharesFollowerThread;
         ChildLoop ioChild = createLoop("gateway-io", options);
         ChildLoop consensusChild = createLoop("consensus", options);
         ioLoop = ioChild.environment();
@@ -125,7 +126,10 @@ public final class MatcherNode implements Agent {
     /** Creates a matcher on the Raft log, sized for this machine. It opens the data directory and binds its port. */
     public static MatcherNode createForProduction(ClusterConfig config, int index, Environment environment) {
         MatcherOptions options = MatcherOptions.createForMachine(config, index, environment.getDisk());
-        return new MatcherNode(config, index, environment, options, RaftLog::new, HostShare.detectMemoryBytes());
+        boolean sharesFollowerThread = !MachineProfile.detectProfile(config.matchers(), config.gateways())
+                .hasCorePerThread();
+        return new MatcherNode(
+                config, index, environment, options, RaftLog::new, HostShare.detectMemoryBytes(), sharesFollowerThread);
     }
 
     public Metrics getMetrics() {

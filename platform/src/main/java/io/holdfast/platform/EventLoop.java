@@ -11,6 +11,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -59,6 +60,7 @@ public final class EventLoop implements Environment, Executor, AutoCloseable {
     private final List<Thread> childThreads = new ArrayList<>();
     private final LoopLease lease = new LoopLease();
     private Agent agent = _ -> 0;
+    private @Nullable PollPacer pacer;
     private boolean isThreadShared;
     private volatile boolean isSpinning;
     private volatile boolean isWakeUpRequested;
@@ -135,7 +137,7 @@ public final class EventLoop implements Environment, Executor, AutoCloseable {
 
     private int pollEvents(long timeoutMs) {
         wakeUpDeadlineNs = Long.MAX_VALUE;
-        return pollNetwork(timeoutMs) + pollWorkers() + runCommands();
+        return pollNetworkPaced(timeoutMs) + pollWorkers() + runCommands();
     }
 
     private int runAgent(long nowNs) {
@@ -185,9 +187,9 @@ public final class EventLoop implements Environment, Executor, AutoCloseable {
         }
     }
 
-    /** Trades latency for CPU time while the sockets are busy; see {@link PollPacer}. Call it before {@link #run}. */
+    /** Trades latency for CPU time while the sockets are busy and the loop may not spin; see {@link PollPacer}. Call it before {@link #run}. */
     public void enablePollPacing() {
-        network.enablePollPacing();
+        pacer = new PollPacer();
     }
 
     /** Opens a TCP connection from this loop to itself, and passes each end to {@code acceptor}. It blocks briefly. */
@@ -344,6 +346,17 @@ public final class EventLoop implements Environment, Executor, AutoCloseable {
             return 0;
         }
         return Math.ceilDiv(Math.min(wakeUpDeadlineNs - spinEndNs, MAX_IDLE_NS), NANOS_PER_MILLI);
+    }
+
+    private int pollNetworkPaced(long timeoutMs) {
+        if (pacer == null || spinPolicy.maySpin()) {
+            return pollNetwork(timeoutMs);
+        }
+        LockSupport.parkNanos(pacer.computeDelayNs(clock.getNanoTime()));
+        long startNs = clock.getNanoTime();
+        int eventCount = pollNetwork(timeoutMs);
+        pacer.recordPoll(startNs, eventCount);
+        return eventCount;
     }
 
     private int pollNetwork(long timeoutMs) {

@@ -14,11 +14,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.agrona.CloseHelper;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -46,7 +44,6 @@ final class NioNetwork implements Network {
             Thread.ofPlatform().name("resolver-", 0).daemon().factory());
 
     private long acceptRetryNs;
-    private @Nullable PollPacer pacer;
 
     NioNetwork(EventLoop loop, Clock clock) {
         this.loop = loop;
@@ -93,23 +90,8 @@ final class NioNetwork implements Network {
         return connection;
     }
 
-    void enablePollPacing() {
-        pacer = new PollPacer();
-    }
-
     /** Dispatches the ready events and returns their count. A {@code timeoutMs} of 0 does not block. */
     int poll(long timeoutMs) {
-        if (pacer == null) {
-            return selectEvents(timeoutMs);
-        }
-        LockSupport.parkNanos(pacer.computeDelayNs(clock.getNanoTime()));
-        long startNs = clock.getNanoTime();
-        int eventCount = selectEvents(timeoutMs);
-        pacer.recordPoll(startNs, eventCount);
-        return eventCount;
-    }
-
-    private int selectEvents(long timeoutMs) {
         if (!suspendedListeners.isEmpty() && clock.getNanoTime() >= acceptRetryNs) {
             suspendedListeners.forEach(key -> key.interestOps(SelectionKey.OP_ACCEPT));
             suspendedListeners.clear();

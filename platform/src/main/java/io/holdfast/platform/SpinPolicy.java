@@ -48,6 +48,10 @@ final class SpinPolicy {
         return isEnabled && (wasBusy || isWindowBusy()) ? busySpinNs : 0;
     }
 
+    boolean maySpin() {
+        return isEnabled && busySpinNs > 0;
+    }
+
     private boolean isWindowBusy() {
         return workCount >= MIN_BUSY_WORK_COUNT || workNs >= MIN_BUSY_WORK_NS;
     }

@@ -26,7 +26,7 @@ final class NodeRunner {
     private static final Logger LOG = LoggerFactory.getLogger(NodeRunner.class);
     private static final Duration SHUTDOWN_TIMEOUT = Duration.ofSeconds(5);
 
-    /** A worker's next task follows its last one more closely than a node's next message does. */
+    /** A matcher's workers spin too. A worker's next task follows its last one more closely than a node's next message does. */
     private static final double WORKER_SPIN_SHARE = 0.4;
 
     /** {@code shutdownRequest} takes the action to run once the node has handed its work over. */
@@ -36,9 +36,9 @@ final class NodeRunner {
 
     /** Returns the exit code. An error before the node has started is thrown instead. */
     static int runNode(ClusterConfig config, NodeId nodeId, Path dataDirectory, Function<Environment, Node> factory) {
-        long spinNs =
-                (nodeId.kind() == NodeId.Kind.MATCHER ? config.matcherSpinTime() : config.gatewaySpinTime()).toNanos();
-        EventLoop.Options options = new EventLoop.Options(spinNs, (long) (spinNs * WORKER_SPIN_SHARE));
+        boolean isMatcher = nodeId.kind() == NodeId.Kind.MATCHER;
+        long spinNs = (isMatcher ? config.matcherSpinTime() : config.gatewaySpinTime()).toNanos();
+        EventLoop.Options options = new EventLoop.Options(spinNs, isMatcher ? (long) (spinNs * WORKER_SPIN_SHARE) : 0);
         Certificates certificates = Certificates.readCertificates(config, nodeId, Instant.now());
         CompletableFuture<Integer> exitCode = new CompletableFuture<>();
         // The HTTP server loads its classes before the node exists, so that no timer of the node runs meanwhile.
@@ -51,13 +51,14 @@ final class NodeRunner {
                     nodeId,
                     dataDirectory,
                     ProcessHandle.current().pid());
-            if (nodeId.kind() == NodeId.Kind.GATEWAY && spinNs == 0) {
+            if (!isMatcher) {
                 loop.enablePollPacing();
             }
             Node node = factory.apply(loop);
             certificates.addMetrics(node.metrics());
             addVersionMetrics(node.metrics(), config);
             server.publishMetrics(node.metrics());
+            placeThreads(config, nodeId, loop, node.metrics());
             Runtime.getRuntime().addShutdownHook(new Thread(() -> shutDown(loop, node, exitCode), "shutdown"));
             exitCode.complete(runLoop(loop, node.agent(), server));
         } catch (UncheckedIOException e) {
@@ -73,6 +74,28 @@ final class NodeRunner {
                 .setValue(1);
         metrics.addGauge("max_cluster_version", "The highest cluster version that this node supports.")
                 .setValue(config.maxClusterVersion());
+    }
+
+    /** A gateway gives up spinning when other processes need its core. The few matchers keep it. */
+    private static void placeThreads(ClusterConfig config, NodeId nodeId, EventLoop loop, Metrics metrics) {
+        boolean isMatcher = nodeId.kind() == NodeId.Kind.MATCHER;
+        if ((isMatcher ? config.matcherSpinTime() : config.gatewaySpinTime()).isZero()) {
+            return;
+        }
+        String host = isMatcher
+                ? config.matchers().get(nodeId.index()).host()
+                : config.gateways().get(nodeId.index()).host();
+        Metrics.Gauge gauge = metrics.addGauge("cpu_contended", "1 while the event loop often waits for a core.");
+        ThreadPlacement.startPlacing(
+                config,
+                host,
+                state -> loop.execute(() -> {
+                    boolean isContended = state == PlacementPolicy.State.CONTENDED;
+                    gauge.setValue(isContended ? 1 : 0);
+                    if (!isMatcher) {
+                        loop.setSpinEnabled(!isContended);
+                    }
+                }));
     }
 
     private static int runLoop(EventLoop loop, Agent agent, MonitoringServer server) {
