@@ -11,6 +11,7 @@ import io.holdfast.protocol.MessageLayout;
 import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.CheckDefinitionsDecoder;
 import io.holdfast.protocol.sbe.CommandOutcome;
+import io.holdfast.protocol.sbe.ListClosedDaysDecoder;
 import io.holdfast.protocol.sbe.ListControlsDecoder;
 import io.holdfast.protocol.sbe.ListHistoryDecoder;
 import io.holdfast.protocol.sbe.ListInstrumentsDecoder;
@@ -20,6 +21,7 @@ import io.holdfast.protocol.sbe.ListSessionsDecoder;
 import io.holdfast.protocol.sbe.OperatorCommandDecoder;
 import io.holdfast.protocol.sbe.QueryCredentialsDecoder;
 import io.holdfast.protocol.sbe.QueryNodeDecoder;
+import io.holdfast.protocol.sbe.ReadArchiveBlockDecoder;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.agrona.DirectBuffer;
@@ -33,6 +35,8 @@ public final class OperatorGuard implements LinkHandler {
             ListInstrumentsDecoder.TEMPLATE_ID,
             ListControlsDecoder.TEMPLATE_ID,
             ListReportsDecoder.TEMPLATE_ID,
+            ListClosedDaysDecoder.TEMPLATE_ID,
+            ReadArchiveBlockDecoder.TEMPLATE_ID,
             ListNumberedMessagesDecoder.TEMPLATE_ID,
             CheckDefinitionsDecoder.TEMPLATE_ID,
             ListHistoryDecoder.TEMPLATE_ID,

@@ -23,6 +23,11 @@ public final class OperatorReplies {
         sendReply(link, buffer, buffer.capacity());
     }
 
+    /** Sends a last page whose items are {@code bytes}. */
+    public static void sendBytes(Link link, long commandId, byte[] bytes) {
+        sendPage(link, commandId, 0, new UnsafeBuffer(bytes), bytes.length);
+    }
+
     public static void sendPage(Link link, long commandId, long nextCursor, DirectBuffer items, int itemBytes) {
         ExpandableArrayBuffer page = new ExpandableArrayBuffer();
         int bodyLength = new ResultPageEncoder()

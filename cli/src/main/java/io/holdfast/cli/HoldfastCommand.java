@@ -1,8 +1,8 @@
 package io.holdfast.cli;
 
 import io.holdfast.cli.admin.ApplyConfigCommand;
-import io.holdfast.cli.admin.AuditCommand;
 import io.holdfast.cli.admin.CanStopCommand;
+import io.holdfast.cli.admin.ArchiveCommand;
 import io.holdfast.cli.admin.CredentialsCommand;
 import io.holdfast.cli.admin.FirmsCommand;
 import io.holdfast.cli.admin.HistoryCommand;
@@ -21,6 +21,8 @@ import io.holdfast.cli.load.LoadCommand;
 import io.holdfast.cli.local.InitCommand;
 import io.holdfast.cli.local.LocalCommand;
 import io.holdfast.cli.node.NodeCommands;
+import io.holdfast.cli.records.AuditCommand;
+import io.holdfast.cli.records.ExportCommand;
 import io.holdfast.config.ConfigException;
 import io.holdfast.platform.DataDirectoryException;
 import io.holdfast.platform.UnsupportedVersionException;
@@ -60,6 +62,8 @@ public final class HoldfastCommand {
             FirmsCommand.class,
             ApplyConfigCommand.class,
             AuditCommand.class,
+            ExportCommand.class,
+            ArchiveCommand.class,
             VenueCommands.CancelFirm.class,
             VenueCommands.CloseDay.class,
             CredentialsCommand.class,

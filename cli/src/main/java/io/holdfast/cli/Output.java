@@ -2,7 +2,9 @@ package io.holdfast.cli;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.PrintStream;
 import java.io.UncheckedIOException;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -25,6 +27,10 @@ public final class Output {
         public Row addValue(String name, @Nullable Object value) {
             values.put(name, value);
             return this;
+        }
+
+        public Map<String, @Nullable Object> getValues() {
+            return values;
         }
 
         public Row addRows(String name, List<Row> rows) {
@@ -74,6 +80,10 @@ public final class Output {
                 lines.stream().map(line -> line.toString().stripTrailing()).toList());
     }
 
+    public static String formatTime(long epochNs) {
+        return Instant.EPOCH.plusNanos(epochNs).toString();
+    }
+
     /** Replaces control characters, so that text from a broker or a file cannot drive a terminal or forge a line. */
     public static String escapeControls(String text) {
         return text.replaceAll("\\p{Cc}", "?");
@@ -82,8 +92,13 @@ public final class Output {
     /** Fails once the reader has closed the pipe, which ends a command that would print forever. */
     private static void printLine(String line) {
         System.out.println(line);
-        if (System.out.checkError()) {
-            throw new CommandException("standard output is closed");
+        requireOpen(System.out);
+    }
+
+    /** Throws if a write to {@code standardOutput} has failed. */
+    public static void requireOpen(PrintStream standardOutput) {
+        if (standardOutput.checkError()) {
+            throw new CommandException("standard output is closed or full");
         }
     }
 

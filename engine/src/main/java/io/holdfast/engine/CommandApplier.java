@@ -3,6 +3,7 @@ package io.holdfast.engine;
 import io.holdfast.engine.session.SessionDirectory;
 import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.GatewaySet;
+import io.holdfast.protocol.sbe.AdvanceArchiveDecoder;
 import io.holdfast.protocol.sbe.CancelFirmOrdersDecoder;
 import io.holdfast.protocol.sbe.ClientLostDecoder;
 import io.holdfast.protocol.sbe.CloseDayDecoder;
@@ -17,6 +18,7 @@ import io.holdfast.protocol.sbe.Flag;
 import io.holdfast.protocol.sbe.MessageHeaderDecoder;
 import io.holdfast.protocol.sbe.OperatorCommandDecoder;
 import io.holdfast.protocol.sbe.RegisterClientDecoder;
+import io.holdfast.protocol.sbe.RemoveArchivedDaysDecoder;
 import io.holdfast.protocol.sbe.SetFirmBlockedDecoder;
 import io.holdfast.protocol.sbe.SetGatewayMembershipDecoder;
 import io.holdfast.protocol.sbe.SetSequenceNumbersDecoder;
@@ -78,6 +80,8 @@ final class CommandApplier {
                 applyClientLoss(new ClientLostDecoder().wrapAndApplyHeader(buffer, offset, header));
             case SetStorageQuotaDecoder.TEMPLATE_ID ->
                 setStorageQuota(new SetStorageQuotaDecoder().wrapAndApplyHeader(buffer, offset, header));
+            case AdvanceArchiveDecoder.TEMPLATE_ID ->
+                advanceArchive(new AdvanceArchiveDecoder().wrapAndApplyHeader(buffer, offset, header));
             case VerifyChecksumDecoder.TEMPLATE_ID ->
                 verifyChecksum(new VerifyChecksumDecoder().wrapAndApplyHeader(buffer, offset, header));
             case OperatorCommandDecoder.TEMPLATE_ID -> {
@@ -121,6 +125,10 @@ final class CommandApplier {
                 defineVenue(new DefineVenueDecoder().wrapAndApplyHeader(buffer, offset, header), timestampNs);
             case CloseDayDecoder.TEMPLATE_ID ->
                 closeDay(new CloseDayDecoder().wrapAndApplyHeader(buffer, offset, header), timestampNs);
+            case RemoveArchivedDaysDecoder.TEMPLATE_ID ->
+                state.closedDays.removeDays(new RemoveArchivedDaysDecoder()
+                        .wrapAndApplyHeader(buffer, offset, header)
+                        .dayCount());
             case CancelFirmOrdersDecoder.TEMPLATE_ID ->
                 cancelFirmOrders(new CancelFirmOrdersDecoder().wrapAndApplyHeader(buffer, offset, header));
             case SetFirmBlockedDecoder.TEMPLATE_ID ->
@@ -155,6 +163,13 @@ final class CommandApplier {
 
     private void setStorageQuota(SetStorageQuotaDecoder command) {
         state.matching.getStorageQuota().setMaxReportCount(command.maxReportCount());
+    }
+
+    private void advanceArchive(AdvanceArchiveDecoder command) {
+        budget.chargeOperations(OPERATIONS_PER_SCAN);
+        state.closedDays.sealDays(command.sealedDayCount());
+        state.closedDays.raiseArchivedCount(command.archivedDayCount());
+        state.reclaimer.onArchiveAdvanced(state.closedDays.getArchivedPosition());
     }
 
     private void registerClient(RegisterClientDecoder command) {

@@ -5,7 +5,6 @@ import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.sbe.DefineVenueDecoder;
 import java.time.Instant;
 import java.util.concurrent.TimeUnit;
-import java.util.function.LongConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -28,10 +27,14 @@ public final class DayCloser {
 
     private final VenueState venue;
     private final ActiveVersion version;
-    private final LongConsumer closeAction;
+    private final CloseAction closeAction;
 
-    /** {@code closeAction} ends the day, given the entry's timestamp. */
-    DayCloser(VenueState venue, ActiveVersion version, LongConsumer closeAction) {
+    /** Ends the day that was to end at {@code closeTimeNs}, in the entry with {@code timestampNs}. */
+    interface CloseAction {
+        void closeDay(long closeTimeNs, long timestampNs);
+    }
+
+    DayCloser(VenueState venue, ActiveVersion version, CloseAction closeAction) {
         this.venue = venue;
         this.version = version;
         this.closeAction = closeAction;
@@ -74,6 +77,8 @@ public final class DayCloser {
 
     /** Returns whether the day has ended. {@code scheduledTimeNs} is 0 for an operator's close. */
     boolean closeDay(long scheduledTimeNs, long timestampNs) {
+        // Of several missed closes, the first one dates the day.
+        long closeTimeNs = Math.min(getNextCloseTimeNs(), scheduledTimeNs == 0 ? timestampNs : scheduledTimeNs);
         if (scheduledTimeNs == 0) {
             startDay(timestampNs);
         } else if (scheduledTimeNs > getLastCloseTimeNs()) {
@@ -82,7 +87,7 @@ public final class DayCloser {
         } else {
             return false;
         }
-        closeAction.accept(timestampNs);
+        closeAction.closeDay(closeTimeNs, timestampNs);
         return true;
     }
 

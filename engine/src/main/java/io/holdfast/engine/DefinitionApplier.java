@@ -62,6 +62,7 @@ final class DefinitionApplier {
                 state.numbering.initializeSession(sessionId);
             }
             state.matching.defineSession(sessionId, state.directory.getFirmId(sessionId), session.sbeRewind());
+            state.archivedSessions.addSession(sessionId, state.matching.getLastExecId());
             listener.onSessionDefined(sessionId, state.directory.getVersion(sessionId));
         }
     }

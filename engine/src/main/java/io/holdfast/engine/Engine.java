@@ -1,5 +1,6 @@
 package io.holdfast.engine;
 
+import io.holdfast.engine.archive.BlockEncoder;
 import io.holdfast.engine.memory.ChunkAllocator;
 import io.holdfast.engine.store.PositionRange;
 import io.holdfast.engine.store.RecordSource;
@@ -24,6 +25,7 @@ public final class Engine implements Agent {
     private final SessionQueries sessions;
     private final VenueQueries venue;
     private final ReportQueries reports;
+    private final ArchiveQueries archive;
     private boolean isStopped;
     private long applyTimeNs;
 
@@ -38,6 +40,9 @@ public final class Engine implements Agent {
         this.sessions = new SessionQueries(lifecycle::getState);
         this.venue = new VenueQueries(lifecycle::getState);
         this.reports = new ReportQueries(lifecycle::getState, reader, environment.getClock());
+        this.archive = new ArchiveQueries(
+                lifecycle::getState,
+                new BlockEncoder(environment.getDisk(), config.store(), environment.createWorker("archive-encoder")));
     }
 
     public SessionQueries getSessions() {
@@ -46,6 +51,10 @@ public final class Engine implements Agent {
 
     public VenueQueries getVenue() {
         return venue;
+    }
+
+    public ArchiveQueries getArchive() {
+        return archive;
     }
 
     public ReportQueries getReports() {

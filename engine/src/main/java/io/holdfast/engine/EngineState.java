@@ -1,5 +1,7 @@
 package io.holdfast.engine;
 
+import io.holdfast.engine.archive.ArchivedSessions;
+import io.holdfast.engine.archive.ClosedDays;
 import io.holdfast.engine.matching.MatchingEngine;
 import io.holdfast.engine.memory.StateMemory;
 import io.holdfast.engine.pipeline.PipelineConfig;
@@ -7,6 +9,7 @@ import io.holdfast.engine.session.DayReclaimer;
 import io.holdfast.engine.session.HeldRequestTable;
 import io.holdfast.engine.session.MovingSessions;
 import io.holdfast.engine.session.ReportStreams;
+import io.holdfast.engine.session.RunRecorder;
 import io.holdfast.engine.session.SequenceRuns;
 import io.holdfast.engine.session.SessionDirectory;
 import io.holdfast.engine.session.SessionNumbering;
@@ -35,6 +38,8 @@ final class EngineState {
     final HeldRequestTable heldRequests;
     final SessionNumbering numbering;
     final DayReclaimer reclaimer;
+    final ArchivedSessions archivedSessions;
+    final ClosedDays closedDays;
 
     /** Local to this replica. */
     @Nullable
@@ -53,10 +58,11 @@ final class EngineState {
         this.directory = new SessionDirectory(memory);
         this.stagedDefinitions = new StagedDefinitions(memory);
         this.streams = new ReportStreams(memory);
-        this.runs = new SequenceRuns(memory, streams, store.getSegments());
+        RunRecorder runRecorder = new RunRecorder(memory, streams, store);
+        this.runs = new SequenceRuns(memory, streams, store.getSegments(), runRecorder);
 
-        this.matching =
-                new MatchingEngine(memory, new ReportRouter(store, streams, directory, venue, listener), pipeline);
+        this.matching = new MatchingEngine(
+                memory, new ReportRouter(store, streams, runRecorder, directory, venue, listener), pipeline);
         this.sessions = new SessionTable(memory, directory, streams, matching::hasUnreportedExpiries);
         this.heldRequests = new HeldRequestTable(
                 memory,
@@ -70,6 +76,12 @@ final class EngineState {
         this.numbering =
                 new SessionNumbering(directory, sessions, streams, runs, store, heldRequests, movingSessions, listener);
         this.reclaimer = new DayReclaimer(memory, directory, sessions, streams, runs, store.getSegments());
+        this.archivedSessions = new ArchivedSessions(memory, directory);
+        this.closedDays = new ClosedDays(
+                memory,
+                store.getSegments(),
+                archivedSessions,
+                dayStartPosition -> runs.storeLastRuns(directory.getSessionCount(), dayStartPosition));
         this.dayCloser = new DayCloser(venue, version, this::closeDay);
     }
 
@@ -83,8 +95,15 @@ final class EngineState {
         return matching.hasBackgroundWork() || reclaimer.isRunning();
     }
 
-    private void closeDay(long timestampNs) {
-        reclaimer.startPass(timestampNs);
+    /** Runs once, at the activation of cluster version 3. */
+    void startArchive() {
+        archivedSessions.importSessions();
+        closedDays.importRetainedDays(reclaimer.getRetention());
+    }
+
+    private void closeDay(long closeTimeNs, long timestampNs) {
+        closedDays.closeDay(closeTimeNs);
+        reclaimer.startPass(timestampNs, closedDays.getArchivedPosition());
         matching.closeDay();
         heldRequests.onDayClosed();
         numbering.scheduleResets();

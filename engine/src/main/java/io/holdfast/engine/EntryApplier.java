@@ -22,6 +22,7 @@ final class EntryApplier {
     private final StepBudget budget;
     private final BatchApplier batches;
     private final CommandApplier commands;
+    private final Runnable startArchive;
     private int appliedLength;
     private boolean isEntryStarted;
 
@@ -34,6 +35,7 @@ final class EntryApplier {
         this.venue = state.venue;
         this.matching = state.matching;
         this.budget = budget;
+        this.startArchive = state::startArchive;
         this.batches = new BatchApplier(state, pipeline, budget, listener);
         this.commands = new CommandApplier(state, budget, listener);
     }
@@ -84,7 +86,11 @@ final class EntryApplier {
             throw new UnknownCommandException("it activates cluster version " + clusterVersion
                     + ", and this release supports up to " + maxClusterVersion);
         }
+        boolean startsVersion3 = !version.isAtLeast(ClusterVersion.V3) && clusterVersion >= ClusterVersion.V3;
         version.raiseVersion(clusterVersion);
+        if (startsVersion3) {
+            startArchive.run();
+        }
         if (version.isAtLeast(ClusterVersion.V3)) {
             matching.startLinkingClOrdIds();
         }

@@ -6,6 +6,7 @@ import static io.holdfast.protocol.Messages.LENGTH_PREFIX_SIZE;
 import io.holdfast.protocol.MessageLayout;
 import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.ActivateVersionDecoder;
+import io.holdfast.protocol.sbe.AdvanceArchiveDecoder;
 import io.holdfast.protocol.sbe.CancelFirmOrdersDecoder;
 import io.holdfast.protocol.sbe.ClientLostDecoder;
 import io.holdfast.protocol.sbe.CloseDayDecoder;
@@ -23,6 +24,7 @@ import io.holdfast.protocol.sbe.NoOperationDecoder;
 import io.holdfast.protocol.sbe.OperatorCommandDecoder;
 import io.holdfast.protocol.sbe.OrderRequestDecoder;
 import io.holdfast.protocol.sbe.RegisterClientDecoder;
+import io.holdfast.protocol.sbe.RemoveArchivedDaysDecoder;
 import io.holdfast.protocol.sbe.RequestBatchDecoder;
 import io.holdfast.protocol.sbe.SequenceRecordDecoder;
 import io.holdfast.protocol.sbe.SetFirmBlockedDecoder;
@@ -70,6 +72,7 @@ public final class MessageValidator {
                 TickDecoder.class,
                 OperatorCommandDecoder.class,
                 VerifyChecksumDecoder.class,
+                AdvanceArchiveDecoder.class,
                 ActivateVersionDecoder.class,
                 SetStorageQuotaDecoder.class);
         addLayouts(
@@ -78,6 +81,7 @@ public final class MessageValidator {
                 DefineInstrumentDecoder.class,
                 DefineVenueDecoder.class,
                 CloseDayDecoder.class,
+                RemoveArchivedDaysDecoder.class,
                 CancelFirmOrdersDecoder.class,
                 SetSequenceNumbersDecoder.class,
                 SetGatewayMembershipDecoder.class,

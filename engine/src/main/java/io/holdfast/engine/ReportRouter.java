@@ -3,20 +3,20 @@ package io.holdfast.engine;
 import io.holdfast.engine.matching.ReportSink;
 import io.holdfast.engine.memory.PrefetchQueue;
 import io.holdfast.engine.session.ReportStreams;
+import io.holdfast.engine.session.RunRecorder;
 import io.holdfast.engine.session.SessionDirectory;
 import io.holdfast.engine.store.ReportStore;
 import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.ReportDecoder;
-import io.holdfast.protocol.sbe.RequestType;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.IntArrayList;
 
 /** Stores each report once, and appends it to its session's stream and to those of the firm's drop copies. */
 final class ReportRouter implements ReportSink {
-    private static final byte EXEC_TYPE_ORDER_STATUS = 'I';
 
     private final ReportStore store;
     private final ReportStreams streams;
+    private final RunRecorder runRecorder;
     private final SessionDirectory directory;
     private final VenueState venue;
     private final EngineListener listener;
@@ -25,11 +25,13 @@ final class ReportRouter implements ReportSink {
     ReportRouter(
             ReportStore store,
             ReportStreams streams,
+            RunRecorder runRecorder,
             SessionDirectory directory,
             VenueState venue,
             EngineListener listener) {
         this.store = store;
         this.streams = streams;
+        this.runRecorder = runRecorder;
         this.directory = directory;
         this.venue = venue;
         this.listener = listener;
@@ -37,12 +39,16 @@ final class ReportRouter implements ReportSink {
 
     @Override
     public void onReport(int sessionId, DirectBuffer buffer, int offset, int length) {
+        boolean mayHaveDropCopy = directory.mayHaveDropCopy(sessionId);
+        boolean isDropCopy = mayHaveDropCopy && directory.isDropCopy(sessionId);
+        if (isDropCopy) {
+            // The answer to its mass status names the session that owns the order.
+            runRecorder.storeRecipient(sessionId, 0);
+        }
         long locator = store.appendMessage(buffer, offset, length, sessionId);
         venue.recordReport();
         listener.onReportAppended(sessionId, streams.appendReport(sessionId, locator), buffer, offset, length);
-        if (directory.mayHaveDropCopy(sessionId)
-                && !directory.isDropCopy(sessionId)
-                && !isStatusAnswer(buffer, offset)) {
+        if (mayHaveDropCopy && !isDropCopy && isOrderEvent(buffer, offset)) {
             IntArrayList copySessions = directory.getDropCopySessions(sessionId);
             for (int i = 0; i < copySessions.size(); i++) {
                 int copyId = copySessions.getInt(i);
@@ -67,10 +73,8 @@ final class ReportRouter implements ReportSink {
         streams.prefetchStreamEnd(sessionId, queue);
     }
 
-    private boolean isStatusAnswer(DirectBuffer buffer, int offset) {
+    private boolean isOrderEvent(DirectBuffer buffer, int offset) {
         report.wrap(buffer, offset + Messages.HEADER_LENGTH, ReportDecoder.BLOCK_LENGTH, ReportDecoder.SCHEMA_VERSION);
-        return report.execType() == EXEC_TYPE_ORDER_STATUS
-                || report.requestType() == RequestType.STATUS
-                || report.requestType() == RequestType.MASS_STATUS;
+        return Messages.isOrderEvent(report);
     }
 }

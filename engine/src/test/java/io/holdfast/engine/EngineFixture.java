@@ -10,6 +10,7 @@ import static io.holdfast.engine.TestMessages.encodeTick;
 import static io.holdfast.engine.TestMessages.encodeVenue;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.holdfast.engine.archive.ClosedDays;
 import io.holdfast.platform.FileExtent;
 import io.holdfast.platform.IoPacer;
 import io.holdfast.platform.SnapshotCheck;
@@ -110,7 +111,17 @@ final class EngineFixture {
                 encodeRegistration(clientId, engine.getSessions().getClientIncarnation(clientId) + 1, journalMark));
     }
 
+    /** Also commits that a majority has archived every closed day, which lets the engine reclaim them. */
     void finishBackgroundWork() {
+        runTicks();
+        ClosedDays days = engine.getArchive().getDays();
+        if (days.getArchivedCount() < days.getClosedCount()) {
+            applyCommands(TestMessages.encodeAdvanceArchive(days.getClosedCount(), days.getClosedCount()));
+            runTicks();
+        }
+    }
+
+    void runTicks() {
         for (int i = 0; i < 10_000 && engine.getVenue().hasBackgroundWork(); i++) {
             applyCommands(encodeTick());
         }

@@ -2,6 +2,7 @@ package io.holdfast.engine;
 
 import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.ActivateVersionEncoder;
+import io.holdfast.protocol.sbe.AdvanceArchiveEncoder;
 import io.holdfast.protocol.sbe.BusinessRejectEncoder;
 import io.holdfast.protocol.sbe.CancelFirmOrdersEncoder;
 import io.holdfast.protocol.sbe.ClientLostEncoder;
@@ -111,6 +112,14 @@ final class TestMessages {
         return encodeMessage(buffer -> new ActivateVersionEncoder()
                 .wrapAndApplyHeader(buffer, 0, new MessageHeaderEncoder())
                 .clusterVersion(clusterVersion)
+                .limit());
+    }
+
+    static byte[] encodeAdvanceArchive(int sealedDayCount, int archivedDayCount) {
+        return encodeMessage(buffer -> new AdvanceArchiveEncoder()
+                .wrapAndApplyHeader(buffer, 0, new MessageHeaderEncoder())
+                .sealedDayCount(sealedDayCount)
+                .archivedDayCount(archivedDayCount)
                 .limit());
     }
 

@@ -10,6 +10,7 @@ import io.holdfast.consensus.ReplicatedLog;
 import io.holdfast.consensus.StateMachine;
 import io.holdfast.engine.Engine;
 import io.holdfast.engine.EngineListener;
+import io.holdfast.matcher.archive.ArchiveService;
 import io.holdfast.matcher.budget.BudgetMonitor;
 import io.holdfast.matcher.cancel.HeldCopyService;
 import io.holdfast.matcher.channel.EngineProxy;
@@ -62,6 +63,7 @@ final class EngineAgent implements Agent {
     private final GatewayLiveness liveness;
     private final ChecksumGuard checksumGuard;
     private final RecordExchange recordExchange;
+    private final ArchiveService archive;
     private final LeaderTasks leaderTasks;
     private final GatewayOutput gatewayOutput;
     private final HeldCopyService heldCopies;
@@ -131,17 +133,20 @@ final class EngineAgent implements Agent {
                 liveness,
                 peerVersions::getCommonVersion,
                 () -> log.getStatus().agreedTimeNs());
+        archive = new ArchiveService(config, index, environment, engine, replica);
+        leaderTasks.addArchiveTask(archive::getMajorityDayCount, proposer);
         gatewayOutput = new GatewayOutput(gatewayCount, options.deliveryLimits(), environment, engine, replica);
         NodeControl control = new NodeControl(matcherCount, replica, log, connections.addressBook());
         StatusReporter status = new StatusReporter(engine, replica, log, config.maxClusterVersion());
         status.addNoteSource(recordExchange::getWaitReason);
+        status.addNoteSource(archive::findNote);
         status.addNoteSource(() -> log.getStatus().damage());
         status.addNoteSource(() -> log.getStatus().waitReason());
         status.addNoteSource(() -> replica.isServing() ? log.getStatus().stallReason() : null);
         budgetMonitor = new BudgetMonitor(
                 config,
                 index,
-                new BudgetMonitor.Limits(hostMemoryBytes, options.logSizes()),
+                new BudgetMonitor.Limits(hostMemoryBytes, options.logSizes(), archive::getRequiredBytes),
                 environment,
                 engine,
                 replica,
@@ -149,11 +154,13 @@ final class EngineAgent implements Agent {
                 gatewayOutput::broadcastMessage,
                 metrics);
         status.addNoteSource(budgetMonitor::findNote);
-        operators = new OperatorService(engine, replica, status, log, proposer, control, environment.getRandom());
-        engineMetrics = new EngineMetrics(metrics, engine, replica, log, environment.getClock());
+        operators =
+                new OperatorService(engine, replica, status, log, proposer, control, archive, environment.getRandom());
+        engineMetrics = new EngineMetrics(metrics, engine, replica, archive, log, environment.getClock());
 
         MatcherLinks matcherLinks = new MatcherLinks();
         matcherLinks.addService(recordExchange, RecordExchange.getMessageTypes());
+        matcherLinks.addService(archive.getPeerHandler(), ArchiveService.getPeerMessageTypes());
         matcherLinks.addService(checksumGuard, ChecksumVoteDecoder.class);
         matcherLinks.addService(budgetMonitor.getPeerHandler(), MatcherBudgetDecoder.class);
         heldCopies = new HeldCopyService(
@@ -226,6 +233,7 @@ final class EngineAgent implements Agent {
         workCount += gatewayOutput.doWork(nowNs);
         workCount += engine.doWork(nowNs);
         recordExchange.doWork(nowNs);
+        archive.doWork(nowNs);
         operators.sendResults();
         heldCopies.doWork(nowNs);
         checksumGuard.pollTimer(nowNs, replica.isServing());

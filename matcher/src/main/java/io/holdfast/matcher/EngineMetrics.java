@@ -3,6 +3,8 @@ package io.holdfast.matcher;
 import io.holdfast.config.Metrics;
 import io.holdfast.engine.Engine;
 import io.holdfast.engine.EngineCounters;
+import io.holdfast.engine.archive.ClosedDays;
+import io.holdfast.matcher.archive.ArchiveService;
 import io.holdfast.matcher.channel.LogProxy;
 import io.holdfast.matcher.channel.LogStatus;
 import io.holdfast.matcher.repair.ScrubMetrics;
@@ -24,7 +26,7 @@ final class EngineMetrics {
     private EngineCounters counters;
     private long countedTerm;
 
-    EngineMetrics(Metrics metrics, Engine engine, Replica replica, LogProxy log, Clock clock) {
+    EngineMetrics(Metrics metrics, Engine engine, Replica replica, ArchiveService archive, LogProxy log, Clock clock) {
         this.metrics = metrics;
         this.replica = replica;
         counters = engine.getVenue().getCounters();
@@ -40,6 +42,19 @@ final class EngineMetrics {
                 new ScrubMetrics(metrics, "reports", engine.getStorageCounters().reports())::updateMetrics);
         samplers.addSampler(new ScrubMetrics(
                 metrics, "snapshot", engine.getStorageCounters().image())::updateMetrics);
+        samplers.addSampler(new ScrubMetrics(metrics, "archive", archive.getCounters())::updateMetrics);
+        samplers.addGauge(
+                "archive_bytes",
+                "Disk space of the archive, with that reserved for unarchived days.",
+                archive::getRequiredBytes);
+        samplers.addGauge(
+                "closed_days",
+                "Days that have been closed for the archive.",
+                () -> engine.getArchive().getDays().getClosedCount());
+        samplers.addGauge("unarchived_days", "Closed days that no majority has archived yet.", () -> {
+            ClosedDays days = engine.getArchive().getDays();
+            return (long) days.getClosedCount() - days.getArchivedCount();
+        });
         samplers.addGauge("leader", "1 if this matcher is the leader.", () -> replica.isLeader() ? 1 : 0);
         samplers.addGauge("cluster_version", "The cluster version in force.", engine::getActiveVersion);
         samplers.addGauge(

@@ -12,6 +12,7 @@ import io.holdfast.config.PasswordHash;
 import io.holdfast.config.Secret;
 import io.holdfast.config.SessionDefinition;
 import io.holdfast.config.SessionLimits;
+import io.holdfast.config.StorageSettings;
 import io.holdfast.config.TradingDay;
 import io.holdfast.consensus.raft.RaftLog;
 import io.holdfast.platform.FormatIds;
@@ -55,7 +56,11 @@ final class TestCluster {
     }
 
     TestCluster(TradingDay tradingDay, LogFactory logFactory) {
-        config = createConfig(tradingDay);
+        this(tradingDay, logFactory, StorageSettings.DEFAULT);
+    }
+
+    TestCluster(TradingDay tradingDay, LogFactory logFactory, StorageSettings storage) {
+        config = createConfig(tradingDay, storage);
         for (int index = 0; index < MATCHER_COUNT; index++) {
             int matcherIndex = index;
             SimulatedNode node = simulator.addNode(
@@ -123,7 +128,7 @@ final class TestCluster {
                 .orElse(-1);
     }
 
-    private static ClusterConfig createConfig(TradingDay tradingDay) {
+    private static ClusterConfig createConfig(TradingDay tradingDay, StorageSettings storage) {
         String host = ClusterConfig.LOOPBACK_HOST;
         PasswordHash passwordHash = PasswordHash.hashPassword("password", new SplittableRandom(1));
         return new ClusterConfig(
@@ -133,7 +138,7 @@ final class TestCluster {
                         .mapToObj(index -> new MatcherConfig(host, 100 + index, 200 + index))
                         .toList(),
                 List.of(new GatewayConfig(host, 300, 301, 302), new GatewayConfig(host, 310, 311, 312)),
-                new MatcherSettings(1000, Duration.ofSeconds(1), Duration.ofMillis(10), 1 << 20, tradingDay),
+                new MatcherSettings(1000, Duration.ofSeconds(1), Duration.ofMillis(10), 1 << 20, tradingDay, storage),
                 GatewaySettings.DEFAULT,
                 IntStream.range(0, SESSION_COUNT)
                         .mapToObj(index -> createSession("S" + index, passwordHash))

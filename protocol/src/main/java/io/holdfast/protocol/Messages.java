@@ -2,6 +2,7 @@ package io.holdfast.protocol;
 
 import io.holdfast.protocol.sbe.Flag;
 import io.holdfast.protocol.sbe.MessageHeaderDecoder;
+import io.holdfast.protocol.sbe.ReportDecoder;
 import io.holdfast.protocol.sbe.RequestType;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
@@ -38,6 +39,8 @@ public final class Messages {
     /** Upper bound on an encoded RequestBatch. */
     public static final int MAX_BATCH_LENGTH = 64 * 1024;
 
+    private static final byte EXEC_TYPE_ORDER_STATUS = 'I';
+
     private Messages() {}
 
     public static int getTemplateId(DirectBuffer buffer, int offset) {
@@ -70,6 +73,11 @@ public final class Messages {
     /** Tells whether a request of this type only asks for state, and so changes no order. */
     public static boolean isQuery(RequestType type) {
         return type == RequestType.STATUS || type == RequestType.MASS_STATUS || MarketStatus.isMarketRequest(type);
+    }
+
+    /** Tells whether {@code report} goes to drop copies and exports, which an answer to a query does not. */
+    public static boolean isOrderEvent(ReportDecoder report) {
+        return report.execType() != EXEC_TYPE_ORDER_STATUS && !isQuery(report.requestType());
     }
 
     public static Flag toFlag(boolean value) {

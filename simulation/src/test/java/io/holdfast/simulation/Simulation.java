@@ -76,6 +76,9 @@ final class Simulation {
                 runPhases(injectFaults);
                 cluster.finishRun();
                 new RecordingChecker(this).checkRecording(fleet.getRecording());
+                if (cluster.matchers.stream().anyMatch(matcher -> matcher.getGauge("closed_days") > 0)) {
+                    new ArchiveChecker(this).checkArchive();
+                }
             } catch (RuntimeException | AssertionError e) {
                 cluster.finishRun();
                 report.addFailure(e.toString());

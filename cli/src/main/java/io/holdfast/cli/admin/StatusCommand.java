@@ -49,7 +49,7 @@ public final class StatusCommand extends AdminCommand {
             return Optional.empty();
         }
         StatusCommand command = new StatusCommand();
-        command.configOption.setPath(Path.of(words.getLast()));
+        command.clientOptions.getConfigOption().setPath(Path.of(words.getLast()));
         command.output.setJson(isJson);
         return Optional.of(command);
     }

@@ -37,6 +37,16 @@ public record ClusterStatus(List<NodeStatus> nodes) {
         return findLeader().isPresent() && listGateways().stream().allMatch(NodeStatus::isServing);
     }
 
+    /** Returns the reachable matchers: followers, so that a read spares the leader, and recovering ones last. */
+    public List<NodeStatus> listMatchersForReading() {
+        return nodes.stream()
+                .filter(node -> node.state() != null)
+                .sorted(Comparator.comparing((NodeStatus node) -> node.state() == NodeState.RECOVERING)
+                        .thenComparing(node -> node.state() == NodeState.LEADER)
+                        .thenComparingLong(node -> -node.appliedIndex()))
+                .toList();
+    }
+
     /** Returns whether, beyond {@link #canAcceptOrders}, every matcher has caught up. */
     public boolean isEveryNodeServing() {
         return findLeader().isPresent() && nodes.stream().allMatch(NodeStatus::isServing);

@@ -52,7 +52,7 @@ public final class OperatorClient implements AutoCloseable {
     private final EventLoop loop = new EventLoop(EventLoop.Options.BLOCKING);
     private final OperatorLinks links;
 
-    private record Page(List<DirectBuffer> items, long nextCursor) {}
+    private record Page(DirectBuffer items, long nextCursor) {}
 
     public OperatorClient(ClusterConfig config) {
         this.config = config;
@@ -188,6 +188,16 @@ public final class OperatorClient implements AutoCloseable {
                         .map(StoredMessage::decodeResendItem));
     }
 
+    /** Returns the ClosedDayInfo items of {@code matcher}. */
+    public Stream<DirectBuffer> listClosedDays(NodeId matcher) {
+        return streamItems(matcher, Requests::createListClosedDays);
+    }
+
+    /** Returns the unsplit items of the ResultPage that answers {@code request}. */
+    public DirectBuffer readBytes(NodeId node, NodeRequest request) {
+        return readPage(node, request).items();
+    }
+
     /** Throws, with the exit code for {@code outcome}, unless it is OK. */
     public static void checkOutcome(CommandOutcome outcome, String description) {
         if (outcome == CommandOutcome.NOT_LEADER) {
@@ -261,7 +271,7 @@ public final class OperatorClient implements AutoCloseable {
                         readPage(node, pageRequest.apply(0)),
                         Objects::nonNull,
                         page -> page.nextCursor() == 0 ? null : readPage(node, pageRequest.apply(page.nextCursor())))
-                .flatMap(page -> page.items().stream());
+                .flatMap(page -> Messages.splitItems(page.items()).stream());
     }
 
     private Stream<DirectBuffer> streamControls(int templateId) {
@@ -272,7 +282,8 @@ public final class OperatorClient implements AutoCloseable {
     /** Requests one page without waiting. The result is empty if {@code node} sends none within {@code timeout}. */
     public CompletableFuture<List<DirectBuffer>> requestItems(NodeId node, NodeRequest request, Duration timeout) {
         return sendRequest(node, ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE), request, timeout)
-                .thenApply(reply -> decodePage(node, reply).items())
+                .thenApply(reply -> List.<DirectBuffer>copyOf(
+                        Messages.splitItems(decodePage(node, reply).items())))
                 .exceptionally(_ -> List.of());
     }
 
@@ -291,7 +302,7 @@ public final class OperatorClient implements AutoCloseable {
         ResultPageDecoder decoder = new ResultPageDecoder().wrapAndApplyHeader(reply, 0, new MessageHeaderDecoder());
         DirectBuffer payload = new UnsafeBuffer();
         decoder.wrapItems(payload);
-        return new Page(List.copyOf(Messages.splitItems(payload)), decoder.nextCursor());
+        return new Page(payload, decoder.nextCursor());
     }
 
     /** The ID is random, because it passes through the log, where the commands of all operators meet. */

@@ -9,6 +9,7 @@ import io.holdfast.protocol.sbe.CommitDefinitionsEncoder;
 import io.holdfast.protocol.sbe.ConfirmDiskEncoder;
 import io.holdfast.protocol.sbe.DrainGatewayEncoder;
 import io.holdfast.protocol.sbe.ForceRecoveryEncoder;
+import io.holdfast.protocol.sbe.ListClosedDaysEncoder;
 import io.holdfast.protocol.sbe.ListControlsEncoder;
 import io.holdfast.protocol.sbe.ListHistoryEncoder;
 import io.holdfast.protocol.sbe.ListInstrumentsEncoder;
@@ -20,6 +21,7 @@ import io.holdfast.protocol.sbe.MoveSessionEncoder;
 import io.holdfast.protocol.sbe.OperatorCommandEncoder;
 import io.holdfast.protocol.sbe.QueryCredentialsEncoder;
 import io.holdfast.protocol.sbe.QueryNodeEncoder;
+import io.holdfast.protocol.sbe.RemoveArchivedDaysEncoder;
 import io.holdfast.protocol.sbe.SetFirmBlockedEncoder;
 import io.holdfast.protocol.sbe.SetGatewayMembershipEncoder;
 import io.holdfast.protocol.sbe.SetMatcherAddressEncoder;
@@ -53,6 +55,13 @@ public final class Requests {
         return encodeMessage((buffer, header) -> new CloseDayEncoder()
                 .wrapAndApplyHeader(buffer, 0, header)
                 .scheduledTimeNs(0)
+                .limit());
+    }
+
+    public static DirectBuffer encodeRemoveArchivedDays(int dayCount) {
+        return encodeMessage((buffer, header) -> new RemoveArchivedDaysEncoder()
+                .wrapAndApplyHeader(buffer, 0, header)
+                .dayCount(dayCount)
                 .limit());
     }
 
@@ -197,6 +206,14 @@ public final class Requests {
 
     static NodeRequest createListControls(long cursor) {
         return commandId -> encodeMessage((buffer, header) -> new ListControlsEncoder()
+                .wrapAndApplyHeader(buffer, 0, header)
+                .commandId(commandId)
+                .cursor(cursor)
+                .limit());
+    }
+
+    static NodeRequest createListClosedDays(long cursor) {
+        return commandId -> encodeMessage((buffer, header) -> new ListClosedDaysEncoder()
                 .wrapAndApplyHeader(buffer, 0, header)
                 .commandId(commandId)
                 .cursor(cursor)

@@ -67,7 +67,9 @@ public final class InstrumentsFile {
 
     /** Returns a fixed-point price as decimal text. */
     public static String formatPrice(long price) {
-        return BigDecimal.valueOf(price).divide(PRICE_SCALE).toPlainString();
+        return BigDecimal.valueOf(price, PRICE_SCALE.precision() - 1)
+                .stripTrailingZeros()
+                .toPlainString();
     }
 
     public static Map<String, String> toRow(InstrumentDefinition instrument) {

@@ -25,6 +25,10 @@ final class Counters extends RegionView {
         return getLong(LAST_ORDER_ID);
     }
 
+    long getLastExecId() {
+        return getLong(LAST_EXEC_ID);
+    }
+
     long allocateExecId() {
         return addLong(LAST_EXEC_ID, 1);
     }

@@ -349,6 +349,10 @@ public final class MatchingEngine {
         return quota;
     }
 
+    public long getLastExecId() {
+        return state.counters.getLastExecId();
+    }
+
     public long getLastOrderId() {
         return state.counters.getLastOrderId();
     }

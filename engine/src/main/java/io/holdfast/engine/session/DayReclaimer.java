@@ -59,12 +59,17 @@ public final class DayReclaimer {
         return segments.isReclaiming();
     }
 
-    public void startPass(long timestampNs) {
-        if (table.version.isAtLeast(ClusterVersion.V3)) {
-            runs.keepUndeliveredMessages();
+    /** Starts the pass of a close. Nothing from {@code archivedPosition} on is reclaimed. */
+    public void startPass(long timestampNs, long archivedPosition) {
+        startPassBelow(Math.min(retention.closeDay(timestampNs), archivedPosition));
+    }
+
+    /** Reclaims what the last close kept only because it was not yet archived. */
+    public void onArchiveAdvanced(long archivedPosition) {
+        long reclaimPosition = Math.min(retention.getExpiredPosition(), archivedPosition);
+        if (reclaimPosition > segments.getReclaimPosition()) {
+            startPassBelow(reclaimPosition);
         }
-        segments.startReclaimPass(retention.closeDay(timestampNs));
-        moveToSession(0);
     }
 
     /** Returns true if this step finished a pass. */
@@ -124,6 +129,14 @@ public final class DayReclaimer {
         }
         runCursor.setValue(0, 0, firstRun + RUNS_PER_SLICE);
         return false;
+    }
+
+    private void startPassBelow(long reclaimPosition) {
+        if (table.version.isAtLeast(ClusterVersion.V3)) {
+            runs.keepUndeliveredMessages();
+        }
+        segments.startReclaimPass(reclaimPosition);
+        moveToSession(0);
     }
 
     private void moveToSession(int sessionId) {

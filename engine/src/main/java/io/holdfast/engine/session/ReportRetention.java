@@ -6,6 +6,7 @@ import io.holdfast.engine.store.SegmentTable;
 import io.holdfast.engine.version.ActiveVersion;
 import io.holdfast.protocol.ClusterVersion;
 import java.util.concurrent.TimeUnit;
+import org.agrona.collections.LongLongConsumer;
 
 /**
  * Decides which closed days a close reclaims: those that ended at least the retention time ago. The closing day always
@@ -62,6 +63,18 @@ public final class ReportRetention {
             day++;
         }
         header.setValue(0, FIRST_RETAINED_DAY, day);
+        return getExpiredPosition();
+    }
+
+    long getExpiredPosition() {
+        long day = header.getValue(0, FIRST_RETAINED_DAY);
         return day == 0 ? 0 : closedDays.getValue(day - 1, DAY_END_POSITION);
+    }
+
+    /** Passes on the close time and the end position of each closed day that has not expired. */
+    public void forEachRetainedDay(LongLongConsumer consumer) {
+        for (long day = header.getValue(0, FIRST_RETAINED_DAY); day < header.getValue(0, CLOSED_DAY_COUNT); day++) {
+            consumer.accept(closedDays.getValue(day, DAY_CLOSE_TIME_NS), closedDays.getValue(day, DAY_END_POSITION));
+        }
     }
 }

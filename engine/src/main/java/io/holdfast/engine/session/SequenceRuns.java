@@ -5,8 +5,10 @@ import io.holdfast.engine.memory.LongTable;
 import io.holdfast.engine.memory.PrefetchQueue;
 import io.holdfast.engine.memory.StateMemory;
 import io.holdfast.engine.store.Locator;
+import io.holdfast.engine.store.ReportStore;
 import io.holdfast.engine.store.SegmentTable;
 import java.util.OptionalLong;
+import org.agrona.DirectBuffer;
 
 /** Each session's MsgSeqNum ranges that map to consecutive reports or to one stored local message, in rising order. */
 public final class SequenceRuns {
@@ -34,13 +36,15 @@ public final class SequenceRuns {
     private final LongTable deliveredSeqNums;
     private final ReportStreams streams;
     private final SegmentTable segments;
+    private final RunRecorder recorder;
 
     /** Receives the resendable messages of a range. {@code reportIndex} is 0 for a local message. */
     public interface ItemHandler {
         void onItem(long seqNum, long reportIndex, boolean isPossResend, byte pendingStatus, long locator);
     }
 
-    public SequenceRuns(StateMemory memory, ReportStreams streams, SegmentTable segments) {
+    public SequenceRuns(StateMemory memory, ReportStreams streams, SegmentTable segments, RunRecorder recorder) {
+        this.recorder = recorder;
         this.elements = new LongListPool(memory, "sequence-runs");
         this.firstValidRuns = new LongTable(memory, "sequence-runs.first-valid", 1);
         this.header = new LongTable(memory, "sequence-runs.header", COLUMN_COUNT);
@@ -108,6 +112,7 @@ public final class SequenceRuns {
                 return;
             }
         }
+        storeLastRun(sessionId);
         addRun(sessionId, firstSeqNum, firstReportIndex, count << 1 | flag);
     }
 
@@ -115,8 +120,21 @@ public final class SequenceRuns {
         elements.prefetchForAppend(sessionId, round, queue);
     }
 
-    void addLocalMessage(int sessionId, long seqNum, long locator) {
-        addRun(sessionId, seqNum, locator, 0);
+    /** Stores the unfinished run of each session that has a report from {@code position} on. */
+    public void storeLastRuns(int sessionCount, long position) {
+        for (int sessionId = 0; sessionId < sessionCount; sessionId++) {
+            long reportIndex = streams.getLastReportIndex(sessionId);
+            if (reportIndex >= streams.getFirstReportIndex(sessionId)
+                    && Locator.getPosition(streams.getLocator(sessionId, reportIndex)) >= position) {
+                storeLastRun(sessionId);
+            }
+        }
+    }
+
+    void addLocalMessage(int sessionId, long seqNum, DirectBuffer body, ReportStore store) {
+        storeLastRun(sessionId);
+        recorder.storeRecipient(sessionId, seqNum);
+        addRun(sessionId, seqNum, store.appendMessage(body, 0, body.capacity()), 0);
     }
 
     void dropRuns(int sessionId) {
@@ -209,6 +227,20 @@ public final class SequenceRuns {
             return isLocalMessageReclaimed(Locator.getPosition(target)) ? 1 : 0;
         }
         return Math.clamp(streams.getFirstReportIndex(sessionId) - target, 0, getLength(sessionId, run));
+    }
+
+    private void storeLastRun(int sessionId) {
+        long run = getEndRun(sessionId) - 1;
+        long countAndFlag =
+                run * RUN_SIZE < elements.getStartIndex(sessionId) ? 0 : getField(sessionId, run, COUNT_AND_FLAG);
+        if (countAndFlag != 0) {
+            recorder.storeRun(
+                    sessionId,
+                    getField(sessionId, run, FIRST_SEQ_NUM),
+                    getField(sessionId, run, TARGET),
+                    getLength(sessionId, run),
+                    (countAndFlag & 1) != 0);
+        }
     }
 
     private void addRun(int sessionId, long firstSeqNum, long target, long countAndFlag) {

@@ -341,7 +341,7 @@ public final class SessionNumbering {
             rows.addValue(sessionId, NEXT_SEQ_NUM, 1);
             record.wrapBody(body);
             if (body.capacity() > 0) {
-                runs.addLocalMessage(sessionId, record.seqNum(), store.appendMessage(body, 0, body.capacity()));
+                runs.addLocalMessage(sessionId, record.seqNum(), body, store);
             }
         }
         long numberedIndex = rows.getValue(sessionId, NUMBERED_REPORT_INDEX);

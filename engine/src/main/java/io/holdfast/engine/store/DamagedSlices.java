@@ -15,6 +15,8 @@ final class DamagedSlices {
     /** The slices whose last repair lacked a record that no peer has supplied. */
     private final Set<Long> slicesWaitingForPeers = new HashSet<>();
 
+    private final Set<Long> slicesWithLostRecord = new HashSet<>();
+
     private ScrubCounters counters = new ScrubCounters();
 
     /** A store is restored on a worker, so it reports to the event loop's counters only from this call on. */
@@ -58,8 +60,17 @@ final class DamagedSlices {
         }
     }
 
+    boolean hasLostRecord(long slice) {
+        return slicesWithLostRecord.contains(slice);
+    }
+
+    void markLostRecord(long slice) {
+        slicesWithLostRecord.add(slice);
+    }
+
     void removeSlice(long slice, boolean isSparse) {
         slicesWaitingForPeers.remove(slice);
+        slicesWithLostRecord.remove(slice);
         queue.remove(slice);
         counters.onRepaired();
         if (isSparse) {

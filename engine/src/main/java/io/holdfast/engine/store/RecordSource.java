@@ -62,7 +62,7 @@ public final class RecordSource {
         worker.submit(new CallbackTask(readRecords, onRead));
     }
 
-    private static void scanBytes(UnsafeBuffer bytes, long startPosition, RecordHandler handler) {
+    static void scanBytes(UnsafeBuffer bytes, long startPosition, RecordHandler handler) {
         RecordFormat format = new RecordFormat();
         for (int offset = 0; offset < bytes.capacity(); offset++) {
             long locator = format.findRecord(bytes, offset, startPosition + offset);

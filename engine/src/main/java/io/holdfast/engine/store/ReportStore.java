@@ -153,10 +153,26 @@ public final class ReportStore {
 
     /** Returns the current files, each up to where the records that start in it are on disk whole. */
     public List<FileExtent> getWrittenExtents() {
-        long endPosition = Math.max(
+        return applyCompaction(getExtents(getReadablePosition()));
+    }
+
+    /** Returns the position below which every record that starts there is on disk whole. */
+    long getReadablePosition() {
+        return Math.max(
                 Math.max(restoredPosition, writer.getSyncedPosition()),
                 tail.getWrittenPosition() - RecordFormat.MAX_SIZE);
-        return applyCompaction(getExtents(endPosition));
+    }
+
+    /** Queues the repair of the slices in which the record at {@code position} can lie, whatever its length. */
+    public void markMissingRecord(long position) {
+        markDamaged(Math.max(position - position % config.segmentSize(), position - RecordFormat.MAX_SIZE), true);
+        markDamaged(Math.min(position + RecordFormat.MAX_SIZE, segments.getEndPosition() - 1), true);
+    }
+
+    /** Tells whether every matcher has found a record damaged where the one at {@code position} can lie. */
+    public boolean isRecordLost(long position) {
+        return damagedSlices.hasLostRecord(getSlice(position))
+                || damagedSlices.hasLostRecord(getSlice(position + RecordFormat.MAX_SIZE));
     }
 
     /** Returns false for a file that has been reclaimed or compacted since it was listed. */

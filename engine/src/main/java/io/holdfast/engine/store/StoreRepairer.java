@@ -86,6 +86,13 @@ public final class StoreRepairer {
         }
     }
 
+    /** Notes that no matcher has the missing record, so its day is archived without it. */
+    public void markRecordLost() {
+        if (target != null && repair != null) {
+            target.store.damagedSlices.markLostRecord(repair.slice);
+        }
+    }
+
     /** Gives up on the missing record until its slice has its next turn, which reads a compacted file whole again. */
     public void postponeRepair(long nowNs) {
         long fileLength = repair == null || repair.compactedFile == null ? 0 : repair.compactedFile.length();

@@ -57,11 +57,6 @@ public final class ReportEncoder {
         return regulatoryFields.listFields();
     }
 
-    /** Writes the body alone. */
-    public void writeBody(FixWriter writer, DirectBuffer buffer, int offset, FixVersion version) {
-        writeFields(writer, buffer, offset, version, "");
-    }
-
     /**
      * Writes the last header fields and the body of the message type that {@link #getMsgType} returns.
      *

@@ -14,6 +14,7 @@ import io.holdfast.platform.Environment;
 import io.holdfast.platform.link.LinkHandler;
 import java.util.BitSet;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,8 +31,8 @@ public final class BudgetMonitor {
      */
     private static final int EXCESS_MEMORY_WEIGHT = 4;
 
-    /** {@code hostMemoryBytes} is all that the nodes of this matcher's host share. */
-    public record Limits(long hostMemoryBytes, RaftConfig.Sizes logSizes) {}
+    /** {@code hostMemoryBytes} is all that the nodes of this matcher's host share. {@code archiveBytes} is the disk space that the archive needs. */
+    public record Limits(long hostMemoryBytes, RaftConfig.Sizes logSizes, LongSupplier archiveBytes) {}
 
     private final Engine engine;
     private final Replica replica;
@@ -40,6 +41,7 @@ public final class BudgetMonitor {
     private final QuotaPublisher publisher;
     private final BudgetMetrics metrics;
     private final RaftConfig.Sizes logSizes;
+    private final LongSupplier archiveBytes;
     private final long maxAllocatedBytes;
     private final BitSet restrictedSessions = new BitSet();
 
@@ -64,6 +66,7 @@ public final class BudgetMonitor {
         this.replica = replica;
         this.metrics = new BudgetMetrics(metrics);
         logSizes = limits.logSizes();
+        archiveBytes = limits.archiveBytes();
         maxAllocatedBytes = Math.max(memoryBudgetBytes, share.deriveMemoryBudget(limits.hostMemoryBytes()));
         members = new MemberBudgets(matcherIndex, config.matchers().size());
         publisher = new QuotaPublisher(engine, proposer, gateways);
@@ -108,10 +111,11 @@ public final class BudgetMonitor {
         EngineCounters counters = engine.getVenue().getCounters();
         long excessBytes = Math.max(0, counters.stateBytes() - maxAllocatedBytes);
         usage = StorageSize.estimateUsage(
-                counters,
-                engine.getVenue().getUsedStateBytes() + EXCESS_MEMORY_WEIGHT * excessBytes,
-                engine.getVenue().estimateImageBytes(),
-                logSizes);
+                        counters,
+                        engine.getVenue().getUsedStateBytes() + EXCESS_MEMORY_WEIGHT * excessBytes,
+                        engine.getVenue().estimateImageBytes(),
+                        logSizes)
+                .addDiskBytes(archiveBytes.getAsLong());
         double usedFraction = members.computeUsedFraction(usage);
         updateRestrictedSessions(usedFraction);
         metrics.setValues(usage, members.getOwnBudget(), restrictedSessions.cardinality());

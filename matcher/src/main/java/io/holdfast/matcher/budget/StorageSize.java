@@ -27,6 +27,10 @@ record StorageSize(long memoryBytes, long diskBytes) {
         return new StorageSize(usedStateBytes + cancelMemoryBytes, reportBytes + 2 * imageBytes + logBytes);
     }
 
+    StorageSize addDiskBytes(long byteCount) {
+        return new StorageSize(memoryBytes, diskBytes + byteCount);
+    }
+
     /** Returns the higher of the two fractions that this takes of {@code budget}. */
     double computeFractionOf(StorageSize budget) {
         return Math.max(

@@ -46,6 +46,11 @@ public final class LeaderTasks {
         }
     }
 
+    /** {@code majorityDayCount} returns how many leading days a majority has archived. */
+    public void addArchiveTask(IntSupplier majorityDayCount, Proposer proposer) {
+        tasks.add(new ArchiveAdvancer(engine.getArchive(), majorityDayCount, proposer));
+    }
+
     public void restartTasks(long nowNs) {
         for (int i = 0; i < tasks.size(); i++) {
             tasks.get(i).restartTask(nowNs);

@@ -3,6 +3,7 @@ package io.holdfast.matcher.operator;
 import io.holdfast.admin.OperatorReplies;
 import io.holdfast.engine.Engine;
 import io.holdfast.engine.MessageValidator;
+import io.holdfast.matcher.archive.ArchiveService;
 import io.holdfast.matcher.channel.LogProxy;
 import io.holdfast.matcher.replica.MessageChecker;
 import io.holdfast.matcher.replica.Proposer;
@@ -15,6 +16,7 @@ import io.holdfast.protocol.sbe.CommandOutcome;
 import io.holdfast.protocol.sbe.ConfirmDiskDecoder;
 import io.holdfast.protocol.sbe.Flag;
 import io.holdfast.protocol.sbe.ForceRecoveryDecoder;
+import io.holdfast.protocol.sbe.ListClosedDaysDecoder;
 import io.holdfast.protocol.sbe.ListControlsDecoder;
 import io.holdfast.protocol.sbe.ListInstrumentsDecoder;
 import io.holdfast.protocol.sbe.ListNumberedMessagesDecoder;
@@ -24,6 +26,7 @@ import io.holdfast.protocol.sbe.MessageHeaderDecoder;
 import io.holdfast.protocol.sbe.OperatorCommandDecoder;
 import io.holdfast.protocol.sbe.QueryNodeDecoder;
 import io.holdfast.protocol.sbe.SetGatewayMembershipDecoder;
+import io.holdfast.protocol.sbe.ReadArchiveBlockDecoder;
 import io.holdfast.protocol.sbe.SetMatcherAddressDecoder;
 import io.holdfast.protocol.sbe.TakeSnapshotDecoder;
 import io.holdfast.protocol.sbe.TransferLeadershipDecoder;
@@ -46,6 +49,8 @@ public final class OperatorService implements LinkHandler {
             .allowMessage(ConfirmDiskDecoder.class)
             .allowMessage(ForceRecoveryDecoder.class)
             .allowMessage(TakeSnapshotDecoder.class)
+            .allowMessage(ListClosedDaysDecoder.class)
+            .allowMessage(ReadArchiveBlockDecoder.class)
             .allowMessage(SetMatcherAddressDecoder.class)
             .allowMessage(CheckDefinitionsDecoder.class)
             .allowMessage(ListSessionsDecoder.class)
@@ -76,6 +81,7 @@ public final class OperatorService implements LinkHandler {
     private final PendingCommands pendingCommands;
     private final Listings listings;
     private IntConsumer retirementListener = _ -> {};
+    private final ArchiveRequests archiveRequests;
 
     public OperatorService(
             Engine engine,
@@ -84,6 +90,7 @@ public final class OperatorService implements LinkHandler {
             LogProxy log,
             Proposer proposer,
             NodeControl control,
+            ArchiveService archive,
             RandomGenerator random) {
         this.engine = engine;
         this.replica = replica;
@@ -91,6 +98,7 @@ public final class OperatorService implements LinkHandler {
         this.control = control;
         pendingCommands = new PendingCommands(log, proposer, random.nextLong());
         listings = new Listings(engine, replica);
+        archiveRequests = new ArchiveRequests(archive);
     }
 
     /** {@code listener} gets each gateway whose retirement was refused because the cluster version is too low. */
@@ -143,6 +151,10 @@ public final class OperatorService implements LinkHandler {
                 listNumbered.wrapAndApplyHeader(buffer, offset, header);
                 return listings.listNumberedMessages(
                         link, listNumbered.commandId(), listNumbered.sessionId(), listNumbered.cursor());
+            }
+            case ListClosedDaysDecoder.TEMPLATE_ID -> archiveRequests.listDays(link, buffer, offset);
+            case ReadArchiveBlockDecoder.TEMPLATE_ID -> {
+                return archiveRequests.readBlock(link, buffer, offset);
             }
             default -> controlNode(link, templateId, buffer, offset);
         }

@@ -160,11 +160,14 @@ public final class RecordExchange implements LinkHandler {
 
     private void endRound(Round ended, long nowNs) {
         round = null;
-        repairer.postponeRepair(nowNs);
         ended.membersWithoutCopy.set(selfIndex, !ended.missing.isUnreadable());
         List<NodeId> awaitedMembers = members.stream()
                 .filter(member -> !ended.membersWithoutCopy.get(member.index()))
                 .toList();
+        if (awaitedMembers.isEmpty() && !stopsOnLoss) {
+            repairer.markRecordLost();
+        }
+        repairer.postponeRepair(nowNs);
         String reason = awaitedMembers.isEmpty()
                 ? describeLoss(ended.missing.description())
                 : "the repair of " + ended.missing.description() + " waits for an intact copy from " + awaitedMembers;

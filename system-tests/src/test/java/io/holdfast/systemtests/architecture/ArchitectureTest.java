@@ -88,6 +88,7 @@ class ArchitectureTest {
                 "engine: pipeline: ''",
                 "engine: matching: budget memory pipeline version",
                 "engine: store: memory pipeline",
+                "engine: archive: memory session store version",
                 "engine: session: memory store version",
                 "gateway: buffer: ''",
                 "gateway: metrics: ''",
@@ -106,7 +107,8 @@ class ArchitectureTest {
                 "matcher: cancel: replica",
                 "matcher: budget: replica",
                 "matcher: leader: replica",
-                "matcher: operator: channel replica"
+                "matcher: archive: replica",
+                "matcher: operator: archive channel replica"
             })
     void packageUsesOnlyLowerPackages(String module, String packageName, String allowedPackages) {
         checkDependencies(ROOT_PACKAGE + module + ".", packageName, allowedPackages);

@@ -41,7 +41,7 @@ final class PhiladelphiaEngine extends StockEngine {
     }
 
     @Override
-    synchronized void sendMessage(String fields) {
+    public synchronized void sendMessage(String fields) {
         Map<Integer, String> values = FixText.parseFields(fields);
         FIXMessage message = connection.create();
         connection.setCurrentTimeMillis(System.currentTimeMillis());

@@ -63,7 +63,7 @@ final class QuickFixCppEngine extends StockEngine {
     }
 
     @Override
-    void sendMessage(String fields) {
+    public void sendMessage(String fields) {
         try {
             process.getOutputStream().write((fields + "\n").getBytes(ISO_8859_1));
             process.getOutputStream().flush();

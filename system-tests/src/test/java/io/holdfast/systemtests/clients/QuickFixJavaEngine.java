@@ -21,13 +21,13 @@ import quickfix.SessionSettings;
 import quickfix.SocketInitiator;
 
 /** A QuickFIX/J initiator in this process. */
-final class QuickFixJavaEngine extends StockEngine {
+public final class QuickFixJavaEngine extends StockEngine {
     private static final int[] PARTY_TAGS = {448, 447, 452};
 
     private final SocketInitiator initiator;
 
     /** Starts the engine with {@code extraSettings}, which are lines of its settings file. */
-    QuickFixJavaEngine(TestSession session, InetSocketAddress address, String extraSettings) throws ConfigError {
+    public QuickFixJavaEngine(TestSession session, InetSocketAddress address, String extraSettings) throws ConfigError {
         SessionSettings settings = new SessionSettings(
                 new ByteArrayInputStream((formatSettings(session, address) + extraSettings).getBytes(ISO_8859_1)));
         initiator = new SocketInitiator(
@@ -40,7 +40,7 @@ final class QuickFixJavaEngine extends StockEngine {
     }
 
     @Override
-    void sendMessage(String fields) {
+    public void sendMessage(String fields) {
         Message message = new Message();
         Group party = new Group(453, 448, PARTY_TAGS);
         FixText.parseFields(fields).forEach((tag, value) -> {

@@ -15,29 +15,29 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 
 /** One session of a third-party initiator. Subclasses run the engine and report what its application sees. */
-abstract class StockEngine implements AutoCloseable {
+public abstract class StockEngine implements AutoCloseable {
     private final BlockingQueue<ReceivedMessage> applicationMessages = new LinkedBlockingQueue<>();
     private final List<ReceivedMessage> sessionMessages = new CopyOnWriteArrayList<>();
     private final List<Boolean> logonStates = new CopyOnWriteArrayList<>();
 
     /** Sends an application message whose {@code fields} start with tag 35. */
-    abstract void sendMessage(String fields);
+    public abstract void sendMessage(String fields);
 
     @Override
     public abstract void close();
 
-    ReceivedMessage expectMessage(String fields) throws InterruptedException {
+    public ReceivedMessage expectMessage(String fields) throws InterruptedException {
         ReceivedMessage message = applicationMessages.poll(TestCluster.TIMEOUT.toSeconds(), TimeUnit.SECONDS);
         assertThat(message).as("%s after %s", fields, sessionMessages).isNotNull();
         return message.assertFields(fields);
     }
 
-    ReceivedMessage expectResponse(String request, String responseFields) throws InterruptedException {
+    public ReceivedMessage expectResponse(String request, String responseFields) throws InterruptedException {
         sendMessage(request);
         return expectMessage(responseFields);
     }
 
-    void waitUntilLoggedOn(int logonCount) {
+    public void waitUntilLoggedOn(int logonCount) {
         Polling.waitUntil(() -> Collections.frequency(logonStates, true) >= logonCount, TestCluster.TIMEOUT);
         assertThat(Collections.frequency(logonStates, true))
                 .as("Logons in %s", sessionMessages)
@@ -45,11 +45,11 @@ abstract class StockEngine implements AutoCloseable {
     }
 
     /** Asserts that neither side has sent a session message of {@code msgTypes}. */
-    void assertNoSessionMessage(String... msgTypes) {
+    public void assertNoSessionMessage(String... msgTypes) {
         assertThat(sessionMessages).noneMatch(message -> List.of(msgTypes).contains(message.getValue(35)));
     }
 
-    void assertNeverLoggedOut() {
+    public void assertNeverLoggedOut() {
         assertThat(logonStates).containsExactly(true);
     }
 

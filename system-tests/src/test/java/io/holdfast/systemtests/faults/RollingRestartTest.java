@@ -5,11 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.holdfast.cli.testbed.ActiveLoad;
 import io.holdfast.loadgen.check.CheckResult;
 import io.holdfast.loadgen.check.Counter;
-import io.holdfast.loadgen.options.LoadOptions;
-import io.holdfast.loadgen.options.VenueDescription;
 import io.holdfast.platform.NodeId;
 import io.holdfast.systemtests.fixture.TestCluster;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -20,13 +17,7 @@ class RollingRestartTest {
     @Test
     void restartsEveryMatcherWithoutLogoutOrReject() {
         try (TestCluster cluster = TestCluster.startCluster(3, 2, SESSION_COUNT, "");
-                ActiveLoad load =
-                        new ActiveLoad(LoadOptions.builder(VenueDescription.readDirectory(cluster.getDirectory()))
-                                .setRate(1000)
-                                .setWarmUp(Duration.ofSeconds(1))
-                                .setDuration(Duration.ofMinutes(5))
-                                .build())) {
-            load.waitUntilTimed();
+                ActiveLoad load = cluster.startLoad(1000)) {
             List<NodeId> pendingMatchers =
                     new ArrayList<>(cluster.getNodes().getConfig().listNodes(NodeId.Kind.MATCHER));
             while (!pendingMatchers.isEmpty()) {

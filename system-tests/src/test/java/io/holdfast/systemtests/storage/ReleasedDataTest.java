@@ -8,6 +8,8 @@ import io.holdfast.cli.local.LocalCluster;
 import io.holdfast.cli.local.PortReservation;
 import io.holdfast.config.file.BrokersFile;
 import io.holdfast.platform.NodeId;
+import io.holdfast.protocol.ClusterVersion;
+import io.holdfast.systemtests.fixture.CommandRun;
 import io.holdfast.systemtests.fixture.FixClient;
 import io.holdfast.systemtests.fixture.ReceivedMessage;
 import io.holdfast.systemtests.fixture.TestCluster;
@@ -44,6 +46,7 @@ class ReleasedDataTest {
 
     private final Map<String, FixClient> brokers = new TreeMap<>();
     private final Set<String> execIds = new HashSet<>();
+    private final Set<String> fillExecIds = new HashSet<>();
     private Path directory;
     private LocalCluster nodes;
 
@@ -78,6 +81,7 @@ class ReleasedDataTest {
         ReceivedMessage fill = brokers.get("F001S01").expectMessage("150=F|11=GTC-LOWER0|31=8|32=1");
         assertThat(execIds).hasSizeGreaterThan(300).doesNotContain(accepted.getValue(17), fill.getValue(17));
         TestCluster.waitUntil("every node serves", () -> nodes.getStatus().isEveryNodeServing());
+        checkExport();
         for (NodeId node : nodes.getConfig().listNodes()) {
             assertThat(nodes.getLogFile(node)).content().doesNotContain("ERROR", "Downloading the snapshot");
         }
@@ -112,6 +116,9 @@ class ReleasedDataTest {
             ReceivedMessage message = broker.expectMessage("43=Y|34=" + seqNum);
             contentBySeqNum.put(seqNum, message.getContent());
             execIds.add(message.getValue(17));
+            if (!message.getValue(32).isEmpty()) {
+                fillExecIds.add(message.getValue(17));
+            }
             seqNum = message.hasFields("35=4") ? Long.parseLong(message.getValue(36)) : seqNum + 1;
         }
         for (String line : readExpectedLines(broker, "resend")) {
@@ -120,6 +127,37 @@ class ReleasedDataTest {
                     .as("the resend of %s", expected)
                     .containsExactlyEntriesOf(expected.getContent());
         }
+    }
+
+    /** Every fill of the days that the earlier release has retained is in the export of one date. */
+    private void checkExport() throws IOException {
+        String firstRetainedExecId = ReceivedMessage.parseMessage(
+                        readExpectedLines(brokers.get("F001S01"), "resend").getFirst())
+                .getValue(17);
+        TestCluster.waitUntil(
+                "the latest cluster version",
+                () -> nodes.getStatus()
+                        .findLeader()
+                        .filter(leader -> leader.activeVersion() == ClusterVersion.LATEST)
+                        .isPresent());
+        CommandRun.runCommand(nodes, "close-day").assertExitCode(0);
+        List<String> exportedExecIds = CommandRun.runCommand(nodes, "archive", "list", "--json")
+                .parseJsonLines()
+                .getFirst()
+                .findValuesAsText("date")
+                .stream()
+                .distinct()
+                .flatMap(
+                        date -> CommandRun.runCommand(nodes, "export", "trades", "--date", date, "--format", "jsonl")
+                                .parseJsonLines()
+                                .stream())
+                .map(row -> row.get("exec_id").asText())
+                .toList();
+
+        // One session's undelivered reports have outlived days that the earlier release reclaimed.
+        fillExecIds.removeIf(execId -> Long.parseLong(execId) < Long.parseLong(firstRetainedExecId));
+        assertThat(fillExecIds).isNotEmpty();
+        assertThat(exportedExecIds).doesNotHaveDuplicates().containsAll(fillExecIds);
     }
 
     private void checkOrderStates(FixClient broker) throws IOException {

@@ -1,16 +1,14 @@
-package io.holdfast.cli.admin;
+package io.holdfast.cli.records;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.holdfast.cli.Output;
 import io.holdfast.cli.operator.StoredMessage;
-import io.holdfast.config.PasswordHash;
-import io.holdfast.config.SessionDefinition;
+import io.holdfast.protocol.sbe.FixVersion;
 import io.holdfast.protocol.sbe.MessageHeaderEncoder;
 import io.holdfast.protocol.sbe.OrderType;
 import io.holdfast.protocol.sbe.ReportEncoder;
 import java.util.List;
-import java.util.Random;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 
@@ -49,7 +47,8 @@ class AuditRecordTest {
                 .symbol("SYM")
                 .account("account")
                 .attributes("");
-        PasswordHash hash = PasswordHash.hashPassword("password", new Random(1));
-        return new AuditRecord(new SessionDefinition("S1", "VENUE", "F", hash), new StoredMessage(9, 4, false, buffer));
+        SessionIdentities sessions = new SessionIdentities();
+        sessions.addIdentity(0, -1, new SessionIdentity("S1", "VENUE", "F", FixVersion.FIX_4_4, false, false));
+        return new AuditRecord(sessions, 0, new StoredMessage(9, 4, false, buffer));
     }
 }

@@ -1,10 +1,8 @@
-package io.holdfast.cli.admin;
+package io.holdfast.cli.records;
 
 import io.holdfast.cli.Output;
 import io.holdfast.cli.Output.Row;
 import io.holdfast.cli.operator.StoredMessage;
-import io.holdfast.config.SessionDefinition;
-import io.holdfast.config.file.InstrumentsFile;
 import io.holdfast.fix.codec.FixWriter;
 import io.holdfast.fix.codec.SessionHeader;
 import io.holdfast.fix.codec.Tags;
@@ -15,13 +13,12 @@ import io.holdfast.protocol.sbe.MessageHeaderDecoder;
 import io.holdfast.protocol.sbe.PendingNoticeDecoder;
 import io.holdfast.protocol.sbe.ReportDecoder;
 import java.nio.charset.StandardCharsets;
-import java.time.Instant;
-import java.util.Locale;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
 
-/** One stored message of {@code session}, in the forms that the audit trail prints. */
-record AuditRecord(SessionDefinition session, StoredMessage message) {
+/** One stored message of a session, in the forms that the audit trail prints. */
+record AuditRecord(SessionIdentities sessions, int sessionId, StoredMessage message) {
     private static final char SOH = '\u0001';
 
     /** Returns 0 if the message belongs to no order. */
@@ -57,6 +54,9 @@ record AuditRecord(SessionDefinition session, StoredMessage message) {
      */
     String formatFix() {
         DirectBuffer body = message.body();
+        SessionIdentity session = sessions.findIdentity(
+                        sessionId, isReport() ? wrapReport().execId() : SessionIdentities.LATEST)
+                .orElseThrow();
         byte[] bytes = new byte[FixWriter.MAX_ENCODED_LENGTH];
         ReportEncoder encoder = new ReportEncoder();
         FixWriter writer = new FixWriter();
@@ -70,7 +70,7 @@ record AuditRecord(SessionDefinition session, StoredMessage message) {
         if (message.isPossResend()) {
             writer.putFlag(Tags.POSS_RESEND, true);
         }
-        encoder.writeBody(writer, body, 0, session.fixVersion());
+        encoder.writeFields(writer, body, 0, session.fixVersion(), findOriginCompId());
         String text = new String(bytes, 0, writer.finish(), StandardCharsets.ISO_8859_1);
         return Output.escapeControls(
                 text.replace("\\", "\\\\").replace("|", "\\|").replace(SOH, '|'));
@@ -80,11 +80,12 @@ record AuditRecord(SessionDefinition session, StoredMessage message) {
         long timeNs = new ReportEncoder().getTransactTimeNs(message.body(), 0);
         Row row = new Row()
                 .addValue("seq_num", message.seqNum() == 0 ? null : message.seqNum())
-                .addValue("report_index", message.isReport() ? message.reportIndex() : null)
-                .addValue("time", Instant.EPOCH.plusNanos(timeNs).toString())
+                .addValue("report_index", message.reportIndex() == 0 ? null : message.reportIndex())
+                .addValue("time", Output.formatTime(timeNs))
                 .addValue("poss_resend", message.isPossResend());
         return switch (getTemplateId()) {
-            case ReportDecoder.TEMPLATE_ID -> addReportValues(row, wrapReport());
+            case ReportDecoder.TEMPLATE_ID ->
+                ReportRows.addReportValues(row, wrapReport()).addValue("on_behalf_of", findOriginCompId());
             case PendingNoticeDecoder.TEMPLATE_ID -> addNoticeValues(row, wrapNotice());
             default -> addRejectValues(row, wrapReject());
         };
@@ -92,7 +93,7 @@ record AuditRecord(SessionDefinition session, StoredMessage message) {
 
     private static Row addNoticeValues(Row row, PendingNoticeDecoder decoder) {
         return row.addValue("kind", "pending_notice")
-                .addValue("request_type", formatEnum(decoder.requestType()))
+                .addValue("request_type", ReportRows.formatEnum(decoder.requestType()))
                 .addValue("cl_ord_id", decoder.clOrdId())
                 .addValue("orig_cl_ord_id", decoder.origClOrdId())
                 .addValue("symbol", decoder.symbol())
@@ -102,35 +103,20 @@ record AuditRecord(SessionDefinition session, StoredMessage message) {
     private static Row addRejectValues(Row row, BusinessRejectDecoder decoder) {
         return row.addValue("kind", "business_reject")
                 .addValue("inbound_seq_num", decoder.refSeqNum())
-                .addValue("reason", formatEnum(decoder.reason()))
+                .addValue("reason", ReportRows.formatEnum(decoder.reason()))
                 .addValue("ref_msg_type", decoder.refMsgType())
                 .addValue("cl_ord_id", decoder.refId());
     }
 
-    private static Row addReportValues(Row row, ReportDecoder decoder) {
-        return row.addValue("kind", formatEnum(decoder.kind()))
-                .addValue("request_type", formatEnum(decoder.requestType()))
-                .addValue("inbound_seq_num", Math.abs(decoder.inboundSeqNum()))
-                .addValue("exec_type", formatCode(decoder.execType()))
-                .addValue("ord_status", formatCode(decoder.ordStatus()))
-                .addValue("reason", formatEnum(decoder.reason()))
-                .addValue("cl_ord_id", decoder.clOrdId())
-                .addValue("orig_cl_ord_id", decoder.origClOrdId())
-                .addValue("symbol", decoder.symbol())
-                .addValue("account", decoder.account())
-                .addValue("order_id", decoder.orderId())
-                .addValue("exec_id", decoder.execId())
-                .addValue("trade_id", decoder.tradeId())
-                .addValue("side", formatCode(decoder.side()))
-                .addValue("order_type", formatEnum(decoder.orderType()))
-                .addValue("time_in_force", formatEnum(decoder.timeInForce()))
-                .addValue("price", InstrumentsFile.formatPrice(decoder.price()))
-                .addValue("order_quantity", decoder.orderQuantity())
-                .addValue("cumulative_quantity", decoder.cumulativeQuantity())
-                .addValue("leaves_quantity", decoder.leavesQuantity())
-                .addValue("last_quantity", decoder.lastQuantity())
-                .addValue("last_price", InstrumentsFile.formatPrice(decoder.lastPrice()))
-                .addValue("average_price", InstrumentsFile.formatPrice(decoder.averagePrice()));
+    /** Returns the session that owns the order of a drop copy's report, or null. */
+    private @Nullable String findOriginCompId() {
+        return isReport() && wrapReport().sessionId() != sessionId
+                ? sessions.getOwner(wrapReport()).senderCompId()
+                : null;
+    }
+
+    private boolean isReport() {
+        return getTemplateId() == ReportDecoder.TEMPLATE_ID;
     }
 
     private int getTemplateId() {
@@ -147,13 +133,5 @@ record AuditRecord(SessionDefinition session, StoredMessage message) {
 
     private BusinessRejectDecoder wrapReject() {
         return new BusinessRejectDecoder().wrapAndApplyHeader(message.body(), 0, new MessageHeaderDecoder());
-    }
-
-    private static String formatEnum(Enum<?> value) {
-        return value.name().toLowerCase(Locale.ROOT);
-    }
-
-    private static String formatCode(byte code) {
-        return code == 0 ? "" : Character.toString(Byte.toUnsignedInt(code));
     }
 }

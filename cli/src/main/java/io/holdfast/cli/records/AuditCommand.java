@@ -1,0 +1,116 @@
+package io.holdfast.cli.records;
+
+import io.holdfast.cli.CommandException;
+import io.holdfast.cli.Output;
+import io.holdfast.cli.operator.OperatorClient;
+import io.holdfast.cli.operator.StoredMessage;
+import java.time.LocalDate;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code holdfast audit}. It streams, so a session's whole history takes constant memory. */
+@Command(
+        name = "audit",
+        description = "Print the retained or archived messages of a session or of one order, as FIX or JSON lines.")
+public final class AuditCommand implements Runnable {
+    @Parameters(paramLabel = "SESSION", description = "The broker's SenderCompID.")
+    private String senderCompId = "";
+
+    @Option(names = "--cl-ord-id", paramLabel = "ID", description = "Only the order that ever had this ClOrdID(11).")
+    private @Nullable String clOrdId;
+
+    @Option(names = "--order-id", paramLabel = "ID", description = "Only the order with this OrderID(37).")
+    private @Nullable Long orderId;
+
+    @Option(names = "--date", paramLabel = "YYYY-MM-DD", description = "Read the archive of this closed date.")
+    private @Nullable LocalDate date;
+
+    @Mixin
+    private final ArchiveOptions archiveOptions = new ArchiveOptions();
+
+    @Mixin
+    private final Output output = new Output();
+
+    private final SessionIdentities sessions = new SessionIdentities();
+
+    /** Reads the session's messages in the order sent, as often as it is called. */
+    private interface History {
+        void readMessages(Consumer<StoredMessage> consumer);
+    }
+
+    @Override
+    public void run() {
+        LocalDate archivedDate = date;
+        if (archivedDate != null) {
+            archiveOptions.useArchive(archive -> printArchivedDate(archive, archivedDate));
+        } else if (archiveOptions.hasDirectory()) {
+            throw new IllegalArgumentException("--archive needs --date");
+        } else {
+            archiveOptions.useClient(this::printRetainedDays);
+        }
+    }
+
+    private void printRetainedDays(OperatorClient client) {
+        client.listSessions()
+                .forEach(session -> sessions.addIdentity(
+                        session.sessionId(), 0, SessionIdentity.ofDefinition(session.definition())));
+        History history = client.openHistory(getSessionId())::readMessages;
+        printMessages(history, clOrdId == null ? Set.of() : findOrderIds(history));
+    }
+
+    private void printArchivedDate(Archive archive, LocalDate archivedDate) {
+        List<ArchivedHistory> days = archive.findDays(archivedDate).stream()
+                .map(file -> new ArchivedHistory(archive, file, sessions, senderCompId))
+                .toList();
+        if (days.isEmpty()) {
+            throw new CommandException(CommandException.REFUSED, "no day closed on " + archivedDate);
+        }
+        History history = consumer -> days.forEach(day -> day.readMessages(consumer));
+        printMessages(history, findOrderIds(history));
+        Archive.requireComplete(days.stream().allMatch(ArchivedHistory::isComplete), archivedDate);
+    }
+
+    /** A replace changes the ClOrdID, so a first pass finds the OrderID that ties the whole chain together. */
+    private Set<Long> findOrderIds(History history) {
+        Set<Long> orderIds = new HashSet<>();
+        history.readMessages(message -> {
+            AuditRecord record = new AuditRecord(sessions, getSessionId(), message);
+            if (clOrdId != null && record.hasClOrdId(clOrdId) && record.getOrderId() != 0) {
+                orderIds.add(record.getOrderId());
+            }
+        });
+        return orderIds;
+    }
+
+    private void printMessages(History history, Set<Long> chainOrderIds) {
+        int sessionId = getSessionId();
+        AtomicBoolean isFound = new AtomicBoolean();
+        history.readMessages(message -> {
+            AuditRecord record = new AuditRecord(sessions, sessionId, message);
+            if ((orderId == null || record.getOrderId() == orderId)
+                    && (clOrdId == null || chainOrderIds.contains(record.getOrderId()) || record.hasClOrdId(clOrdId))) {
+                isFound.set(true);
+                output.printResult(record.formatFix(), record.toRow());
+            }
+        });
+        if (!isFound.get() && (clOrdId != null || orderId != null)) {
+            throw new CommandException(CommandException.REFUSED, senderCompId + " has no stored report of that order");
+        }
+    }
+
+    private int getSessionId() {
+        int sessionId = sessions.findSessionId(senderCompId);
+        if (sessionId < 0) {
+            throw new CommandException(CommandException.REFUSED, "there is no session '" + senderCompId + "'");
+        }
+        return sessionId;
+    }
+}

@@ -1,0 +1,75 @@
+package io.holdfast.cli.records;
+
+import io.holdfast.engine.archive.ArchiveFile;
+import io.holdfast.protocol.Messages;
+import io.holdfast.protocol.sbe.MessageHeaderDecoder;
+import io.holdfast.protocol.sbe.ReportDecoder;
+import java.time.LocalDate;
+import java.util.List;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code holdfast export}. It streams, so a day of any size takes constant memory. */
+@Command(name = "export", description = "Write the trades or the order events of a closed date to standard output.")
+public final class ExportCommand implements Runnable {
+    private static final byte EXEC_TYPE_TRADE = 'F';
+
+    private enum Content {
+        TRADES,
+        ORDERS
+    }
+
+    @Parameters(
+            paramLabel = "trades|orders",
+            description = "One row for each side of a trade, or for each event of an order.",
+            showDefaultValue = CommandLine.Help.Visibility.NEVER)
+    private Content content = Content.TRADES;
+
+    @Option(
+            names = "--date",
+            required = true,
+            paramLabel = "YYYY-MM-DD",
+            description = "The date of the close.",
+            showDefaultValue = CommandLine.Help.Visibility.NEVER)
+    private LocalDate date = LocalDate.EPOCH;
+
+    @Option(names = "--format", paramLabel = "csv|jsonl", description = "CSV with a header, or JSON Lines.")
+    private RowWriter.Format format = RowWriter.Format.CSV;
+
+    @Mixin
+    private final ArchiveOptions archiveOptions = new ArchiveOptions();
+
+    @Override
+    public void run() {
+        archiveOptions.useArchive(archive -> {
+            List<ArchiveFile> files = archive.findDays(date);
+            RowWriter writer = new RowWriter(format, ReportRows.listExportColumns(), System.out);
+            boolean isComplete = true;
+            for (ArchiveFile file : files) {
+                isComplete &= exportDay(archive, file, writer);
+            }
+            writer.finishOutput();
+            Archive.requireComplete(isComplete, date);
+        });
+    }
+
+    private boolean exportDay(Archive archive, ArchiveFile file, RowWriter writer) {
+        SessionIdentities sessions = new SessionIdentities();
+        MessageHeaderDecoder header = new MessageHeaderDecoder();
+        ReportDecoder report = new ReportDecoder();
+        return archive.readDay(file, sessions, (message, isOfDay) -> {
+            if (isOfDay
+                    && Messages.getTemplateId(message, 0) == ReportDecoder.TEMPLATE_ID
+                    && isSelected(report.wrapAndApplyHeader(message, 0, header))) {
+                writer.writeRow(ReportRows.createExportRow(sessions.getOwner(report), report));
+            }
+        });
+    }
+
+    private boolean isSelected(ReportDecoder report) {
+        return content == Content.TRADES ? report.execType() == EXEC_TYPE_TRADE : Messages.isOrderEvent(report);
+    }
+}

@@ -1,0 +1,43 @@
+package io.holdfast.engine;
+
+import io.holdfast.engine.archive.ArchiveBlock;
+import io.holdfast.engine.archive.BlockAddress;
+import io.holdfast.engine.archive.BlockEncoder;
+import io.holdfast.engine.archive.ClosedDays;
+import io.holdfast.engine.archive.SealedDay;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/** Reads the closed days, and computes their archives. See {@link Engine} for the rules of all queries. */
+public final class ArchiveQueries {
+    private final Supplier<EngineState> stateSource;
+    private final BlockEncoder encoder;
+
+    ArchiveQueries(Supplier<EngineState> stateSource, BlockEncoder encoder) {
+        this.stateSource = stateSource;
+        this.encoder = encoder;
+    }
+
+    /** The result is valid until the next restore. */
+    public ClosedDays getDays() {
+        return stateSource.get().closedDays;
+    }
+
+    /** Tells whether expiries of the last close may still follow. */
+    public boolean isClosingDay() {
+        return stateSource.get().matching.isClosingDay();
+    }
+
+    /** {@code onEncoded} gets nothing if this replica cannot compute the block now. */
+    public void encodeBlock(BlockAddress address, Consumer<Optional<ArchiveBlock>> onEncoded) {
+        EngineState state = stateSource.get();
+        int dayNumber = address.day().dayNumber();
+        if (dayNumber < state.closedDays.getSealedCount()) {
+            SealedDay day = state.closedDays.getSealedDay(dayNumber);
+            encoder.encodeBlock(state.store, state.archivedSessions, day, address.index(), onEncoded);
+        } else {
+            onEncoded.accept(Optional.empty());
+        }
+    }
+}

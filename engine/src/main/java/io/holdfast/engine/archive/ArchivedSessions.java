@@ -1,0 +1,70 @@
+package io.holdfast.engine.archive;
+
+import io.holdfast.engine.memory.PagedRegion;
+import io.holdfast.engine.memory.StateMemory;
+import io.holdfast.engine.session.SessionDirectory;
+import io.holdfast.engine.version.ActiveVersion;
+import io.holdfast.protocol.ClusterVersion;
+import io.holdfast.protocol.Messages;
+import io.holdfast.protocol.sbe.ArchivedSessionEncoder;
+import io.holdfast.protocol.sbe.DefineSessionDecoder;
+import io.holdfast.protocol.sbe.MessageHeaderEncoder;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/**
+ * An ArchivedSession for every definition that a session has had under cluster version 3, each behind its length. An
+ * archive starts with them, so that it names the firm which a session had at the time of each report.
+ */
+public final class ArchivedSessions {
+    private static final long LENGTH_ADDRESS = 0;
+    private static final long ITEMS_ADDRESS = Long.BYTES;
+
+    private final ActiveVersion version;
+    private final PagedRegion region;
+    private final SessionDirectory directory;
+    private final UnsafeBuffer item = new UnsafeBuffer(new byte[SessionDirectory.MAX_DEFINITION_LENGTH]);
+
+    public ArchivedSessions(StateMemory memory, SessionDirectory directory) {
+        this.version = new ActiveVersion(memory);
+        this.region = memory.getRegion("archive.sessions");
+        this.directory = directory;
+    }
+
+    /** Adds the sessions that earlier cluster versions have defined. */
+    public void importSessions() {
+        for (int sessionId = 0; directory.hasSession(sessionId); sessionId++) {
+            addSession(sessionId, 0);
+        }
+    }
+
+    /** Adds the session's current definition, for the reports after {@code lastExecId}. */
+    public void addSession(int sessionId, long lastExecId) {
+        if (!version.isAtLeast(ClusterVersion.V3)) {
+            return;
+        }
+        DefineSessionDecoder definition = directory.readDefinition(sessionId);
+        int itemLength = new ArchivedSessionEncoder()
+                .wrapAndApplyHeader(item, Messages.LENGTH_PREFIX_SIZE, new MessageHeaderEncoder())
+                .sessionId(sessionId)
+                .lastExecId(lastExecId)
+                .fixVersion(definition.fixVersion())
+                .dropCopy(Messages.toFlag(directory.isDropCopy(sessionId)))
+                .senderCompId(definition.senderCompId())
+                .targetCompId(definition.targetCompId())
+                .firm(definition.firm())
+                .limit();
+        item.putInt(0, itemLength - Messages.LENGTH_PREFIX_SIZE);
+        region.putBytes(ITEMS_ADDRESS + getLength(), item, 0, itemLength);
+        region.putLong(LENGTH_ADDRESS, getLength() + itemLength);
+    }
+
+    long getLength() {
+        return region.getLong(LENGTH_ADDRESS);
+    }
+
+    byte[] copyBytes(long offset, int length) {
+        byte[] bytes = new byte[length];
+        region.getBytes(ITEMS_ADDRESS + offset, new UnsafeBuffer(bytes), 0, length);
+        return bytes;
+    }
+}

@@ -1,0 +1,105 @@
+package io.holdfast.engine.archive;
+
+import io.holdfast.engine.store.PositionRange;
+import io.holdfast.engine.store.ReportStore;
+import io.holdfast.engine.store.SliceReader;
+import io.holdfast.engine.store.StoreConfig;
+import io.holdfast.platform.Disk;
+import io.holdfast.platform.ResultTask;
+import io.holdfast.platform.Worker;
+import io.holdfast.protocol.Messages;
+import io.holdfast.protocol.sbe.MessageHeaderEncoder;
+import io.holdfast.protocol.sbe.RecordLostEncoder;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.agrona.DirectBuffer;
+import org.agrona.ExpandableArrayBuffer;
+import org.agrona.collections.LongArrayList;
+
+/** Computes a sealed day's blocks on a worker: first those of its sessions, then one for each slice of the store. */
+public final class BlockEncoder {
+    private final Worker worker;
+    private final int sliceSize;
+
+    // Only the worker uses these.
+    private final SliceReader reader;
+    private final ExpandableArrayBuffer content = new ExpandableArrayBuffer();
+    private final ExpandableArrayBuffer frame = new ExpandableArrayBuffer();
+
+    public BlockEncoder(Disk disk, StoreConfig config, Worker worker) {
+        this.worker = worker;
+        this.sliceSize = config.writeSize();
+        this.reader = new SliceReader(disk, config);
+    }
+
+    /** {@code onEncoded} gets nothing if a record of the block is reclaimed or waits for a repair. */
+    public void encodeBlock(
+            ReportStore store,
+            ArchivedSessions sessions,
+            SealedDay day,
+            int index,
+            Consumer<Optional<ArchiveBlock>> onEncoded) {
+        long sessionsOffset = (long) index * sliceSize;
+        if (sessionsOffset < day.sessionsLength()) {
+            byte[] items = sessions.copyBytes(
+                    sessionsOffset, (int) Math.min(sliceSize, day.sessionsLength() - sessionsOffset));
+            worker.submit(new ResultTask<>(
+                    () -> Optional.of(ArchiveBlock.compressContent(day.id(), index, false, items, items.length, frame)),
+                    onEncoded));
+            return;
+        }
+        PositionRange range = getSliceRange(day, index);
+        if (range.start() < store.getSegments().getReclaimPosition()) {
+            onEncoded.accept(Optional.empty());
+            return;
+        }
+        SliceContent slice = new SliceContent(day);
+        Runnable readSlice = reader.prepareRead(store, range, slice);
+        boolean isLast = range.end() == day.range().end();
+        Supplier<ArchiveBlock> encode = () -> {
+            readSlice.run();
+            return ArchiveBlock.compressContent(day.id(), index, isLast, content.byteArray(), slice.length, frame);
+        };
+        worker.submit(new ResultTask<>(encode, block -> {
+            slice.gapPositions.forEachOrderedLong(store::markMissingRecord);
+            // A record that no matcher has must not keep every later day from being reclaimed.
+            boolean isFinal = slice.gapPositions.longStream().allMatch(store::isRecordLost);
+            onEncoded.accept(isFinal ? Optional.of(block) : Optional.empty());
+        }));
+    }
+
+    private PositionRange getSliceRange(SealedDay day, int index) {
+        long sliceIndex = day.range().start() / sliceSize + index - Math.ceilDiv(day.sessionsLength(), sliceSize);
+        return new PositionRange(
+                Math.max(day.range().start(), sliceIndex * sliceSize),
+                Math.min(day.range().end(), (sliceIndex + 1) * sliceSize));
+    }
+
+    /** Collects one block's items in {@code content}. */
+    private final class SliceContent implements SliceReader.MessageHandler {
+        final SealedDay day;
+        final LongArrayList gapPositions = new LongArrayList();
+        int length;
+
+        SliceContent(SealedDay day) {
+            this.day = day;
+        }
+
+        @Override
+        public void onGap(long position) {
+            gapPositions.addLong(position);
+            RecordLostEncoder loss = new RecordLostEncoder()
+                    .wrapAndApplyHeader(new ExpandableArrayBuffer(), 0, new MessageHeaderEncoder())
+                    .position(position);
+            onMessage(position, loss.buffer(), 0, loss.limit());
+        }
+
+        @Override
+        public void onMessage(long position, DirectBuffer buffer, int offset, int messageLength) {
+            int itemOffset = length;
+            length = Messages.putItem(content, itemOffset, buffer, offset, messageLength);
+            content.putInt(itemOffset, day.ownsMessage(position, buffer, offset) ? messageLength : -messageLength);
+        }
+    }
+}

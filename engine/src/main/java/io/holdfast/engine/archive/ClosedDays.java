@@ -1,0 +1,147 @@
+package io.holdfast.engine.archive;
+
+import io.holdfast.engine.memory.LongTable;
+import io.holdfast.engine.memory.StateMemory;
+import io.holdfast.engine.session.ReportRetention;
+import io.holdfast.engine.store.PositionRange;
+import io.holdfast.engine.store.SegmentTable;
+import io.holdfast.engine.version.ActiveVersion;
+import io.holdfast.protocol.ClusterVersion;
+import io.holdfast.protocol.sbe.CommandOutcome;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongConsumer;
+
+/**
+ * The closed days, numbered from 0. In that order each is sealed, archived by a majority, and perhaps removed by an
+ * operator. The list is empty before cluster version 3.
+ */
+public final class ClosedDays {
+    /** Version 2 stored the time of the closing entry, which follows a close at midnight on the next date. */
+    private static final long VERSION_2_CLOSE_DELAY_NS = TimeUnit.SECONDS.toNanos(1);
+
+    private static final int START_POSITION = 0;
+    private static final int CLOSED_COUNT = 1;
+    private static final int SEALED_COUNT = 2;
+    private static final int ARCHIVED_COUNT = 3;
+    private static final int REMOVED_COUNT = 4;
+    private static final int COLUMN_COUNT = 5;
+
+    private static final int DAY_CLOSE_TIME_NS = 0;
+    private static final int DAY_CLOSE_POSITION = 1;
+    private static final int DAY_END_POSITION = 2;
+    private static final int DAY_SESSIONS_LENGTH = 3;
+    private static final int DAY_COLUMN_COUNT = 4;
+
+    private final ActiveVersion version;
+    private final LongTable header;
+    private final LongTable days;
+    private final SegmentTable segments;
+    private final ArchivedSessions sessions;
+    private final LongConsumer beforeSeal;
+
+    /** {@code beforeSeal} appends a day's last records to the store, given the position at which the day starts. */
+    public ClosedDays(StateMemory memory, SegmentTable segments, ArchivedSessions sessions, LongConsumer beforeSeal) {
+        this.version = new ActiveVersion(memory);
+        this.header = new LongTable(memory, "archive.header", COLUMN_COUNT);
+        this.days = new LongTable(memory, "archive.days", DAY_COLUMN_COUNT);
+        this.segments = segments;
+        this.sessions = sessions;
+        this.beforeSeal = beforeSeal;
+    }
+
+    public int getClosedCount() {
+        return (int) header.getValue(0, CLOSED_COUNT);
+    }
+
+    public int getSealedCount() {
+        return (int) header.getValue(0, SEALED_COUNT);
+    }
+
+    public int getArchivedCount() {
+        return (int) header.getValue(0, ARCHIVED_COUNT);
+    }
+
+    public int getRemovedCount() {
+        return (int) header.getValue(0, REMOVED_COUNT);
+    }
+
+    public DayId getDayId(int dayNumber) {
+        return new DayId(dayNumber, days.getValue(dayNumber, DAY_CLOSE_TIME_NS));
+    }
+
+    public SealedDay getSealedDay(int dayNumber) {
+        return new SealedDay(
+                getDayId(dayNumber),
+                new PositionRange(getStartPosition(dayNumber), getPosition(dayNumber, DAY_END_POSITION)),
+                getPosition(dayNumber - 1, DAY_END_POSITION),
+                getPosition(dayNumber, DAY_CLOSE_POSITION),
+                days.getValue(dayNumber, DAY_SESSIONS_LENGTH));
+    }
+
+    /** Returns the store bytes of a closed day, or for {@link #getClosedCount} those of the open day so far. */
+    public long measureStoreBytes(int dayNumber) {
+        long endPosition = dayNumber < getClosedCount() ? getStartPosition(dayNumber + 1) : segments.getEndPosition();
+        return endPosition - getStartPosition(dayNumber);
+    }
+
+    /** Returns the store position below which records may be reclaimed. */
+    public long getArchivedPosition() {
+        return version.isAtLeast(ClusterVersion.V3) ? getStartPosition(getArchivedCount()) : Long.MAX_VALUE;
+    }
+
+    /** Lists the days that earlier cluster versions have closed and not yet reclaimed. */
+    public void importRetainedDays(ReportRetention retention) {
+        header.setValue(0, START_POSITION, segments.getReclaimPosition());
+        retention.forEachRetainedDay((closeTimeNs, endPosition) -> {
+            addDay(closeTimeNs - VERSION_2_CLOSE_DELAY_NS, endPosition);
+            setEndPosition(endPosition);
+        });
+    }
+
+    public void closeDay(long closeTimeNs) {
+        if (version.isAtLeast(ClusterVersion.V3)) {
+            sealDays(getClosedCount());
+            addDay(closeTimeNs, segments.getEndPosition());
+        }
+    }
+
+    /** Only the last closed day can be unsealed. */
+    public void sealDays(int dayCount) {
+        if (dayCount == getClosedCount() && getSealedCount() < dayCount) {
+            beforeSeal.accept(getStartPosition(dayCount - 1));
+            setEndPosition(segments.getEndPosition());
+        }
+    }
+
+    public void raiseArchivedCount(int dayCount) {
+        header.raiseValue(0, ARCHIVED_COUNT, Math.min(dayCount, getSealedCount()));
+    }
+
+    public CommandOutcome removeDays(int dayCount) {
+        if (dayCount > getArchivedCount()) {
+            return CommandOutcome.CONFLICT;
+        }
+        header.raiseValue(0, REMOVED_COUNT, dayCount);
+        return CommandOutcome.OK;
+    }
+
+    private void addDay(long closeTimeNs, long closePosition) {
+        long dayNumber = header.addValue(0, CLOSED_COUNT, 1) - 1;
+        days.setValue(dayNumber, DAY_CLOSE_TIME_NS, closeTimeNs);
+        days.setValue(dayNumber, DAY_CLOSE_POSITION, closePosition);
+    }
+
+    private void setEndPosition(long endPosition) {
+        long dayNumber = header.addValue(0, SEALED_COUNT, 1) - 1;
+        days.setValue(dayNumber, DAY_END_POSITION, endPosition);
+        days.setValue(dayNumber, DAY_SESSIONS_LENGTH, sessions.getLength());
+    }
+
+    private long getStartPosition(int dayNumber) {
+        return getPosition(dayNumber - 1, DAY_CLOSE_POSITION);
+    }
+
+    private long getPosition(int dayNumber, int column) {
+        return dayNumber < 0 ? header.getValue(0, START_POSITION) : days.getValue(dayNumber, column);
+    }
+}

@@ -1,0 +1,167 @@
+package io.holdfast.matcher.archive;
+
+import io.holdfast.engine.archive.ArchiveBlock;
+import io.holdfast.engine.archive.ArchiveFile;
+import io.holdfast.engine.archive.BlockAddress;
+import io.holdfast.engine.archive.BlockFinder;
+import io.holdfast.engine.archive.DayId;
+import io.holdfast.platform.AlignedBuffer;
+import io.holdfast.platform.Disk;
+import io.holdfast.platform.DiskFile;
+import io.holdfast.platform.Environment;
+import io.holdfast.platform.FallibleTask;
+import io.holdfast.platform.ResultTask;
+import io.holdfast.platform.Worker;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The files of the archive directory. All I/O runs on one worker, and no I/O error stops the node. */
+final class ArchiveDirectory {
+    private static final Logger LOG = LoggerFactory.getLogger(ArchiveDirectory.class);
+    private static final String TEMPORARY_SUFFIX = ".tmp";
+
+    private final Disk disk;
+    private final Worker worker;
+    private final NavigableMap<DayId, ArchiveFile> files = new TreeMap<>();
+    private @Nullable String failure;
+
+    // Only the worker uses these.
+    private final BlockFinder finder = new BlockFinder();
+    private final AlignedBuffer output = new AlignedBuffer();
+
+    /** Learns whether an operation has succeeded. */
+    interface Completion {
+        void onComplete(boolean isSuccessful);
+    }
+
+    ArchiveDirectory(Environment environment) {
+        disk = environment.getDisk();
+        worker = environment.createWorker("archive");
+    }
+
+    NavigableMap<DayId, ArchiveFile> getFiles() {
+        return files;
+    }
+
+    /** Returns the cause if the last operation other than a read has failed. */
+    @Nullable
+    String getFailure() {
+        return failure;
+    }
+
+    /** Finds the complete files, makes their names durable, and deletes those that a crash has left unfinished. */
+    void listFiles(Completion completion) {
+        List<ArchiveFile> found = new ArrayList<>();
+        Runnable list = () -> {
+            for (String name : disk.listFiles(ArchiveFile.DIRECTORY)) {
+                if (name.endsWith(TEMPORARY_SUFFIX)) {
+                    disk.deleteFile(ArchiveFile.DIRECTORY + "/" + name);
+                }
+                ArchiveFile.parseName(name).ifPresent(file -> found.add(readSize(file)));
+            }
+            if (!found.isEmpty()) {
+                disk.syncDirectory(ArchiveFile.DIRECTORY);
+            }
+        };
+        submitTask(list, () -> found.forEach(file -> files.put(file.day(), file)), completion);
+    }
+
+    void readBlock(BlockAddress address, Consumer<Optional<ArchiveBlock>> onRead) {
+        ArchiveFile file = files.get(address.day());
+        if (file == null) {
+            onRead.accept(Optional.empty());
+        } else {
+            worker.submit(new ResultTask<>(() -> findBlock(file.getPath(), address), onRead));
+        }
+    }
+
+    /** Fails unless {@code expectedSize} bytes are free, because a full disk would stop the log. */
+    void checkFreeSpace(long expectedSize, Completion completion) {
+        Runnable check = () -> {
+            if (disk.getUsableBytes() < expectedSize) {
+                throw createFailure("the disk has no space for another " + expectedSize + " bytes");
+            }
+        };
+        submitTask(check, () -> {}, completion);
+    }
+
+    /** Writes a block of the unfinished {@code file} and reads it back. The last one replaces any earlier file of the day. */
+    void writeBlock(ArchiveFile file, BlockAddress address, ArchiveBlock block, Completion completion) {
+        long size = address.skipBlock(block).expectedOffset();
+        Runnable write = () -> {
+            String temporaryPath = file.getPath() + TEMPORARY_SUFFIX;
+            try (DiskFile temporary = disk.openDirectFile(temporaryPath)) {
+                if (temporary.getSize() < address.expectedOffset()) {
+                    throw createFailure(temporaryPath + " has lost its earlier blocks");
+                }
+                output.writeBytes(temporary, address.expectedOffset(), block.getBytes());
+                if (block.isLast()) {
+                    temporary.truncate(size);
+                    temporary.sync();
+                }
+            }
+            if (findBlock(temporaryPath, address).isEmpty()) {
+                throw createFailure("block " + address.index() + " of " + temporaryPath + " failed its read-back");
+            }
+            if (block.isLast()) {
+                disk.renameFile(temporaryPath, file.getPath());
+                disk.syncDirectory(ArchiveFile.DIRECTORY);
+            }
+        };
+        submitTask(write, block.isLast() ? () -> files.put(file.day(), file.withSize(size)) : () -> {}, completion);
+    }
+
+    /** A failed deletion is repeated after the next start. */
+    void deleteFile(ArchiveFile file) {
+        files.remove(file.day());
+        Runnable delete = () -> {
+            disk.deleteFile(file.getPath());
+            disk.deleteFile(file.getPath() + TEMPORARY_SUFFIX);
+        };
+        submitTask(delete, () -> LOG.info("Deleted {}, which an operator has moved", file.getPath()), _ -> {});
+    }
+
+    private ArchiveFile readSize(ArchiveFile file) {
+        try (DiskFile opened = disk.openExistingDirectFile(file.getPath())) {
+            return file.withSize(opened.getSize());
+        }
+    }
+
+    private Optional<ArchiveBlock> findBlock(String path, BlockAddress address) {
+        try (DiskFile file = disk.openExistingDirectFile(path)) {
+            return finder.findBlock(file::read, file.getSize(), address);
+        } catch (UncheckedIOException e) {
+            return Optional.empty();
+        }
+    }
+
+    private void submitTask(Runnable work, Runnable onSuccess, Completion completion) {
+        LongSupplier task = () -> {
+            work.run();
+            return 0;
+        };
+        worker.submit(new FallibleTask(task, (_, error) -> {
+            if (error == null) {
+                onSuccess.run();
+            } else if (failure == null) {
+                LOG.warn("The archive cannot be updated: {}", error.getMessage());
+            }
+            failure = error == null ? null : error.getMessage();
+            completion.onComplete(error == null);
+        }));
+    }
+
+    private static UncheckedIOException createFailure(String message) {
+        return new UncheckedIOException(message, new IOException(message));
+    }
+}

@@ -1,0 +1,192 @@
+package io.holdfast.matcher.archive;
+
+import io.holdfast.admin.OperatorReplies;
+import io.holdfast.config.ClusterConfig;
+import io.holdfast.config.TradingDay;
+import io.holdfast.engine.Engine;
+import io.holdfast.engine.archive.ArchiveBlock;
+import io.holdfast.engine.archive.ArchiveFile;
+import io.holdfast.engine.archive.BlockAddress;
+import io.holdfast.engine.archive.ClosedDays;
+import io.holdfast.engine.archive.DayId;
+import io.holdfast.matcher.replica.Replica;
+import io.holdfast.platform.Environment;
+import io.holdfast.platform.ScrubCounters;
+import io.holdfast.platform.link.Link;
+import io.holdfast.platform.link.LinkHandler;
+import io.holdfast.protocol.sbe.ArchiveProgressDecoder;
+import io.holdfast.protocol.sbe.ReadArchiveBlockDecoder;
+import io.holdfast.protocol.sbe.ResultPageDecoder;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps a file of every sealed day that has not been removed, and serves its blocks to peers and operators. */
+public final class ArchiveService {
+    private static final long PLAN_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(100);
+    private static final int MAX_PENDING_READ_COUNT = 16;
+
+    /** What is assumed of a day that is not yet compressed. journal/archive.md has the measured ratio. */
+    private static final int ASSUMED_COMPRESSION_RATIO = 3;
+
+    /** A closed day, with the size of this matcher's file. */
+    public record DayInfo(ArchiveFile file, boolean isRemoved) {}
+
+    private final Engine engine;
+    private final Replica replica;
+    private final ZoneId timeZone;
+    private final ScrubCounters counters = new ScrubCounters();
+    private final ArchiveDirectory directory;
+    private final ArchivePeers peers;
+    private final ArchiveWriter writer;
+    private final ArchiveScrubber scrubber;
+    private boolean isListing;
+    private boolean isListed;
+    private long nextPlanNs = Long.MIN_VALUE;
+    private long requiredBytes;
+    private int pendingReadCount;
+
+    public ArchiveService(
+            ClusterConfig config, int matcherIndex, Environment environment, Engine engine, Replica replica) {
+        this.engine = engine;
+        this.replica = replica;
+        TradingDay tradingDay = config.matcherSettings().tradingDay();
+        timeZone = tradingDay == null ? ZoneOffset.UTC : tradingDay.timeZone();
+        directory = new ArchiveDirectory(environment);
+        peers = new ArchivePeers(
+                environment.getClock(), matcherIndex, config.matchers().size(), this::serveBlock);
+        BlockSource damagedFile = directory::readBlock;
+        BlockSource source =
+                damagedFile.withFallback(engine.getArchive()::encodeBlock).withFallback(peers::fetchBlock);
+        writer = new ArchiveWriter(environment, directory, source, counters);
+        scrubber = new ArchiveScrubber(environment, directory, counters, writer::addFile);
+    }
+
+    public static Class<?>[] getPeerMessageTypes() {
+        return new Class<?>[] {ArchiveProgressDecoder.class, ReadArchiveBlockDecoder.class, ResultPageDecoder.class};
+    }
+
+    public LinkHandler getPeerHandler() {
+        return peers;
+    }
+
+    public ScrubCounters getCounters() {
+        return counters;
+    }
+
+    /** Returns how many leading days the log may call archived. */
+    public int getMajorityDayCount() {
+        return peers.getMajorityDayCount();
+    }
+
+    /** Returns the disk space of the files, and that expected for the days without one, the open day among them. */
+    public long getRequiredBytes() {
+        return requiredBytes;
+    }
+
+    public @Nullable String findNote() {
+        String failure = directory.getFailure();
+        return failure == null ? writer.findWaitReason() : "the archive cannot be updated: " + failure;
+    }
+
+    /** Lists the days from {@code firstDayNumber} on. A recovering replica may have files of days that it has not replayed. */
+    public Stream<DayInfo> streamDays(int firstDayNumber) {
+        ClosedDays days = engine.getArchive().getDays();
+        Stream<ArchiveFile> laterFiles = replica.isServing()
+                ? Stream.empty()
+                : directory
+                        .getFiles()
+                        .tailMap(new DayId(Math.max(firstDayNumber, days.getClosedCount()), 0))
+                        .values()
+                        .stream();
+        return Stream.concat(
+                        IntStream.range(firstDayNumber, days.getClosedCount())
+                                .mapToObj(days::getDayId)
+                                .map(this::describeFile),
+                        laterFiles)
+                .map(file -> new DayInfo(file, file.day().dayNumber() < days.getRemovedCount()));
+    }
+
+    /** Returns false, and does nothing, while too many reads are pending. */
+    public boolean serveBlock(Link link, ReadArchiveBlockDecoder request) {
+        if (pendingReadCount == MAX_PENDING_READ_COUNT) {
+            return false;
+        }
+        pendingReadCount++;
+        long commandId = request.commandId();
+        directory.readBlock(BlockAddress.decodeRequest(request), block -> {
+            pendingReadCount--;
+            byte[] bytes = block.map(ArchiveBlock::getBytes).orElse(new byte[0]);
+            OperatorReplies.sendBytes(link, commandId, bytes);
+        });
+        return true;
+    }
+
+    public void doWork(long nowNs) {
+        if (nowNs >= nextPlanNs) {
+            nextPlanNs = nowNs + PLAN_INTERVAL_NS;
+            peers.pollTimer(nowNs);
+            if (!isListed) {
+                listFiles();
+            } else if (replica.isServing()) {
+                ClosedDays days = engine.getArchive().getDays();
+                deleteRemovedDays(days);
+                planFiles(days);
+            }
+        }
+        // A replay has priority, and its state may still list days that have been removed.
+        if (replica.isServing()) {
+            writer.doWork(nowNs);
+            scrubber.doWork(nowNs);
+        }
+    }
+
+    private void listFiles() {
+        if (!isListing) {
+            isListing = true;
+            directory.listFiles(isSuccessful -> {
+                isListing = false;
+                isListed = isSuccessful;
+            });
+        }
+    }
+
+    private void deleteRemovedDays(ClosedDays days) {
+        writer.removeFilesBefore(days.getRemovedCount());
+        for (ArchiveFile file : List.copyOf(directory
+                .getFiles()
+                .headMap(new DayId(days.getRemovedCount(), 0))
+                .values())) {
+            // A day that a forced recovery has lost was never copied.
+            if (file.day().equals(days.getDayId(file.day().dayNumber()))) {
+                directory.deleteFile(file);
+            }
+        }
+    }
+
+    private void planFiles(ClosedDays days) {
+        int completeCount = days.getSealedCount();
+        requiredBytes = 0;
+        for (int dayNumber = days.getRemovedCount(); dayNumber <= days.getClosedCount(); dayNumber++) {
+            DayId day = days.getDayId(dayNumber);
+            ArchiveFile file = directory.getFiles().get(day);
+            long size = file == null ? days.measureStoreBytes(dayNumber) / ASSUMED_COMPRESSION_RATIO : file.size();
+            requiredBytes += size;
+            if (file == null && dayNumber < days.getSealedCount()) {
+                writer.addFile(describeFile(day).withSize(size));
+                if (dayNumber >= days.getArchivedCount()) {
+                    completeCount = Math.min(completeCount, dayNumber);
+                }
+            }
+        }
+        peers.announceDayCount(completeCount);
+    }
+
+    private ArchiveFile describeFile(DayId day) {
+        return directory.getFiles().getOrDefault(day, new ArchiveFile(day, day.getDate(timeZone), 0));
+    }
+}

@@ -1,0 +1,231 @@
+package io.holdfast.matcher;
+
+import static io.holdfast.matcher.TestCluster.MILLISECOND_NS;
+import static io.holdfast.matcher.TestCluster.SECOND_NS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.holdfast.config.StorageSettings;
+import io.holdfast.consensus.raft.RaftLog;
+import io.holdfast.engine.archive.ArchiveFile;
+import io.holdfast.engine.archive.BlockAddress;
+import io.holdfast.engine.archive.BlockFinder;
+import io.holdfast.engine.archive.ItemDecoder;
+import io.holdfast.platform.DiskFile;
+import io.holdfast.platform.NodeId;
+import io.holdfast.platform.simulation.DiskFaults;
+import io.holdfast.platform.simulation.DiskOperation;
+import io.holdfast.platform.simulation.SimulatedDisk;
+import io.holdfast.platform.simulation.SimulatedNode;
+import io.holdfast.protocol.Messages;
+import io.holdfast.protocol.sbe.CloseDayEncoder;
+import io.holdfast.protocol.sbe.CommandOutcome;
+import io.holdfast.protocol.sbe.CommandResultDecoder;
+import io.holdfast.protocol.sbe.RecordLostDecoder;
+import io.holdfast.protocol.sbe.RemoveArchivedDaysEncoder;
+import io.holdfast.protocol.sbe.ReportDecoder;
+import io.holdfast.protocol.sbe.SequenceRecordEncoder;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The report retention is 0, and a lost report stops no matcher. Day 0 has an acknowledgement and an expiry per order. */
+class ArchiveTest {
+    private static final int ORDER_COUNT = 1000;
+    private static final String FIRST_SEGMENT = "state/reports-000000000000.dat";
+
+    private final TestCluster cluster =
+            new TestCluster(null, RaftLog::new, new StorageSettings(Duration.ZERO, false, 0, 0));
+    private final ScriptedGateway gateway = cluster.addRegisteredGateway(0);
+    private final ScriptedClient operator = new ScriptedClient(cluster, new NodeId(NodeId.Kind.OPERATOR, 0));
+    private final int epoch = gateway.logOn(0, 1);
+    private long commandId;
+
+    @BeforeEach
+    void submitOrders() {
+        // Cluster version 3 needs a link to every gateway.
+        cluster.addRegisteredGateway(1);
+        gateway.submitOrders(0, epoch, 2, ORDER_COUNT);
+    }
+
+    @Test
+    void reclaimsDayOnlyOnceMajorityHasArchivedIt() {
+        failArchiveWrites(0);
+        failArchiveWrites(1);
+        expireFirstDay();
+
+        assertThat(cluster.getNodes())
+                .allMatch(node -> node.isRunning() && node.getDisk().hasFile(FIRST_SEGMENT));
+        assertThat(removeDays(1)).isEqualTo(CommandOutcome.CONFLICT);
+
+        cluster.getNode(1).getDisk().getFaults().clearFailures();
+        waitUntilReclaimed();
+        assertThat(List.of(countReports(0, 0), countReports(1, 0))).containsExactly(-1L, 2L * ORDER_COUNT);
+
+        cluster.getNode(0).getDisk().getFaults().clearFailures();
+        waitUntilArchivedEverywhere();
+    }
+
+    @Test
+    void fillsReplacedDiskFromPeersWithDifferentDamage() {
+        expireFirstDay();
+        waitUntilReclaimed();
+
+        cluster.getNode(0).powerOff();
+        cluster.getNode(0).getDisk().wipe();
+        cluster.getNode(1).getDisk().flipBit(findFile(1, 0).orElseThrow().getPath(), 5 * DiskFile.BLOCK_SIZE + 40, 0);
+        cluster.getNode(2).getDisk().truncateFile(findFile(2, 0).orElseThrow().getPath(), 9 * DiskFile.BLOCK_SIZE);
+        cluster.getNode(0).start();
+
+        waitUntilArchivedEverywhere();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 100, 300})
+    void survivesPowerLossDuringWrite(int delayMs) {
+        closeDay();
+        cluster.waitUntil(() ->
+                !cluster.getNode(0).getDisk().listFiles(ArchiveFile.DIRECTORY).isEmpty());
+        cluster.simulator.runFor(delayMs * MILLISECOND_NS);
+
+        cluster.getNodes().forEach(SimulatedNode::powerOff);
+        cluster.getNodes().forEach(SimulatedNode::start);
+
+        waitUntilArchivedEverywhere();
+        assertThat(cluster.getNodes())
+                .allMatch(
+                        node -> node.getDisk().listFiles(ArchiveFile.DIRECTORY).size() == 1);
+    }
+
+    @Test
+    void keepsExpiriesWithTheirDayAndLaterOrdersWithTheNext() {
+        closeDay();
+        gateway.submitOrders(0, epoch, ORDER_COUNT + 2, 7);
+        waitUntilArchivedEverywhere();
+        closeDay();
+
+        cluster.waitUntil(() -> countReports(0, 1) >= 0);
+        assertThat(countReports(0, 1)).isEqualTo(14);
+    }
+
+    @Test
+    void marksRecordThatEveryMatcherHasLost() {
+        cluster.getNodes().forEach(node -> node.getDisk().flipBit(FIRST_SEGMENT, 100, 0));
+        closeDay();
+
+        cluster.waitUntil(() -> countReports(0, 0) >= 0);
+        assertThat(countReports(0, 0)).isEqualTo(2 * ORDER_COUNT - 1);
+        assertThat(countItems(0, 0, RecordLostDecoder.TEMPLATE_ID)).isEqualTo(1);
+    }
+
+    @Test
+    void deletesRemovedDayAndNeverWritesItAgain() {
+        expireFirstDay();
+        waitUntilReclaimed();
+        SimulatedDisk.Image oldDisk = cluster.getNode(0).getDisk().captureImage();
+
+        assertThat(removeDays(1)).isEqualTo(CommandOutcome.OK);
+        cluster.getNode(0).powerOff();
+        cluster.getNode(0).getDisk().restoreImage(oldDisk);
+        cluster.getNode(0).start();
+        cluster.simulator.runFor(5 * SECOND_NS);
+
+        for (int index = 0; index < TestCluster.MATCHER_COUNT; index++) {
+            assertThat(cluster.getNode(index).getDisk().listFiles(ArchiveFile.DIRECTORY))
+                    .containsExactly(findFile(index, 1).orElseThrow().getName());
+        }
+    }
+
+    private void failArchiveWrites(int index) {
+        cluster.getNode(index)
+                .getDisk()
+                .getFaults()
+                .failOperations(DiskFaults.PERSISTENT, "archive/", DiskOperation.SYNC);
+    }
+
+    /** Closes the day, marks its reports as delivered, and closes the next. */
+    private void expireFirstDay() {
+        closeDay();
+        cluster.simulator.runFor(2 * SECOND_NS);
+        gateway.submitRequests(List.of(TestMessages.encodeMessage(
+                new SequenceRecordEncoder(),
+                record -> record.sessionEpoch(epoch)
+                        .reportIndex(2 * ORDER_COUNT)
+                        .deliveredReportIndex(2 * ORDER_COUNT)
+                        .putBody(new byte[0], 0, 0))));
+        closeDay();
+        cluster.simulator.runFor(3 * SECOND_NS);
+    }
+
+    private void closeDay() {
+        assertThat(commitCommand(TestMessages.encodeMessage(new CloseDayEncoder(), _ -> {})))
+                .isEqualTo(CommandOutcome.OK);
+    }
+
+    private CommandOutcome removeDays(int dayCount) {
+        return commitCommand(
+                TestMessages.encodeMessage(new RemoveArchivedDaysEncoder(), command -> command.dayCount(dayCount)));
+    }
+
+    private CommandOutcome commitCommand(UnsafeBuffer command) {
+        int leader = cluster.waitForLeader();
+        operator.sendMessage(leader, TestMessages.encodeOperatorCommand(++commandId, command));
+        return operator.waitForMessage(leader, new CommandResultDecoder(), result -> result.commandId() == commandId)
+                .outcome();
+    }
+
+    private void waitUntilReclaimed() {
+        pollUntil(() ->
+                cluster.getNodes().stream().noneMatch(node -> node.getDisk().hasFile(FIRST_SEGMENT)));
+    }
+
+    private void waitUntilArchivedEverywhere() {
+        pollUntil(() -> IntStream.range(0, TestCluster.MATCHER_COUNT)
+                .allMatch(index -> countReports(index, 0) == 2 * ORDER_COUNT));
+    }
+
+    private void pollUntil(BooleanSupplier condition) {
+        for (int step = 0; step < 200 && !condition.getAsBoolean(); step++) {
+            cluster.simulator.runFor(100 * MILLISECOND_NS);
+        }
+        assertThat(condition.getAsBoolean()).isTrue();
+    }
+
+    private Optional<ArchiveFile> findFile(int matcherIndex, int dayNumber) {
+        return cluster.getNode(matcherIndex).getDisk().listFiles(ArchiveFile.DIRECTORY).stream()
+                .flatMap(name -> ArchiveFile.parseName(name).stream())
+                .filter(file -> file.day().dayNumber() == dayNumber)
+                .findFirst();
+    }
+
+    private long countReports(int matcherIndex, int dayNumber) {
+        return countItems(matcherIndex, dayNumber, ReportDecoder.TEMPLATE_ID);
+    }
+
+    /** Returns -1 if the day's file is absent or damaged. */
+    private long countItems(int matcherIndex, int dayNumber, int templateId) {
+        ArchiveFile file = findFile(matcherIndex, dayNumber).orElse(null);
+        if (file == null) {
+            return -1;
+        }
+        AtomicLong count = new AtomicLong();
+        ItemDecoder decoder = new ItemDecoder((message, isOfDay) ->
+                count.addAndGet(isOfDay && Messages.getTemplateId(message, 0) == templateId ? 1 : 0));
+        try (DiskFile opened = cluster.getNode(matcherIndex).getDisk().openDirectFile(file.getPath())) {
+            BlockFinder finder = new BlockFinder();
+            return BlockAddress.readAllBlocks(
+                            file.day(),
+                            address -> finder.findBlock(opened::read, opened.getSize(), address),
+                            decoder::decodeBlock)
+                    ? count.get()
+                    : -1;
+        }
+    }
+}

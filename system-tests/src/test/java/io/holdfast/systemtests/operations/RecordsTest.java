@@ -1,0 +1,140 @@
+package io.holdfast.systemtests.operations;
+
+import static io.holdfast.systemtests.fixture.CommandRun.runCommand;
+import static io.holdfast.systemtests.fixture.Orders.formatBuy;
+import static io.holdfast.systemtests.fixture.Orders.formatReplace;
+import static io.holdfast.systemtests.fixture.Orders.formatSell;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.holdfast.cli.CommandException;
+import io.holdfast.cli.testbed.ActiveLoad;
+import io.holdfast.platform.NodeId;
+import io.holdfast.systemtests.clients.QuickFixJavaEngine;
+import io.holdfast.systemtests.clients.StockEngine;
+import io.holdfast.systemtests.fixture.CommandRun;
+import io.holdfast.systemtests.fixture.FixClient;
+import io.holdfast.systemtests.fixture.ReceivedMessage;
+import io.holdfast.systemtests.fixture.TestCluster;
+import io.holdfast.systemtests.fixture.TestSession;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Follows docs/records.md with QuickFIX/J, beside simulated brokers on the other symbols. */
+class RecordsTest {
+    private static final String SYMBOL = "OWN";
+    private static final String FORMULA = "=1+1";
+
+    @AutoClose
+    private final TestCluster cluster = TestCluster.startCluster(3, 1, 8, "[storage]\nreport_retention_hours = 0\n");
+
+    @TempDir
+    private Path movedDirectory;
+
+    @Test
+    void exportsAndAuditsReclaimedDayFromReplacedDiskAndFromDirectory() throws Exception {
+        TestSession session = cluster.addSession("firm=OWNER");
+        List<ReceivedMessage> reports = new ArrayList<>();
+        List<ReceivedMessage> copies = new ArrayList<>();
+        try (ActiveLoad load = cluster.startLoad(1000);
+                FixClient dropCopy = cluster.logOnNewSession(0, "sender_comp_id=COPY", "firm=OWNER", "drop_copy=true");
+                StockEngine broker = new QuickFixJavaEngine(session, cluster.getFixAddress(0), "")) {
+            runCommand(cluster, "instruments", "add", SYMBOL).assertExitCode(0);
+            broker.waitUntilLoggedOn(1);
+            reports.add(broker.expectResponse(formatBuy(FORMULA, SYMBOL, 10, "5"), "150=0"));
+            reports.add(broker.expectResponse(formatReplace("B", FORMULA, SYMBOL, 20, "5"), "150=5"));
+            reports.add(broker.expectResponse(formatSell("S", SYMBOL, 4, "5"), "150=0"));
+            reports.add(broker.expectMessage("150=F"));
+            reports.add(broker.expectMessage("150=F"));
+            runCommand(cluster, "close-day").assertExitCode(0);
+            reports.add(broker.expectMessage("11=B|39=C"));
+            reports.forEach(report -> copies.add(dropCopy.expectMessage("17=" + report.getValue(17))));
+            cluster.getNodes().killNode(cluster.findLeader());
+            waitForCopies(2);
+            runCommand(cluster, "close-day").assertExitCode(0);
+            assertThat(load.isTimed()).isTrue();
+        }
+        String date = listDays().get(0).get("date").asText();
+
+        NodeId replacement = NodeId.ofMatcher(0);
+        cluster.startAllNodes();
+        cluster.getNodes().killNode(replacement);
+        cluster.getNodes().wipeNode(replacement);
+        cluster.startAllNodes();
+        waitForCopies(3);
+        TestCluster.waitUntil(
+                "the day is reclaimed",
+                () -> !runCommand(cluster, "audit", session.senderCompId())
+                        .assertExitCode(0)
+                        .contains("150=0"));
+        cluster.getNodes().killNode(NodeId.ofMatcher(1));
+        cluster.getNodes().killNode(NodeId.ofMatcher(2));
+
+        checkTrades(date, session, reports);
+        checkAudit(runCommand(cluster, "audit", session.senderCompId(), "--date", date), reports);
+        checkAudit(runCommand(cluster, "audit", "COPY", "--date", date), copies);
+        String orders = runCommand(cluster, "export", "orders", "--date", date).assertExitCode(0);
+        assertThat(orders.lines().filter(line -> line.contains("OWNER")))
+                .hasSameSizeAs(reports)
+                .first()
+                .asString()
+                .contains("'" + FORMULA);
+        runCommand(cluster, "export", "trades", "--date", "2001-01-01").assertExitCode(CommandException.REFUSED);
+
+        cluster.startAllNodes();
+        String directory = movedDirectory.toString();
+        runCommand(cluster, "archive", "move", "--through", date, "--to", directory)
+                .assertExitCode(0);
+        runCommand(cluster, "export", "orders", "--date", date).assertExitCode(CommandException.REFUSED);
+        assertThat(runCommand(cluster, "export", "orders", "--date", date, "--archive", directory)
+                        .assertExitCode(0))
+                .isEqualTo(orders);
+    }
+
+    private void checkTrades(String date, TestSession session, List<ReceivedMessage> reports) {
+        List<JsonNode> rows = runCommand(cluster, "export", "trades", "--date", date, "--format", "jsonl")
+                .parseJsonLines();
+        assertThat(rows.stream()
+                        .collect(Collectors.groupingBy(row -> row.get("trade_id"), Collectors.counting()))
+                        .values())
+                .hasSizeGreaterThan(1)
+                .containsOnly(2L);
+        assertThat(rows.stream()
+                        .filter(row -> row.get("session").asText().equals(session.senderCompId()))
+                        .map(row -> Stream.of("exec_id", "trade_id", "cl_ord_id", "last_price", "last_quantity")
+                                .map(name -> row.get(name).asText())
+                                .toList()))
+                .isEqualTo(reports.stream()
+                        .filter(report -> report.hasFields("150=F"))
+                        .map(report -> Stream.of(17, 527, 11, 31, 32)
+                                .map(report::getValue)
+                                .toList())
+                        .toList());
+    }
+
+    private static void checkAudit(CommandRun audit, List<ReceivedMessage> expected) {
+        assertThat(audit.assertExitCode(0)
+                        .lines()
+                        .map(line -> ReceivedMessage.parseMessage(line.replaceFirst("(\\|10=\\d+\\|).*", "$1"))))
+                .zipSatisfy(expected, (actual, received) -> {
+                    assertThat(actual.getContent()).isEqualTo(received.getContent());
+                    assertThat(actual.getSeqNum()).as(actual.text()).isEqualTo(received.getSeqNum());
+                });
+    }
+
+    private void waitForCopies(int copyCount) {
+        TestCluster.waitUntil(
+                copyCount + " copies of each day",
+                () -> listDays().findValues("copies").stream().allMatch(copies -> copies.asInt() == copyCount));
+    }
+
+    private JsonNode listDays() {
+        return runCommand(cluster, "archive", "list", "--json").parseJsonLines().getFirst();
+    }
+}
