@@ -200,9 +200,7 @@ final class Pipeline {
         if (next.getSize() == 0) {
             return;
         }
-        for (int index = 0; index < next.getSize(); index++) {
-            state.sessions.prefetchRow(sessionIds[index], queue);
-        }
+        state.sessions.prefetchRows(sessionIds, next.getSize(), queue);
         listener.onReportsExpected(sessionIds, next.getSize());
         prefetchSessionRecords(next, 0);
         state.store.prefetchEnd(next.getSize(), queue);

@@ -5,18 +5,21 @@ import org.agrona.BitUtil;
 
 /** Where a group's new orders and replaces will enter their books. Only prefetching uses it, so it may be outdated. */
 final class BookVisits {
-    private static final int BOOKS = 0;
-    private static final int OWN_KEY = 1;
-    private static final int MAX_MAKER_KEY = 2;
-    private static final int SESSION_AND_QUANTITY = 3;
-    private static final int FIELD_COUNT = 4;
+    
+    private static final int OWN_KEY = 0;
+    private static final int MAX_MAKER_KEY = 1;
+    private static final int SESSION_AND_QUANTITY = 2;
+    private static final int FIELD_COUNT = 3;
 
-    private final long[] fields;
+    /** Each visit's own book, and then its makers'. */
+ final int[] books;
+
+ private final long[] fields;
 
     int count;
 
     BookVisits(int capacity) {
-        fields = new long[capacity * FIELD_COUNT];
+        books = new int[2 * capacity]; fields = new long[capacity * FIELD_COUNT];
     }
 
     static long packBooks(Instrument instrument) {
@@ -24,11 +27,12 @@ final class BookVisits {
     }
 
     /** {@code books} is a result of {@link #packBooks}. */
-    void addVisit(Request request, long books, long tickSize) {
+    void addVisit(Request request, long packedBooks, long tickSize) {
         long ticks = request.price / tickSize;
         boolean isBuy = request.side == FixCodes.BUY;
-        int first = count++ * FIELD_COUNT;
-        fields[first + BOOKS] = Long.rotateLeft(books, isBuy ? 0 : Integer.SIZE);
+        long orderedBooks = Long.rotateLeft(packedBooks, isBuy ? 0 : Integer.SIZE); books[2 * count] = (int) orderedBooks; books[2 * count + 1] = (int) (orderedBooks >>> Integer.SIZE);
+
+ int first = count++ * FIELD_COUNT;
         fields[first + OWN_KEY] = Instrument.toKeyOfTicks(isBuy, ticks);
         fields[first + MAX_MAKER_KEY] =
                 request.orderType == OrderType.MARKET ? Long.MAX_VALUE : Instrument.toKeyOfTicks(!isBuy, ticks);
@@ -36,11 +40,11 @@ final class BookVisits {
     }
 
     int getOwnBook(int index) {
-        return (int) fields[index * FIELD_COUNT + BOOKS];
+        return books[2 * index];
     }
 
     int getMakerBook(int index) {
-        return (int) (fields[index * FIELD_COUNT + BOOKS] >>> Integer.SIZE);
+        return books[2 * index + 1];
     }
 
     long getOwnKey(int index) {

@@ -69,6 +69,14 @@ final class ClOrdIdIndex {
         resolvedRemovalCount = group.removalCount;
     }
 
+    /** Returns false only if {@link #findHandle} would return 0, and does so for nearly every new ClOrdID of a request. */
+    boolean mayContain(int hash) {
+        return hash != clOrdIdHash
+                || clOrdIdCandidates != 0
+                || !areCandidatesValid(resolvedInsertionCount, resolvedRemovalCount)
+                || getAge(latestInBucket[hash & (RECENT_BUCKET_COUNT - 1)]) < insertionCount - resolvedInsertionCount;
+    }
+
     /** Returns the only handle that was added with {@code hash} and satisfies {@code hasKey}, or 0. */
     int findHandle(int hash, IntPredicate hasKey) {
         long candidates = getCandidates(hash);

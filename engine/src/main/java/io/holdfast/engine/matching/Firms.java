@@ -112,7 +112,7 @@ final class Firms {
     }
 
     private void addQuantity(int sessionId, int order, int quantity) {
-        if (Orders.canRest(orders.getOrderType(order), orders.getTimeInForce(order))) {
+        if (orders.canRest(order)) {
             int firmId = policies.getFirmId(sessionId);
             loadOpenNotional(firmId).addProduct(orders.getPrice(order), quantity);
             records.putLong(firmId, OPEN_NOTIONAL_HIGH, sum.getHigh());

@@ -80,7 +80,7 @@ final class OrderMatcher {
 
     private void startMatching() {
         phase = Phase.MATCHING;
-        if (orders.getTimeInForce(taker.order) == TimeInForce.FILL_OR_KILL) {
+        if (orders.isFillOrKill(taker.order)) {
             phase = Phase.COUNTING;
             unconfirmedQuantity = taker.getQuantity();
             nextMakerToCount = books.getFirstOrder(taker.makerBook, taker.maxMakerKey);
@@ -263,7 +263,7 @@ final class OrderMatcher {
 
     private void restOrCancelTaker() {
         int order = taker.order;
-        if (Orders.canRest(orders.getOrderType(order), orders.getTimeInForce(order))) {
+        if (orders.canRest(order)) {
             state.sessionOrders.addOrder(taker.sessionId, order);
             if (books.addOrder(taker.sessionId, order)) {
                 extender.startForAddedOrder(order);

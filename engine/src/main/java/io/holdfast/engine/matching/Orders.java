@@ -1,12 +1,13 @@
 package io.holdfast.engine.matching;
 
+import io.holdfast.engine.memory.PrefetchQueue;
+import org.agrona.UnsafeApi;
 import io.holdfast.engine.matching.table.AttributeMerger;
 import io.holdfast.engine.matching.table.AttributePool;
 import io.holdfast.engine.matching.table.Attributes;
 import io.holdfast.engine.matching.table.RecordPool;
 import io.holdfast.engine.matching.table.Text;
 import io.holdfast.engine.matching.table.TextPool;
-import io.holdfast.engine.memory.PrefetchQueue;
 import io.holdfast.engine.memory.StateMemory;
 import io.holdfast.protocol.sbe.OrderType;
 import io.holdfast.protocol.sbe.Reason;
@@ -43,6 +44,12 @@ final class Orders extends RecordPool {
     private static final int INSTRUMENT_SHIFT = 13;
     private static final int ENUM_MASK = 3;
 
+    private static final int MARKET = OrderType.MARKET.value();
+    private static final int LIMIT = OrderType.LIMIT.value();
+    private static final int GOOD_TILL_CANCEL = TimeInForce.GOOD_TILL_CANCEL.value();
+    private static final int FILL_OR_KILL = TimeInForce.FILL_OR_KILL.value();
+    private static final int RESTING_TIMES_IN_FORCE = 1 << TimeInForce.DAY.value() | 1 << GOOD_TILL_CANCEL;
+
     static final int MAX_INSTRUMENT_INDEX = -1 >>> INSTRUMENT_SHIFT;
 
     private final TextPool clOrdIdTexts;
@@ -58,10 +65,8 @@ final class Orders extends RecordPool {
         this.attributes = attributes;
     }
 
-    static boolean canRest(OrderType orderType, TimeInForce timeInForce) {
-        return orderType == OrderType.LIMIT
-                && (timeInForce == TimeInForce.DAY || timeInForce == TimeInForce.GOOD_TILL_CANCEL);
-    }
+/** Takes the enums' encoded values. */
+    static boolean canRest(int orderType, int timeInForce) { return orderType == LIMIT && (RESTING_TIMES_IN_FORCE >>> timeInForce & 1) != 0; }
 
     /** Creates an open order. The caller must then give it a ClOrdID. */
     int createOrder(Request request, long orderId, int instrumentIndex) {
@@ -71,16 +76,14 @@ final class Orders extends RecordPool {
                 | request.timeInForce.value() << TIME_IN_FORCE_SHIFT
                 | OPEN_FLAG
                 | instrumentIndex << INSTRUMENT_SHIFT;
-        putLong(order, ORDER_ID, orderId);
-        putInt(order, BIT_FIELDS, bitFields);
+        long pointer = getRecordWritePointer(order); UnsafeApi.putLong(pointer + ORDER_ID, orderId); UnsafeApi.putInt(pointer + BIT_FIELDS, bitFields);
         setTerms(order, request);
         return order;
     }
 
     /** Sets the price and quantity, and the account and the attributes if the request has them. */
     void setTerms(int order, Request request) {
-        putLong(order, PRICE, request.price);
-        putInt(order, QUANTITY, request.quantity);
+        long pointer = getRecordWritePointer(order); UnsafeApi.putLong(pointer + PRICE, request.price); UnsafeApi.putInt(pointer + QUANTITY, request.quantity);
         if (!request.account.isEmpty() || !request.attributes.isEmpty()) {
             setAccountAndAttributes(order, request);
         }
@@ -123,9 +126,7 @@ final class Orders extends RecordPool {
 
     /** Closes an order that is in no level. Its ClOrdIDs are released once {@code day} is over. */
     void closeOrder(int order, byte status, Reason reason, int day) {
-        putInt(order, BIT_FIELDS, getBitFields(order) & ~OPEN_FLAG);
-        putInt(order, CLOSING_DAY, day);
-        putInt(order, REASON_AND_STATUS, reason.value() << Byte.SIZE | status);
+        long pointer = getRecordWritePointer(order); UnsafeApi.putInt(pointer + BIT_FIELDS, UnsafeApi.getInt(pointer + BIT_FIELDS) & ~OPEN_FLAG); UnsafeApi.putInt(pointer + CLOSING_DAY, day); UnsafeApi.putInt(pointer + REASON_AND_STATUS, reason.value() << Byte.SIZE | status);
     }
 
     void freeOrder(int order) {
@@ -185,16 +186,18 @@ final class Orders extends RecordPool {
         return getSide(order) == FixCodes.BUY;
     }
 
-    OrderType getOrderType(int order) {
-        return EnumTables.getOrderType(getBitFields(order) >>> ORDER_TYPE_SHIFT & ENUM_MASK);
-    }
+int getOrderTypeValue(int order) { return getBitFields(order) >>> ORDER_TYPE_SHIFT & ENUM_MASK; }
 
-    TimeInForce getTimeInForce(int order) {
-        return EnumTables.getTimeInForce(getBitFields(order) >>> TIME_IN_FORCE_SHIFT & ENUM_MASK);
-    }
+    boolean isMarketOrder(int order) { return getOrderTypeValue(order) == MARKET; }
+
+int getTimeInForceValue(int order) { return getBitFields(order) >>> TIME_IN_FORCE_SHIFT & ENUM_MASK; }
+
+    boolean canRest(int order) { return canRest(getOrderTypeValue(order), getTimeInForceValue(order)); }
+
+    boolean isFillOrKill(int order) { return getTimeInForceValue(order) == FILL_OR_KILL; }
 
     boolean isGoodTillCancel(int order) {
-        return getTimeInForce(order) == TimeInForce.GOOD_TILL_CANCEL;
+        return getTimeInForceValue(order) == GOOD_TILL_CANCEL;
     }
 
     long getPrice(int order) {
@@ -244,31 +247,24 @@ final class Orders extends RecordPool {
         putInt(order, link, target);
     }
 
-    /** Does nothing unless {@code order} is positive. */
-    void prefetchOrder(int order, PrefetchQueue queue) {
-        if (order > 0) {
-            prefetchRecord(order, queue);
-        }
-    }
+
 
     /** Queues the records of the next {@code count} new orders, unless they come from the free list. */
     void prefetchNewOrders(int count, PrefetchQueue queue) {
-        for (int index = 1; index <= count; index++) {
-            prefetchRecord(getHighestRecord() + index, queue);
-        }
+        prefetchRange((getHighestRecord() + 1L) * RECORD_SIZE, count * RECORD_SIZE, queue);
     }
 
-    /** Queues what removing and reporting an order reads or writes. */
+    /** Queues what removing and reporting an open order reads or writes. */
     void prefetchReferences(int order, PrefetchQueue queue) {
-        clOrdIdTexts.prefetchText(getInt(order, CL_ORD_ID), queue);
+        prefetchRecord(getLink(order, PREVIOUS_IN_LEVEL), queue);
+        prefetchRecord(getLink(order, NEXT_IN_LEVEL), queue);
+        prefetchRecord(getLink(order, PREVIOUS_IN_SESSION), queue);
+        prefetchRecord(getLink(order, NEXT_IN_SESSION), queue);
+        clOrdIdTexts.prefetchText(getClOrdId(order), queue);
         int handle = getInt(order, ACCOUNT_OR_ATTRIBUTES);
-        if (handle < 0) {
+        if (handle != 0) {
             attributes.prefetchRecord(-handle, queue);
-        } else {
             texts.prefetchText(handle, queue);
-        }
-        for (int link = PREVIOUS_IN_LEVEL; link <= NEXT_IN_SESSION; link += Integer.BYTES) {
-            prefetchOrder(getLink(order, link), queue);
         }
     }
 

@@ -178,9 +178,10 @@ final class PriceLevels {
 
     /** {@code child} may also be a book. */
     void prefetchChild(int child, PrefetchQueue queue) {
-        if (child != 0) {
-            (child > 0 ? nodes : levels).prefetchRecord(Math.abs(child), queue);
-        }
+        // A branch would be mispredicted once in each chain.
+        long nodePointer = nodes.getRecordReadPointer(Math.max(0, child));
+        long levelPointer = levels.getRecordReadPointer(Math.max(0, -child));
+        queue.addPointer(nodePointer ^ ((nodePointer ^ levelPointer) & (child >> (Integer.SIZE - 1))));
     }
 
     /** Returns a node above {@code child} that branches at the highest digit in which {@code key} differs from it. */

@@ -30,21 +30,20 @@ final class ReportFields {
     /** Starts an execution report without a trade. */
     void setEvent(RequestType requestType, long inboundSeqNum, byte execType, Reason reason) {
         ByteArrays.putLong(bytes, HEADER_LENGTH + ReportEncoder.inboundSeqNumEncodingOffset(), inboundSeqNum);
-        bytes[HEADER_LENGTH + ReportEncoder.requestTypeEncodingOffset()] = (byte) requestType.value();
-        bytes[HEADER_LENGTH + ReportEncoder.reasonEncodingOffset()] = (byte) reason.value();
-        bytes[HEADER_LENGTH + ReportEncoder.execTypeEncodingOffset()] = execType;
+        ByteArrays.putByte(bytes, HEADER_LENGTH + ReportEncoder.requestTypeEncodingOffset(), requestType.value());
+        ByteArrays.putByte(bytes, HEADER_LENGTH + ReportEncoder.reasonEncodingOffset(), reason.value());
+        ByteArrays.putByte(bytes, HEADER_LENGTH + ReportEncoder.execTypeEncodingOffset(), execType);
         setKind(ReportKind.EXECUTION);
         setLastInResponse(false);
         setTrade(0, 0, 0);
     }
 
     void setKind(ReportKind kind) {
-        bytes[HEADER_LENGTH + ReportEncoder.kindEncodingOffset()] = (byte) kind.value();
+        ByteArrays.putByte(bytes, HEADER_LENGTH + ReportEncoder.kindEncodingOffset(), kind.value());
     }
 
     void setLastInResponse(boolean isLast) {
-        bytes[HEADER_LENGTH + ReportEncoder.lastInResponseEncodingOffset()] =
-                (byte) Messages.toFlag(isLast).value();
+        ByteArrays.putByte(bytes, HEADER_LENGTH + ReportEncoder.lastInResponseEncodingOffset(), Messages.toFlag(isLast).value());
     }
 
     void setTrade(long tradeId, int quantity, long price) {
@@ -55,13 +54,14 @@ final class ReportFields {
 
     void setOrder(long orderId, byte status) {
         ByteArrays.putLong(bytes, HEADER_LENGTH + ReportEncoder.orderIdEncodingOffset(), orderId);
-        bytes[HEADER_LENGTH + ReportEncoder.ordStatusEncodingOffset()] = status;
+        ByteArrays.putByte(bytes, HEADER_LENGTH + ReportEncoder.ordStatusEncodingOffset(), status);
     }
 
-    void setTerms(byte side, OrderType orderType, TimeInForce timeInForce, long price, int quantity) {
-        bytes[HEADER_LENGTH + ReportEncoder.sideEncodingOffset()] = side;
-        bytes[HEADER_LENGTH + ReportEncoder.orderTypeEncodingOffset()] = (byte) orderType.value();
-        bytes[HEADER_LENGTH + ReportEncoder.timeInForceEncodingOffset()] = (byte) timeInForce.value();
+    /** {@code orderType} and {@code timeInForce} are the enums' encoded values. */
+void setTerms(byte side, int orderType, int timeInForce, long price, int quantity) {
+        ByteArrays.putByte(bytes, HEADER_LENGTH + ReportEncoder.sideEncodingOffset(), side);
+        ByteArrays.putByte(bytes, HEADER_LENGTH + ReportEncoder.orderTypeEncodingOffset(), orderType);
+        ByteArrays.putByte(bytes, HEADER_LENGTH + ReportEncoder.timeInForceEncodingOffset(), timeInForce);
         ByteArrays.putLong(bytes, HEADER_LENGTH + ReportEncoder.priceEncodingOffset(), price);
         ByteArrays.putLong(bytes, HEADER_LENGTH + ReportEncoder.orderQuantityEncodingOffset(), quantity);
     }
@@ -74,7 +74,7 @@ final class ReportFields {
 
     /** Sets the fields that the getters of {@link MarketStatus} read. */
     void setMarketValues(long firstValue, long secondValue, int instrumentCount) {
-        setTerms((byte) 0, OrderType.NONE, TimeInForce.DAY, firstValue, instrumentCount);
+        setTerms((byte) 0, OrderType.NONE.value(), TimeInForce.DAY.value(), firstValue, instrumentCount);
         setFills(0, 0, secondValue);
     }
 
@@ -93,8 +93,7 @@ final class ReportFields {
 
     /** Completes the report and passes it to {@code sink}. A report of version 1 has no {@code attributes} field. */
     void publishReport(ReportSink sink, int sessionId, Attributes attributes, boolean isVersion2) {
-        bytes[MessageHeaderEncoder.versionEncodingOffset()] =
-                (byte) (isVersion2 ? ClusterVersion.V2 : ClusterVersion.V1);
+        ByteArrays.putByte(bytes, MessageHeaderEncoder.versionEncodingOffset(), isVersion2 ? ClusterVersion.V2 : ClusterVersion.V1);
         sink.onReport(sessionId, buffer, 0, isVersion2 ? attributes.encodeField(bytes, textsEnd) : textsEnd);
     }
 }

@@ -14,9 +14,9 @@ public interface ReportSink {
         return 0;
     }
 
-    /** Queues the first cache lines that a report for {@code sessionId} will need. */
-    default void prefetchStream(int sessionId, PrefetchQueue queue) {}
+    /** Queues the first cache lines that reports for {@code sessionIds} will need. An ID may be invalid. */
+ default void prefetchStreams(int[] sessionIds, int sessionCount, PrefetchQueue queue) {}
 
-    /** Queues the cache lines that those of {@link #prefetchStream} point to. */
-    default void prefetchStreamEnd(int sessionId, PrefetchQueue queue) {}
+    /** Queues the cache lines that those of {@link #prefetchStreams} point to. */
+    default void prefetchStreamEnds(int[] sessionIds, int sessionCount, PrefetchQueue queue) {}
 }

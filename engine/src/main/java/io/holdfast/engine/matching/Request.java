@@ -86,7 +86,8 @@ final class Request {
 
     /** Decodes the well-formed message at {@code offset}. */
     void decodeRequest(byte[] bytes, int offset) {
-        int block = offset + Messages.HEADER_LENGTH;
+        ByteArrays.checkRange(bytes, offset, Messages.HEADER_LENGTH + OrderRequestDecoder.BLOCK_LENGTH);
+ long block = (long) offset + Messages.HEADER_LENGTH;
         decodeFixedFields(bytes, block);
         isTruncated = false;
         int next = findBlockEnd(bytes, offset);
@@ -115,23 +116,23 @@ final class Request {
 
     /** Tells whether this is a new order whose remainder would rest in the book. */
     boolean isRestingOrder() {
-        return type == RequestType.NEW_ORDER && Orders.canRest(orderType, timeInForce);
+        return type == RequestType.NEW_ORDER && Orders.canRest(orderType.value(), timeInForce.value());
     }
 
-    private void decodeFixedFields(byte[] bytes, int block) {
+    private void decodeFixedFields(byte[] bytes, long block) {
         sessionId = ByteArrays.getInt(bytes, block + OrderRequestDecoder.sessionIdEncodingOffset());
         inboundSeqNum = ByteArrays.getLong(bytes, block + OrderRequestDecoder.inboundSeqNumEncodingOffset());
         sentSeqNum = inboundSeqNum;
         sessionEpoch = ByteArrays.getInt(bytes, block + OrderRequestDecoder.sessionEpochEncodingOffset());
         type = EnumTables.getRequestType(
-                Byte.toUnsignedInt(bytes[block + OrderRequestDecoder.requestTypeEncodingOffset()]));
-        refusal = EnumTables.getRefusal(Byte.toUnsignedInt(bytes[block + OrderRequestDecoder.refusalEncodingOffset()]));
-        isPossDup = bytes[block + OrderRequestDecoder.possDupEncodingOffset()] == Flag.TRUE.value();
-        isPossResend = bytes[block + OrderRequestDecoder.possResendEncodingOffset()] == Flag.TRUE.value();
-        side = bytes[block + OrderRequestDecoder.sideEncodingOffset()];
+                ByteArrays.getUnsignedByte(bytes, block + OrderRequestDecoder.requestTypeEncodingOffset()));
+        refusal = EnumTables.getRefusal(ByteArrays.getUnsignedByte(bytes, block + OrderRequestDecoder.refusalEncodingOffset()));
+        isPossDup = ByteArrays.getUnsignedByte(bytes, block + OrderRequestDecoder.possDupEncodingOffset()) == Flag.TRUE.value();
+        isPossResend = ByteArrays.getUnsignedByte(bytes, block + OrderRequestDecoder.possResendEncodingOffset()) == Flag.TRUE.value();
+        side = (byte) ByteArrays.getUnsignedByte(bytes, block + OrderRequestDecoder.sideEncodingOffset());
         orderType = EnumTables.getOrderType(
-                Byte.toUnsignedInt(bytes[block + OrderRequestDecoder.orderTypeEncodingOffset()]));
-        int timeInForceValue = Byte.toUnsignedInt(bytes[block + OrderRequestDecoder.timeInForceEncodingOffset()]);
+                ByteArrays.getUnsignedByte(bytes, block + OrderRequestDecoder.orderTypeEncodingOffset()));
+        int timeInForceValue = ByteArrays.getUnsignedByte(bytes, block + OrderRequestDecoder.timeInForceEncodingOffset());
         hasUnknownTimeInForce = !EnumTables.isKnownTimeInForce(timeInForceValue);
         timeInForce = EnumTables.getTimeInForce(timeInForceValue);
         keepsTimeInForce = timeInForceValue == TimeInForce.UNCHANGED.value();

@@ -1,11 +1,12 @@
 package io.holdfast.engine.matching;
 
 import io.holdfast.engine.memory.PrefetchQueue;
+import io.holdfast.engine.matching.table.RecordTable;
 
 /**
  * Warms the cache for a group of requests, and changes no state. One request follows chains of up to seven pointers,
  * each a cache miss. Here all chains of the group advance one pointer per round, so that the misses of a round overlap.
- * A chain waits in the list of the record that it has queued, so the loops have few unpredictable branches.
+ * A chain waits in the list of the record that it has prefetched, so the loops have few unpredictable branches.
  */
 final class RequestPrefetcher {
     private static final int MAX_ROUND_COUNT = 9;
@@ -13,21 +14,22 @@ final class RequestPrefetcher {
     private final MatchingState state;
     private final Orders orders;
     private final PriceLevels levels;
+    private final RecordTable levelRecords;
+    private final RecordTable nodeRecords;
     private final LevelRuns runs;
     private final ReportSink sink;
 
-    // The order that a cancel or a replace removes.
-
-    private final Chains targetClOrdIds = new Chains();
+    /** The orders that cancels and replaces remove. */
     private final Chains targetOrders = new Chains();
 
     // The orders that a taker trades with. The value is the taker's remaining quantity.
     private final Chains makerLevels = new Chains();
     private final Chains makers = new Chains();
     private final Chains makerClOrdIds = new Chains();
-    private final Chains makerSessions = new Chains();
+    private final int[] makerSessionIds = new int[RequestGroup.MAX_SIZE];
+    private int makerSessionCount;
 
-    // The path to a level that is joined or removed. The value is the level's key.
+    // The path to a level that is joined or removed. The value is the low half of the level's key, which is enough below 2^31 ticks.
     private final Chains books = new Chains();
     private final Chains trieNodes = new Chains();
     private final Chains joinedLevels = new Chains();
@@ -37,17 +39,23 @@ final class RequestPrefetcher {
     @SuppressWarnings("UnusedVariable")
     private long checksum;
 
-    /** Handles of records that the next round reads, each with a value. A full list drops further ones. */
+    /** Handles of records that the next round reads, each packed with a value. A full list drops further ones. */
     private static final class Chains {
-        final int[] handles = new int[RequestGroup.MAX_SIZE];
-        final long[] values = new long[RequestGroup.MAX_SIZE];
-        int count;
+        private final long[] chains = new long[RequestGroup.MAX_SIZE + 1];
+        private int count;
 
-        void addChain(int handle, long value) {
-            if (count < handles.length) {
-                handles[count] = handle;
-                values[count++] = value;
-            }
+        /** Does nothing unless {@code handle} is positive. */
+        void addChain(int handle, int value) {
+            chains[count] = (long) value << Integer.SIZE | Integer.toUnsignedLong(handle);
+            count = Math.min(count + (-handle >>> (Integer.SIZE - 1)), RequestGroup.MAX_SIZE);
+        }
+
+        int getHandle(int index) {
+            return (int) chains[index];
+        }
+
+        int getValue(int index) {
+            return (int) (chains[index] >> Integer.SIZE);
         }
 
         /** Empties the list and returns its count. The loop over it may add one chain for each that it has read. */
@@ -62,117 +70,124 @@ final class RequestPrefetcher {
         this.state = state;
         this.orders = state.orders;
         this.levels = state.levels;
+        this.levelRecords = levels.getLevelRecords();
+        this.nodeRecords = levels.getNodeRecords();
         this.runs = new LevelRuns(levels);
         this.sink = sink;
     }
 
     void prefetchGroup(RequestGroup group, PrefetchQueue queue) {
         checksum += group.readLines() + state.instruments.readInstruments(group);
-        queueFirstRecords(group, queue);
+        prefetchFirstRecords(group, queue);
         queue.readLines();
-        for (int index = 0; index < group.size; index++) {
-            if (state.policies.isDefined(group.getSessionIds()[index])) {
-                sink.prefetchStreamEnd(group.getSessionIds()[index], queue);
-            }
-        }
-        for (int index = 0; index < group.bookVisits.count; index++) {
-            startBookChain(group.bookVisits, index, queue);
-        }
-        advanceTargetChains(queue);
-        // Later stages come first, so that no chain advances twice in one round.
-        for (int round = 0; queue.readLines() && round < MAX_ROUND_COUNT; round++) {
-            advanceTrieChains(queue);
-            advanceMakerChains(queue);
-            advanceTargetChains(queue);
-        }
+
+startTargetChains(group, queue);
+        sink.prefetchStreamEnds(group.getSessionIds(), group.size, queue);
+        startBookChains(group.bookVisits, queue);
+        queue.readLines();
+
+prefetchTargetRemovals(queue);
+
+        // Later steps come first, so that no chain advances twice in one round.
+        int round = 0; do { advanceLevelChains(queue); advanceTrieChains(queue); advanceMakerSessions(queue); advanceMakerChains(queue); } while (queue.readLines() && ++round < MAX_ROUND_COUNT);
         dropChains();
     }
 
-    private void queueFirstRecords(RequestGroup group, PrefetchQueue queue) {
-        for (int index = 0; index < group.targetCount; index++) {
-            state.clOrdIds.prefetchText(group.targetClOrdIds[index], queue);
-            targetClOrdIds.addChain(group.targetClOrdIds[index], 0);
-        }
-        for (int index = 0; index < group.size; index++) {
-            state.policies.prefetchSession(group.getSessionIds()[index], queue);
-            sink.prefetchStream(group.getSessionIds()[index], queue);
-            state.positions.prefetchSession(group.getSessionIds()[index], queue);
-        }
-        for (int index = 0; index < group.bookVisits.count; index++) {
-            levels.prefetchChild(group.bookVisits.getOwnBook(index), queue);
-            levels.prefetchChild(group.bookVisits.getMakerBook(index), queue);
-        }
+    private void prefetchFirstRecords(RequestGroup group, PrefetchQueue queue) {
+        state.clOrdIds.prefetchTexts(group.targetClOrdIds, group.targetCount, queue);
+        state.policies.prefetchSessions(group.getSessionIds(), group.size, queue);
+        sink.prefetchStreams(group.getSessionIds(), group.size, queue);
+        state.positions.prefetchSessions(group.getSessionIds(), group.size, queue);
+        nodeRecords.prefetchRecords(group.bookVisits.books, 2 * group.bookVisits.count, queue);
         state.clOrdIds.prefetchNewTexts(group.size, queue);
         orders.prefetchNewOrders(group.size / 2 + 1, queue);
     }
 
-    private void startBookChain(BookVisits visits, int index, PrefetchQueue queue) {
-        int makerBook = visits.getMakerBook(index);
-        if (levels.hasLevelUpTo(makerBook, visits.getMaxMakerKey(index))) {
-            int level = levels.getBestLevel(makerBook);
-            levels.prefetchChild(-level, queue);
-            makerLevels.addChain(level, visits.getQuantity(index));
-        } else if (state.policies.isDefined(visits.getSessionId(index))) {
-            addTrieChild(levels.getRoot(visits.getOwnBook(index)), visits.getOwnKey(index), queue);
-            orders.prefetchOrder(state.sessionOrders.getLastOrder(visits.getSessionId(index)), queue);
+    private void startTargetChains(RequestGroup group, PrefetchQueue queue) {
+        ClOrdIds clOrdIds = state.clOrdIds;
+        for (int index = 0, count = group.targetCount; index < count; index++) {
+            int order = clOrdIds.getOrder(group.targetClOrdIds[index]);
+            orders.prefetchRecord(order, queue);
+            targetOrders.addChain(order, 0);
+        }
+    }
+
+    private void startBookChains(BookVisits visits, PrefetchQueue queue) {
+        for (int index = 0, count = visits.count; index < count; index++) {
+            int makerBook = visits.getMakerBook(index);
+            if (levels.hasLevelUpTo(makerBook, visits.getMaxMakerKey(index))) {
+                int level = levels.getBestLevel(makerBook);
+                levelRecords.prefetchRecord(level, queue);
+                makerLevels.addChain(level, visits.getQuantity(index));
+            } else {
+                addTrieChild(levels.getRoot(visits.getOwnBook(index)), (int) visits.getOwnKey(index), queue);
+                orders.prefetchRecord(state.sessionOrders.getLastOrder(Math.max(0, visits.getSessionId(index))), queue);
+            }
+        }
+    }
+
+    private void prefetchTargetRemovals(PrefetchQueue queue) {
+        for (int index = 0, count = targetOrders.takeCount(); index < count; index++) {
+            prefetchRemoval(targetOrders.getHandle(index), queue);
+        }
+    }
+
+    
+    private void advanceLevelChains(PrefetchQueue queue) {
+        int runCount = joinedRuns.takeCount();
+        for (int index = 0; index < runCount; index++) {
+            orders.prefetchRecord(levels.getOrder(joinedRuns.getHandle(index), PriceLevels.LAST_ORDER), queue);
+        }
+        int levelCount = joinedLevels.takeCount();
+        for (int index = 0; index < levelCount; index++) {
+            int run = runs.getLastRun(joinedLevels.getHandle(index));
+            levelRecords.prefetchRecord(run, queue);
+            joinedRuns.addChain(run, 0);
         }
     }
 
     private void advanceTrieChains(PrefetchQueue queue) {
-        for (int index = 0, count = joinedRuns.takeCount(); index < count; index++) {
-            orders.prefetchOrder(levels.getOrder(joinedRuns.handles[index], PriceLevels.LAST_ORDER), queue);
+        int nodeCount = trieNodes.takeCount();
+        for (int index = 0; index < nodeCount; index++) {
+            int key = trieNodes.getValue(index);
+            addTrieChild(levels.getChild(trieNodes.getHandle(index), key), key, queue);
         }
-        for (int index = 0, count = joinedLevels.takeCount(); index < count; index++) {
-            int run = runs.getLastRun(joinedLevels.handles[index]);
-            levels.prefetchChild(-run, queue);
-            joinedRuns.addChain(run, 0);
+        int bookCount = books.takeCount();
+        for (int index = 0; index < bookCount; index++) {
+            addTrieChild(levels.getRoot(books.getHandle(index)), books.getValue(index), queue);
         }
-        for (int index = 0, count = trieNodes.takeCount(); index < count; index++) {
-            long key = trieNodes.values[index];
-            addTrieChild(levels.getChild(trieNodes.handles[index], key), key, queue);
+    }
+
+    private void advanceMakerSessions(PrefetchQueue queue) {
+        if (makerSessionCount != 0) {
+            sink.prefetchStreamEnds(makerSessionIds, makerSessionCount, queue);
         }
-        for (int index = 0, count = books.takeCount(); index < count; index++) {
-            addTrieChild(levels.getRoot(books.handles[index]), books.values[index], queue);
+        makerSessionCount = makerClOrdIds.takeCount();
+        if (makerSessionCount != 0) {
+            for (int index = 0; index < makerSessionCount; index++) {
+                makerSessionIds[index] = orders.getSessionId(makerClOrdIds.getHandle(index));
+            }
+            state.policies.prefetchSessions(makerSessionIds, makerSessionCount, queue);
+            sink.prefetchStreams(makerSessionIds, makerSessionCount, queue);
         }
     }
 
     private void advanceMakerChains(PrefetchQueue queue) {
-        for (int index = 0, count = makerSessions.takeCount(); index < count; index++) {
-            sink.prefetchStreamEnd(makerSessions.handles[index], queue);
-        }
-        for (int index = 0, count = makerClOrdIds.takeCount(); index < count; index++) {
-            int sessionId = orders.getSessionId(makerClOrdIds.handles[index]);
-            state.policies.prefetchSession(sessionId, queue);
-            sink.prefetchStream(sessionId, queue);
-            makerSessions.addChain(sessionId, 0);
-        }
-        for (int index = 0, count = makers.takeCount(); index < count; index++) {
-            int maker = makers.handles[index];
-            long remainingQuantity = makers.values[index] - orders.getLeavesQuantity(maker);
-            int next = orders.getLink(maker, Orders.NEXT_IN_LEVEL);
+        int makerCount = makers.takeCount();
+        for (int index = 0; index < makerCount; index++) {
+            int maker = makers.getHandle(index);
+            int remainingQuantity = makers.getValue(index) - orders.getLeavesQuantity(maker);
             prefetchRemoval(maker, queue);
             makerClOrdIds.addChain(maker, 0);
-            if (remainingQuantity > 0 && next > 0) {
-                makers.addChain(next, remainingQuantity);
+            if (remainingQuantity > 0) {
+                makers.addChain(orders.getLink(maker, Orders.NEXT_IN_LEVEL), remainingQuantity);
             }
         }
-        for (int index = 0, count = makerLevels.takeCount(); index < count; index++) {
-            int maker = levels.getOrder(makerLevels.handles[index], PriceLevels.FIRST_ORDER);
-            orders.prefetchOrder(maker, queue);
-            makers.addChain(maker, makerLevels.values[index]);
-        }
-    }
-
-    private void advanceTargetChains(PrefetchQueue queue) {
-        for (int index = 0, count = targetOrders.takeCount(); index < count; index++) {
-            prefetchRemoval(targetOrders.handles[index], queue);
-        }
-        for (int index = 0, count = targetClOrdIds.takeCount(); index < count; index++) {
-            int order = state.clOrdIds.getOrder(targetClOrdIds.handles[index]);
-            if (order != 0) {
-                orders.prefetchOrder(order, queue);
-                targetOrders.addChain(order, 0);
-            }
+        int levelCount = makerLevels.takeCount();
+        for (int index = 0; index < levelCount; index++) {
+            int maker = levels.getOrder(makerLevels.getHandle(index), PriceLevels.FIRST_ORDER);
+            orders.prefetchRecord(maker, queue);
+            makers.addChain(maker, makerLevels.getValue(index));
         }
     }
 
@@ -182,35 +197,33 @@ final class RequestPrefetcher {
         }
         orders.prefetchReferences(order, queue);
         state.clOrdIdChains.prefetchLink(order, queue);
+
         int previous = orders.getLink(order, Orders.PREVIOUS_IN_LEVEL);
         int next = orders.getLink(order, Orders.NEXT_IN_LEVEL);
+        levelRecords.prefetchRecord(-Math.min(previous, next), queue);
         if (previous == next) {
-            Instrument instrument = state.instruments.getInstrument(orders.getInstrumentIndex(order));
-            boolean isBuy = orders.isBuy(order);
-            levels.prefetchChild(instrument.getBook(isBuy), queue);
-            books.addChain(instrument.getBook(isBuy), instrument.toLevelKey(isBuy, orders.getPrice(order)));
-        } else {
-            levels.prefetchChild(Math.min(0, Math.min(previous, next)), queue);
+            startLevelRemovalChain(order, queue);
         }
     }
 
-    private void addTrieChild(int child, long key, PrefetchQueue queue) {
+    private void startLevelRemovalChain(int order, PrefetchQueue queue) {
+        Instrument instrument = state.instruments.getInstrument(orders.getInstrumentIndex(order));
+        boolean isBuy = orders.isBuy(order);
+        nodeRecords.prefetchRecord(instrument.getBook(isBuy), queue);
+        books.addChain(instrument.getBook(isBuy), (int) instrument.toLevelKey(isBuy, orders.getPrice(order)));
+    }
+
+    private void addTrieChild(int child, int key, PrefetchQueue queue) {
         levels.prefetchChild(child, queue);
-        if (child > 0) {
-            trieNodes.addChain(child, key);
-        } else if (child < 0) {
-            joinedLevels.addChain(-child, 0);
-        }
+        trieNodes.addChain(child, key);
+        joinedLevels.addChain(-child, 0);
     }
 
     /** A handle may be freed before the next group. */
     private void dropChains() {
-        targetClOrdIds.takeCount();
-        targetOrders.takeCount();
         makerLevels.takeCount();
         makers.takeCount();
         makerClOrdIds.takeCount();
-        makerSessions.takeCount();
         books.takeCount();
         trieNodes.takeCount();
         joinedLevels.takeCount();

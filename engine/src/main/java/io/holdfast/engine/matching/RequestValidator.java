@@ -91,7 +91,7 @@ final class RequestValidator {
             return Reason.UNSUPPORTED_ORDER_TYPE;
         }
         if (!request.keepsTimeInForce
-                && (request.hasUnknownTimeInForce || request.timeInForce != orders.getTimeInForce(order))
+                && (request.hasUnknownTimeInForce || request.timeInForce.value() != orders.getTimeInForceValue(order))
                 && state.isVersion2Active()) {
             return Reason.TIME_IN_FORCE_MISMATCH;
         }

@@ -1,5 +1,6 @@
 package io.holdfast.engine.matching;
 
+import io.holdfast.engine.memory.PrefetchQueue;
 import static io.holdfast.engine.matching.SessionRecord.FIRM_ID;
 import static io.holdfast.engine.matching.SessionRecord.FLAGS;
 import static io.holdfast.engine.matching.SessionRecord.MAX_OPEN_ORDERS;
@@ -9,7 +10,6 @@ import static io.holdfast.engine.matching.SessionRecord.SELF_TRADE_POLICY;
 
 import io.holdfast.engine.matching.table.RecordTable;
 import io.holdfast.engine.matching.table.TextPool;
-import io.holdfast.engine.memory.PrefetchQueue;
 import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.DefineSessionDecoder;
 import io.holdfast.protocol.sbe.Flag;
@@ -75,9 +75,7 @@ final class SessionPolicies {
         return sessionId >= 0 && sessionId < sessionCount;
     }
 
-    void prefetchSession(int sessionId, PrefetchQueue queue) {
-        records.prefetchRecord(sessionId, queue);
-    }
+void prefetchSessions(int[] sessionIds, int count, PrefetchQueue queue) { records.prefetchRecords(sessionIds, count, queue); }
 
     boolean isEnabled(int sessionId) {
         return hasFlag(sessionId, ENABLED);

@@ -35,7 +35,7 @@ final class Taker {
         this.order = order;
         this.sessionId = sessionId;
         firmId = policies.getFirmId(sessionId);
-        isMarketOrder = orders.getOrderType(order) == OrderType.MARKET;
+        isMarketOrder = orders.isMarketOrder(order);
         selfTradePolicy = policies.getSelfTradePolicy(sessionId);
         isMakerBuy = !orders.isBuy(order);
         makerBook = instrument.getBook(isMakerBuy);

@@ -26,13 +26,9 @@ public final class Chunk {
         return cursor;
     }
 
-    /** Queues the cache lines of a range, up to the chunk's end. Does nothing for a heap chunk. */
-    public void prefetchRange(int offset, int length, PrefetchQueue queue) {
-        int end = byteBuffer.isDirect() ? Math.min(offset + length, buffer.capacity()) : 0;
-        for (int position = offset; position < end; position += BitUtil.CACHE_LINE_LENGTH) {
-            queue.addNativeAddress(buffer.addressOffset() + position);
-        }
-    }
+/** Loads the cache lines of a range, up to the chunk's end. Does nothing for a heap chunk. */
+    public void prefetchRange(int offset, int length, PrefetchQueue queue) { if (byteBuffer.isDirect()) {
+        queue.readRange(buffer.addressOffset() + offset, buffer.addressOffset() + Math.min(offset + length, buffer.capacity() - 1)); } }
 
     /** Returns a view for disk I/O. It is block-aligned if the chunk is off-heap and {@code offset} is aligned. */
     public ByteBuffer slice(int offset, int length) {

@@ -50,8 +50,7 @@ public final class LongListPool {
 
     /** Returns the new end index. */
     public long appendElement(int listId, long value) {
-        long index = getEndIndex(listId);
-        if (index % FAN_OUT == 0) {
+        long index = getEndIndex(listId); if ((index & (FAN_OUT - 1)) == 0) {
             lists.setValue(listId, LAST_LEAF, addLeaf(listId, index));
         }
         nodes.putLong(toSlot(lists.getValue(listId, LAST_LEAF), index, 1), value);
@@ -73,18 +72,20 @@ public final class LongListPool {
     /** Queues the list in {@code round} 0, and its end in round 1. Does nothing for a negative {@code listId}. */
     public void prefetchForAppend(int listId, int round, PrefetchQueue queue) {
         if (round == 0) {
-            prefetchList(listId, queue);
+            lists.prefetchRow(listId, queue);
         } else if (listId >= 0) {
             prefetchListEnd(listId, queue);
         }
     }
 
-    public void prefetchList(int listId, PrefetchQueue queue) {
-        lists.prefetchRow(listId, queue);
+public void prefetchLists(int[] listIds, int listCount, PrefetchQueue queue) { lists.prefetchRows(listIds, listCount, queue); }
+
+    /** Queues the slot of each list's next element. It reads the lines of {@link #prefetchLists}. An ID may be negative. */
+    public void prefetchListEnds(int[] listIds, int listCount, PrefetchQueue queue) {
+        for (int index = 0; index < listCount; index++) { prefetchListEnd(Math.max(0, listIds[index]), queue); }
     }
 
-    /** Queues the slot of the next appended element. It reads the line of {@link #prefetchList}. */
-    public void prefetchListEnd(int listId, PrefetchQueue queue) {
+    private void prefetchListEnd(int listId, PrefetchQueue queue) {
         nodes.prefetchLine(toSlot(lists.getValue(listId, LAST_LEAF), getEndIndex(listId), 1), queue);
     }
 

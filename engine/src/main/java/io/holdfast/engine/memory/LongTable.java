@@ -1,17 +1,20 @@
 package io.holdfast.engine.memory;
 
+import java.util.Objects;
+import org.agrona.UnsafeApi;
 /** Rows of long columns in one region. Every cell starts as zero. */
 public final class LongTable extends RegionView {
 
-    private final long columnCount;
+    private final long rowSize;
 
-    public LongTable(StateMemory memory, String name, int columnCount) {
+    /** A row must not be larger than a page. */
+ public LongTable(StateMemory memory, String name, int columnCount) {
         super(memory, name);
-        this.columnCount = columnCount;
+        this.rowSize = Objects.checkIndex(columnCount * Long.BYTES, PagedRegion.PAGE_SIZE + 1);
     }
 
     public long getValue(long row, int column) {
-        return getLong(toAddress(row, column));
+        return UnsafeApi.getLong(getReadPointer(row * rowSize) + ((column * Long.BYTES) & (PagedRegion.PAGE_SIZE - 1)));
     }
 
     public void setValue(long row, int column, long value) {
@@ -43,11 +46,13 @@ public final class LongTable extends RegionView {
         prefetchLine(toAddress(row, 0), queue);
     }
 
+public void prefetchRows(int[] rows, int rowCount, PrefetchQueue queue) { prefetchLines(rows, rowCount, rowSize, queue); }
+
     public void prefetchCell(long row, int column, PrefetchQueue queue) {
         prefetchLine(toAddress(row, column), queue);
     }
 
     private long toAddress(long row, int column) {
-        return (row * columnCount + column) * Long.BYTES;
+        return row * rowSize + (long) column * Long.BYTES;
     }
 }

@@ -1,5 +1,6 @@
 package io.holdfast.engine.memory;
 
+import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -25,10 +26,11 @@ public final class PagedRegion {
     private static final int MAX_CHUNK_SIZE = 256 * 1024;
     private static final int MAX_BUFFER_SIZE = Integer.MAX_VALUE - MAX_CHUNK_SIZE + 1;
 
-    /** The native address of address 0. */
-    private long base;
+    private static final long ZERO_PAGE_POINTER = Arena.global().allocate(PAGE_SIZE, Long.BYTES).address();
 
-    /** How many bytes from {@link #base} may be accessed. */
+    /** The native address of address 0. */
+    private long base = ZERO_PAGE_POINTER;
+    /** How many bytes from {@link #base} may be written. A page of zeros follows, which serves the reads beyond. */
     private long mappedSize;
 
     private final List<RegionView> views = new ArrayList<>();
@@ -88,8 +90,7 @@ public final class PagedRegion {
         if (reservation != null) {
             reservation.release();
         }
-        reservation = null;
-        mappedSize = 0;
+        reservation = null; base = ZERO_PAGE_POINTER; mappedSize = 0;
         endAddress = 0;
         buffer = null;
         allocatedChunks.clear();
@@ -172,7 +173,7 @@ public final class PagedRegion {
     }
 
     /** Throws if the range is out of bounds. */
-    private void prepareWrite(long address, int length) {
+    void prepareWrite(long address, int length) {
         if (address < 0 || address > allocatedPrefixSize - length) {
             allocateChunks(address, length);
         }
@@ -202,7 +203,7 @@ public final class PagedRegion {
     }
 
     private void growBuffer(int size) {
-        ByteBuffer larger = ByteBuffer.allocateDirect(size);
+        ByteBuffer larger = ByteBuffer.allocateDirect(size + PAGE_SIZE);
         if (buffer != null) {
             larger.put(0, buffer, 0, buffer.capacity());
         }

@@ -1,5 +1,6 @@
 package io.holdfast.engine.memory;
 
+import org.agrona.BitUtil;
 import org.agrona.UnsafeApi;
 
 /**
@@ -30,10 +31,15 @@ public final class PrefetchQueue {
         return lineCount != 0;
     }
 
-    /** Does nothing if the queue is full. {@code address} must stay mapped, as {@link VirtualMemory} ranges do. */
-    void addNativeAddress(long address) {
-        if (count < addresses.length) {
-            addresses[count++] = address;
-        }
+    /** Does nothing if the queue is full. {@code pointer} must stay valid until {@link #readLines}. */
+    public void addPointer(long pointer) {
+        if (count < addresses.length) { addresses[count++] = pointer; }
+    }
+
+    /** Reads the lines from {@code firstPointer} to {@code lastPointer} at once. */
+    void readRange(long firstPointer, long lastPointer) {
+        int sum = 0;
+        for (int offset = 0, length = (int) (lastPointer - firstPointer); offset <= length; offset += BitUtil.CACHE_LINE_LENGTH) { sum += UnsafeApi.getByte(firstPointer + offset); }
+        checksum += sum;
     }
 }

@@ -4,8 +4,8 @@ import org.agrona.BitUtil;
 import org.agrona.UnsafeApi;
 
 /**
- * Fast access to a {@link PagedRegion}: below a limit that the region sets, an access is one comparison and one
- * instruction. The hottest tables extend this class, because each further reference costs a load and a GC barrier.
+ * Fast access to a {@link PagedRegion}: a read has no slow path, and a write has one only above a limit that the region
+ * sets. The hottest tables extend this class, because each further reference costs a load and a GC barrier.
  */
 public class RegionView {
     private final PagedRegion region;
@@ -13,67 +13,63 @@ public class RegionView {
     private long readLimit;
     private long writeLimit;
 
+    
+
     @SuppressWarnings("this-escape") // The region calls only setRange, which is final.
     public RegionView(StateMemory memory, String name) {
         region = memory.getRegion(name);
         region.addView(this);
     }
 
-    public final int getInt(long address) {
-        if (isBelow(address, readLimit)) {
-            return UnsafeApi.getInt(base + address);
-        }
-        if (address < 0) {
-            throw createBoundsException(address);
-        }
-        return 0;
-    }
+public final int getInt(long address) { return UnsafeApi.getInt(getReadPointer(address)); }
 
-    public final void putInt(long address, int value) {
-        if (isBelow(address, writeLimit)) {
-            UnsafeApi.putInt(base + address, value);
-        } else {
-            region.putInt(address, value);
-        }
-    }
+public final void putInt(long address, int value) { UnsafeApi.putInt(getWritePointer(address), value); }
 
-    public final long getLong(long address) {
-        if (isBelow(address, readLimit)) {
-            return UnsafeApi.getLong(base + address);
-        }
-        if (address < 0) {
-            throw createBoundsException(address);
-        }
-        return 0;
-    }
+public final long getLong(long address) { return UnsafeApi.getLong(getReadPointer(address)); }
 
-    public final void putLong(long address, long value) {
-        if (isBelow(address, writeLimit)) {
-            UnsafeApi.putLong(base + address, value);
-        } else {
-            region.putLong(address, value);
-        }
-    }
+public final void putLong(long address, long value) { UnsafeApi.putLong(getWritePointer(address), value); }
 
     /** Adds {@code delta} to the long at {@code address} and returns the sum. */
     public final long addLong(long address, long delta) {
-        long sum = getLong(address) + delta;
-        putLong(address, sum);
+        long pointer = getWritePointer(address); long sum = UnsafeApi.getLong(pointer) + delta; UnsafeApi.putLong(pointer, sum);
         return sum;
     }
 
-    /** Queues the cache line at {@code address}. Does nothing if that is out of range. */
-    public final void prefetchLine(long address, PrefetchQueue queue) {
-        if (isBelow(address, readLimit)) {
-            queue.addNativeAddress(base + address);
+    /**
+     * Returns the native address of {@code address}, from which {@link PagedRegion#PAGE_SIZE} bytes may be read. Like every
+     * pointer, it is valid until the next write to the region other than through a pointer, because that may move the region.
+     */
+    public final long getReadPointer(long address) {
+        if (address < 0) {
+            throw createBoundsException(address);
         }
+        return base + Math.min(address, readLimit);
     }
 
-    public final void prefetchRange(long address, int length, PrefetchQueue queue) {
-        for (int offset = 0; offset <= length; offset += BitUtil.CACHE_LINE_LENGTH) {
-            prefetchLine(address + offset, queue);
+    /** Returns a pointer through which the rest of the page of {@code address} may be read and written. It counts as a write. */
+    public final long getWritePointer(long address) {
+        if (Long.compareUnsigned(address, writeLimit) >= 0) {
+            region.prepareWrite(address, 1);
         }
+        return base + address;
     }
+
+    /** Like {@link #getWritePointer(long)}, for {@code length} bytes that may cross pages. */
+    public final long getWritePointer(long address, int length) {
+        if ((address | (writeLimit - length - address)) < 0) {
+            region.prepareWrite(address, length);
+        }
+        return base + address;
+    }
+
+/** Queues the cache line at {@code address}, which may be out of range. */
+    public final void prefetchLine(long address, PrefetchQueue queue) { queue.addPointer(base + Math.min(address & Long.MAX_VALUE, readLimit)); }
+
+/** Queues the line at each of the first {@code count} indexes times {@code stride}. */
+    protected final void prefetchLines(int[] indexes, int count, long stride, PrefetchQueue queue) {
+        for (int position = 0; position < count; position++) { prefetchLine(indexes[position] * stride, queue); } }
+
+public final void prefetchRange(long address, int length, PrefetchQueue queue) { queue.readRange(getReadPointer(address), getReadPointer(address + length)); }
 
     /** Tells whether a write may have to copy a page for a snapshot. */
     public final boolean isBeingCaptured() {
@@ -94,7 +90,5 @@ public class RegionView {
         return new IndexOutOfBoundsException("address is negative: " + address);
     }
 
-    private static boolean isBelow(long address, long limit) {
-        return Long.compareUnsigned(address, limit) < 0;
-    }
+
 }

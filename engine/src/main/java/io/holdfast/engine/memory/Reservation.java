@@ -33,7 +33,7 @@ public final class Reservation {
         touchAhead(0);
     }
 
-    /** Leaves room for the offset of {@link #getBaseAddress}. */
+    /** Leaves room for the offset of {@link #getBaseAddress}, and for a page of zeros at the end. */
     static long getSegmentSize(long capacity) {
         return capacity + CHUNK_SIZE;
     }

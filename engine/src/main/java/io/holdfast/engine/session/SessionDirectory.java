@@ -1,8 +1,8 @@
 package io.holdfast.engine.session;
 
+import io.holdfast.engine.memory.PrefetchQueue;
 import io.holdfast.engine.memory.LongTable;
 import io.holdfast.engine.memory.PagedRegion;
-import io.holdfast.engine.memory.PrefetchQueue;
 import io.holdfast.engine.memory.StateMemory;
 import io.holdfast.engine.version.ActiveVersion;
 import io.holdfast.protocol.ClusterVersion;
@@ -125,9 +125,9 @@ public final class SessionDirectory {
     }
 
     /** Queues what {@link #mayHaveDropCopy} reads. */
-    public void prefetchRow(int sessionId, PrefetchQueue queue) {
+    public void prefetchRows(int[] sessionIds, int sessionCount, PrefetchQueue queue) {
         if (!allDropCopies.isEmpty()) {
-            rows.prefetchRow(sessionId, queue);
+            rows.prefetchRows(sessionIds, sessionCount, queue);
         }
     }
 

@@ -23,7 +23,7 @@ public final class AttributePool extends RecordPool {
             int record = allocateRecord();
             putInt(record, NEXT_RECORD, handle);
             for (int offset = 0; offset < DATA_SIZE; offset += Long.BYTES) {
-                putLong(record, DATA + offset, ByteArrays.getLong(attributes.field, index * DATA_SIZE + offset));
+                putLong(record, DATA + offset, ByteArrays.getLong(attributes.field, (long) index * DATA_SIZE + offset));
             }
             handle = record;
         }
@@ -33,9 +33,8 @@ public final class AttributePool extends RecordPool {
     /** Copies a value into {@code target} and returns {@code target}. */
     public Attributes loadAttributes(int handle, Attributes target) {
         target.length = handle == 0 ? 0 : (char) getInt(handle, DATA);
-        for (int record = handle, index = 0; record != 0; record = getInt(record, NEXT_RECORD), index++) {
-            for (int offset = 0; offset < DATA_SIZE; offset += Long.BYTES) {
-                ByteArrays.putLong(target.field, index * DATA_SIZE + offset, getLong(record, DATA + offset));
+        for (int record = handle, index = 0; record != 0; record = getInt(record, NEXT_RECORD), index++) { ByteArrays.checkRange(target.field, index * DATA_SIZE, DATA_SIZE); for (int offset = 0; offset < DATA_SIZE; offset += Long.BYTES) {
+                ByteArrays.putLong(target.field, (long) index * DATA_SIZE + offset, getLong(record, DATA + offset));
             }
         }
         return target;

@@ -23,11 +23,13 @@ public final class Attributes {
 
     /** Reads the SBE field at {@code offset}. Returns false, and becomes empty, if it is too long or truncated. */
     public boolean decodeField(byte[] bytes, int offset) {
-        int available = bytes.length - offset - LENGTH_SIZE;
+        ByteArrays.checkRange(bytes, offset, LENGTH_SIZE);
         length = ByteArrays.getUnsignedShort(bytes, offset);
-        if (length == 0) {
-            return true;
-        }
+        return length == 0 || copyField(bytes, offset);
+    }
+
+    private boolean copyField(byte[] bytes, int offset) {
+        int available = bytes.length - offset - LENGTH_SIZE;
         if (length > Math.min(available, Messages.MAX_ATTRIBUTES_LENGTH)) {
             clear();
             return false;

@@ -1,11 +1,12 @@
 package io.holdfast.engine.matching.table;
 
 import io.holdfast.engine.memory.PrefetchQueue;
+import org.agrona.UnsafeApi;
 import io.holdfast.engine.memory.RegionView;
 import io.holdfast.engine.memory.StateMemory;
 import org.agrona.BitUtil;
 
-/** An array of fixed-size records, all zero until written. A field is addressed by its byte offset. */
+/** An array of fixed-size records, all zero until written. A field is addressed by its byte offset in its record. */
 public class RecordTable extends RegionView {
 
     private final int recordShift;
@@ -21,40 +22,43 @@ public class RecordTable extends RegionView {
     }
 
     public final int getInt(int record, int offset) {
-        return getInt(toAddress(record, offset));
+        return UnsafeApi.getInt(getRecordReadPointer(record) + offset);
     }
 
     public final void putInt(int record, int offset, int value) {
-        putInt(toAddress(record, offset), value);
+        UnsafeApi.putInt(getRecordWritePointer(record) + offset, value);
     }
 
     /** Adds {@code delta} to a field and returns the sum. */
     public final int addInt(int record, int offset, int delta) {
-        int sum = getInt(record, offset) + delta;
-        putInt(record, offset, sum);
+        long pointer = getRecordWritePointer(record) + offset; int sum = UnsafeApi.getInt(pointer) + delta; UnsafeApi.putInt(pointer, sum);
         return sum;
     }
 
     public final long getLong(int record, int offset) {
-        return getLong(toAddress(record, offset));
+        return UnsafeApi.getLong(getRecordReadPointer(record) + offset);
     }
 
     public final void putLong(int record, int offset, long value) {
-        putLong(toAddress(record, offset), value);
+        UnsafeApi.putLong(getRecordWritePointer(record) + offset, value);
     }
 
-    /** Does nothing if {@code record} is negative. */
-    public final void prefetchRecord(int record, PrefetchQueue queue) {
-        prefetchLine(toAddress(record, 0), queue);
-    }
+/** See {@link #getReadPointer}. */
+public final long getRecordReadPointer(int record) { return getReadPointer(toAddress(record)); }
+
+    /** Lets the caller write several fields after one check; see {@link #getWritePointer(long)}. */
+    public final long getRecordWritePointer(int record) { return getWritePointer(toAddress(record)); }
+
+    /** {@code record} may be negative. */
+    public final void prefetchRecord(int record, PrefetchQueue queue) { prefetchLine(toAddress(record), queue); }
+
+    public final void prefetchRecords(int[] records, int recordCount, PrefetchQueue queue) { prefetchLines(records, recordCount, toAddress(1), queue); }
 
     final void clearRecord(int record) {
-        for (int offset = 0; offset < 1 << recordShift; offset += Long.BYTES) {
-            putLong(record, offset, 0);
+        long pointer = getRecordWritePointer(record); for (int offset = 0; offset < 1 << recordShift; offset += Long.BYTES) {
+            UnsafeApi.putLong(pointer + offset, 0);
         }
     }
 
-    private long toAddress(int record, int offset) {
-        return ((long) record << recordShift) + offset;
-    }
+private long toAddress(int record) { return (long) record << recordShift; }
 }

@@ -12,9 +12,11 @@ public final class Text {
 
     private static final long GOLDEN_RATIO = 0x9E3779B97F4A7C15L;
 
-    /** By the count of the text's bytes from the start of a word, plus {@link #MAX_LENGTH}. */
-    private static final long[] WORD_MASKS = IntStream.range(0, 128)
-            .map(index -> Math.clamp(index - MAX_LENGTH, 0, Long.BYTES))
+    private static final int LENGTH_MASK = 63;
+
+    /** The bits of a word that belong to a text, at 8 times the text's length plus the word's index. */
+    private static final long[] WORD_MASKS = IntStream.range(0, (LENGTH_MASK + 1) * Long.BYTES)
+            .map(index -> Math.clamp(index / Long.BYTES - index % Long.BYTES * Long.BYTES, 0, Long.BYTES))
             .mapToLong(byteCount -> byteCount == 0 ? 0 : -1L >>> (Long.SIZE - byteCount * Byte.SIZE))
             .toArray();
 
@@ -40,23 +42,23 @@ public final class Text {
      * @return the length that the field declares
      */
     public int decodeField(byte[] bytes, int offset, int maxLength) {
-        int declaredLength = Byte.toUnsignedInt(bytes[offset]);
+        ByteArrays.checkRange(bytes, offset, 1 + MAX_LENGTH);
+        int declaredLength = ByteArrays.getUnsignedByte(bytes, offset);
         length = Math.min(declaredLength, maxLength);
-        word4 = decodeWord(bytes, offset + 1, 4);
-        word0 = decodeWord(bytes, offset + 1, 0);
-        word1 = decodeWord(bytes, offset + 1, 1);
-        word2 = decodeWord(bytes, offset + 1, 2);
-        word3 = decodeWord(bytes, offset + 1, 3);
-        return declaredLength;
-    }
+word0 = decodeWord(bytes, offset, 0);
+word1 = decodeWord(bytes, offset, 1);
+word2 = decodeWord(bytes, offset, 2);
+word3 = decodeWord(bytes, offset, 3);
+word4 = decodeWord(bytes, offset, 4);
+return declaredLength; }
 
     /** Like {@link #decodeField}, for a text that mostly fits in one word. */
     public int decodeShortField(byte[] bytes, int offset, int maxLength) {
-        length = Byte.toUnsignedInt(bytes[offset]);
+        ByteArrays.checkRange(bytes, offset, 1 + MAX_LENGTH); length = ByteArrays.getUnsignedByte(bytes, offset);
         if (length > Long.BYTES) {
             return decodeField(bytes, offset, maxLength);
         }
-        word0 = decodeWord(bytes, offset + 1, 0);
+        word0 = decodeWord(bytes, offset, 0);
         word1 = 0;
         word2 = 0;
         word3 = 0;
@@ -69,8 +71,8 @@ public final class Text {
         if (length > Long.BYTES) {
             return encodeField(bytes, offset);
         }
-        bytes[offset] = (byte) length;
-        ByteArrays.putLong(bytes, offset + 1, word0);
+        ByteArrays.checkRange(bytes, offset, 1 + MAX_LENGTH); ByteArrays.putByte(bytes, offset, length);
+        ByteArrays.putLong(bytes, offset + 1L, word0);
         return offset + 1 + length;
     }
 
@@ -78,12 +80,12 @@ public final class Text {
      * Writes an SBE text field, padded with zeros to {@link #MAX_LENGTH}. Returns the offset at which the field ends.
      */
     public int encodeField(byte[] bytes, int offset) {
-        bytes[offset] = (byte) length;
-        ByteArrays.putLong(bytes, offset + 1, word0);
-        ByteArrays.putLong(bytes, offset + 1 + Long.BYTES, word1);
-        ByteArrays.putLong(bytes, offset + 1 + 2 * Long.BYTES, word2);
-        ByteArrays.putLong(bytes, offset + 1 + 3 * Long.BYTES, word3);
-        ByteArrays.putLong(bytes, offset + 1 + 4 * Long.BYTES, word4);
+        ByteArrays.checkRange(bytes, offset, 1 + MAX_LENGTH); ByteArrays.putByte(bytes, offset, length);
+        ByteArrays.putLong(bytes, offset + 1L, word0);
+        ByteArrays.putLong(bytes, offset + 1L + Long.BYTES, word1);
+        ByteArrays.putLong(bytes, offset + 1L + 2 * Long.BYTES, word2);
+        ByteArrays.putLong(bytes, offset + 1L + 3 * Long.BYTES, word3);
+        ByteArrays.putLong(bytes, offset + 1L + 4 * Long.BYTES, word4);
         return offset + 1 + length;
     }
 
@@ -124,11 +126,7 @@ public final class Text {
     }
 
     /** Returns the bits of word {@code index} that belong to the text. */
-    long getWordMask(int index) {
-        return WORD_MASKS[(length + MAX_LENGTH - index * Long.BYTES) & (WORD_MASKS.length - 1)];
-    }
+    long getWordMask(int index) { return WORD_MASKS[(length & LENGTH_MASK) * Long.BYTES + index]; }
 
-    private long decodeWord(byte[] bytes, int textOffset, int index) {
-        return ByteArrays.getLong(bytes, textOffset + index * Long.BYTES) & getWordMask(index);
-    }
+private long decodeWord(byte[] bytes, long fieldOffset, int index) { return ByteArrays.getLong(bytes, fieldOffset + 1 + (long) index * Long.BYTES) & getWordMask(index); }
 }

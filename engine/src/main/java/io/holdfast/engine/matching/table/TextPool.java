@@ -1,6 +1,7 @@
 package io.holdfast.engine.matching.table;
 
 import io.holdfast.engine.memory.PrefetchQueue;
+import org.agrona.UnsafeApi;
 import io.holdfast.engine.memory.StateMemory;
 
 /**
@@ -12,6 +13,7 @@ public final class TextPool extends RecordTable {
     private static final int SESSION_AND_LENGTH = 4;
     private static final int NEXT_FREE = 8;
     private static final int LENGTH_BITS = 6;
+ private static final int LENGTH_MASK = (1 << LENGTH_BITS) - 1;
 
     /** The highest session ID that fits in a header. */
     public static final int MAX_SESSION_ID = Integer.MAX_VALUE >>> LENGTH_BITS;
@@ -43,23 +45,16 @@ public final class TextPool extends RecordTable {
 
     public int addText(int sessionId, Text text, int owner) {
         int wordCount = toStoredWordCount(text.length);
-        int handle = getInt(wordCount, 0);
-        if (handle != 0) {
-            putInt(wordCount, 0, getInt(handle, NEXT_FREE));
-            putInt(0, FREE_WORD_COUNT, Math.max(0, getInt(0, FREE_WORD_COUNT) - (1 + wordCount)));
-        } else {
-            handle = FIRST_HANDLE + addInt(0, 0, 1 + wordCount) - (1 + wordCount);
-        }
-        putInt(handle, OWNER, owner);
-        putInt(handle, SESSION_AND_LENGTH, sessionId << LENGTH_BITS | text.length);
-        storeWord(handle, text, 0, text.word0);
-        storeWord(handle, text, 1, text.word1);
-        storeWord(handle, text, 2, text.word2);
-        storeWord(handle, text, 3, text.word3);
-        storeWord(handle, text, 4, text.word4);
-
-        return handle;
-    }
+        int handle = allocateWords(wordCount);
+        long pointer = getWritePointer((long) handle * Long.BYTES, (1 + wordCount) * Long.BYTES);
+        UnsafeApi.putInt(pointer + OWNER, owner);
+        UnsafeApi.putInt(pointer + SESSION_AND_LENGTH, sessionId << LENGTH_BITS | text.length);
+storeWord(pointer, text, 0, text.word0);
+storeWord(pointer, text, 1, text.word1);
+storeWord(pointer, text, 2, text.word2);
+storeWord(pointer, text, 3, text.word3);
+storeWord(pointer, text, 4, text.word4);
+return handle; }
 
     /** Does nothing for handle 0. */
     public void freeText(int handle) {
@@ -74,15 +69,20 @@ public final class TextPool extends RecordTable {
 
     /** Copies a text, or the empty text for handle 0, into {@code target} and returns {@code target}. */
     public Text loadText(int handle, Text target) {
-        target.length = handle == 0 ? 0 : getLength(handle);
-        target.word0 = loadWord(handle, target, 0);
-        target.word1 = loadWord(handle, target, 1);
-        target.word2 = loadWord(handle, target, 2);
-        target.word3 = loadWord(handle, target, 3);
-        target.word4 = loadWord(handle, target, 4);
+        long pointer = getReadPointer((long) handle * Long.BYTES);
+        target.length = handle == 0 ? 0 : UnsafeApi.getInt(pointer + SESSION_AND_LENGTH) & LENGTH_MASK;
+target.word0 = loadWord(pointer, target, 0);
+target.word1 = loadWord(pointer, target, 1);
+target.word2 = loadWord(pointer, target, 2);
+target.word3 = loadWord(pointer, target, 3);
+target.word4 = loadWord(pointer, target, 4);
+return target; }
 
-        return target;
-    }
+    /** Tells whether {@code handle} holds {@code text} for {@code sessionId}. */
+    public boolean holdsText(int handle, int sessionId, Text text) {
+        long pointer = getReadPointer((long) handle * Long.BYTES);
+        return UnsafeApi.getInt(pointer + SESSION_AND_LENGTH) == (sessionId << LENGTH_BITS | text.length)
+            && ((loadWord(pointer, text, 0) ^ text.word0) | (loadWord(pointer, text, 1) ^ text.word1) | (loadWord(pointer, text, 2) ^ text.word2) | (loadWord(pointer, text, 3) ^ text.word3) | (loadWord(pointer, text, 4) ^ text.word4)) == 0; }
 
     /** Returns 0 for a free text. */
     public int getOwner(int handle) {
@@ -101,10 +101,7 @@ public final class TextPool extends RecordTable {
 
     /** Covers both cache lines of a text of up to 24 bytes, without reading its length. */
     public void prefetchText(int handle, PrefetchQueue queue) {
-        if (handle != 0) {
-            prefetchRecord(handle, queue);
-            prefetchRecord(handle + TYPICAL_WORD_COUNT - 1, queue);
-        }
+        prefetchRecord(handle, queue); prefetchRecord(handle + TYPICAL_WORD_COUNT - 1, queue);
     }
 
     /** Queues the lines of the next {@code count} new texts of up to 24 bytes, unless they come from a free list. */
@@ -117,18 +114,32 @@ public final class TextPool extends RecordTable {
         return FIRST_HANDLE + getInt(0, 0);
     }
 
-    private void storeWord(int handle, Text text, int index, long word) {
-        if (text.hasWord(index)) {
-            putLong(handle + 1 + index, 0, word);
+    /** Returns the handle of a header with {@code wordCount} words after it. */
+    private int allocateWords(int wordCount) {
+        int handle = getInt(wordCount, 0);
+        if (handle == 0) {
+            return FIRST_HANDLE + addInt(0, 0, 1 + wordCount) - (1 + wordCount);
         }
+        removeFromFreeList(handle, wordCount);
+        return handle;
     }
 
-    private long loadWord(int handle, Text text, int index) {
-        return text.hasWord(index) ? getLong(handle + 1 + index, 0) : 0;
+    private void removeFromFreeList(int handle, int wordCount) {
+        putInt(wordCount, 0, getInt(handle, NEXT_FREE));
+        putInt(0, FREE_WORD_COUNT, Math.max(0, getInt(0, FREE_WORD_COUNT) - (1 + wordCount)));
+    }
+
+    private static void storeWord(long pointer, Text text, int index, long word) {
+        if (text.hasWord(index)) { UnsafeApi.putLong(pointer + (1L + index) * Long.BYTES, word); }
+    }
+
+    /** Reads past the end of a text only within the lines of {@link #prefetchText}. */
+    private static long loadWord(long pointer, Text text, int index) {
+        return index < TYPICAL_WORD_COUNT - 1 || text.hasWord(index) ? UnsafeApi.getLong(pointer + (1L + index) * Long.BYTES) & text.getWordMask(index) : 0;
     }
 
     private int getLength(int handle) {
-        return getInt(handle, SESSION_AND_LENGTH) & ((1 << LENGTH_BITS) - 1);
+        return getInt(handle, SESSION_AND_LENGTH) & LENGTH_MASK;
     }
 
     /** An empty text still needs a word for {@link #NEXT_FREE}. */
