@@ -3,6 +3,8 @@ package io.holdfast.engine;
 import static io.holdfast.engine.MessageValidator.MALFORMED;
 import static io.holdfast.protocol.Messages.LENGTH_PREFIX_SIZE;
 
+import io.holdfast.engine.matching.MatchingEngine;
+import io.holdfast.engine.matching.Request;
 import io.holdfast.engine.session.HeldRequestTable;
 import io.holdfast.engine.session.SessionListener;
 import io.holdfast.protocol.ClusterVersion;
@@ -24,6 +26,7 @@ final class BatchApplier {
     private static final int OPERATIONS_PER_RESUME = 256;
 
     private final EngineState state;
+    private final MatchingEngine matching;
     private final StepBudget budget;
     private final EngineListener listener;
     private final Pipeline pipeline;
@@ -43,6 +46,7 @@ final class BatchApplier {
 
     BatchApplier(EngineState state, Pipeline pipeline, StepBudget budget, EngineListener listener) {
         this.state = state;
+        this.matching = state.matching;
         this.budget = budget;
         this.listener = listener;
         this.pipeline = pipeline;
@@ -69,6 +73,7 @@ final class BatchApplier {
     }
 
     private boolean applyRequests(int clientId, long timestampNs, DirectBuffer buffer, int start, int end) {
+        long firstRequestNumber = batch.firstRequestNumber();
         while (isOrderUnfinished || start + appliedLength < end) {
             if (budget.isExhausted()) {
                 return false;
@@ -76,7 +81,7 @@ final class BatchApplier {
             budget.chargeOperations(1);
             if (isOrderUnfinished) {
                 budget.chargeOperations(OPERATIONS_PER_RESUME);
-                onOrderProgress(state.matching.resumeRequest());
+                onOrderProgress(matching.resumeRequest());
                 continue;
             }
             int position = start + appliedLength;
@@ -90,7 +95,7 @@ final class BatchApplier {
             if (clientId == SessionListener.NO_CLIENT) {
                 pipeline.startRequest(offset);
                 applyForwardedCopy(timestampNs, buffer, offset, length);
-            } else if (state.clients.admitRequest(clientId, batch.firstRequestNumber() + appliedCount)) {
+            } else if (state.clients.admitRequest(clientId, firstRequestNumber + appliedCount)) {
                 applyRequest(clientId, timestampNs, buffer, offset, length);
             }
             appliedLength += LENGTH_PREFIX_SIZE + length;
@@ -103,11 +108,9 @@ final class BatchApplier {
         int groupIndex = pipeline.startRequest(offset);
         int templateId = groupIndex == Pipeline.NOT_FOUND
                 ? MessageValidator.getValidTemplateId(buffer, offset, length)
-                : Messages.getTemplateId(buffer, offset);
+                : pipeline.getGroup().getTemplateId(groupIndex);
         if (templateId == OrderRequestDecoder.TEMPLATE_ID) {
-            // Only the fixed fields of the first version are read from this decoder.
-            order.wrap(buffer, offset + Messages.HEADER_LENGTH, 0, ClusterVersion.V1);
-            applyOrder(clientId, timestampNs, order, groupIndex);
+            applyOrder(clientId, timestampNs, matching.loadRequest(pipeline.getGroup(), groupIndex), offset);
         } else {
             applyOtherRequest(templateId, clientId, timestampNs, buffer, offset);
         }
@@ -130,13 +133,26 @@ final class BatchApplier {
         }
     }
 
-    private void applyOrder(int clientId, long timestampNs, OrderRequestDecoder request, int groupIndex) {
-        orderSessionId = request.sessionId();
-        if (state.numbering.admitRequest(clientId, orderSessionId, request.sessionEpoch(), request.inboundSeqNum())
-                && state.heldRequests.admitOriginal(request)) {
+    private void applyOrder(int clientId, long timestampNs, Request request, int offset) {
+        orderSessionId = request.getSessionId();
+        if (state.numbering.admitRequest(
+                        clientId, orderSessionId, request.getSessionEpoch(), request.getInboundSeqNum())
+                && admitOriginal(request, offset)) {
             state.venue.recordOrderRequest();
-            onOrderProgress(state.matching.applyRequest(pipeline.getGroup(), groupIndex, timestampNs));
+            onOrderProgress(matching.applyLoadedRequest(timestampNs));
         }
+    }
+
+    private boolean admitOriginal(Request request, int offset) {
+        boolean isNew = !request.isPossDup() || admitResend(offset);
+        state.heldRequests.onOriginalAdmitted(request.getSessionId(), request.getInboundSeqNum());
+        return isNew;
+    }
+
+    private boolean admitResend(int offset) {
+        // Only the fixed fields of the first version are read from this decoder.
+        return state.heldRequests.admitResend(
+                order.wrap(pipeline.getBuffer(), offset + Messages.HEADER_LENGTH, 0, ClusterVersion.V1));
     }
 
     private void applyForwardedCopy(long timestampNs, DirectBuffer buffer, int offset, int length) {
@@ -169,9 +185,9 @@ final class BatchApplier {
             state.venue.recordOrderRequest();
             onOrderProgress(
                     (state.version.isAtLeast(ClusterVersion.V3) && !mayBeAnswered)
-                            ? state.matching.applyHeldRequest(
+                            ? matching.applyHeldRequest(
                                     request, sentSeqNum, maxOrderId, noticeOrderId, precedesClose, timestampNs)
-                            : state.matching.applyVersion2HeldRequest(
+                            : matching.applyVersion2HeldRequest(
                                     request, maxOrderId, isOvertaken, mayBeAnswered, timestampNs));
         }
     }

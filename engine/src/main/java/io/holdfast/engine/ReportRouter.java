@@ -1,7 +1,7 @@
 package io.holdfast.engine;
 
-import io.holdfast.engine.memory.PrefetchQueue;
 import io.holdfast.engine.matching.ReportSink;
+import io.holdfast.engine.memory.PrefetchQueue;
 import io.holdfast.engine.session.ReportStreams;
 import io.holdfast.engine.session.RunRecorder;
 import io.holdfast.engine.session.SessionDirectory;
@@ -62,11 +62,16 @@ final class ReportRouter implements ReportSink {
         return streams.getLastReportIndex(sessionId) + 1 - streams.getFirstReportIndex(sessionId);
     }
 
-@Override
-public void prefetchStreams(int[] sessionIds, int sessionCount, PrefetchQueue queue) { streams.prefetchStreams(sessionIds, sessionCount, queue); directory.prefetchRows(sessionIds, sessionCount, queue); }
+    @Override
+    public void prefetchStreams(int[] sessionIds, int sessionCount, PrefetchQueue queue) {
+        streams.prefetchStreams(sessionIds, sessionCount, queue);
+        directory.prefetchRows(sessionIds, sessionCount, queue);
+    }
 
-@Override
-public void prefetchStreamEnds(int[] sessionIds, int sessionCount, PrefetchQueue queue) { streams.prefetchStreamEnds(sessionIds, sessionCount, queue); }
+    @Override
+    public void prefetchStreamEnds(int[] sessionIds, int sessionCount, PrefetchQueue queue) {
+        streams.prefetchStreamEnds(sessionIds, sessionCount, queue);
+    }
 
     private boolean isOrderEvent(DirectBuffer buffer, int offset) {
         report.wrap(buffer, offset + Messages.HEADER_LENGTH, ReportDecoder.BLOCK_LENGTH, ReportDecoder.SCHEMA_VERSION);

@@ -7,7 +7,7 @@ import io.holdfast.protocol.ClusterVersion;
 import java.util.OptionalLong;
 
 /** The venue-wide settings and counters, and the running checksum of the reports with its recent history. */
-final class VenueState {
+final class VenueState extends LongTable {
     private static final int HISTORY_LENGTH = 4096;
     private static final long CHECKSUM_MULTIPLIER = 0x9E37_79B9_7F4A_7C15L;
 
@@ -27,27 +27,27 @@ final class VenueState {
     private static final int HISTORY_COLUMN_COUNT = 2;
 
     private final ActiveVersion version;
-    private final LongTable values;
+
     private final LongTable history;
 
     VenueState(StateMemory memory) {
+        super(memory, "venue", COLUMN_COUNT);
         this.version = new ActiveVersion(memory);
-        this.values = new LongTable(memory, "venue", COLUMN_COUNT);
         this.history = new LongTable(memory, "checksum-history", HISTORY_COLUMN_COUNT);
     }
 
     void addToChecksum(int sessionId, int recordChecksum) {
         long input = (long) sessionId << Integer.SIZE | Integer.toUnsignedLong(recordChecksum);
-        long checksum = Long.rotateLeft(values.getValue(0, CHECKSUM), Integer.SIZE - 1) ^ input;
-        values.setValue(0, CHECKSUM, checksum * CHECKSUM_MULTIPLIER);
+        long checksum = Long.rotateLeft(getValue(0, CHECKSUM), Integer.SIZE - 1) ^ input;
+        setValue(0, CHECKSUM, checksum * CHECKSUM_MULTIPLIER);
     }
 
     void recordReport() {
-        values.addValue(0, REPORT_COUNT, 1);
+        addValue(0, REPORT_COUNT, 1);
     }
 
     void recordOrderRequest() {
-        values.addValue(0, ORDER_REQUEST_COUNT, 1);
+        addValue(0, ORDER_REQUEST_COUNT, 1);
     }
 
     /** Version 1 skipped such a message, so its entries still do. */
@@ -55,16 +55,16 @@ final class VenueState {
         if (version.isAtLeast(ClusterVersion.V2)) {
             throw new UnknownCommandException("it holds a command that this release cannot decode");
         }
-        values.addValue(0, MALFORMED_MESSAGE_COUNT, 1);
+        addValue(0, MALFORMED_MESSAGE_COUNT, 1);
     }
 
     void setAppliedIndex(long logIndex) {
-        values.setValue(0, APPLIED_INDEX, logIndex);
+        setValue(0, APPLIED_INDEX, logIndex);
     }
 
     void recordChecksum(long logIndex) {
         history.setValue(logIndex % HISTORY_LENGTH, HISTORY_LOG_INDEX, logIndex);
-        history.setValue(logIndex % HISTORY_LENGTH, HISTORY_CHECKSUM, values.getValue(0, CHECKSUM));
+        history.setValue(logIndex % HISTORY_LENGTH, HISTORY_CHECKSUM, getValue(0, CHECKSUM));
     }
 
     /** The history lags; use {@link ReportChecksums#findChecksum}. */
@@ -76,53 +76,53 @@ final class VenueState {
     }
 
     long getAppliedIndex() {
-        return values.getValue(0, APPLIED_INDEX);
+        return getValue(0, APPLIED_INDEX);
     }
 
     long getReportCount() {
-        return values.getValue(0, REPORT_COUNT);
+        return getValue(0, REPORT_COUNT);
     }
 
     long getOrderRequestCount() {
-        return values.getValue(0, ORDER_REQUEST_COUNT);
+        return getValue(0, ORDER_REQUEST_COUNT);
     }
 
     long getMalformedMessageCount() {
-        return values.getValue(0, MALFORMED_MESSAGE_COUNT);
+        return getValue(0, MALFORMED_MESSAGE_COUNT);
     }
 
     /** Returns 0 until the venue is defined. */
     long getSequenceLease() {
-        return values.getValue(0, SEQUENCE_LEASE);
+        return getValue(0, SEQUENCE_LEASE);
     }
 
     /** The lease never shrinks, because an owner may still hold the one that it had at its Logon. */
     void raiseSequenceLease(long sequenceLease) {
-        values.raiseValue(0, SEQUENCE_LEASE, sequenceLease);
+        raiseValue(0, SEQUENCE_LEASE, sequenceLease);
     }
 
     long getScheduleFingerprint() {
-        return values.getValue(0, SCHEDULE_FINGERPRINT);
+        return getValue(0, SCHEDULE_FINGERPRINT);
     }
 
     void setScheduleFingerprint(long fingerprint) {
-        values.setValue(0, SCHEDULE_FINGERPRINT, fingerprint);
+        setValue(0, SCHEDULE_FINGERPRINT, fingerprint);
     }
 
     long getLastDayCloseTimeNs() {
-        return values.getValue(0, LAST_DAY_CLOSE_TIME_NS);
+        return getValue(0, LAST_DAY_CLOSE_TIME_NS);
     }
 
     void setLastDayCloseTimeNs(long timeNs) {
-        values.setValue(0, LAST_DAY_CLOSE_TIME_NS, timeNs);
+        setValue(0, LAST_DAY_CLOSE_TIME_NS, timeNs);
     }
 
     /** Returns 0 beyond the last anchor. */
     long getCloseAnchorNs(int index) {
-        return values.getValue(FIRST_ANCHOR_ROW + index, 0);
+        return getValue(FIRST_ANCHOR_ROW + index, 0);
     }
 
     void setCloseAnchorNs(int index, long timeNs) {
-        values.setValue(FIRST_ANCHOR_ROW + index, 0, timeNs);
+        setValue(FIRST_ANCHOR_ROW + index, 0, timeNs);
     }
 }

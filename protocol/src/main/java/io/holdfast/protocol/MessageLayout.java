@@ -7,6 +7,8 @@ import io.holdfast.protocol.sbe.MessageFields;
 import io.holdfast.protocol.sbe.MessageHeaderDecoder;
 import java.util.Map;
 import org.agrona.DirectBuffer;
+import org.agrona.UnsafeApi;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Checks that a decoder stays inside a message of any schema version. The layout is generated from the schema, so
@@ -79,13 +81,17 @@ public final class MessageLayout {
         if (blockLength < blockLengthsByVersion[version] || position > length) {
             return MALFORMED;
         }
+        // One check covers all prefixes.
+        buffer.boundsCheck(offset, length);
+        byte[] array = buffer.byteArray();
+        long address = buffer.addressOffset() + offset;
         for (DataField field : dataFields) {
             if (field.sinceVersion() > version) {
                 break;
             }
             int remainingLength = length - position - field.prefixSize();
             int dataLength =
-                    remainingLength < 0 ? MALFORMED : readLength(buffer, offset + position, field.prefixSize());
+                    remainingLength < 0 ? MALFORMED : readLength(array, address + position, field.prefixSize());
             if (dataLength < 0 || dataLength > Math.min(remainingLength, field.maxLength())) {
                 return MALFORMED;
             }
@@ -94,11 +100,11 @@ public final class MessageLayout {
         return position;
     }
 
-    private static int readLength(DirectBuffer buffer, int offset, int prefixSize) {
-        return switch (prefixSize) {
-            case Byte.BYTES -> Byte.toUnsignedInt(buffer.getByte(offset));
-            case Character.BYTES -> buffer.getChar(offset, LITTLE_ENDIAN);
-            default -> buffer.getInt(offset, LITTLE_ENDIAN);
-        };
+    private static int readLength(byte @Nullable [] array, long address, int prefixSize) {
+
+        if (prefixSize == Byte.BYTES) {
+            return Byte.toUnsignedInt(UnsafeApi.getByte(array, address));
+        }
+        return prefixSize == Character.BYTES ? UnsafeApi.getChar(array, address) : UnsafeApi.getInt(array, address);
     }
 }

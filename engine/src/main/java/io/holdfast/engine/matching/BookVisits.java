@@ -5,21 +5,22 @@ import org.agrona.BitUtil;
 
 /** Where a group's new orders and replaces will enter their books. Only prefetching uses it, so it may be outdated. */
 final class BookVisits {
-    
+
     private static final int OWN_KEY = 0;
     private static final int MAX_MAKER_KEY = 1;
     private static final int SESSION_AND_QUANTITY = 2;
     private static final int FIELD_COUNT = 3;
 
     /** Each visit's own book, and then its makers'. */
- final int[] books;
+    final int[] books;
 
- private final long[] fields;
+    private final long[] fields;
 
     int count;
 
     BookVisits(int capacity) {
-        books = new int[2 * capacity]; fields = new long[capacity * FIELD_COUNT];
+        books = new int[2 * capacity];
+        fields = new long[capacity * FIELD_COUNT];
     }
 
     static long packBooks(Instrument instrument) {
@@ -30,9 +31,11 @@ final class BookVisits {
     void addVisit(Request request, long packedBooks, long tickSize) {
         long ticks = request.price / tickSize;
         boolean isBuy = request.side == FixCodes.BUY;
-        long orderedBooks = Long.rotateLeft(packedBooks, isBuy ? 0 : Integer.SIZE); books[2 * count] = (int) orderedBooks; books[2 * count + 1] = (int) (orderedBooks >>> Integer.SIZE);
+        long orderedBooks = Long.rotateLeft(packedBooks, isBuy ? 0 : Integer.SIZE);
+        books[2 * count] = (int) orderedBooks;
+        books[2 * count + 1] = (int) (orderedBooks >>> Integer.SIZE);
 
- int first = count++ * FIELD_COUNT;
+        int first = count++ * FIELD_COUNT;
         fields[first + OWN_KEY] = Instrument.toKeyOfTicks(isBuy, ticks);
         fields[first + MAX_MAKER_KEY] =
                 request.orderType == OrderType.MARKET ? Long.MAX_VALUE : Instrument.toKeyOfTicks(!isBuy, ticks);

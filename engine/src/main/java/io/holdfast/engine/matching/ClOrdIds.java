@@ -1,8 +1,8 @@
 package io.holdfast.engine.matching;
 
-import io.holdfast.engine.memory.PrefetchQueue;
 import io.holdfast.engine.matching.table.Text;
 import io.holdfast.engine.matching.table.TextPool;
+import io.holdfast.engine.memory.PrefetchQueue;
 import io.holdfast.engine.memory.RegionView;
 import io.holdfast.engine.memory.StateMemory;
 import java.util.function.IntPredicate;
@@ -91,9 +91,12 @@ final class ClOrdIds {
 
     /** Returns the handle of a ClOrdID, which may be {@linkplain #isReleased released}, or 0. */
     int findClOrdId(int sessionId, Text text, int hash) {
-        return index.mayContain(hash) ? findAmongCandidates(sessionId, text, hash) : 0; }
+        return index.mayContain(hash) ? findAmongCandidates(sessionId, text, hash) : 0;
+    }
 
-    private int findAmongCandidates(int sessionId, Text text, int hash) { lookupSessionId = sessionId; lookupText = text;
+    private int findAmongCandidates(int sessionId, Text text, int hash) {
+        lookupSessionId = sessionId;
+        lookupText = text;
         return index.findHandle(hash, hasLookupKey);
     }
 
@@ -148,7 +151,11 @@ final class ClOrdIds {
         chains.prefetchNewLinks(count, queue);
     }
 
-void prefetchTexts(int[] clOrdIds, int count, PrefetchQueue queue) { for (int position = 0; position < count; position++) { texts.prefetchText(clOrdIds[position], queue); } }
+    void prefetchTexts(int[] clOrdIds, int count, PrefetchQueue queue) {
+        for (int position = 0; position < count; position++) {
+            texts.prefetchText(clOrdIds[position], queue);
+        }
+    }
 
     private boolean hasLookupKey(int clOrdId) {
         return texts.holdsText(clOrdId, lookupSessionId, lookupText);

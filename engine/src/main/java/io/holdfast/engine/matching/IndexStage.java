@@ -50,8 +50,10 @@ final class IndexStage extends Stage {
         insertEntries(queuedCount);
         int targetCount = 0;
         for (int request = 0; request < group.size; request++) {
-            long candidates = index.findCandidates(group.getClOrdIdHash(request));
-            long origCandidates = index.findCandidates(group.getOrigClOrdIdHash(request));
+            int hash = group.getClOrdIdHash(request);
+            int origHash = group.getOrigClOrdIdHash(request);
+            long candidates = index.findCandidates(hash);
+            long origCandidates = origHash == hash ? candidates : index.findCandidates(origHash);
             group.candidates[2 * request] = candidates;
             group.candidates[2 * request + 1] = origCandidates;
             int target = (int) origCandidates & Integer.MAX_VALUE;

@@ -128,29 +128,25 @@ public final class MatchingEngine {
         prefetcher.prefetchGroup(group, queue);
     }
 
+    /** Returns an order of the started group, in an object that the next call reuses. */
+    public Request loadRequest(RequestGroup group, int index) {
+        requireFinishedRequest();
+        group.loadRequest(index, state.instruments, groupRequest);
+        return groupRequest;
+    }
+
     /**
-     * Applies a request of the started group, or ignores it if its session is undefined.
+     * Applies the request of {@link #loadRequest}, or ignores it if its session is undefined.
      *
      * @return false if it is unfinished: the caller must then call {@link #resumeRequest} until that returns true, and
      *     neither change state nor start a snapshot in between
      */
-    public boolean applyRequest(RequestGroup group, int index, long timestampNs) {
-        requireFinishedRequest();
-        Request next = groupRequest;
-        next.decodeRequest(group.bytes, group.getOffset(index));
-        int instrumentIndex = group.getInstrumentIndex(index);
-        next.instrument = instrumentIndex != 0
-                ? state.instruments.getInstrument(instrumentIndex)
-                : state.instruments.findInstrument(next.symbol);
-        next.hasFinalHashes = group.hasFinalHashes;
-        next.clOrdIdHash = group.getClOrdIdHash(index);
-        next.origClOrdIdHash = group.getOrigClOrdIdHash(index);
-
-        return startRequest(next, timestampNs);
+    public boolean applyLoadedRequest(long timestampNs) {
+        return startRequest(groupRequest, timestampNs);
     }
 
     /**
-     * Like {@link #applyRequest}, for a request that got a pending notice. It leaves the group as it is.
+     * Like {@link #applyLoadedRequest}, for a request that got a pending notice. It leaves the group as it is.
      *
      * @param sentSeqNum the MsgSeqNum under which the broker sent the request
      * @param maxOrderId from {@link #addHeldRequestBarrier}, or Long.MAX_VALUE if no later request has been applied

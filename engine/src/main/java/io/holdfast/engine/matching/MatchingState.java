@@ -40,11 +40,11 @@ final class MatchingState {
 
     MatchingState(StateMemory memory, int minDeepOrderCount, RequestStages stages) {
         TextPool clOrdIdTexts = new TextPool(memory, "matching.clOrdIds.texts");
-        RecordTable sessionRecords = new RecordTable(memory, "matching.sessions", SessionRecord.SIZE);
+        RecordTable sessionRecords = new RecordTable(memory, SessionRecord.REGION_NAME, SessionRecord.SIZE);
         levels = new PriceLevels(memory);
         counters = new Counters(memory);
         texts = new TextPool(memory, "matching.texts");
-        policies = new SessionPolicies(sessionRecords);
+        policies = new SessionPolicies(memory);
         hours = new TradingHours(memory);
         bands = new PriceBands(memory);
         instruments = new Instruments(memory, texts, levels, bands, stages.getDecoder()::onInstrumentDefined);
@@ -55,7 +55,7 @@ final class MatchingState {
         positions = new RequestPositions(memory, orders);
         clOrdIds = new ClOrdIds(memory, stages.clOrdIdIndex, clOrdIdTexts, clOrdIdChains, positions, orders, counters);
         refusedClOrdIds = new RefusedClOrdIds(memory);
-        sessionOrders = new SessionOrders(sessionRecords, orders, counters);
+        sessionOrders = new SessionOrders(memory, orders, counters);
         firms = new Firms(memory, policies, orders, sessionOrders);
         subscriptions = new StatusSubscriptions(memory, texts, attributes);
         barriers = new CancelBarriers(memory, sessionRecords, orders, counters);

@@ -2,7 +2,6 @@ package io.holdfast.engine.matching;
 
 import io.holdfast.protocol.sbe.Reason;
 import io.holdfast.protocol.sbe.SelfTradePolicy;
-import io.holdfast.protocol.sbe.TimeInForce;
 
 /**
  * Matches one {@link Taker} in steps of one maker. Its fields are not replicated, so no snapshot may start while a

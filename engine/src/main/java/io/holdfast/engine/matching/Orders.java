@@ -1,17 +1,17 @@
 package io.holdfast.engine.matching;
 
-import io.holdfast.engine.memory.PrefetchQueue;
-import org.agrona.UnsafeApi;
 import io.holdfast.engine.matching.table.AttributeMerger;
 import io.holdfast.engine.matching.table.AttributePool;
 import io.holdfast.engine.matching.table.Attributes;
 import io.holdfast.engine.matching.table.RecordPool;
 import io.holdfast.engine.matching.table.Text;
 import io.holdfast.engine.matching.table.TextPool;
+import io.holdfast.engine.memory.PrefetchQueue;
 import io.holdfast.engine.memory.StateMemory;
 import io.holdfast.protocol.sbe.OrderType;
 import io.holdfast.protocol.sbe.Reason;
 import io.holdfast.protocol.sbe.TimeInForce;
+import org.agrona.UnsafeApi;
 
 /** Every order of the day, open, closed or rejected, in one cache line each. An order is named by its handle. */
 final class Orders extends RecordPool {
@@ -65,8 +65,10 @@ final class Orders extends RecordPool {
         this.attributes = attributes;
     }
 
-/** Takes the enums' encoded values. */
-    static boolean canRest(int orderType, int timeInForce) { return orderType == LIMIT && (RESTING_TIMES_IN_FORCE >>> timeInForce & 1) != 0; }
+    /** Takes the enums' encoded values. */
+    static boolean canRest(int orderType, int timeInForce) {
+        return orderType == LIMIT && (RESTING_TIMES_IN_FORCE >>> timeInForce & 1) != 0;
+    }
 
     /** Creates an open order. The caller must then give it a ClOrdID. */
     int createOrder(Request request, long orderId, int instrumentIndex) {
@@ -76,14 +78,18 @@ final class Orders extends RecordPool {
                 | request.timeInForce.value() << TIME_IN_FORCE_SHIFT
                 | OPEN_FLAG
                 | instrumentIndex << INSTRUMENT_SHIFT;
-        long pointer = getRecordWritePointer(order); UnsafeApi.putLong(pointer + ORDER_ID, orderId); UnsafeApi.putInt(pointer + BIT_FIELDS, bitFields);
+        long pointer = getRecordWritePointer(order);
+        UnsafeApi.putLong(pointer + ORDER_ID, orderId);
+        UnsafeApi.putInt(pointer + BIT_FIELDS, bitFields);
         setTerms(order, request);
         return order;
     }
 
     /** Sets the price and quantity, and the account and the attributes if the request has them. */
     void setTerms(int order, Request request) {
-        long pointer = getRecordWritePointer(order); UnsafeApi.putLong(pointer + PRICE, request.price); UnsafeApi.putInt(pointer + QUANTITY, request.quantity);
+        long pointer = getRecordWritePointer(order);
+        UnsafeApi.putLong(pointer + PRICE, request.price);
+        UnsafeApi.putInt(pointer + QUANTITY, request.quantity);
         if (!request.account.isEmpty() || !request.attributes.isEmpty()) {
             setAccountAndAttributes(order, request);
         }
@@ -126,7 +132,10 @@ final class Orders extends RecordPool {
 
     /** Closes an order that is in no level. Its ClOrdIDs are released once {@code day} is over. */
     void closeOrder(int order, byte status, Reason reason, int day) {
-        long pointer = getRecordWritePointer(order); UnsafeApi.putInt(pointer + BIT_FIELDS, UnsafeApi.getInt(pointer + BIT_FIELDS) & ~OPEN_FLAG); UnsafeApi.putInt(pointer + CLOSING_DAY, day); UnsafeApi.putInt(pointer + REASON_AND_STATUS, reason.value() << Byte.SIZE | status);
+        long pointer = getRecordWritePointer(order);
+        UnsafeApi.putInt(pointer + BIT_FIELDS, UnsafeApi.getInt(pointer + BIT_FIELDS) & ~OPEN_FLAG);
+        UnsafeApi.putInt(pointer + CLOSING_DAY, day);
+        UnsafeApi.putInt(pointer + REASON_AND_STATUS, reason.value() << Byte.SIZE | status);
     }
 
     void freeOrder(int order) {
@@ -186,15 +195,25 @@ final class Orders extends RecordPool {
         return getSide(order) == FixCodes.BUY;
     }
 
-int getOrderTypeValue(int order) { return getBitFields(order) >>> ORDER_TYPE_SHIFT & ENUM_MASK; }
+    int getOrderTypeValue(int order) {
+        return getBitFields(order) >>> ORDER_TYPE_SHIFT & ENUM_MASK;
+    }
 
-    boolean isMarketOrder(int order) { return getOrderTypeValue(order) == MARKET; }
+    boolean isMarketOrder(int order) {
+        return getOrderTypeValue(order) == MARKET;
+    }
 
-int getTimeInForceValue(int order) { return getBitFields(order) >>> TIME_IN_FORCE_SHIFT & ENUM_MASK; }
+    int getTimeInForceValue(int order) {
+        return getBitFields(order) >>> TIME_IN_FORCE_SHIFT & ENUM_MASK;
+    }
 
-    boolean canRest(int order) { return canRest(getOrderTypeValue(order), getTimeInForceValue(order)); }
+    boolean canRest(int order) {
+        return canRest(getOrderTypeValue(order), getTimeInForceValue(order));
+    }
 
-    boolean isFillOrKill(int order) { return getTimeInForceValue(order) == FILL_OR_KILL; }
+    boolean isFillOrKill(int order) {
+        return getTimeInForceValue(order) == FILL_OR_KILL;
+    }
 
     boolean isGoodTillCancel(int order) {
         return getTimeInForceValue(order) == GOOD_TILL_CANCEL;
@@ -246,8 +265,6 @@ int getTimeInForceValue(int order) { return getBitFields(order) >>> TIME_IN_FORC
     void setLink(int order, int link, int target) {
         putInt(order, link, target);
     }
-
-
 
     /** Queues the records of the next {@code count} new orders, unless they come from the free list. */
     void prefetchNewOrders(int count, PrefetchQueue queue) {

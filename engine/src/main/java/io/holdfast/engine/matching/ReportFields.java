@@ -19,8 +19,13 @@ import org.agrona.concurrent.UnsafeBuffer;
 
 /** One reusable SBE {@code Report}. It stores at the generated encoder's offsets, through {@link ByteArrays}. */
 final class ReportFields {
-    private final byte[] bytes = new byte[Messages.MAX_REQUEST_LENGTH];
-    private final UnsafeBuffer buffer = new UnsafeBuffer(bytes);
+    /** The JVM chooses its copy routine by the alignment of both addresses. An odd source makes that branch predictable. */
+    private static final int MESSAGE_OFFSET = 1;
+
+    private static final long BLOCK_OFFSET = MESSAGE_OFFSET + HEADER_LENGTH;
+
+    private final byte[] bytes = new byte[MESSAGE_OFFSET + Messages.MAX_REQUEST_LENGTH];
+    private final UnsafeBuffer buffer = new UnsafeBuffer(bytes, MESSAGE_OFFSET, Messages.MAX_REQUEST_LENGTH);
     private int textsEnd;
 
     ReportFields() {
@@ -29,47 +34,50 @@ final class ReportFields {
 
     /** Starts an execution report without a trade. */
     void setEvent(RequestType requestType, long inboundSeqNum, byte execType, Reason reason) {
-        ByteArrays.putLong(bytes, HEADER_LENGTH + ReportEncoder.inboundSeqNumEncodingOffset(), inboundSeqNum);
-        ByteArrays.putByte(bytes, HEADER_LENGTH + ReportEncoder.requestTypeEncodingOffset(), requestType.value());
-        ByteArrays.putByte(bytes, HEADER_LENGTH + ReportEncoder.reasonEncodingOffset(), reason.value());
-        ByteArrays.putByte(bytes, HEADER_LENGTH + ReportEncoder.execTypeEncodingOffset(), execType);
+        ByteArrays.putLong(bytes, BLOCK_OFFSET + ReportEncoder.inboundSeqNumEncodingOffset(), inboundSeqNum);
+        ByteArrays.putByte(bytes, BLOCK_OFFSET + ReportEncoder.requestTypeEncodingOffset(), requestType.value());
+        ByteArrays.putByte(bytes, BLOCK_OFFSET + ReportEncoder.reasonEncodingOffset(), reason.value());
+        ByteArrays.putByte(bytes, BLOCK_OFFSET + ReportEncoder.execTypeEncodingOffset(), execType);
         setKind(ReportKind.EXECUTION);
         setLastInResponse(false);
         setTrade(0, 0, 0);
     }
 
     void setKind(ReportKind kind) {
-        ByteArrays.putByte(bytes, HEADER_LENGTH + ReportEncoder.kindEncodingOffset(), kind.value());
+        ByteArrays.putByte(bytes, BLOCK_OFFSET + ReportEncoder.kindEncodingOffset(), kind.value());
     }
 
     void setLastInResponse(boolean isLast) {
-        ByteArrays.putByte(bytes, HEADER_LENGTH + ReportEncoder.lastInResponseEncodingOffset(), Messages.toFlag(isLast).value());
+        ByteArrays.putByte(
+                bytes,
+                BLOCK_OFFSET + ReportEncoder.lastInResponseEncodingOffset(),
+                Messages.toFlag(isLast).value());
     }
 
     void setTrade(long tradeId, int quantity, long price) {
-        ByteArrays.putLong(bytes, HEADER_LENGTH + ReportEncoder.tradeIdEncodingOffset(), tradeId);
-        ByteArrays.putInt(bytes, HEADER_LENGTH + ReportEncoder.lastQuantityEncodingOffset(), quantity);
-        ByteArrays.putLong(bytes, HEADER_LENGTH + ReportEncoder.lastPriceEncodingOffset(), price);
+        ByteArrays.putLong(bytes, BLOCK_OFFSET + ReportEncoder.tradeIdEncodingOffset(), tradeId);
+        ByteArrays.putInt(bytes, BLOCK_OFFSET + ReportEncoder.lastQuantityEncodingOffset(), quantity);
+        ByteArrays.putLong(bytes, BLOCK_OFFSET + ReportEncoder.lastPriceEncodingOffset(), price);
     }
 
     void setOrder(long orderId, byte status) {
-        ByteArrays.putLong(bytes, HEADER_LENGTH + ReportEncoder.orderIdEncodingOffset(), orderId);
-        ByteArrays.putByte(bytes, HEADER_LENGTH + ReportEncoder.ordStatusEncodingOffset(), status);
+        ByteArrays.putLong(bytes, BLOCK_OFFSET + ReportEncoder.orderIdEncodingOffset(), orderId);
+        ByteArrays.putByte(bytes, BLOCK_OFFSET + ReportEncoder.ordStatusEncodingOffset(), status);
     }
 
     /** {@code orderType} and {@code timeInForce} are the enums' encoded values. */
-void setTerms(byte side, int orderType, int timeInForce, long price, int quantity) {
-        ByteArrays.putByte(bytes, HEADER_LENGTH + ReportEncoder.sideEncodingOffset(), side);
-        ByteArrays.putByte(bytes, HEADER_LENGTH + ReportEncoder.orderTypeEncodingOffset(), orderType);
-        ByteArrays.putByte(bytes, HEADER_LENGTH + ReportEncoder.timeInForceEncodingOffset(), timeInForce);
-        ByteArrays.putLong(bytes, HEADER_LENGTH + ReportEncoder.priceEncodingOffset(), price);
-        ByteArrays.putLong(bytes, HEADER_LENGTH + ReportEncoder.orderQuantityEncodingOffset(), quantity);
+    void setTerms(byte side, int orderType, int timeInForce, long price, int quantity) {
+        ByteArrays.putByte(bytes, BLOCK_OFFSET + ReportEncoder.sideEncodingOffset(), side);
+        ByteArrays.putByte(bytes, BLOCK_OFFSET + ReportEncoder.orderTypeEncodingOffset(), orderType);
+        ByteArrays.putByte(bytes, BLOCK_OFFSET + ReportEncoder.timeInForceEncodingOffset(), timeInForce);
+        ByteArrays.putLong(bytes, BLOCK_OFFSET + ReportEncoder.priceEncodingOffset(), price);
+        ByteArrays.putLong(bytes, BLOCK_OFFSET + ReportEncoder.orderQuantityEncodingOffset(), quantity);
     }
 
     void setFills(int cumulativeQuantity, int leavesQuantity, long averagePrice) {
-        ByteArrays.putInt(bytes, HEADER_LENGTH + ReportEncoder.cumulativeQuantityEncodingOffset(), cumulativeQuantity);
-        ByteArrays.putInt(bytes, HEADER_LENGTH + ReportEncoder.leavesQuantityEncodingOffset(), leavesQuantity);
-        ByteArrays.putLong(bytes, HEADER_LENGTH + ReportEncoder.averagePriceEncodingOffset(), averagePrice);
+        ByteArrays.putInt(bytes, BLOCK_OFFSET + ReportEncoder.cumulativeQuantityEncodingOffset(), cumulativeQuantity);
+        ByteArrays.putInt(bytes, BLOCK_OFFSET + ReportEncoder.leavesQuantityEncodingOffset(), leavesQuantity);
+        ByteArrays.putLong(bytes, BLOCK_OFFSET + ReportEncoder.averagePriceEncodingOffset(), averagePrice);
     }
 
     /** Sets the fields that the getters of {@link MarketStatus} read. */
@@ -79,13 +87,13 @@ void setTerms(byte side, int orderType, int timeInForce, long price, int quantit
     }
 
     void setExecution(long execId, long transactTimeNs) {
-        ByteArrays.putLong(bytes, HEADER_LENGTH + ReportEncoder.execIdEncodingOffset(), execId);
-        ByteArrays.putLong(bytes, HEADER_LENGTH + ReportEncoder.transactTimeNsEncodingOffset(), transactTimeNs);
+        ByteArrays.putLong(bytes, BLOCK_OFFSET + ReportEncoder.execIdEncodingOffset(), execId);
+        ByteArrays.putLong(bytes, BLOCK_OFFSET + ReportEncoder.transactTimeNsEncodingOffset(), transactTimeNs);
     }
 
     void setTexts(int ownerSessionId, Text clOrdId, Text origClOrdId, Text symbol, Text account) {
-        ByteArrays.putInt(bytes, HEADER_LENGTH + ReportEncoder.sessionIdEncodingOffset(), ownerSessionId);
-        int offset = clOrdId.encodeField(bytes, HEADER_LENGTH + ReportEncoder.BLOCK_LENGTH);
+        ByteArrays.putInt(bytes, BLOCK_OFFSET + ReportEncoder.sessionIdEncodingOffset(), ownerSessionId);
+        int offset = clOrdId.encodeField(bytes, (int) BLOCK_OFFSET + ReportEncoder.BLOCK_LENGTH);
         offset = origClOrdId.encodeField(bytes, offset);
         offset = symbol.encodeShortField(bytes, offset);
         textsEnd = account.encodeShortField(bytes, offset);
@@ -93,7 +101,11 @@ void setTerms(byte side, int orderType, int timeInForce, long price, int quantit
 
     /** Completes the report and passes it to {@code sink}. A report of version 1 has no {@code attributes} field. */
     void publishReport(ReportSink sink, int sessionId, Attributes attributes, boolean isVersion2) {
-        ByteArrays.putByte(bytes, MessageHeaderEncoder.versionEncodingOffset(), isVersion2 ? ClusterVersion.V2 : ClusterVersion.V1);
-        sink.onReport(sessionId, buffer, 0, isVersion2 ? attributes.encodeField(bytes, textsEnd) : textsEnd);
+        ByteArrays.putByte(
+                bytes,
+                MESSAGE_OFFSET + MessageHeaderEncoder.versionEncodingOffset(),
+                isVersion2 ? ClusterVersion.V2 : ClusterVersion.V1);
+        int endOffset = isVersion2 ? attributes.encodeField(bytes, textsEnd) : textsEnd;
+        sink.onReport(sessionId, buffer, 0, endOffset - MESSAGE_OFFSET);
     }
 }

@@ -15,7 +15,7 @@ public interface ReportSink {
     }
 
     /** Queues the first cache lines that reports for {@code sessionIds} will need. An ID may be invalid. */
- default void prefetchStreams(int[] sessionIds, int sessionCount, PrefetchQueue queue) {}
+    default void prefetchStreams(int[] sessionIds, int sessionCount, PrefetchQueue queue) {}
 
     /** Queues the cache lines that those of {@link #prefetchStreams} point to. */
     default void prefetchStreamEnds(int[] sessionIds, int sessionCount, PrefetchQueue queue) {}

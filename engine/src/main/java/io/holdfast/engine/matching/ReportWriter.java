@@ -165,7 +165,8 @@ final class ReportWriter {
         account = request.account;
         orderAttributes.clear();
         report.setOrder(0, FixCodes.REJECTED);
-        report.setTerms(request.side, request.orderType.value(), request.timeInForce.value(), request.price, request.quantity);
+        report.setTerms(
+                request.side, request.orderType.value(), request.timeInForce.value(), request.price, request.quantity);
         report.setFills(0, 0, 0);
     }
 
@@ -185,7 +186,8 @@ final class ReportWriter {
         report.setOrder(orders.getOrderId(order), orders.getStatus(order));
         report.setTerms(
                 orders.getSide(order),
-                orders.getOrderTypeValue(order), orders.getTimeInForceValue(order),
+                orders.getOrderTypeValue(order),
+                orders.getTimeInForceValue(order),
                 orders.getPrice(order),
                 orders.getQuantity(order));
         report.setFills(

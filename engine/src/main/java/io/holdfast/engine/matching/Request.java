@@ -15,7 +15,7 @@ import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
 /** A reusable copy of an {@code OrderRequest}, whose order fields are all safe to store and to echo. */
-final class Request {
+public final class Request {
     /** Decoding may read this many bytes after the message. */
     static final int PADDING_SIZE = Text.MAX_LENGTH;
 
@@ -79,6 +79,24 @@ final class Request {
 
     private byte[] messageCopy = {};
 
+    Request() {}
+
+    public int getSessionId() {
+        return sessionId;
+    }
+
+    public int getSessionEpoch() {
+        return sessionEpoch;
+    }
+
+    public long getInboundSeqNum() {
+        return inboundSeqNum;
+    }
+
+    public boolean isPossDup() {
+        return isPossDup;
+    }
+
     /** {@code decoder} must follow its message's header. */
     void decodeRequest(OrderRequestDecoder decoder) {
         decodeRequest(copyMessage(decoder.buffer(), decoder.offset(), decoder.limit()), 0);
@@ -87,7 +105,7 @@ final class Request {
     /** Decodes the well-formed message at {@code offset}. */
     void decodeRequest(byte[] bytes, int offset) {
         ByteArrays.checkRange(bytes, offset, Messages.HEADER_LENGTH + OrderRequestDecoder.BLOCK_LENGTH);
- long block = (long) offset + Messages.HEADER_LENGTH;
+        long block = (long) offset + Messages.HEADER_LENGTH;
         decodeFixedFields(bytes, block);
         isTruncated = false;
         int next = findBlockEnd(bytes, offset);
@@ -126,13 +144,17 @@ final class Request {
         sessionEpoch = ByteArrays.getInt(bytes, block + OrderRequestDecoder.sessionEpochEncodingOffset());
         type = EnumTables.getRequestType(
                 ByteArrays.getUnsignedByte(bytes, block + OrderRequestDecoder.requestTypeEncodingOffset()));
-        refusal = EnumTables.getRefusal(ByteArrays.getUnsignedByte(bytes, block + OrderRequestDecoder.refusalEncodingOffset()));
-        isPossDup = ByteArrays.getUnsignedByte(bytes, block + OrderRequestDecoder.possDupEncodingOffset()) == Flag.TRUE.value();
-        isPossResend = ByteArrays.getUnsignedByte(bytes, block + OrderRequestDecoder.possResendEncodingOffset()) == Flag.TRUE.value();
+        refusal = EnumTables.getRefusal(
+                ByteArrays.getUnsignedByte(bytes, block + OrderRequestDecoder.refusalEncodingOffset()));
+        isPossDup = ByteArrays.getUnsignedByte(bytes, block + OrderRequestDecoder.possDupEncodingOffset())
+                == Flag.TRUE.value();
+        isPossResend = ByteArrays.getUnsignedByte(bytes, block + OrderRequestDecoder.possResendEncodingOffset())
+                == Flag.TRUE.value();
         side = (byte) ByteArrays.getUnsignedByte(bytes, block + OrderRequestDecoder.sideEncodingOffset());
         orderType = EnumTables.getOrderType(
                 ByteArrays.getUnsignedByte(bytes, block + OrderRequestDecoder.orderTypeEncodingOffset()));
-        int timeInForceValue = ByteArrays.getUnsignedByte(bytes, block + OrderRequestDecoder.timeInForceEncodingOffset());
+        int timeInForceValue =
+                ByteArrays.getUnsignedByte(bytes, block + OrderRequestDecoder.timeInForceEncodingOffset());
         hasUnknownTimeInForce = !EnumTables.isKnownTimeInForce(timeInForceValue);
         timeInForce = EnumTables.getTimeInForce(timeInForceValue);
         keepsTimeInForce = timeInForceValue == TimeInForce.UNCHANGED.value();

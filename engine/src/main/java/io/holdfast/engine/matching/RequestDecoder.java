@@ -64,7 +64,9 @@ public final class RequestDecoder {
     }
 
     public void addSequenceRecord(RequestGroup group, int offset) {
-        int fieldOffset = offset + Messages.HEADER_LENGTH + SequenceRecordDecoder.sessionIdEncodingOffset(); ByteArrays.checkRange(group.bytes, fieldOffset, Integer.BYTES); int sessionId = ByteArrays.getInt(group.bytes, fieldOffset);
+        int fieldOffset = offset + Messages.HEADER_LENGTH + SequenceRecordDecoder.sessionIdEncodingOffset();
+        ByteArrays.checkRange(group.bytes, fieldOffset, Integer.BYTES);
+        int sessionId = ByteArrays.getInt(group.bytes, fieldOffset);
         group.addRequest(offset, sessionId, 0, 0, 0);
         group.getRecordSessionIds()[group.recordCount++] = sessionId;
     }

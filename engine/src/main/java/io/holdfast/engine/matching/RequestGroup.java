@@ -1,5 +1,7 @@
 package io.holdfast.engine.matching;
 
+import io.holdfast.engine.matching.table.ByteArrays;
+import io.holdfast.protocol.sbe.MessageHeaderDecoder;
 import org.agrona.BitUtil;
 
 /**
@@ -82,6 +84,11 @@ public final class RequestGroup {
         return fields[index * FIELD_COUNT + OFFSET];
     }
 
+    public int getTemplateId(int index) {
+        return ByteArrays.getUnsignedShort(
+                bytes, (long) getOffset(index) + MessageHeaderDecoder.templateIdEncodingOffset());
+    }
+
     /** Returns 0 if the symbol was unknown when the order was decoded. */
     int getInstrumentIndex(int index) {
         return fields[index * FIELD_COUNT + INSTRUMENT_INDEX];
@@ -102,6 +109,17 @@ public final class RequestGroup {
         fields[size * FIELD_COUNT + CL_ORD_ID_HASH] = clOrdIdHash;
         fields[size * FIELD_COUNT + ORIG_CL_ORD_ID_HASH] = origClOrdIdHash;
         sessionIds[size++] = sessionId;
+    }
+
+    void loadRequest(int index, Instruments instruments, Request request) {
+        int instrumentIndex = getInstrumentIndex(index);
+        request.hasFinalHashes = hasFinalHashes;
+        request.clOrdIdHash = getClOrdIdHash(index);
+        request.origClOrdIdHash = getOrigClOrdIdHash(index);
+        request.decodeRequest(bytes, getOffset(index));
+        request.instrument = instrumentIndex != 0
+                ? instruments.getInstrument(instrumentIndex)
+                : instruments.findInstrument(request.symbol);
     }
 
     /** Reads each cache line, so that their transfers from the other cores overlap. The result is meaningless. */

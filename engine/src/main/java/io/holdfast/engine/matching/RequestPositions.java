@@ -1,7 +1,7 @@
 package io.holdfast.engine.matching;
 
-import io.holdfast.engine.memory.PrefetchQueue;
 import io.holdfast.engine.memory.LongTable;
+import io.holdfast.engine.memory.PrefetchQueue;
 import io.holdfast.engine.memory.StateMemory;
 
 /**
@@ -86,7 +86,9 @@ final class RequestPositions {
         return isOrderedBySeqNum ? getSeqNum(position) > getSeqNum(requestPosition) : position > requestPosition;
     }
 
-void prefetchSessions(int[] sessionIds, int sessionCount, PrefetchQueue queue) { sessions.prefetchRows(sessionIds, sessionCount, queue); }
+    void prefetchSessions(int[] sessionIds, int sessionCount, PrefetchQueue queue) {
+        sessions.prefetchRows(sessionIds, sessionCount, queue);
+    }
 
     private static long computePosition(Request request) {
         return (long) request.sessionEpoch << EPOCH_SHIFT

@@ -1,7 +1,7 @@
 package io.holdfast.engine.matching;
 
-import io.holdfast.engine.memory.PrefetchQueue;
 import io.holdfast.engine.matching.table.RecordTable;
+import io.holdfast.engine.memory.PrefetchQueue;
 
 /**
  * Warms the cache for a group of requests, and changes no state. One request follows chains of up to seven pointers,
@@ -29,7 +29,8 @@ final class RequestPrefetcher {
     private final int[] makerSessionIds = new int[RequestGroup.MAX_SIZE];
     private int makerSessionCount;
 
-    // The path to a level that is joined or removed. The value is the low half of the level's key, which is enough below 2^31 ticks.
+    // The path to a level that is joined or removed. The value is the low half of the level's key, which is enough
+    // below 2^31 ticks.
     private final Chains books = new Chains();
     private final Chains trieNodes = new Chains();
     private final Chains joinedLevels = new Chains();
@@ -81,21 +82,27 @@ final class RequestPrefetcher {
         prefetchFirstRecords(group, queue);
         queue.readLines();
 
-startTargetChains(group, queue);
+        startTargetChains(group, queue);
         sink.prefetchStreamEnds(group.getSessionIds(), group.size, queue);
         startBookChains(group.bookVisits, queue);
         queue.readLines();
 
-prefetchTargetRemovals(queue);
+        prefetchTargetRemovals(queue);
 
         // Later steps come first, so that no chain advances twice in one round.
-        int round = 0; do { advanceLevelChains(queue); advanceTrieChains(queue); advanceMakerSessions(queue); advanceMakerChains(queue); } while (queue.readLines() && ++round < MAX_ROUND_COUNT);
+        int round = 0;
+        do {
+            advanceLevelChains(queue);
+            advanceTrieChains(queue);
+            advanceMakerSessions(queue);
+            advanceMakerChains(queue);
+        } while (queue.readLines() && ++round < MAX_ROUND_COUNT);
         dropChains();
     }
 
     private void prefetchFirstRecords(RequestGroup group, PrefetchQueue queue) {
         state.clOrdIds.prefetchTexts(group.targetClOrdIds, group.targetCount, queue);
-        state.policies.prefetchSessions(group.getSessionIds(), group.size, queue);
+        state.policies.prefetchRecords(group.getSessionIds(), group.size, queue);
         sink.prefetchStreams(group.getSessionIds(), group.size, queue);
         state.positions.prefetchSessions(group.getSessionIds(), group.size, queue);
         nodeRecords.prefetchRecords(group.bookVisits.books, 2 * group.bookVisits.count, queue);
@@ -132,7 +139,6 @@ prefetchTargetRemovals(queue);
         }
     }
 
-    
     private void advanceLevelChains(PrefetchQueue queue) {
         int runCount = joinedRuns.takeCount();
         for (int index = 0; index < runCount; index++) {
@@ -167,7 +173,7 @@ prefetchTargetRemovals(queue);
             for (int index = 0; index < makerSessionCount; index++) {
                 makerSessionIds[index] = orders.getSessionId(makerClOrdIds.getHandle(index));
             }
-            state.policies.prefetchSessions(makerSessionIds, makerSessionCount, queue);
+            state.policies.prefetchRecords(makerSessionIds, makerSessionCount, queue);
             sink.prefetchStreams(makerSessionIds, makerSessionCount, queue);
         }
     }

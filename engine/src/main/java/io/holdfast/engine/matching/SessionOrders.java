@@ -8,33 +8,33 @@ import static io.holdfast.engine.matching.SessionRecord.LAST_ORDER;
 import static io.holdfast.engine.matching.SessionRecord.ORDER_COUNT;
 
 import io.holdfast.engine.matching.table.RecordTable;
+import io.holdfast.engine.memory.StateMemory;
 
 /**
  * The resting orders of each session, in OrderID order. A removed order keeps its forward link, so a cursor that
  * points at it still reaches every later order that was resting then, until {@link MemoryReclaimer} frees orders.
  * Its backward link serves a second list: the orders that have finished on the current day, latest first.
  */
-final class SessionOrders {
+final class SessionOrders extends RecordTable {
 
     /** The backward link of a first order. It is not 0, which marks an order that never rested. */
     private static final int NO_PREVIOUS_ORDER = -1;
 
-    private final RecordTable lists;
     private final Orders orders;
     private final Counters counters;
 
-    SessionOrders(RecordTable sessionRecords, Orders orders, Counters counters) {
-        this.lists = sessionRecords;
+    SessionOrders(StateMemory memory, Orders orders, Counters counters) {
+        super(memory, SessionRecord.REGION_NAME, SessionRecord.SIZE);
         this.orders = orders;
         this.counters = counters;
     }
 
     int getOrderCount(int sessionId) {
-        return lists.getInt(sessionId, ORDER_COUNT);
+        return getInt(sessionId, ORDER_COUNT);
     }
 
     int getFirstOrder(int sessionId) {
-        return lists.getInt(sessionId, FIRST_ORDER);
+        return getInt(sessionId, FIRST_ORDER);
     }
 
     int getNextOrder(int order) {
@@ -44,9 +44,9 @@ final class SessionOrders {
     /** Does nothing if the order is listed already, as after a replace. */
     void addOrder(int sessionId, int order) {
         if (orders.getLink(order, PREVIOUS_IN_SESSION) == 0) {
-            int last = getOrderCount(sessionId) == 0 ? NO_PREVIOUS_ORDER : lists.getInt(sessionId, LAST_ORDER);
+            int last = getOrderCount(sessionId) == 0 ? NO_PREVIOUS_ORDER : getInt(sessionId, LAST_ORDER);
             linkNeighbors(sessionId, last, order);
-            lists.putInt(sessionId, LAST_ORDER, order);
+            putInt(sessionId, LAST_ORDER, order);
             addToCounts(sessionId, 1);
         }
     }
@@ -62,16 +62,16 @@ final class SessionOrders {
 
     /** Returns 0 if the session has no resting order. */
     int getLastOrder(int sessionId) {
-        return Math.max(0, lists.getInt(sessionId, LAST_ORDER));
+        return Math.max(0, getInt(sessionId, LAST_ORDER));
     }
 
     void addFinishedOrder(int sessionId, int order) {
         orders.setLink(order, PREVIOUS_IN_SESSION, getLastFinishedOrder(sessionId));
-        lists.putInt(sessionId, LAST_FINISHED_ORDER, order);
+        putInt(sessionId, LAST_FINISHED_ORDER, order);
     }
 
     int getLastFinishedOrder(int sessionId) {
-        return lists.getInt(sessionId, LAST_FINISHED_ORDER);
+        return getInt(sessionId, LAST_FINISHED_ORDER);
     }
 
     int getPreviousFinishedOrder(int order) {
@@ -79,24 +79,24 @@ final class SessionOrders {
     }
 
     void clearFinishedOrders(int sessionId) {
-        lists.putInt(sessionId, LAST_FINISHED_ORDER, 0);
+        putInt(sessionId, LAST_FINISHED_ORDER, 0);
     }
 
     private void linkNeighbors(int sessionId, int previous, int next) {
         if (previous == NO_PREVIOUS_ORDER) {
-            lists.putInt(sessionId, FIRST_ORDER, next);
+            putInt(sessionId, FIRST_ORDER, next);
         } else {
             orders.setLink(previous, NEXT_IN_SESSION, next);
         }
         if (next == 0) {
-            lists.putInt(sessionId, LAST_ORDER, previous);
+            putInt(sessionId, LAST_ORDER, previous);
         } else {
             orders.setLink(next, PREVIOUS_IN_SESSION, previous);
         }
     }
 
     private void addToCounts(int sessionId, int delta) {
-        lists.addInt(sessionId, ORDER_COUNT, delta);
+        addInt(sessionId, ORDER_COUNT, delta);
         counters.addRestingOrders(delta);
     }
 }

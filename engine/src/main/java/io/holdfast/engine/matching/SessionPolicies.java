@@ -1,6 +1,5 @@
 package io.holdfast.engine.matching;
 
-import io.holdfast.engine.memory.PrefetchQueue;
 import static io.holdfast.engine.matching.SessionRecord.FIRM_ID;
 import static io.holdfast.engine.matching.SessionRecord.FLAGS;
 import static io.holdfast.engine.matching.SessionRecord.MAX_OPEN_ORDERS;
@@ -10,6 +9,7 @@ import static io.holdfast.engine.matching.SessionRecord.SELF_TRADE_POLICY;
 
 import io.holdfast.engine.matching.table.RecordTable;
 import io.holdfast.engine.matching.table.TextPool;
+import io.holdfast.engine.memory.StateMemory;
 import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.DefineSessionDecoder;
 import io.holdfast.protocol.sbe.Flag;
@@ -17,7 +17,7 @@ import io.holdfast.protocol.sbe.SelfTradePolicy;
 import java.util.function.IntConsumer;
 
 /** What each session may do. Session IDs are dense, from 0. A limit of 0 or less means none. */
-final class SessionPolicies {
+final class SessionPolicies extends RecordTable {
 
     private static final int DEFINED = 1;
     private static final int ENABLED = 2;
@@ -26,12 +26,11 @@ final class SessionPolicies {
     private static final int FIRM_BLOCKED = 16;
     private static final int HAS_FIRM_LIMIT = 32;
 
-    private final RecordTable records;
     private int sessionCount;
 
-    SessionPolicies(RecordTable records) {
-        this.records = records;
-        while ((records.getInt(sessionCount, FLAGS) & DEFINED) != 0) {
+    SessionPolicies(StateMemory memory) {
+        super(memory, SessionRecord.REGION_NAME, SessionRecord.SIZE);
+        while ((getInt(sessionCount, FLAGS) & DEFINED) != 0) {
             sessionCount++;
         }
     }
@@ -45,18 +44,18 @@ final class SessionPolicies {
                 | (definition.dropCopy() == Flag.TRUE ? DROP_COPY : 0)
                 | (definition.cancelOnDisconnect() == Flag.TRUE ? CANCEL_ON_DISCONNECT : 0);
         sessionCount = Math.max(sessionCount, sessionId + 1);
-        records.putInt(sessionId, FLAGS, flags);
-        records.putInt(sessionId, FIRM_ID, firmId);
-        records.putInt(sessionId, SELF_TRADE_POLICY, definition.selfTradePolicyRaw());
-        records.putInt(sessionId, MAX_OPEN_ORDERS, definition.maxOpenOrders());
-        records.putLong(sessionId, MAX_ORDER_QUANTITY, definition.maxOrderQuantity());
-        records.putLong(sessionId, MAX_ORDER_NOTIONAL, definition.maxOrderNotional());
+        putInt(sessionId, FLAGS, flags);
+        putInt(sessionId, FIRM_ID, firmId);
+        putInt(sessionId, SELF_TRADE_POLICY, definition.selfTradePolicyRaw());
+        putInt(sessionId, MAX_OPEN_ORDERS, definition.maxOpenOrders());
+        putLong(sessionId, MAX_ORDER_QUANTITY, definition.maxOrderQuantity());
+        putLong(sessionId, MAX_ORDER_NOTIONAL, definition.maxOrderNotional());
     }
 
     /** Stores a copy of what {@link Firms} holds. */
     void setFirmFlags(int sessionId, boolean isBlocked, boolean hasLimit) {
-        int otherFlags = records.getInt(sessionId, FLAGS) & ~(FIRM_BLOCKED | HAS_FIRM_LIMIT);
-        records.putInt(sessionId, FLAGS, otherFlags | (isBlocked ? FIRM_BLOCKED : 0) | (hasLimit ? HAS_FIRM_LIMIT : 0));
+        int otherFlags = getInt(sessionId, FLAGS) & ~(FIRM_BLOCKED | HAS_FIRM_LIMIT);
+        putInt(sessionId, FLAGS, otherFlags | (isBlocked ? FIRM_BLOCKED : 0) | (hasLimit ? HAS_FIRM_LIMIT : 0));
     }
 
     void forEachSession(int firmId, IntConsumer action) {
@@ -74,8 +73,6 @@ final class SessionPolicies {
     boolean isDefined(int sessionId) {
         return sessionId >= 0 && sessionId < sessionCount;
     }
-
-void prefetchSessions(int[] sessionIds, int count, PrefetchQueue queue) { records.prefetchRecords(sessionIds, count, queue); }
 
     boolean isEnabled(int sessionId) {
         return hasFlag(sessionId, ENABLED);
@@ -98,26 +95,26 @@ void prefetchSessions(int[] sessionIds, int count, PrefetchQueue queue) { record
     }
 
     int getFirmId(int sessionId) {
-        return records.getInt(sessionId, FIRM_ID);
+        return getInt(sessionId, FIRM_ID);
     }
 
     SelfTradePolicy getSelfTradePolicy(int sessionId) {
-        return SelfTradePolicy.get((short) records.getInt(sessionId, SELF_TRADE_POLICY));
+        return SelfTradePolicy.get((short) getInt(sessionId, SELF_TRADE_POLICY));
     }
 
     boolean isAtOpenOrderLimit(int sessionId, int openOrderCount) {
-        int limit = records.getInt(sessionId, MAX_OPEN_ORDERS);
+        int limit = getInt(sessionId, MAX_OPEN_ORDERS);
         return limit > 0 && openOrderCount >= limit;
     }
 
     boolean exceedsQuantityLimit(int sessionId, long quantity) {
-        long limit = records.getLong(sessionId, MAX_ORDER_QUANTITY);
+        long limit = getLong(sessionId, MAX_ORDER_QUANTITY);
         return limit > 0 && quantity > limit;
     }
 
     /** Compares in 128 bits. {@code price} and {@code quantity} are not negative. */
     boolean exceedsNotionalLimit(int sessionId, long price, long quantity) {
-        long limit = records.getLong(sessionId, MAX_ORDER_NOTIONAL);
+        long limit = getLong(sessionId, MAX_ORDER_NOTIONAL);
         if (limit <= 0) {
             return false;
         }
@@ -130,7 +127,7 @@ void prefetchSessions(int[] sessionIds, int count, PrefetchQueue queue) { record
 
     /** Returns the highest price at which a positive {@code quantity} is within the notional limit. */
     long computeMaxPrice(int sessionId, int quantity) {
-        long limit = records.getLong(sessionId, MAX_ORDER_NOTIONAL);
+        long limit = getLong(sessionId, MAX_ORDER_NOTIONAL);
         if (limit <= 0 || limit / quantity > Long.MAX_VALUE / Messages.PRICE_SCALE) {
             return Long.MAX_VALUE;
         }
@@ -139,6 +136,6 @@ void prefetchSessions(int[] sessionIds, int count, PrefetchQueue queue) { record
     }
 
     private boolean hasFlag(int sessionId, int flag) {
-        return (records.getInt(sessionId, FLAGS) & flag) != 0;
+        return (getInt(sessionId, FLAGS) & flag) != 0;
     }
 }

@@ -2,6 +2,7 @@ package io.holdfast.engine.matching;
 
 /** The fields that every request reads about its session. They have four owners, and share one cache line. */
 final class SessionRecord {
+    static final String REGION_NAME = "matching.sessions";
     static final int SIZE = 64;
 
     // Owned by SessionPolicies.

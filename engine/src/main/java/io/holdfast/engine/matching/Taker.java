@@ -1,6 +1,5 @@
 package io.holdfast.engine.matching;
 
-import io.holdfast.protocol.sbe.OrderType;
 import io.holdfast.protocol.sbe.SelfTradePolicy;
 
 /**

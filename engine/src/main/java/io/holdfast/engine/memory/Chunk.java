@@ -2,7 +2,6 @@ package io.holdfast.engine.memory;
 
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
-import org.agrona.BitUtil;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /** One unit of allocation, zero-filled when it is taken from a {@link ChunkAllocator}. */
@@ -26,9 +25,14 @@ public final class Chunk {
         return cursor;
     }
 
-/** Loads the cache lines of a range, up to the chunk's end. Does nothing for a heap chunk. */
-    public void prefetchRange(int offset, int length, PrefetchQueue queue) { if (byteBuffer.isDirect()) {
-        queue.readRange(buffer.addressOffset() + offset, buffer.addressOffset() + Math.min(offset + length, buffer.capacity() - 1)); } }
+    /** Loads the cache lines of a range, up to the chunk's end. Does nothing for a heap chunk. */
+    public void prefetchRange(int offset, int length, PrefetchQueue queue) {
+        if (byteBuffer.isDirect()) {
+            queue.readRange(
+                    buffer.addressOffset() + offset,
+                    buffer.addressOffset() + Math.min(offset + length, buffer.capacity() - 1));
+        }
+    }
 
     /** Returns a view for disk I/O. It is block-aligned if the chunk is off-heap and {@code offset} is aligned. */
     public ByteBuffer slice(int offset, int length) {

@@ -50,7 +50,8 @@ public final class LongListPool {
 
     /** Returns the new end index. */
     public long appendElement(int listId, long value) {
-        long index = getEndIndex(listId); if ((index & (FAN_OUT - 1)) == 0) {
+        long index = getEndIndex(listId);
+        if ((index & (FAN_OUT - 1)) == 0) {
             lists.setValue(listId, LAST_LEAF, addLeaf(listId, index));
         }
         nodes.putLong(toSlot(lists.getValue(listId, LAST_LEAF), index, 1), value);
@@ -78,11 +79,15 @@ public final class LongListPool {
         }
     }
 
-public void prefetchLists(int[] listIds, int listCount, PrefetchQueue queue) { lists.prefetchRows(listIds, listCount, queue); }
+    public void prefetchLists(int[] listIds, int listCount, PrefetchQueue queue) {
+        lists.prefetchRows(listIds, listCount, queue);
+    }
 
     /** Queues the slot of each list's next element. It reads the lines of {@link #prefetchLists}. An ID may be negative. */
     public void prefetchListEnds(int[] listIds, int listCount, PrefetchQueue queue) {
-        for (int index = 0; index < listCount; index++) { prefetchListEnd(Math.max(0, listIds[index]), queue); }
+        for (int index = 0; index < listCount; index++) {
+            prefetchListEnd(Math.max(0, listIds[index]), queue);
+        }
     }
 
     private void prefetchListEnd(int listId, PrefetchQueue queue) {

@@ -2,53 +2,56 @@ package io.holdfast.engine.memory;
 
 import java.util.Objects;
 import org.agrona.UnsafeApi;
+
 /** Rows of long columns in one region. Every cell starts as zero. */
-public final class LongTable extends RegionView {
+public class LongTable extends RegionView {
 
     private final long rowSize;
 
     /** A row must not be larger than a page. */
- public LongTable(StateMemory memory, String name, int columnCount) {
+    public LongTable(StateMemory memory, String name, int columnCount) {
         super(memory, name);
         this.rowSize = Objects.checkIndex(columnCount * Long.BYTES, PagedRegion.PAGE_SIZE + 1);
     }
 
-    public long getValue(long row, int column) {
+    public final long getValue(long row, int column) {
         return UnsafeApi.getLong(getReadPointer(row * rowSize) + ((column * Long.BYTES) & (PagedRegion.PAGE_SIZE - 1)));
     }
 
-    public void setValue(long row, int column, long value) {
+    public final void setValue(long row, int column, long value) {
         putLong(toAddress(row, column), value);
     }
 
-    public boolean getFlag(long row, int column) {
+    public final boolean getFlag(long row, int column) {
         return getValue(row, column) != 0;
     }
 
-    public void setFlag(long row, int column, boolean value) {
+    public final void setFlag(long row, int column, boolean value) {
         setValue(row, column, value ? 1 : 0);
     }
 
     /** Returns the sum. */
-    public long addValue(long row, int column, long delta) {
+    public final long addValue(long row, int column, long delta) {
         return addLong(toAddress(row, column), delta);
     }
 
     /** Sets the cell to the maximum of its value and {@code value}. */
-    public void raiseValue(long row, int column, long value) {
+    public final void raiseValue(long row, int column, long value) {
         if (value > getValue(row, column)) {
             setValue(row, column, value);
         }
     }
 
     /** Queues the cache line of the row's first column. */
-    public void prefetchRow(long row, PrefetchQueue queue) {
+    public final void prefetchRow(long row, PrefetchQueue queue) {
         prefetchLine(toAddress(row, 0), queue);
     }
 
-public void prefetchRows(int[] rows, int rowCount, PrefetchQueue queue) { prefetchLines(rows, rowCount, rowSize, queue); }
+    public void prefetchRows(int[] rows, int rowCount, PrefetchQueue queue) {
+        prefetchLines(rows, rowCount, rowSize, queue);
+    }
 
-    public void prefetchCell(long row, int column, PrefetchQueue queue) {
+    public final void prefetchCell(long row, int column, PrefetchQueue queue) {
         prefetchLine(toAddress(row, column), queue);
     }
 

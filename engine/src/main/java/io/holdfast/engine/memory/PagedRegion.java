@@ -26,7 +26,8 @@ public final class PagedRegion {
     private static final int MAX_CHUNK_SIZE = 256 * 1024;
     private static final int MAX_BUFFER_SIZE = Integer.MAX_VALUE - MAX_CHUNK_SIZE + 1;
 
-    private static final long ZERO_PAGE_POINTER = Arena.global().allocate(PAGE_SIZE, Long.BYTES).address();
+    private static final long ZERO_PAGE_POINTER =
+            Arena.global().allocate(PAGE_SIZE, Long.BYTES).address();
 
     /** The native address of address 0. */
     private long base = ZERO_PAGE_POINTER;
@@ -90,7 +91,9 @@ public final class PagedRegion {
         if (reservation != null) {
             reservation.release();
         }
-        reservation = null; base = ZERO_PAGE_POINTER; mappedSize = 0;
+        reservation = null;
+        base = ZERO_PAGE_POINTER;
+        mappedSize = 0;
         endAddress = 0;
         buffer = null;
         allocatedChunks.clear();

@@ -33,13 +33,19 @@ public final class PrefetchQueue {
 
     /** Does nothing if the queue is full. {@code pointer} must stay valid until {@link #readLines}. */
     public void addPointer(long pointer) {
-        if (count < addresses.length) { addresses[count++] = pointer; }
+        if (count < addresses.length) {
+            addresses[count++] = pointer;
+        }
     }
 
     /** Reads the lines from {@code firstPointer} to {@code lastPointer} at once. */
     void readRange(long firstPointer, long lastPointer) {
         int sum = 0;
-        for (int offset = 0, length = (int) (lastPointer - firstPointer); offset <= length; offset += BitUtil.CACHE_LINE_LENGTH) { sum += UnsafeApi.getByte(firstPointer + offset); }
+        for (int offset = 0, length = (int) (lastPointer - firstPointer);
+                offset <= length;
+                offset += BitUtil.CACHE_LINE_LENGTH) {
+            sum += UnsafeApi.getByte(firstPointer + offset);
+        }
         checksum += sum;
     }
 }

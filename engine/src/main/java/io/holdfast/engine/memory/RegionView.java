@@ -1,6 +1,5 @@
 package io.holdfast.engine.memory;
 
-import org.agrona.BitUtil;
 import org.agrona.UnsafeApi;
 
 /**
@@ -13,25 +12,33 @@ public class RegionView {
     private long readLimit;
     private long writeLimit;
 
-    
-
     @SuppressWarnings("this-escape") // The region calls only setRange, which is final.
     public RegionView(StateMemory memory, String name) {
         region = memory.getRegion(name);
         region.addView(this);
     }
 
-public final int getInt(long address) { return UnsafeApi.getInt(getReadPointer(address)); }
+    public final int getInt(long address) {
+        return UnsafeApi.getInt(getReadPointer(address));
+    }
 
-public final void putInt(long address, int value) { UnsafeApi.putInt(getWritePointer(address), value); }
+    public final void putInt(long address, int value) {
+        UnsafeApi.putInt(getWritePointer(address), value);
+    }
 
-public final long getLong(long address) { return UnsafeApi.getLong(getReadPointer(address)); }
+    public final long getLong(long address) {
+        return UnsafeApi.getLong(getReadPointer(address));
+    }
 
-public final void putLong(long address, long value) { UnsafeApi.putLong(getWritePointer(address), value); }
+    public final void putLong(long address, long value) {
+        UnsafeApi.putLong(getWritePointer(address), value);
+    }
 
     /** Adds {@code delta} to the long at {@code address} and returns the sum. */
     public final long addLong(long address, long delta) {
-        long pointer = getWritePointer(address); long sum = UnsafeApi.getLong(pointer) + delta; UnsafeApi.putLong(pointer, sum);
+        long pointer = getWritePointer(address);
+        long sum = UnsafeApi.getLong(pointer) + delta;
+        UnsafeApi.putLong(pointer, sum);
         return sum;
     }
 
@@ -62,14 +69,21 @@ public final void putLong(long address, long value) { UnsafeApi.putLong(getWrite
         return base + address;
     }
 
-/** Queues the cache line at {@code address}, which may be out of range. */
-    public final void prefetchLine(long address, PrefetchQueue queue) { queue.addPointer(base + Math.min(address & Long.MAX_VALUE, readLimit)); }
+    /** Queues the cache line at {@code address}, which may be out of range. */
+    public final void prefetchLine(long address, PrefetchQueue queue) {
+        queue.addPointer(base + Math.min(address & Long.MAX_VALUE, readLimit));
+    }
 
-/** Queues the line at each of the first {@code count} indexes times {@code stride}. */
+    /** Queues the line at each of the first {@code count} indexes times {@code stride}. */
     protected final void prefetchLines(int[] indexes, int count, long stride, PrefetchQueue queue) {
-        for (int position = 0; position < count; position++) { prefetchLine(indexes[position] * stride, queue); } }
+        for (int position = 0; position < count; position++) {
+            prefetchLine(indexes[position] * stride, queue);
+        }
+    }
 
-public final void prefetchRange(long address, int length, PrefetchQueue queue) { queue.readRange(getReadPointer(address), getReadPointer(address + length)); }
+    public final void prefetchRange(long address, int length, PrefetchQueue queue) {
+        queue.readRange(getReadPointer(address), getReadPointer(address + length));
+    }
 
     /** Tells whether a write may have to copy a page for a snapshot. */
     public final boolean isBeingCaptured() {
@@ -89,6 +103,4 @@ public final void prefetchRange(long address, int length, PrefetchQueue queue) {
     private static IndexOutOfBoundsException createBoundsException(long address) {
         return new IndexOutOfBoundsException("address is negative: " + address);
     }
-
-
 }

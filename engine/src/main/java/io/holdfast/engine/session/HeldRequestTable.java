@@ -175,19 +175,20 @@ public final class HeldRequestTable {
         return maxOrderId;
     }
 
-    /** Takes note of an original that has used up its inbound number, and tells whether to apply it. */
-    public boolean admitOriginal(OrderRequestDecoder order) {
-        int sessionId = order.sessionId();
+    /** Takes note of an original with PossDupFlag that has used up its inbound number, and tells whether to apply it. */
+    public boolean admitResend(OrderRequestDecoder order) {
         boolean isRepeat = isAppliedResend(order);
         markIfResent(order);
-        if (order.possDupRaw() == Flag.TRUE.value()) {
-            markApplied(order, sessions.rows.getValue(sessionId, LOGON_ID), UnsettledRanges.CURRENT_NUMBERING);
-        }
+        markApplied(order, sessions.rows.getValue(order.sessionId(), LOGON_ID), UnsettledRanges.CURRENT_NUMBERING);
+        return !isRepeat;
+    }
+
+    /** Takes note of any original that has used up its inbound number. It follows {@link #admitResend}. */
+    public void onOriginalAdmitted(int sessionId, long inboundSeqNum) {
         if (raisedSessions.get(sessionId)) {
             // A copy may have fenced an earlier query, so the broker may yet have to resend this request too.
-            appliedSeqNums.addSeqNum(sessionId, order.inboundSeqNum(), rows.getValue(sessionId, UNRAISED_SEQ_NUM));
+            appliedSeqNums.addSeqNum(sessionId, inboundSeqNum, rows.getValue(sessionId, UNRAISED_SEQ_NUM));
         }
-        return !isRepeat;
     }
 
     /** Writes the data field {@code appliedSeqNums} of a SessionState, and returns its length with the prefix. */

@@ -1,7 +1,7 @@
 package io.holdfast.engine.session;
 
-import io.holdfast.engine.memory.PrefetchQueue;
 import io.holdfast.engine.memory.LongListPool;
+import io.holdfast.engine.memory.PrefetchQueue;
 import io.holdfast.engine.memory.StateMemory;
 import io.holdfast.engine.store.Locator;
 
@@ -31,9 +31,13 @@ public final class ReportStreams {
         return locators.appendElement(sessionId, locator);
     }
 
-public void prefetchStreams(int[] sessionIds, int sessionCount, PrefetchQueue queue) { locators.prefetchLists(sessionIds, sessionCount, queue); }
+    public void prefetchStreams(int[] sessionIds, int sessionCount, PrefetchQueue queue) {
+        locators.prefetchLists(sessionIds, sessionCount, queue);
+    }
 
-public void prefetchStreamEnds(int[] sessionIds, int sessionCount, PrefetchQueue queue) { locators.prefetchListEnds(sessionIds, sessionCount, queue); }
+    public void prefetchStreamEnds(int[] sessionIds, int sessionCount, PrefetchQueue queue) {
+        locators.prefetchListEnds(sessionIds, sessionCount, queue);
+    }
 
     /** Returns the first retained report at or after {@code position}, or the index after the last report. */
     long findReportIndex(int sessionId, long position) {

@@ -1,8 +1,8 @@
 package io.holdfast.engine.session;
 
-import io.holdfast.engine.memory.PrefetchQueue;
 import io.holdfast.engine.memory.LongTable;
 import io.holdfast.engine.memory.PagedRegion;
+import io.holdfast.engine.memory.PrefetchQueue;
 import io.holdfast.engine.memory.StateMemory;
 import io.holdfast.engine.version.ActiveVersion;
 import io.holdfast.protocol.ClusterVersion;

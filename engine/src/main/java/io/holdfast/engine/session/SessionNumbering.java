@@ -215,7 +215,11 @@ public final class SessionNumbering {
     }
 
     private boolean isCurrentOwner(int clientId, int sessionId, int epoch) {
-        return epoch > 0 && table.getEpoch(sessionId) == epoch && table.getOwnerClientId(sessionId) == clientId;
+        // The row of an undefined session reads as epoch 0.
+        return epoch > 0
+                && sessionId >= 0
+                && (int) rows.getValue(sessionId, EPOCH) == epoch
+                && (int) rows.getValue(sessionId, OWNER_CLIENT_ID) == clientId;
     }
 
     private void endEpoch(int sessionId) {

@@ -1,6 +1,5 @@
 package io.holdfast.engine.session;
 
-import io.holdfast.engine.memory.PrefetchQueue;
 import static io.holdfast.engine.session.SessionColumns.CLOSED;
 import static io.holdfast.engine.session.SessionColumns.COLUMN_COUNT;
 import static io.holdfast.engine.session.SessionColumns.CONNECTION;
@@ -28,6 +27,7 @@ import static io.holdfast.engine.session.SessionColumns.REPLY_SEQ_NUM;
 import static io.holdfast.engine.session.SessionColumns.WAS_DELIVERY_UNCERTAIN;
 
 import io.holdfast.engine.memory.LongTable;
+import io.holdfast.engine.memory.PrefetchQueue;
 import io.holdfast.engine.memory.StateMemory;
 import io.holdfast.engine.version.ActiveVersion;
 import io.holdfast.protocol.ClusterVersion;
@@ -72,7 +72,9 @@ public final class SessionTable {
         return rows.getValue(sessionId, CONNECTION) == OPEN;
     }
 
-public void prefetchRows(int[] sessionIds, int sessionCount, PrefetchQueue queue) { rows.prefetchRows(sessionIds, sessionCount, queue); }
+    public void prefetchRows(int[] sessionIds, int sessionCount, PrefetchQueue queue) {
+        rows.prefetchRows(sessionIds, sessionCount, queue);
+    }
 
     public int findConnectedClientId(int sessionId) {
         return isLoggedOn(sessionId) ? getOwnerClientId(sessionId) : SessionListener.NO_CLIENT;

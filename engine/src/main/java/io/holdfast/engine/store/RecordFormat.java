@@ -43,8 +43,10 @@ final class RecordFormat {
         crc.reset();
         crc.update(target.limit(offset + getSize(locator)).position(offset + HEADER_SIZE));
         int checksum = finishChecksum(locator);
-        target.putInt(offset + CHECKSUM_OFFSET, checksum)
-                .putInt(offset + LENGTH_OFFSET, Locator.getMessageLength(locator));
+        target.putLong(
+                offset,
+                (long) Locator.getMessageLength(locator) << (LENGTH_OFFSET * Byte.SIZE)
+                        | Integer.toUnsignedLong(checksum));
         return checksum;
     }
 

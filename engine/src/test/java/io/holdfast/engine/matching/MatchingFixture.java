@@ -183,7 +183,8 @@ final class MatchingFixture {
         decoder.publishGroup(group, buffer.capacity());
         engine.startGroup(engine.getStages().takeGroup(() -> false), prefetchQueue);
         engine.getStages().startRequest(group, 0);
-        for (boolean isFinished = engine.applyRequest(group, 0, ++timestampNs); !isFinished; resumeCount++) {
+        engine.loadRequest(group, 0);
+        for (boolean isFinished = engine.applyLoadedRequest(++timestampNs); !isFinished; resumeCount++) {
             isFinished = engine.resumeRequest();
         }
     }

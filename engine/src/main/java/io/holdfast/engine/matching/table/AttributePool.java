@@ -33,7 +33,9 @@ public final class AttributePool extends RecordPool {
     /** Copies a value into {@code target} and returns {@code target}. */
     public Attributes loadAttributes(int handle, Attributes target) {
         target.length = handle == 0 ? 0 : (char) getInt(handle, DATA);
-        for (int record = handle, index = 0; record != 0; record = getInt(record, NEXT_RECORD), index++) { ByteArrays.checkRange(target.field, index * DATA_SIZE, DATA_SIZE); for (int offset = 0; offset < DATA_SIZE; offset += Long.BYTES) {
+        for (int record = handle, index = 0; record != 0; record = getInt(record, NEXT_RECORD), index++) {
+            ByteArrays.checkRange(target.field, index * DATA_SIZE, DATA_SIZE);
+            for (int offset = 0; offset < DATA_SIZE; offset += Long.BYTES) {
                 ByteArrays.putLong(target.field, (long) index * DATA_SIZE + offset, getLong(record, DATA + offset));
             }
         }

@@ -1,10 +1,10 @@
 package io.holdfast.engine.matching.table;
 
 import io.holdfast.engine.memory.PrefetchQueue;
-import org.agrona.UnsafeApi;
 import io.holdfast.engine.memory.RegionView;
 import io.holdfast.engine.memory.StateMemory;
 import org.agrona.BitUtil;
+import org.agrona.UnsafeApi;
 
 /** An array of fixed-size records, all zero until written. A field is addressed by its byte offset in its record. */
 public class RecordTable extends RegionView {
@@ -31,7 +31,9 @@ public class RecordTable extends RegionView {
 
     /** Adds {@code delta} to a field and returns the sum. */
     public final int addInt(int record, int offset, int delta) {
-        long pointer = getRecordWritePointer(record) + offset; int sum = UnsafeApi.getInt(pointer) + delta; UnsafeApi.putInt(pointer, sum);
+        long pointer = getRecordWritePointer(record) + offset;
+        int sum = UnsafeApi.getInt(pointer) + delta;
+        UnsafeApi.putInt(pointer, sum);
         return sum;
     }
 
@@ -43,22 +45,33 @@ public class RecordTable extends RegionView {
         UnsafeApi.putLong(getRecordWritePointer(record) + offset, value);
     }
 
-/** See {@link #getReadPointer}. */
-public final long getRecordReadPointer(int record) { return getReadPointer(toAddress(record)); }
+    /** See {@link #getReadPointer}. */
+    public final long getRecordReadPointer(int record) {
+        return getReadPointer(toAddress(record));
+    }
 
     /** Lets the caller write several fields after one check; see {@link #getWritePointer(long)}. */
-    public final long getRecordWritePointer(int record) { return getWritePointer(toAddress(record)); }
+    public final long getRecordWritePointer(int record) {
+        return getWritePointer(toAddress(record));
+    }
 
     /** {@code record} may be negative. */
-    public final void prefetchRecord(int record, PrefetchQueue queue) { prefetchLine(toAddress(record), queue); }
+    public final void prefetchRecord(int record, PrefetchQueue queue) {
+        prefetchLine(toAddress(record), queue);
+    }
 
-    public final void prefetchRecords(int[] records, int recordCount, PrefetchQueue queue) { prefetchLines(records, recordCount, toAddress(1), queue); }
+    public final void prefetchRecords(int[] records, int recordCount, PrefetchQueue queue) {
+        prefetchLines(records, recordCount, toAddress(1), queue);
+    }
 
     final void clearRecord(int record) {
-        long pointer = getRecordWritePointer(record); for (int offset = 0; offset < 1 << recordShift; offset += Long.BYTES) {
+        long pointer = getRecordWritePointer(record);
+        for (int offset = 0; offset < 1 << recordShift; offset += Long.BYTES) {
             UnsafeApi.putLong(pointer + offset, 0);
         }
     }
 
-private long toAddress(int record) { return (long) record << recordShift; }
+    private long toAddress(int record) {
+        return (long) record << recordShift;
+    }
 }

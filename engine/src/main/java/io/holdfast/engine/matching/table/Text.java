@@ -45,16 +45,18 @@ public final class Text {
         ByteArrays.checkRange(bytes, offset, 1 + MAX_LENGTH);
         int declaredLength = ByteArrays.getUnsignedByte(bytes, offset);
         length = Math.min(declaredLength, maxLength);
-word0 = decodeWord(bytes, offset, 0);
-word1 = decodeWord(bytes, offset, 1);
-word2 = decodeWord(bytes, offset, 2);
-word3 = decodeWord(bytes, offset, 3);
-word4 = decodeWord(bytes, offset, 4);
-return declaredLength; }
+        word0 = decodeWord(bytes, offset, 0);
+        word1 = decodeWord(bytes, offset, 1);
+        word2 = decodeWord(bytes, offset, 2);
+        word3 = decodeWord(bytes, offset, 3);
+        word4 = decodeWord(bytes, offset, 4);
+        return declaredLength;
+    }
 
     /** Like {@link #decodeField}, for a text that mostly fits in one word. */
     public int decodeShortField(byte[] bytes, int offset, int maxLength) {
-        ByteArrays.checkRange(bytes, offset, 1 + MAX_LENGTH); length = ByteArrays.getUnsignedByte(bytes, offset);
+        ByteArrays.checkRange(bytes, offset, 1 + MAX_LENGTH);
+        length = ByteArrays.getUnsignedByte(bytes, offset);
         if (length > Long.BYTES) {
             return decodeField(bytes, offset, maxLength);
         }
@@ -71,7 +73,8 @@ return declaredLength; }
         if (length > Long.BYTES) {
             return encodeField(bytes, offset);
         }
-        ByteArrays.checkRange(bytes, offset, 1 + MAX_LENGTH); ByteArrays.putByte(bytes, offset, length);
+        ByteArrays.checkRange(bytes, offset, 1 + MAX_LENGTH);
+        ByteArrays.putByte(bytes, offset, length);
         ByteArrays.putLong(bytes, offset + 1L, word0);
         return offset + 1 + length;
     }
@@ -80,7 +83,8 @@ return declaredLength; }
      * Writes an SBE text field, padded with zeros to {@link #MAX_LENGTH}. Returns the offset at which the field ends.
      */
     public int encodeField(byte[] bytes, int offset) {
-        ByteArrays.checkRange(bytes, offset, 1 + MAX_LENGTH); ByteArrays.putByte(bytes, offset, length);
+        ByteArrays.checkRange(bytes, offset, 1 + MAX_LENGTH);
+        ByteArrays.putByte(bytes, offset, length);
         ByteArrays.putLong(bytes, offset + 1L, word0);
         ByteArrays.putLong(bytes, offset + 1L + Long.BYTES, word1);
         ByteArrays.putLong(bytes, offset + 1L + 2 * Long.BYTES, word2);
@@ -126,7 +130,11 @@ return declaredLength; }
     }
 
     /** Returns the bits of word {@code index} that belong to the text. */
-    long getWordMask(int index) { return WORD_MASKS[(length & LENGTH_MASK) * Long.BYTES + index]; }
+    long getWordMask(int index) {
+        return WORD_MASKS[(length & LENGTH_MASK) * Long.BYTES + index];
+    }
 
-private long decodeWord(byte[] bytes, long fieldOffset, int index) { return ByteArrays.getLong(bytes, fieldOffset + 1 + (long) index * Long.BYTES) & getWordMask(index); }
+    private long decodeWord(byte[] bytes, long fieldOffset, int index) {
+        return ByteArrays.getLong(bytes, fieldOffset + 1 + (long) index * Long.BYTES) & getWordMask(index);
+    }
 }

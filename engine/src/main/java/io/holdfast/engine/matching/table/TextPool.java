@@ -1,8 +1,8 @@
 package io.holdfast.engine.matching.table;
 
 import io.holdfast.engine.memory.PrefetchQueue;
-import org.agrona.UnsafeApi;
 import io.holdfast.engine.memory.StateMemory;
+import org.agrona.UnsafeApi;
 
 /**
  * Stores texts of a session, each with a non-zero owner value. A text takes one header word and its own words, and its
@@ -13,7 +13,7 @@ public final class TextPool extends RecordTable {
     private static final int SESSION_AND_LENGTH = 4;
     private static final int NEXT_FREE = 8;
     private static final int LENGTH_BITS = 6;
- private static final int LENGTH_MASK = (1 << LENGTH_BITS) - 1;
+    private static final int LENGTH_MASK = (1 << LENGTH_BITS) - 1;
 
     /** The highest session ID that fits in a header. */
     public static final int MAX_SESSION_ID = Integer.MAX_VALUE >>> LENGTH_BITS;
@@ -49,12 +49,13 @@ public final class TextPool extends RecordTable {
         long pointer = getWritePointer((long) handle * Long.BYTES, (1 + wordCount) * Long.BYTES);
         UnsafeApi.putInt(pointer + OWNER, owner);
         UnsafeApi.putInt(pointer + SESSION_AND_LENGTH, sessionId << LENGTH_BITS | text.length);
-storeWord(pointer, text, 0, text.word0);
-storeWord(pointer, text, 1, text.word1);
-storeWord(pointer, text, 2, text.word2);
-storeWord(pointer, text, 3, text.word3);
-storeWord(pointer, text, 4, text.word4);
-return handle; }
+        storeWord(pointer, text, 0, text.word0);
+        storeWord(pointer, text, 1, text.word1);
+        storeWord(pointer, text, 2, text.word2);
+        storeWord(pointer, text, 3, text.word3);
+        storeWord(pointer, text, 4, text.word4);
+        return handle;
+    }
 
     /** Does nothing for handle 0. */
     public void freeText(int handle) {
@@ -71,18 +72,25 @@ return handle; }
     public Text loadText(int handle, Text target) {
         long pointer = getReadPointer((long) handle * Long.BYTES);
         target.length = handle == 0 ? 0 : UnsafeApi.getInt(pointer + SESSION_AND_LENGTH) & LENGTH_MASK;
-target.word0 = loadWord(pointer, target, 0);
-target.word1 = loadWord(pointer, target, 1);
-target.word2 = loadWord(pointer, target, 2);
-target.word3 = loadWord(pointer, target, 3);
-target.word4 = loadWord(pointer, target, 4);
-return target; }
+        target.word0 = loadWord(pointer, target, 0);
+        target.word1 = loadWord(pointer, target, 1);
+        target.word2 = loadWord(pointer, target, 2);
+        target.word3 = loadWord(pointer, target, 3);
+        target.word4 = loadWord(pointer, target, 4);
+        return target;
+    }
 
     /** Tells whether {@code handle} holds {@code text} for {@code sessionId}. */
     public boolean holdsText(int handle, int sessionId, Text text) {
         long pointer = getReadPointer((long) handle * Long.BYTES);
         return UnsafeApi.getInt(pointer + SESSION_AND_LENGTH) == (sessionId << LENGTH_BITS | text.length)
-            && ((loadWord(pointer, text, 0) ^ text.word0) | (loadWord(pointer, text, 1) ^ text.word1) | (loadWord(pointer, text, 2) ^ text.word2) | (loadWord(pointer, text, 3) ^ text.word3) | (loadWord(pointer, text, 4) ^ text.word4)) == 0; }
+                && ((loadWord(pointer, text, 0) ^ text.word0)
+                                | (loadWord(pointer, text, 1) ^ text.word1)
+                                | (loadWord(pointer, text, 2) ^ text.word2)
+                                | (loadWord(pointer, text, 3) ^ text.word3)
+                                | (loadWord(pointer, text, 4) ^ text.word4))
+                        == 0;
+    }
 
     /** Returns 0 for a free text. */
     public int getOwner(int handle) {
@@ -101,7 +109,8 @@ return target; }
 
     /** Covers both cache lines of a text of up to 24 bytes, without reading its length. */
     public void prefetchText(int handle, PrefetchQueue queue) {
-        prefetchRecord(handle, queue); prefetchRecord(handle + TYPICAL_WORD_COUNT - 1, queue);
+        prefetchRecord(handle, queue);
+        prefetchRecord(handle + TYPICAL_WORD_COUNT - 1, queue);
     }
 
     /** Queues the lines of the next {@code count} new texts of up to 24 bytes, unless they come from a free list. */
@@ -130,12 +139,16 @@ return target; }
     }
 
     private static void storeWord(long pointer, Text text, int index, long word) {
-        if (text.hasWord(index)) { UnsafeApi.putLong(pointer + (1L + index) * Long.BYTES, word); }
+        if (text.hasWord(index)) {
+            UnsafeApi.putLong(pointer + (1L + index) * Long.BYTES, word);
+        }
     }
 
     /** Reads past the end of a text only within the lines of {@link #prefetchText}. */
     private static long loadWord(long pointer, Text text, int index) {
-        return index < TYPICAL_WORD_COUNT - 1 || text.hasWord(index) ? UnsafeApi.getLong(pointer + (1L + index) * Long.BYTES) & text.getWordMask(index) : 0;
+        return index < TYPICAL_WORD_COUNT - 1 || text.hasWord(index)
+                ? UnsafeApi.getLong(pointer + (1L + index) * Long.BYTES) & text.getWordMask(index)
+                : 0;
     }
 
     private int getLength(int handle) {
