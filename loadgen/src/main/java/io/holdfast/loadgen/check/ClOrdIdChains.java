@@ -25,6 +25,9 @@ final class ClOrdIdChains {
     // By the index of the request.
     private final BitSet hasResponse = new BitSet();
     private final BitSet hasCancelReject = new BitSet();
+    /** The OrderCancelReject of each request that had none on its own connection. */
+    private final Int2IntHashMap lateRejectIndexes = new Int2IntHashMap(0);
+
     private final Int2IntHashMap reuseAcceptanceIndexes = new Int2IntHashMap(0);
 
     ClOrdIdChains(SessionHistory history, GatewayRecords records, boolean allowsDayClose) {
@@ -38,6 +41,9 @@ final class ClOrdIdChains {
         hasResponse.set(response.getLink());
         if (response.getType() == EventType.CANCEL_REJECT) {
             hasCancelReject.set(response.getLink());
+            if (!records.isOneConnection(response.getLink(), response.getIndex())) {
+                lateRejectIndexes.put(response.getLink(), response.getIndex());
+            }
         }
     }
 
@@ -105,10 +111,15 @@ final class ClOrdIdChains {
             return true;
         }
         boolean mayBeUnseen = history.getEvent(clOrdId, event).hasFlag(Event.GAP_FILLED) && !hasResponse.get(clOrdId);
+        int origClOrdId = event.getOrigClOrdId();
+        // The request named one whose only record was then on a node that was down or cut off.
+        boolean mayHaveNoOrder =
+                lateRejectIndexes.get(origClOrdId) > clOrdId && records.mayMissJournal(origClOrdId, clOrdId);
         return !mayBeUnseen
+                && !mayHaveNoOrder
                 && !hasCancelReject.get(clOrdId)
                 && !records.mayMissJournal(clOrdId, report.getIndex())
-                && mustLeadToOrder(event.getOrigClOrdId(), clOrdId, report);
+                && mustLeadToOrder(origClOrdId, clOrdId, report);
     }
 
     /** Returns whether {@code clOrdId} leads to an order without an acknowledgement if a close has allowed each reuse. */

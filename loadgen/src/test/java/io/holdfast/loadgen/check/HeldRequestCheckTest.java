@@ -15,6 +15,8 @@ import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Scripted histories of one session with one resting order, in which the day may close. Events are 1 ms apart. */
 class HeldRequestCheckTest {
@@ -92,6 +94,21 @@ class HeldRequestCheckTest {
         rejectCancelOfRefusedReplace(BACKUP);
 
         assertThat(findViolations()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {PRIMARY, BACKUP})
+    void acceptsRefusalThatNamedAPendingReplaceAndLeadsNowhereOnlyAfterMove(int addressIndex) {
+        Event pendingReplace = sendRequest(EventType.REPLACE, order.getIndex());
+        receiveReport(pendingReplace, Codes.PENDING_REPLACE);
+        logOn(addressIndex);
+        Event refusedReplace = sendRequest(EventType.REPLACE, pendingReplace.getIndex());
+        receiveResponse(EventType.BUSINESS_REJECT, refusedReplace);
+        receiveCancelReject(pendingReplace, Codes.NEW, OTHER_REASON);
+        receiveCancelReject(
+                sendRequest(EventType.CANCEL, refusedReplace.getIndex()), Codes.REJECTED, Codes.CANCEL_UNKNOWN_ORDER);
+
+        assertThat(findViolations()).isEqualTo(addressIndex == BACKUP ? Set.of() : Set.of(ViolationKind.ORDER_LOST));
     }
 
     @Test
