@@ -88,6 +88,19 @@ class ClOrdIdReuseScenarioTest extends RestingOrderScenario {
     }
 
     @Test
+    void keepsTheClOrdIdOfAnOrderThatFinishedAfterLogTimeSteppedBack() {
+        startOutage();
+        cluster.matchers.forEach(matcher -> matcher.setClockOffset(-55 * SECOND_NS));
+        endOutage();
+        simulator.runFor(10 * SECOND_NS);
+        cancelDayOrder();
+        startOutage();
+        sendPendingRequest(Reuse.MISMATCHED_CANCEL);
+
+        assertNotices(FINISHED_STATE, "A");
+    }
+
+    @Test
     void leadsARefusedReplaceToAPossibleResendAfterAKnownClose() {
         closeDay();
         blockMatcherOutput();

@@ -175,6 +175,11 @@ public final class ClusterClient implements LinkHandler, RecordStream.EntryConsu
         failoverLog.setListener(failoverListener);
     }
 
+    /** Returns the start of the trading day that the leader last reported, or a value below 1. */
+    public long getReportedDayStartNs() {
+        return dayStartNs;
+    }
+
     /** Returns the start of the trading day at {@code epochNs}, or Long.MAX_VALUE if the leader does not report it. */
     public long getDayStartNs(long epochNs) {
         return dayEndNs <= 0 ? Long.MAX_VALUE : epochNs >= dayEndNs ? dayEndNs : dayStartNs;

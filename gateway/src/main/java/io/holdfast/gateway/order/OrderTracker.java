@@ -37,14 +37,19 @@ public final class OrderTracker {
     private final UnsafeBuffer origClOrdId = new UnsafeBuffer();
     private final UnsafeBuffer text = new UnsafeBuffer();
     private final LongSupplier dayStartNs;
+    private final LongSupplier reportedDayStartNs;
+    /** The lowest finishTimeNs of the current report's order. Log time can step back to before the start of its day. */
+    private long minFinishTimeNs;
 
-    /** {@code dayStartNs} supplies the start of the current trading day. */
-    public OrderTracker(LongSupplier dayStartNs) {
+    /** Both supply the start of the current trading day. Only {@code dayStartNs} assumes that a close occurs on schedule. */
+    public OrderTracker(LongSupplier dayStartNs, LongSupplier reportedDayStartNs) {
         this.dayStartNs = dayStartNs;
+        this.reportedDayStartNs = reportedDayStartNs;
     }
 
     /** Records what {@code report}, of which no text has been read, says about its order. */
-    public void trackReport(OrderCache cache, ReportDecoder report, long nowNs) {
+    public void trackReport(OrderCache cache, ReportDecoder report, boolean precedesLogon, long nowNs) {
+        minFinishTimeNs = precedesLogon ? 0 : reportedDayStartNs.getAsLong();
         byte execType = report.execType();
         if (report.kind() != ReportKind.EXECUTION || execType == EXEC_TYPE_REJECTED || execType == EXEC_TYPE_STATUS) {
             if (!Messages.isQuery(report.requestType())) {
@@ -74,6 +79,7 @@ public final class OrderTracker {
         ReportDecoder report = openOrder.wrapAndApplyHeader(buffer, offset, headerDecoder);
         long key = readKey(cache, report);
         if (!cache.containsOrder(key)) {
+            minFinishTimeNs = reportedDayStartNs.getAsLong();
             readState(report);
             cache.putOrder(key, state, state.leavesQuantity == 0, nowNs);
         }
@@ -287,7 +293,8 @@ public final class OrderTracker {
         state.leavesQuantity = report.leavesQuantity();
         state.ordStatus = report.ordStatus();
         // An expiry is reported after the close of its day.
-        state.finishTimeNs = report.ordStatus() == STATUS_EXPIRED ? 0 : report.transactTimeNs();
+        state.finishTimeNs =
+                report.ordStatus() == STATUS_EXPIRED ? 0 : Math.max(minFinishTimeNs, report.transactTimeNs());
     }
 
     /** Consumes the report's next text field, a ClOrdID, and returns its key. */

@@ -199,7 +199,7 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
         outbound.sendReport(report.buffer(), report.offset() - HEADER_LENGTH, findPendingStatus(reportIndex, report));
         flow.onReport(reportIndex, report);
         if (report.sessionId() == entry.getSessionId()) {
-            orders.trackReport(report);
+            orders.trackReport(report, reportIndex <= grant.lastReportIndex());
         }
         metrics.reports.increment();
         onOutputQueued();

@@ -129,8 +129,8 @@ final class ReportedOrders implements Fetch {
     }
 
     /** Takes note of one of the session's own reports, which has just been numbered. */
-    void trackReport(ReportDecoder report) {
-        orderTracker.trackReport(cache, report, clock.getNowNs());
+    void trackReport(ReportDecoder report, boolean precedesLogon) {
+        orderTracker.trackReport(cache, report, precedesLogon, clock.getNowNs());
     }
 
     @Override

@@ -68,7 +68,7 @@ public final class SessionFactory {
         slowReaderTimeoutNs = settings.slowReaderTimeout().toNanos();
         translator = new RequestTranslator(client::getActiveVersion, settings.regulatoryTags());
         recordWriter = new RecordWriter(records);
-        orderTracker = new OrderTracker(() -> client.getDayStartNs(clock.getEpochNs()));
+        orderTracker = new OrderTracker(() -> client.getDayStartNs(clock.getEpochNs()), client::getReportedDayStartNs);
         lateResponder = new LateResponder(clock, client, records, copySender, orderTracker, metrics);
     }
 

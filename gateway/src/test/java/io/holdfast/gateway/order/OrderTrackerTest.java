@@ -17,7 +17,7 @@ import org.junit.jupiter.api.Test;
 class OrderTrackerTest {
     private static final long MINUTE_NS = 60_000_000_000L;
 
-    private final OrderTracker tracker = new OrderTracker(() -> Long.MAX_VALUE);
+    private final OrderTracker tracker = new OrderTracker(() -> Long.MAX_VALUE, () -> 0);
     private final OrderCache cache = new OrderCache(new OrderTable(1, 1L << 30));
     private final PendingAmendments amendments = new PendingAmendments(new ByteBudget(1L << 30));
 
