@@ -35,6 +35,8 @@ cluster from electing, and its journal and held cancels were meant for other ord
   ended rolling upgrades. The cluster version was no signal either: fault tests lower it on nodes that have IDs.
 - **The verdict is a message.** If a refusal only closed the connection, the other end would see a link open and close,
   and each new link voids the leader's acknowledgements. It costs one more round trip per link.
+- **The IDs have a checksum.** They follow the proof and precede the frames, so nothing covered them. In seed 9517888, flipped
+  bits made three peers look foreign, and the leader stopped with the advice to move its data aside.
 
 ## What remains
 

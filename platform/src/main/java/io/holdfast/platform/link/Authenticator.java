@@ -12,6 +12,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
+import java.util.zip.CRC32C;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
 
@@ -41,7 +42,8 @@ final class Authenticator {
     static final int EXTENSION_LENGTH = X25519Keys.KEY_LENGTH + Long.BYTES;
     static final int PROOF_LENGTH = 32;
     static final int MAX_ID_COUNT = 7;
-    static final int FORMAT_IDS_LENGTH = 1 + MAX_ID_COUNT * Long.BYTES;
+    private static final int FORMAT_IDS_CHECKSUM_OFFSET = 1 + MAX_ID_COUNT * Long.BYTES;
+    static final int FORMAT_IDS_LENGTH = FORMAT_IDS_CHECKSUM_OFFSET + Integer.BYTES;
     static final int VERDICT_LENGTH = 8;
 
     private static final int MAGIC = 0x4B4C4648;
@@ -203,11 +205,15 @@ final class Authenticator {
         ByteBuffer message = ByteBuffer.allocate(FORMAT_IDS_LENGTH).order(LITTLE_ENDIAN);
         message.put((byte) ids.values().size());
         ids.values().forEach(message::putLong);
-        return message.array();
+        return message.putInt(FORMAT_IDS_CHECKSUM_OFFSET, computeFormatIdsChecksum(message.array()))
+                .array();
     }
 
     FormatIds decodeFormatIds(byte[] input) throws RefusedException {
         ByteBuffer message = ByteBuffer.wrap(input).order(LITTLE_ENDIAN);
+        if (message.getInt(FORMAT_IDS_CHECKSUM_OFFSET) != computeFormatIdsChecksum(input)) {
+            throw new RefusedException("the format IDs have an invalid checksum; the network damages data");
+        }
         int count = message.get();
         if (count != 0 && count != credentials.matcherCount()) {
             throw new RefusedException("the peer has " + count + " format IDs, expected " + credentials.matcherCount());
@@ -226,6 +232,12 @@ final class Authenticator {
                 .filter(verdict -> Arrays.equals(message, encodeVerdict(verdict)))
                 .findFirst()
                 .orElse(Verdict.REFUSE);
+    }
+
+    private static int computeFormatIdsChecksum(byte[] message) {
+        CRC32C checksum = new CRC32C();
+        checksum.update(message, 0, FORMAT_IDS_CHECKSUM_OFFSET);
+        return (int) checksum.getValue();
     }
 
     private static int readUnsignedShort(byte[] message, int offset) {

@@ -11,6 +11,7 @@ import static io.holdfast.platform.link.LinkFixture.SECOND_NS;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.holdfast.platform.DescriptorBudget;
 import io.holdfast.platform.FormatIds;
@@ -93,6 +94,21 @@ final class LinkInputTest {
             byte[] damaged = frame.clone();
             damaged[bitIndex / Byte.SIZE] ^= (byte) (1 << (bitIndex % Byte.SIZE));
             verifyDelivery(new LinkFixture(bitIndex), damaged, List.of(), false);
+        }
+    }
+
+    @Test
+    void refusesFormatIdsAtEveryFlippedBit() throws Authenticator.RefusedException {
+        Authenticator authenticator =
+                new Authenticator(MATCHER, CREDENTIALS, new LinkFixture(1).simulator.getRandom(), 1);
+        FormatIds ids = FormatIds.ofFormattedNode(CREDENTIALS.matcherCount(), MATCHER, 7);
+        assertThat(authenticator.decodeFormatIds(Authenticator.encodeFormatIds(ids)))
+                .isEqualTo(ids);
+        for (int bitIndex = 0; bitIndex < Authenticator.FORMAT_IDS_LENGTH * Byte.SIZE; bitIndex++) {
+            byte[] damaged = Authenticator.encodeFormatIds(ids);
+            damaged[bitIndex / Byte.SIZE] ^= (byte) (1 << (bitIndex % Byte.SIZE));
+            assertThatThrownBy(() -> authenticator.decodeFormatIds(damaged))
+                    .isInstanceOf(Authenticator.RefusedException.class);
         }
     }
 
