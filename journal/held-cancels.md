@@ -50,7 +50,7 @@ Logon's gap.
 | --- | --- | --- |
 | Which order does the cancel name? | The OrderID of its notice. | Only checking the OrderID of the order that 41 leads to. 41 may be a replace whose refusal is on the dead gateway. |
 | How is an order found by OrderID? | An array of 4 bytes for each of today's orders. For older ones, a cache of the session's orders that are open or have finished today. | A hash index costs every order a cache miss. Open orders alone gave 37=NONE for a finished order in 17 of 2,000 seeds. |
-| Did a replace overtake it? Was its ClOrdID in use when it was sent? | The overtaking Logon allocates an OrderID as a barrier, and each later ClOrdID of an older order stores it. | One barrier for each order. It cannot date a superseded ClOrdID, so a duplicate was accepted after a close. |
+| Did a replace overtake it? Was its ClOrdID in use when it was sent? | The overtaking Logon allocates an OrderID as a barrier, and each later ClOrdID of an older order stores its request's [position](clordid-aliases.md). | One barrier for each order. It cannot date a superseded ClOrdID, so a duplicate was accepted after a close. |
 | Is it from an earlier day? | Yes, if the day closed after the last committed message of its connection. Its ClOrdID then stays free. | Comparing the close with the Logon, which misses the usual case: a crash, the close, and a Logon next morning. |
 
 ## Before the Logon reply
@@ -108,3 +108,5 @@ batch is full, so under overload all holders forwarded what the gateway was subm
   intact journal now ends all copies of the earlier connection.
 - **One failure count serves all disk work.** On real processes, a node that could not write for 14 s then skipped two
   intact blocks as unreadable.
+- **A damaged journal may replay what is left at once.** The cancels after the damage overtook the copies of the destroyed
+  ones (seed 9519830). The replay now waits at the damage, as a Logon does, until the reachable copies are committed.

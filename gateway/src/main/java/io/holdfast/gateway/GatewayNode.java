@@ -111,7 +111,7 @@ public final class GatewayNode implements Agent {
                 records,
                 environment.getRandom().nextLong(),
                 environment.getClock().getNanoTime());
-        copyLinks = new CopyLinks(environment, matcherCount, config.getGatewaySet(), client, copySender);
+        copyLinks = new CopyLinks(environment, matcherCount, config.getGatewaySet(), client, records, copySender);
         membership = new MembershipView(nodeId, config.getGatewaySet(), copyLinks::setGateways, environment::stopNode);
         sessions = new SessionFactory(
                 settings, clock, client, records, copySender, fetches, directory, orderTable, metrics);

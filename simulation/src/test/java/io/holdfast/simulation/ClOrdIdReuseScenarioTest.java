@@ -89,10 +89,8 @@ class ClOrdIdReuseScenarioTest extends RestingOrderScenario {
 
     @Test
     void keepsTheClOrdIdOfAnOrderThatFinishedAfterLogTimeSteppedBack() {
-        startOutage();
         cluster.matchers.forEach(matcher -> matcher.setClockOffset(-55 * SECOND_NS));
-        endOutage();
-        simulator.runFor(10 * SECOND_NS);
+        simulator.runFor(3 * SECOND_NS);
         cancelDayOrder();
         startOutage();
         sendPendingRequest(Reuse.MISMATCHED_CANCEL);

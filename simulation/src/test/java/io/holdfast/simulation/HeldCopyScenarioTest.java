@@ -77,6 +77,25 @@ class HeldCopyScenarioTest {
     }
 
     @Test
+    void keepsTheOrderOfCancelsThatTheJournalHasOnlyInPart() {
+        startNode(3);
+        IntStream.range(0, 3).forEach(this::holdCancel);
+        broker.disconnect();
+        origin.kill();
+        String journal = ScriptedVenue.readFiles(cluster.gateways.getFirst()).getOrDefault("journal", "");
+        origin.getDisk().corruptByte("journal", journal.indexOf("SYM0"));
+
+        cluster.repairAll();
+        cluster.waitUntilLive();
+        broker.logOn(false);
+        simulator.runFor(2 * SECOND_NS);
+
+        assertThat(broker.listMessages("150=4"))
+                .map(message -> message.replaceAll(".*\\|11=(..).*", "$1"))
+                .containsExactly("C0", "C1", "C2");
+    }
+
+    @Test
     void copiesEarlierCancelsToANodeThatStartsLater() {
         holdCancel(0);
         startNode(0);

@@ -5,6 +5,7 @@ import static io.holdfast.protocol.Messages.HEADER_LENGTH;
 import io.holdfast.cancel.CopyStore;
 import io.holdfast.cancel.LeaderChannel;
 import io.holdfast.gateway.cluster.ClusterClient;
+import io.holdfast.gateway.journal.RecordStream;
 import io.holdfast.platform.Environment;
 import io.holdfast.platform.NodeId;
 import io.holdfast.platform.link.Link;
@@ -26,6 +27,7 @@ import org.agrona.DirectBuffer;
 /** Handles the links to other gateways, and the messages about copies of held requests on any link. */
 public final class CopyLinks implements LinkHandler, LeaderChannel {
     private final ClusterClient client;
+    private final RecordStream records;
     private final CopySender sender;
     private final CopyStore store;
     private final CopyPoller poller;
@@ -36,9 +38,17 @@ public final class CopyLinks implements LinkHandler, LeaderChannel {
     /** The links to the gateways that get no copies. */
     private final List<Link> otherLinks = new ArrayList<>();
 
+    private long damageWaitStartNs;
+
     public CopyLinks(
-            Environment environment, int matcherCount, GatewaySet gateways, ClusterClient client, CopySender sender) {
+            Environment environment,
+            int matcherCount,
+            GatewaySet gateways,
+            ClusterClient client,
+            RecordStream records,
+            CopySender sender) {
         this.client = client;
+        this.records = records;
         this.sender = sender;
         store = new CopyStore(environment, gateways.countMembers(), this);
         poller = new CopyPoller(NodeId.ofGateway(client.getClientId()), matcherCount, store);
@@ -62,6 +72,12 @@ public final class CopyLinks implements LinkHandler, LeaderChannel {
     public void doWork(long nowNs) {
         sender.doWork(hasLeader(), nowNs);
         store.doWork(nowNs);
+        // The held requests after the journal's damage must not overtake the copies of those that it has destroyed.
+        if (!records.isWaitingAtDamage() || !hasLeader()) {
+            damageWaitStartNs = nowNs;
+        } else if (poller.pollNodes(client.getClientId(), damageWaitStartNs, nowNs)) {
+            records.passDamage();
+        }
     }
 
     @Override

@@ -47,6 +47,7 @@ public final class RecordStream {
     private long nextMarkNs;
     private long markPosition;
     private long firstMarkPosition = NEVER;
+    private boolean mayPassDamage;
     private boolean isBypassed;
     private long bypassedPosition;
 
@@ -131,6 +132,9 @@ public final class RecordStream {
     /** Offers the entries not yet transmitted to {@code consumer}. Returns true if none is left. */
     public boolean transmitEntries(EntryConsumer consumer) {
         while (transmitPosition < unreleased.getTail()) {
+            if (isAtDamage()) {
+                return false;
+            }
             ByteQueue source =
                     transmitPosition >= unreleased.getHead() ? unreleased : journal.readEntries(transmitPosition);
             if (source.isEmpty()) {
@@ -147,6 +151,15 @@ public final class RecordStream {
             transmitPosition = endPosition;
         }
         return true;
+    }
+
+    /** Tells whether all entries before the journal's damage are committed, and those after it await {@link #passDamage}. */
+    public boolean isWaitingAtDamage() {
+        return isAtDamage() && committedPosition >= transmitPosition;
+    }
+
+    public void passDamage() {
+        mayPassDamage = true;
     }
 
     public void onCommitted(long position) {
@@ -188,6 +201,10 @@ public final class RecordStream {
             nextMarkNs = nowNs + MARK_INTERVAL_NS;
             journal.writeMark(nextMark);
         }
+    }
+
+    private boolean isAtDamage() {
+        return !mayPassDamage && journal.getRecovered().isAfterDamage(transmitPosition);
     }
 
     /** After lost entries, a sequence record or a request would contradict the numbering or skip their inbound numbers. */
