@@ -1,5 +1,6 @@
 package io.holdfast.loadgen.check;
 
+import io.holdfast.loadgen.history.Codes;
 import io.holdfast.loadgen.history.Event;
 import io.holdfast.loadgen.history.EventType;
 import io.holdfast.loadgen.history.SessionHistory;
@@ -25,8 +26,8 @@ final class ClOrdIdChains {
     // By the index of the request.
     private final BitSet hasResponse = new BitSet();
     private final BitSet hasCancelReject = new BitSet();
-    /** The OrderCancelReject of each request that had none on its own connection. */
-    private final Int2IntHashMap lateRejectIndexes = new Int2IntHashMap(0);
+    /** The OrderCancelReject or 150=4 of each request that had no outcome on its own connection. */
+    private final Int2IntHashMap lateOutcomeIndexes = new Int2IntHashMap(0);
 
     private final Int2IntHashMap reuseAcceptanceIndexes = new Int2IntHashMap(0);
 
@@ -41,9 +42,13 @@ final class ClOrdIdChains {
         hasResponse.set(response.getLink());
         if (response.getType() == EventType.CANCEL_REJECT) {
             hasCancelReject.set(response.getLink());
-            if (!records.isOneConnection(response.getLink(), response.getIndex())) {
-                lateRejectIndexes.put(response.getLink(), response.getIndex());
-            }
+        }
+        boolean mayAnswerHeldRequest = response.getType() == EventType.CANCEL_REJECT
+                || (response.getType() == EventType.EXECUTION_REPORT && response.getExecType() == Codes.CANCELED);
+        if (mayAnswerHeldRequest
+                && response.getLink() != 0
+                && !records.isOneConnection(response.getLink(), response.getIndex())) {
+            lateOutcomeIndexes.put(response.getLink(), response.getIndex());
         }
     }
 
@@ -114,7 +119,7 @@ final class ClOrdIdChains {
         int origClOrdId = event.getOrigClOrdId();
         // The request named one whose only record was then on a node that was down or cut off.
         boolean mayHaveNoOrder =
-                lateRejectIndexes.get(origClOrdId) > clOrdId && records.mayMissJournal(origClOrdId, clOrdId);
+                lateOutcomeIndexes.get(origClOrdId) > clOrdId && records.mayMissJournal(origClOrdId, clOrdId);
         return !mayBeUnseen
                 && !mayHaveNoOrder
                 && !hasCancelReject.get(clOrdId)
