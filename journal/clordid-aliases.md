@@ -90,3 +90,62 @@ so its times are only indicative:
 | fbf729a | 1.89, 1.36, 1.42 | 478 |
 | Aliases and 128 finished ClOrdIDs before the reply | 2.53, 1.97, 1.87 | 490 |
 | This revision, with other changes made meanwhile | 2.26, 1.56, 1.11 | 493 |
+
+## Revision: one lookup, in the session's request order
+
+Seeds 8100391, 9128711 and 6103535 had one cause. A gateway that had missed a close bound a request to the OrderID that its 41
+had before. The matchers had meanwhile accepted a reuse of that ClOrdID and forgotten the order, so they answered "unknown
+order". The guess in the previous revision, that a pending order or replace hides a finished one, gave wrong notices when
+there was no close: 15 of the seeds 1 to 2,500 failed once the checker's two exceptions were deleted.
+
+Now a ClOrdID means what the session's earlier requests made it. `RequestHandler.findNamedOrder` serves cancels, replaces,
+refusals and status requests:
+
+- It skips a ClOrdID that was sent after the request. One position, of epoch and MsgSeqNum, replaces the barrier for each ClOrdID,
+  the held flag, and the separate conditions for refusals, status requests and earlier days. A resent cancel had had no condition.
+- The notice's OrderID decides as long as the matchers know that order. It yields only to a finished order that has the ClOrdID,
+  which the gateway may have lacked, and that cancels nothing.
+- If a close has removed the notice's order, the request follows a reuse that the matchers received without delay.
+
+| wrong guess | what showed it |
+| --- | --- |
+| After a close, the request may follow any reuse | The script of seed 10401919. A held duplicate that is applied after the close is no duplicate any more, and led a replace to another order. A position now marks such a ClOrdID. |
+| A late cancel must stay with the order of its notice | Seed 6103535, by reading its trace: the notice was lost, and the broker had named the new order. |
+| TransactTime tells the day on which an order finished | Seed 9506930: log time had stepped back to before the start of the day. A report after the Logon now counts for at least the day that the leader has reported. |
+
+### A gateway's doubt
+
+A gateway cannot tell a duplicate from a reuse after a close that it has missed. These options were compared by reasoning:
+
+| option | verdict |
+| --- | --- |
+| Take it as a reuse | Wrong notices whenever there was no close. |
+| Send no OrderID | A late copy loses its order if the refusal that it names is missing. |
+| Load the session again after the outage | The replica may not have the refusal yet, and a second outage can come first. |
+| Take it as a duplicate, and let later aliases refer to a redirect that its outcome can move | Chosen. It needs no timer and no limit. |
+
+### The table
+
+The table held 980,000 entries, and a gateway's day after a takeover can need 1.84 million: one for each of 1.5 million
+reports, and 340,000 open orders. A key of 16 bytes now refers to an order's record of 40, in place of entries of 48 bytes
+with serial numbers, alias hops and an extra entry for each replaced order.
+
+| | before | now |
+| --- | --- | --- |
+| Reserved for 333 sessions, MB | 79 | 101 |
+| ClOrdIDs of open and finished orders that always fit | 980,000 | 2,000,000 |
+| Notice for an evicted or unloaded finished order | 37=NONE | None |
+
+`OrderAliasTest` fills it with an earlier day and then with that worst case, and finds every ClOrdID. `holdfast bench memory outage
+--share-cluster` with one matcher, one gateway, 666 sessions, 333,000 resting orders and 25,000 requests/s gave 492 MB resident after
+2.0 million reports and 1.66 million ClOrdIDs. The outage after it had 27,950 notices and no violation. That is one run on a
+busy machine, and the memory was read before the outage.
+
+A Logon reply waited for 128 finished ClOrdIDs, and now waits for all of them until the load has taken 250 ms. Waiting for a
+whole day's would load several times the open orders, against a takeover target of 1 s. The takeover has not been measured again.
+
+### What remains
+
+While a connection lacks some of the day's ClOrdIDs, a request with an unknown 41 gets its outcome but no notice. A duplicate of
+a missing ClOrdID then counts as a first use, so a notice can describe the duplicate's order. Withholding the notice of every
+request that names a pending one would be exact, but would make responses late for brokers that send no duplicates.

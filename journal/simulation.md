@@ -145,18 +145,17 @@ The quotations are from the external interface.
 
 ### Added with the stricter checks
 
-These limit checks that did not exist at fbf729a. The last two go beyond the interface's text.
+These limit checks that did not exist at fbf729a.
 
 | excused | only if | reason | seed |
 | --- | --- | --- | --- |
 | A held cancel of an open order is rejected | Its session has a cancel rate limit | "Optional columns of `sessions.csv` set per-session policy". The refusal is its true outcome. | 135 |
-| A request reaches the order of a later request that reused the ClOrdID in its 41 | The first order has ended, and one of the requests involved had a notice or 380=4, or was resent or gap-filled | Both "belongs to its session for the trading day" and "still leads to its order, also after 380=4" apply to that ClOrdID. | 104, 799, 3005991 |
 | A day order that was acknowledged before the close time is filled after it | A matcher outside the minority had a wrong clock | A majority of wrong clocks closed the day early and then stepped back, so the order belongs to the next day. | 3009080 |
-| A notice has 37=NONE, 14=0 and 151=0 | The order has ended | A true 37 and 14 would need every ClOrdID of the day on the gateway. Before, a notice for a finished order was not checked at all. | |
 
 A second model reviewed this table against the interface and `ClOrdIdChains`. It accepts the rows on the rate limit and on wrong
-clocks. It accepts the reused ClOrdID only across a close: on the same day the reuse is a duplicate, so a held cancel that
-follows it ends the wrong order. 37=NONE contradicts "the order's true 37". Those two are limits of the product.
+clocks. It rejected two more, which are [fixed and deleted](clordid-aliases.md#revision-one-lookup-in-the-sessions-request-order):
+37=NONE in the notice for a finished order, and a request that follows a same-day reuse of a finished order's ClOrdID. The
+checker knows only whether a run may have closed the day, not when, so only the runs without a close check those two.
 
 ### Outside the interface's assumptions
 
@@ -227,17 +226,28 @@ gateway read the rest at the documented 120 a second.
 | Send the audit at the rate limit | Not tried: it takes 250 s for that seed. |
 | Send batches of 100, each after the answer to the last request of the previous one | Chosen. The requests and the checks are the same. `ThrottledAuditScenarioTest` waited 18.7 s before, and passes. |
 
+## Seeds about ClOrdIDs
+
+Each was traced at the commit where it failed. The tests are in `ClOrdIdReuseScenarioTest` and `ClOrdIdChainScenarioTest`.
+
+| seed | kind | test | on a292225e |
+| --- | --- | --- | --- |
+| 9128711 | A refused replace names a reuse after a close that its gateway missed | `leadsRefusedReplacesToTheOrderThatTookTheClOrdIdAfterAnUnseenClose` | Fails |
+| 8100391 | The same with 97=Y, after a close that it saw | `leadsARefusedReplaceToAPossibleResendAfterAKnownClose` | Fails |
+| 6103535 | A cancel names a reuse after a missed close | `cancelsTheOrderThatTookTheClOrdIdAfterAnUnseenClose` | Fails |
+| 10401919 | A late refusal follows a pending duplicate to another order | `leadsALateRefusalToNoOrderThroughAPendingDuplicate` | Passes |
+| 6205695 | A notice follows a pending duplicate | `keepsAFinishedOrdersClOrdIdDespiteAPendingDuplicate` | Fails |
+| 471 | The same on a closed connection, whose outcome then differs | `answersTheCancelsOfAClosedConnectionAsTheirNoticesSaid` | Passes |
+| 6106487 | A refused duplicate moves an earlier refused replace | `keepsARefusedReplaceWithItsOrderWhenAnotherTakesTheClOrdIdOfAFinishedOrder` | Passes |
+
+The commits at which seeds 6004847 and 7098103 failed are not known, so they were not traced. The second had the symptom of 6106487.
+
 ## What stays open
 
 The old gateway disk that no mark detects [has no sound fix inside the venue](sequence-numbers.md#what-no-mark-can-detect).
 The schedule reads the mark from the journal and skips those images. It misses one of them, so seed 6200925 at 2028f4d
 stays failing: a gateway with a full disk overwrites its mark with 0, sends from memory and restarts, and an image with the
 last committed mark is restored in the same outage. The exclusion was not widened for it.
-
-Seeds 8100391 at e57a710 and 9128711 at 6e0df75 fail in the same way. In an outage, a new order with 97=Y reuses a ClOrdID
-that a close frees, and gets 150=A. A replace Y of it gets 380=4. The order is then accepted, but a replace with 41=Y gets
-"unknown order". Both seeds have a close between that order's sending and its acknowledgement. The likely cause, not verified, is
-that the refusal is dated before the order that was sent ahead of it.
 
 `DamagedLogTest` now kills the matcher that it damages before the others. A second model reviewed that: the assertions are the
 same, and the old set-up could damage the only copy of an uncommitted entry, which is another case.
