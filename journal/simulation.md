@@ -150,6 +150,7 @@ These limit checks that did not exist at fbf729a.
 | excused | only if | reason | seed |
 | --- | --- | --- | --- |
 | A held cancel of an open order is rejected | Its session has a cancel rate limit | "Optional columns of `sessions.csv` set per-session policy". The refusal is its true outcome. | 135 |
+| The ClOrdID of a refused replace leads nowhere | When it was sent, the request in its 41 had no outcome, and its journal was lost, down or cut off | "unless the only record of that refusal is on a node that is down or cut off". So the replace never had an order. Two other models reviewed this row and accept it; one of them saw only its first version, without late cancels. | 1039, 9515583, 9515823 |
 | A day order that was acknowledged before the close time is filled after it | A matcher outside the minority had a wrong clock | A majority of wrong clocks closed the day early and then stepped back, so the order belongs to the next day. | 3009080 |
 
 A second model reviewed this table against the interface and `ClOrdIdChains`. It accepts the rows on the rate limit and on wrong

@@ -60,6 +60,7 @@ public final class CopyLinks implements LinkHandler, LeaderChannel {
         holderGateways = List.of(
                 NodeId.ofGateway(gateways.findNextMember(client.getClientId())),
                 NodeId.ofGateway(gateways.findPreviousMember(client.getClientId())));
+        poller.setHolderGateways(holderGateways);
         List<Link> links = List.copyOf(otherLinks);
         otherLinks.clear();
         links.forEach(this::onLinkOpened);

@@ -8,6 +8,7 @@ import io.holdfast.protocol.sbe.MessageHeaderEncoder;
 import io.holdfast.protocol.sbe.QueryHeldProgressEncoder;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.agrona.ExpandableArrayBuffer;
@@ -29,6 +30,7 @@ public final class CopyPoller {
     private final Map<NodeId, Link> links = new LinkedHashMap<>();
     private final Int2ObjectHashMap<Poll> pollsByGateway = new Int2ObjectHashMap<>();
     private final ExpandableArrayBuffer message = new ExpandableArrayBuffer();
+    private List<NodeId> holderGateways = List.of();
 
     private static final class Poll {
         private final Map<NodeId, Long> doneTimesNs = new HashMap<>();
@@ -71,13 +73,18 @@ public final class CopyPoller {
             poll = new Poll(nowNs);
             pollsByGateway.put(gatewayIndex, poll);
         }
-        if (isDoneSince(poll, sinceNs)) {
+        if (isDoneSince(gatewayIndex, poll, sinceNs)) {
             return true;
         }
         if (nowNs - poll.queryNs >= QUERY_INTERVAL_NS) {
             sendQueries(gatewayIndex, poll, nowNs);
         }
         return nowNs - poll.deadlineNs >= 0 && nowNs - sinceNs >= REPLY_TIMEOUT_NS;
+    }
+
+    /** Sets the gateways that get the copies of this one. */
+    void setHolderGateways(List<NodeId> holderGateways) {
+        this.holderGateways = holderGateways;
     }
 
     void addLink(Link link) {
@@ -91,8 +98,12 @@ public final class CopyPoller {
         }
     }
 
-    /** A matcher without a link is waited for too, because it may just have started. */
-    private boolean isDoneSince(Poll poll, long sinceNs) {
+    /** A known holder without a link is waited for too, because it or this gateway may just have started. */
+    private boolean isDoneSince(int gatewayIndex, Poll poll, long sinceNs) {
+        if (gatewayIndex == localId.index()
+                && !holderGateways.stream().allMatch(gateway -> poll.isDoneSince(gateway, sinceNs))) {
+            return false;
+        }
         for (int matcherIndex = 0; matcherIndex < matcherCount; matcherIndex++) {
             if (!poll.isDoneSince(NodeId.ofMatcher(matcherIndex), sinceNs)) {
                 return false;
