@@ -3,6 +3,7 @@ package io.holdfast.cli.node;
 import io.holdfast.cli.CommandException;
 import io.holdfast.cli.ReleaseVersion;
 import io.holdfast.config.ClusterConfig;
+import io.holdfast.config.MachineProfile;
 import io.holdfast.config.Metrics;
 import io.holdfast.platform.Agent;
 import io.holdfast.platform.Environment;
@@ -26,7 +27,7 @@ final class NodeRunner {
     private static final Logger LOG = LoggerFactory.getLogger(NodeRunner.class);
     private static final Duration SHUTDOWN_TIMEOUT = Duration.ofSeconds(5);
 
-    /** A matcher's workers spin too. A worker's next task follows its last one more closely than a node's next message does. */
+    /** A worker's next task follows its last one more closely than a node's next message does. */
     private static final double WORKER_SPIN_SHARE = 0.4;
 
     /** {@code shutdownRequest} takes the action to run once the node has handed its work over. */
@@ -38,7 +39,10 @@ final class NodeRunner {
     static int runNode(ClusterConfig config, NodeId nodeId, Path dataDirectory, Function<Environment, Node> factory) {
         boolean isMatcher = nodeId.kind() == NodeId.Kind.MATCHER;
         long spinNs = (isMatcher ? config.matcherSpinTime() : config.gatewaySpinTime()).toNanos();
-        EventLoop.Options options = new EventLoop.Options(spinNs, isMatcher ? (long) (spinNs * WORKER_SPIN_SHARE) : 0);
+        boolean hasCorePerThread = MachineProfile.detectProfile(config.matchers(), config.gateways())
+                .hasCorePerThread();
+        EventLoop.Options options =
+                new EventLoop.Options(spinNs, hasCorePerThread ? (long) (spinNs * WORKER_SPIN_SHARE) : 0);
         Certificates certificates = Certificates.readCertificates(config, nodeId, Instant.now());
         CompletableFuture<Integer> exitCode = new CompletableFuture<>();
         // The HTTP server loads its classes before the node exists, so that no timer of the node runs meanwhile.

@@ -5,14 +5,14 @@ final class PlacementPolicy {
     static final long SAMPLE_INTERVAL_NS = 250_000_000;
 
     /** A loop that runs or waits to run for this share of the time is busy. An idle one stays under a tenth. */
-    private static final double MIN_BUSY_SHARE = 0.3;
+    private static final double MIN_BUSY_SHARE = 0.5;
 
     private static final double MAX_RUN_QUEUE_SHARE = 0.1;
 
     /** A restart or the recovery from an outage oversubscribes the machine for a shorter time. */
-    private static final int MAX_DELAYED_SAMPLE_COUNT = 4;
+    private static final int MAX_DELAYED_SAMPLE_COUNT = 8;
 
-    private static final int MIN_BACKOFF_SAMPLE_COUNT = 20;
+    private static final int MIN_BACKOFF_SAMPLE_COUNT = 8;
     private static final int MAX_BACKOFF_SAMPLE_COUNT = 1200;
 
     enum State {
@@ -33,15 +33,16 @@ final class PlacementPolicy {
             remainingBackoffCount--;
             return State.CONTENDED;
         }
-        boolean isDelayed = runQueueNs > MAX_RUN_QUEUE_SHARE * SAMPLE_INTERVAL_NS;
+        boolean isBusy = runningNs + runQueueNs > MIN_BUSY_SHARE * SAMPLE_INTERVAL_NS;
+        boolean isDelayed = isBusy && runQueueNs > MAX_RUN_QUEUE_SHARE * SAMPLE_INTERVAL_NS;
         delayedSampleCount = Math.max(0, delayedSampleCount + (isDelayed ? 1 : -1));
         if (delayedSampleCount > MAX_DELAYED_SAMPLE_COUNT) {
-            delayedSampleCount = MAX_DELAYED_SAMPLE_COUNT;
+            delayedSampleCount = MAX_DELAYED_SAMPLE_COUNT - 1;
             remainingBackoffCount = nextBackoffCount;
             nextBackoffCount = Math.min(4 * nextBackoffCount, MAX_BACKOFF_SAMPLE_COUNT);
             return State.CONTENDED;
         }
         nextBackoffCount = Math.max(MIN_BACKOFF_SAMPLE_COUNT, nextBackoffCount - 1);
-        return runningNs + runQueueNs > MIN_BUSY_SHARE * SAMPLE_INTERVAL_NS ? State.DEDICATED : State.IDLE;
+        return isBusy ? State.DEDICATED : State.IDLE;
     }
 }

@@ -78,6 +78,9 @@ final class ThreadPlacement {
                 }
                 if (newState != state) {
                     listener.accept(newState);
+                    if (newState == State.CONTENDED) {
+                        LOG.warn("the event loop waits for a core over a tenth of the time: the host is short of CPU");
+                    }
                 }
                 state = newState;
                 previousNs = totalsNs;

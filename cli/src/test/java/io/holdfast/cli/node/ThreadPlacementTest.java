@@ -54,13 +54,12 @@ class ThreadPlacementTest {
 
     @Test
     void releasesCoresAfterLastingContentionAndRetriesLessOften() {
-        assertThat(addSamples(4, 0.7, 0.3)).containsOnly(State.DEDICATED);
-        assertThat(addSamples(21, 0.7, 0.3)).containsOnly(State.CONTENDED);
-        assertThat(addSamples(1, 0.5, 0)).containsOnly(State.DEDICATED);
+        assertThat(addSamples(8, 0.7, 0.3)).containsOnly(State.DEDICATED);
+        assertThat(addSamples(9, 0.7, 0.3)).containsOnly(State.CONTENDED);
 
-        assertThat(addSamples(2, 0.7, 0.3)).endsWith(State.CONTENDED);
-        assertThat(addSamples(70, 0.5, 0)).containsOnly(State.CONTENDED);
-        assertThat(addSamples(20, 0.5, 0)).endsWith(State.DEDICATED);
+        assertThat(addSamples(2, 0.7, 0.3)).containsExactly(State.DEDICATED, State.CONTENDED);
+        assertThat(addSamples(30, 0.6, 0)).containsOnly(State.CONTENDED);
+        assertThat(addSamples(5, 0.6, 0)).endsWith(State.DEDICATED);
     }
 
     private List<State> addSamples(int sampleCount, double runningShare, double runQueueShare) {
