@@ -25,6 +25,9 @@ public final class EventLoop implements Environment, Executor, AutoCloseable {
     private static final long NANOS_PER_MILLI = 1_000_000;
     private static final int MAX_COMMANDS_PER_ITERATION = 64;
 
+    /** Waking the children's threads takes up to milliseconds, so a shared thread outlasts a leader's silence and its election. */
+    private static final long SHARED_THREAD_LINGER_NS = 30_000_000;
+
     /**
      * Idle strategy. See journal/event-loop.md.
      *
@@ -62,6 +65,7 @@ public final class EventLoop implements Environment, Executor, AutoCloseable {
     private Agent agent = _ -> 0;
     private @Nullable PollPacer pacer;
     private boolean isThreadShared;
+    private long recallNs;
     private volatile boolean isSpinning;
     private volatile boolean isWakeUpRequested;
     private volatile boolean isStopRequested;
@@ -127,12 +131,19 @@ public final class EventLoop implements Environment, Executor, AutoCloseable {
                 spinPolicy.recordWork(nowNs - startNs, nowNs);
                 publishSpinning(spinPolicy.getSpinNs() > 0);
             }
-            timeoutMs = workCount > 0 || nowNs - lastWorkNs < spinPolicy.getSpinNs() ? 0 : computeTimeoutMs(nowNs);
+            timeoutMs = workCount > 0 || nowNs - lastWorkNs < getSpinAfterWorkNs() ? 0 : computeTimeoutMs(nowNs);
             if (timeoutMs > 0) {
                 publishSpinning(false);
                 releaseChildren();
             }
         }
+    }
+
+    private long getSpinAfterWorkNs() {
+        long spinNs = spinPolicy.getSpinNs();
+        return spinNs > 0 && !children.isEmpty() && children.getFirst().lease.isLeased()
+                ? SHARED_THREAD_LINGER_NS
+                : spinNs;
     }
 
     private int pollEvents(long timeoutMs) {
@@ -159,18 +170,18 @@ public final class EventLoop implements Environment, Executor, AutoCloseable {
         int workCount = 0;
         for (int i = 0; i < children.size() && !isStopRequested; i++) {
             EventLoop child = children.get(i);
+            if (needsLeases) {
+                child.lease.request();
+            } else if (!child.lease.isLeased() || nowNs - recallNs >= 0) {
+                child.lease.recallOwner();
+            }
             if (child.lease.isLeased()) {
                 workCount += child.pollEvents(0) + child.runAgent(clock.getNanoTime());
             } else if (needsLeases) {
                 // Waiting for the lease counts as work, because blocking would withdraw the request.
-                child.lease.request();
                 child.wakeUp();
                 workCount++;
             }
-        }
-        if (!needsLeases) {
-            // Only now, so that what this iteration has sent to the children does not wait for their threads to wake.
-            releaseChildren();
         }
         return workCount;
     }
@@ -291,6 +302,9 @@ public final class EventLoop implements Environment, Executor, AutoCloseable {
 
     @Override
     public void setThreadShared(boolean isShared) {
+        if (isThreadShared && !isShared) {
+            recallNs = clock.getNanoTime() + SHARED_THREAD_LINGER_NS;
+        }
         isThreadShared = isShared;
     }
 

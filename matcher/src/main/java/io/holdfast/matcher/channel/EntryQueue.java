@@ -15,15 +15,13 @@ final class EntryQueue {
     private static final int MAX_ENTRIES_PER_STEP = 64;
     private static final long MAX_STEP_NS = 200_000;
 
-    /** A preview starts the engine's helper threads, whose cores a follower takes only when it falls well behind. */
-    private static final int MIN_FOLLOWER_PREVIEW_BYTES = 512 * 1024;
-
     private record PendingSnapshot(long index, long entryCount, Consumer<List<FileExtent>> onDurable) {}
 
     private final MessageQueue entries = new MessageQueue();
     private final LogChannel channel;
     private final StateMachine stateMachine;
     private final Clock clock;
+    private final int ringBytes;
     private @Nullable PendingSnapshot pendingSnapshot;
     private long receivedCount;
     private long receivedBytes;
@@ -31,7 +29,8 @@ final class EntryQueue {
     private long nextPreviewCount;
     private int minPreviewBytes;
 
-    EntryQueue(LogChannel channel, StateMachine stateMachine, Clock clock) {
+    EntryQueue(LogChannel channel, StateMachine stateMachine, Clock clock, int ringBytes) {
+        this.ringBytes = ringBytes;
         this.channel = channel;
         this.stateMachine = stateMachine;
         this.clock = clock;
@@ -41,8 +40,13 @@ final class EntryQueue {
         return MessageQueue.PREFIX_LENGTH + LogChannel.ENTRY_HEADER_LENGTH + payloadLength;
     }
 
+    /** A preview wakes the engine's helper threads, which is worth a core only once the engine is well behind. */
     void onRoleChanged(Role role, long term) {
-        minPreviewBytes = role == Role.FOLLOWER ? MIN_FOLLOWER_PREVIEW_BYTES : 0;
+        minPreviewBytes = switch (role) {
+            case RECOVERING -> 0;
+            case FOLLOWER -> ringBytes;
+            case CANDIDATE, LEADER -> ringBytes / 4;
+        };
         stateMachine.onRoleChanged(role, term);
     }
 

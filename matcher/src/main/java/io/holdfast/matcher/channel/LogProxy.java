@@ -31,7 +31,7 @@ public final class LogProxy {
             int maxEntryLength,
             StateMachine stateMachine) {
         channel = new LogChannel(consensusLoop, engineLoop, ringBytes);
-        entries = new EntryQueue(channel, stateMachine, engineLoop.getClock());
+        entries = new EntryQueue(channel, stateMachine, engineLoop.getClock(), ringBytes);
         engineProxy =
                 new EngineProxy(consensusLoop, channel, MAX_QUEUED_ENTRY_COUNT * maxEntryLength, entries, stateMachine);
         reader = channel.toEngine.createReader(this::onMessage);
