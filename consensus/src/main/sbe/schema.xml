@@ -99,8 +99,8 @@
     <field name="baseIndex" id="5" type="int64" description="The leader holds only the entries after this one"/>
     <field name="lastIndex" id="6" type="int64"/>
     <field name="streamId" id="7" type="int32" description="Changes whenever the leader repositions this follower"/>
-    <field name="isBusy" id="8" type="uint8" sinceVersion="3"
-           description="1 if the next Append follows within the shorter heartbeat interval"/>
+    <field name="load" id="8" type="uint8" sinceVersion="3"
+           description="0 idle, 1 busy, 2 high. A higher load promises the next Append sooner."/>
   </sbe:message>
 
   <sbe:message name="AppendAccepted" id="3">

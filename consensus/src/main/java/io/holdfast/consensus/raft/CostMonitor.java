@@ -34,7 +34,7 @@ final class CostMonitor {
     /** {@code isUrgent} tells that a decision waits for current costs. */
     void sendProbesIfDue(boolean isUrgent, long nowNs) {
         long intervalNs = isUrgent
-                ? timing.getHeartbeatIntervalNs(false)
+                ? timing.getHeartbeatIntervalNs(LeaderLoad.IDLE)
                 : timing.getProbeIntervalNs(replica.detector.isLeaderBusy());
         if (nowNs - probeSentNs < intervalNs) {
             return;

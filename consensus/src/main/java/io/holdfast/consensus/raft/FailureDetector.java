@@ -14,7 +14,7 @@ final class FailureDetector {
     private final RaftConfig.Timing timing;
     private final LongConsumer gapListener;
     private final GapQuantile gaps;
-    private boolean isLeaderBusy;
+    private LeaderLoad leaderLoad = LeaderLoad.IDLE;
     private long heartbeatIntervalNs;
     private long sharedJitterNs;
     private long expectedTickNs;
@@ -30,7 +30,7 @@ final class FailureDetector {
         this.timing = timing;
         this.gapListener = gapListener;
         gaps = new GapQuantile(nowNs);
-        heartbeatIntervalNs = timing.getHeartbeatIntervalNs(false);
+        heartbeatIntervalNs = timing.getHeartbeatIntervalNs(LeaderLoad.IDLE);
         expectedTickNs = nowNs;
         silenceStartNs = nowNs;
     }
@@ -98,15 +98,22 @@ final class FailureDetector {
         silenceStartNs = nowNs;
     }
 
-    /** A busy leader promises its next message sooner. */
-    void setLeaderBusy(boolean isBusy) {
-        isLeaderBusy = isBusy;
-        heartbeatIntervalNs = timing.getHeartbeatIntervalNs(isBusy);
+    /** A busier leader promises its next message sooner. */
+    void setLeaderLoad(LeaderLoad load) {
+        leaderLoad = load;
+        heartbeatIntervalNs = timing.getHeartbeatIntervalNs(load);
     }
 
-    /** Tells whether the leader has so many entries to send that frequent heartbeats and Probes add little. */
+    LeaderLoad getLeaderLoad() {
+        return leaderLoad;
+    }
+
+    long getHeartbeatIntervalNs() {
+        return heartbeatIntervalNs;
+    }
+
     boolean isLeaderBusy() {
-        return isLeaderBusy;
+        return leaderLoad != LeaderLoad.IDLE;
     }
 
     /** Allows an election twice the time of the one before, so that slow disks cannot prevent every one. */
@@ -137,7 +144,7 @@ final class FailureDetector {
         gapListener.accept(gapNs);
         // A longer gap is a fault. An idle leader's is reduced to what a busy one's would have been.
         if (gapNs < timing.getContactTimeoutNs()) {
-            gaps.recordGap(gapNs - (heartbeatIntervalNs - timing.getHeartbeatIntervalNs(true)));
+            gaps.recordGap(gapNs - (heartbeatIntervalNs - timing.getHeartbeatIntervalNs(LeaderLoad.HIGH)));
         }
     }
 }

@@ -55,7 +55,7 @@ final class Follower {
             return true;
         }
         followLeader(member, nowNs);
-        replica.detector.setLeaderBusy(append.isBusy() == 1);
+        replica.detector.setLeaderLoad(LeaderLoad.decodeLoad(append.load()));
         if (!gate.canAcknowledge() || log.isSuspended()) {
             resetMatch();
             return true;

@@ -165,7 +165,7 @@ final class Leader {
     }
 
     long getNextHeartbeatNs(long nowNs) {
-        long dueNs = nowNs + config.timing().getHeartbeatIntervalNs(false);
+        long dueNs = nowNs + config.timing().getHeartbeatIntervalNs(LeaderLoad.IDLE);
         for (ReplicationStream stream : streams) {
             dueNs = Math.min(dueNs, stream.getHeartbeatDueNs());
         }
@@ -211,10 +211,11 @@ final class Leader {
         return workCount;
     }
 
-    /** A leader is busy while it has more entries than an idle one has heartbeats. */
     private void reviewLoadAndSuccessor(long nowNs) {
+        long idleIntervalNs = config.timing().getHeartbeatIntervalNs(LeaderLoad.IDLE);
         long entryCount = log.getLastIndex() - reviewedIndex;
-        replica.detector.setLeaderBusy(entryCount * config.timing().getHeartbeatIntervalNs(false) > nowNs - reviewedNs);
+        replica.detector.setLeaderLoad(
+                LeaderLoad.classifyRate((double) (entryCount * idleIntervalNs) / (double) (nowNs - reviewedNs)));
         reviewedNs = nowNs;
         reviewedIndex = log.getLastIndex();
         ReplicationStream best = selector.findSuccessor(ReplicatedLog.NO_NODE, nowNs);

@@ -177,7 +177,7 @@ final class MessageDispatcher {
         return switch (templateId) {
             case StatusDecoder.TEMPLATE_ID -> StatusDecoder.isFenceTermEncodingOffset();
             case ProbeDecoder.TEMPLATE_ID -> ProbeDecoder.BLOCK_LENGTH;
-            case AppendDecoder.TEMPLATE_ID -> AppendDecoder.isBusyEncodingOffset();
+            case AppendDecoder.TEMPLATE_ID -> AppendDecoder.loadEncodingOffset();
             case AppendAcceptedDecoder.TEMPLATE_ID -> AppendAcceptedDecoder.BLOCK_LENGTH;
             case AppendRejectedDecoder.TEMPLATE_ID -> AppendRejectedDecoder.BLOCK_LENGTH;
             case VoteRequestDecoder.TEMPLATE_ID -> VoteRequestDecoder.BLOCK_LENGTH;

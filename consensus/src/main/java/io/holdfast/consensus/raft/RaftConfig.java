@@ -66,8 +66,13 @@ public record RaftConfig(
         }
 
         /** Returns the longest time that a leader sends nothing to a follower. */
-        long getHeartbeatIntervalNs(boolean isBusy) {
-            return (isBusy ? minTimeoutNs : getBaseTimeoutNs()) / HEARTBEATS_PER_TIMEOUT;
+        long getHeartbeatIntervalNs(LeaderLoad load) {
+            long timeoutNs = switch (load) {
+                case IDLE -> getBaseTimeoutNs();
+                case BUSY -> Math.max(minTimeoutNs, getBaseTimeoutNs() / 2);
+                case HIGH -> minTimeoutNs;
+            };
+            return timeoutNs / HEARTBEATS_PER_TIMEOUT;
         }
 
         long getProbeIntervalNs(boolean isBusy) {

@@ -111,7 +111,7 @@ final class ReplicationStream {
                 && (nextIndex > log.getCommitIndex() || catchUpWindow.hasCredit())
                 && reader.read(nextIndex, maxMessageBytes, range);
         if (hasEntries || isHeartbeatDue) {
-            heartbeatDueNs = nowNs + replica.config.timing().getHeartbeatIntervalNs(replica.detector.isLeaderBusy());
+            heartbeatDueNs = nowNs + replica.detector.getHeartbeatIntervalNs();
             if (hasCapacity && sendAppend(hasEntries ? range.getLength() : 0) && hasEntries) {
                 nextIndex = range.getLastIndex() + 1;
                 catchUpWindow.onEntriesSent(range.getLastIndex(), range.getLength());
@@ -131,7 +131,7 @@ final class ReplicationStream {
                 .baseIndex(log.getBaseIndex())
                 .lastIndex(log.getLastIndex())
                 .streamId(streamId)
-                .isBusy((short) (replica.detector.isLeaderBusy() ? 1 : 0));
+                .load(replica.detector.getLeaderLoad().getCode());
         return replica.outbox.sendAppend(peer.index, range.getBuffer(), range.getOffset(), entriesLength);
     }
 

@@ -14,14 +14,14 @@ class FailureDetectorTest {
     void usesMinTimeoutOnlyForBusyLeader() {
         assertThat(detector.getTimeoutNs()).isEqualTo(10 * MS);
 
-        detector.setLeaderBusy(true);
+        detector.setLeaderLoad(LeaderLoad.HIGH);
 
         assertThat(detector.getTimeoutNs()).isEqualTo(4 * MS);
     }
 
     @Test
     void ignoresRareGaps() {
-        detector.setLeaderBusy(true);
+        detector.setLeaderLoad(LeaderLoad.HIGH);
 
         receiveGaps(2, 30);
 
@@ -30,7 +30,7 @@ class FailureDetectorTest {
 
     @Test
     void exceedsFrequentGapsAndThenForgetsThem() {
-        detector.setLeaderBusy(true);
+        detector.setLeaderLoad(LeaderLoad.HIGH);
 
         receiveGaps(3, 30);
         assertThat(detector.getTimeoutNs()).isEqualTo(45 * MS);
@@ -48,7 +48,7 @@ class FailureDetectorTest {
 
     @Test
     void countsGapThatEndedInSuspicion() {
-        detector.setLeaderBusy(true);
+        detector.setLeaderLoad(LeaderLoad.HIGH);
 
         for (int count = 0; count < 3; count++) {
             detector.suspectLeader(0);
