@@ -33,7 +33,8 @@ final class LoopLease {
 
     /** Tells whether the parent may run the loop. */
     boolean isLeased() {
-        return state.get().compareTo(State.LEASED) >= 0;
+        State current = state.get();
+        return current != State.OWNED && current != State.REQUESTED;
     }
 
     /** For a parent that goes on running. Repeated calls end the lease without a gap in which no thread runs the loop. */

@@ -1,6 +1,6 @@
 package io.holdfast.consensus.raft;
 
-/** How many entries a leader sends. The more they are, the less do frequent heartbeats add. The ordinal is sent in an Append. */
+/** How many entries a leader sends. The more they are, the less do frequent heartbeats add. */
 enum LeaderLoad {
     IDLE,
     BUSY,
@@ -19,6 +19,6 @@ enum LeaderLoad {
     }
 
     short getCode() {
-        return (short) ordinal();
+        return switch (this) { case IDLE -> 0; case BUSY -> 1; case HIGH -> 2; };
     }
 }
