@@ -1,8 +1,8 @@
 package io.holdfast.cli;
 
 import io.holdfast.cli.admin.ApplyConfigCommand;
-import io.holdfast.cli.admin.CanStopCommand;
 import io.holdfast.cli.admin.ArchiveCommand;
+import io.holdfast.cli.admin.CanStopCommand;
 import io.holdfast.cli.admin.CredentialsCommand;
 import io.holdfast.cli.admin.FirmsCommand;
 import io.holdfast.cli.admin.HistoryCommand;

@@ -74,6 +74,7 @@ final class EngineAgent implements Agent {
     private final EngineMetrics engineMetrics;
     private final BudgetMonitor budgetMonitor;
     private long lastLeaderTerm = -1;
+    private long appendedReportCount;
 
     /** What this loop reaches on the others. {@code replicaDecorator} is that of {@link LogFactory#decorateReplica}. */
     record Connections(
@@ -203,6 +204,10 @@ final class EngineAgent implements Agent {
         return log.getEngineProxy();
     }
 
+    long getAppendedReportCount() {
+        return appendedReportCount;
+    }
+
     /** Returns the handler through which the I/O loop passes the links of gateways and operators. */
     LinkForwarder getClientForwarder() {
         return clientBridge.getForwarder();
@@ -294,6 +299,7 @@ final class EngineAgent implements Agent {
     private final class EngineEvents implements EngineListener {
         @Override
         public void onReportAppended(int sessionId, long reportIndex, DirectBuffer buffer, int offset, int length) {
+            appendedReportCount++;
             gatewayOutput.onReportAppended(sessionId, reportIndex, buffer, offset, length);
         }
 

@@ -40,7 +40,8 @@ public final class MatcherNode implements Agent {
     private final Environment consensusLoop;
     private final Environment ioLoop;
     private final List<Agent> localAgents = new ArrayList<>();
-    private final boolean sharesFollowerThread;
+    private final SpinController spinController;
+    private final EngineAgent engine;
     private final ClusterBinding binding;
     private final LinkTransport transport;
     private final ConsensusAgent consensus;
@@ -60,11 +61,11 @@ public final class MatcherNode implements Agent {
             long hostMemoryBytes,
             boolean sharesFollowerThread) {
         engineLoop = environment;
-        this.sharesFollowerThread = sharesFollowerThread;
         ChildLoop ioChild = createLoop("gateway-io", options);
         ChildLoop consensusChild = createLoop("consensus", options);
         ioLoop = ioChild.environment();
         consensusLoop = consensusChild.environment();
+        spinController = new SpinController(engineLoop, consensusLoop, ioLoop, sharesFollowerThread);
         int ringBytes = options.threading().ringBytes();
         int maxEntryLength = options.logSizes().maxEntryLength();
         int gatewayCount = config.gateways().size();
@@ -86,7 +87,7 @@ public final class MatcherNode implements Agent {
                 credentials.keyring(),
                 knownGateways,
                 this::onStateChanged);
-        EngineAgent engine = new EngineAgent(config, index, engineLoop, options, hostMemoryBytes, connections, metrics);
+        engine = new EngineAgent(config, index, engineLoop, options, hostMemoryBytes, connections, metrics);
 
         CommandChannel commands = new CommandChannel(
                 ioLoop,
@@ -147,6 +148,7 @@ public final class MatcherNode implements Agent {
         for (int i = 0; i < localAgents.size(); i++) {
             workCount += localAgents.get(i).doWork(nowNs);
         }
+        spinController.updateOrderFlow(engine.getAppendedReportCount(), nowNs);
         return workCount;
     }
 
@@ -188,21 +190,11 @@ public final class MatcherNode implements Agent {
         };
     }
 
-    /**
-     * Runs on the engine loop. No order waits for a follower's engine or I/O, so they spin on no core of their own: they
-     * block, or share the thread of consensus.
-     */
+    /** Runs on the engine loop. */
     private void onStateChanged(NodeState state) {
-        boolean isSpinEnabled =
-                state == NodeState.LEADER || state == NodeState.CANDIDATE || engineLoop.equals(consensusLoop);
-        engineLoop.setThreadShared(sharesFollowerThread && !isSpinEnabled);
-        engineLoop.setSpinEnabled(sharesFollowerThread || isSpinEnabled);
-        consensusLoop.execute(() -> consensusLoop.setSpinEnabled(true));
-        ioLoop.execute(() -> {
-            ioLoop.setSpinEnabled(isSpinEnabled);
-            if (state != NodeState.RECOVERING) {
-                binding.bindToAcceptedMatchers();
-            }
-        });
+        spinController.onStateChanged(state);
+        if (state != NodeState.RECOVERING) {
+            ioLoop.execute(binding::bindToAcceptedMatchers);
+        }
     }
 }

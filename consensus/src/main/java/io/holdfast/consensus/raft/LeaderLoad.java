@@ -19,6 +19,10 @@ enum LeaderLoad {
     }
 
     short getCode() {
-        return switch (this) { case IDLE -> 0; case BUSY -> 1; case HIGH -> 2; };
+        return switch (this) {
+            case IDLE -> 0;
+            case BUSY -> 1;
+            case HIGH -> 2;
+        };
     }
 }
