@@ -261,3 +261,6 @@ same, and the old set-up could damage the only copy of an uncommitted entry, whi
 | 9565490 | 100,000 | 1 |
 | e57a710 | 10,880 | 1 |
 | 6e0df75 | 20,800, of which 3,600 have slow links | 1 |
+| d839993 | 20,000 | 5: 9506930, 9515583, 9515823, 9517888, 9519830 |
+| 3792aad with the commits 90d99f8 to f38ec9d | 20,000 | 0 |
+| 6bde808 | 1,200 | 0 |
