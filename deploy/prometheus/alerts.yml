@@ -24,7 +24,7 @@ groups:
       - alert: HoldfastFrequentElections
         expr: max(increase(holdfast_elections_total[10m])) > 200
         labels: {severity: warning}
-        annotations: {summary: "Leadership has changed more than once in three seconds for ten minutes. holdfast_handovers_total gives the reasons; check for CPU, disk or network stalls."}
+        annotations: {summary: "There were more than 200 elections in ten minutes. holdfast_handovers_total gives the reasons; check for CPU, disk or network stalls."}
       - alert: HoldfastReplicaLags
         expr: holdfast_apply_lag_entries > 10000
         for: 1m
@@ -79,3 +79,22 @@ groups:
         expr: holdfast_gateway_journal_bypassed == 1
         labels: {severity: warning}
         annotations: {summary: "The disk of {{ $labels.instance }} is full or failing."}
+      - alert: HoldfastNoFailureTolerated
+        expr: max(holdfast_tolerated_failures) == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "One more matcher failure stops trading. holdfast can-stop names the matchers that are missing."}
+      - alert: HoldfastSessionsAbsent
+        expr: max(holdfast_absent_sessions) > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $value }} sessions have not logged on since a drain or a move. holdfast status names them."}
+      - alert: HoldfastSessionsUnbalanced
+        expr: holdfast_gateway_sessions < scalar(avg(holdfast_gateway_sessions)) / 2 - 1
+        for: 15m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} has less than half of the average session count. Run holdfast sessions rebalance."}
+      - alert: HoldfastCertificateExpiring
+        expr: (holdfast_certificate_expiry_timestamp_seconds > 0) - time() < 30 * 86400
+        labels: {severity: warning}
+        annotations: {summary: "The {{ $labels.store }} certificate of {{ $labels.instance }} expires within 30 days."}

@@ -55,7 +55,9 @@ final class FaultInjector {
 
     /** Does nothing if the fault could destroy the last copy of a record. */
     void injectFault(FaultType type, MatcherMember matcher, long durationNs) {
-        GatewayMember gateway = Draws.drawValue(random, cluster.gateways);
+        GatewayMember gateway = Draws.drawValue(
+                random,
+                cluster.gateways.stream().filter(member -> member.isInService).toList());
         damage.pollMembers();
         if (timeline.hasEnded() || !damage.allowsFault(type, matcher, gateway)) {
             return;

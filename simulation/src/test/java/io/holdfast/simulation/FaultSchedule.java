@@ -27,12 +27,14 @@ final class FaultSchedule {
 
     private FaultSchedule() {}
 
-    static void injectFaults(Simulation simulation, RandomGenerator random) {
+    /** A leader transfer replaces each of {@code excludedTypes}. */
+    static void injectFaults(Simulation simulation, RandomGenerator random, List<FaultType> excludedTypes) {
         long loadNs = simulation.load.duration().toNanos();
         FaultTimeline timeline = new FaultTimeline(simulation, simulation.simulator.getNowNs() + loadNs);
         FaultInjector injector =
                 new FaultInjector(simulation, timeline, simulation.cluster.drawMinority(random), random);
         List<FaultType> types = new ArrayList<>(FaultType.addSlowdowns(drawFaultTypes(random), simulation.seed));
+        types.replaceAll(type -> excludedTypes.contains(type) ? FaultType.LEADER_TRANSFER : type);
         if (simulation.plan.reclaimsReports()) {
             types.addAll(Collections.nCopies(1 + types.size() / 3, FaultType.DAY_CLOSE));
         }

@@ -71,7 +71,7 @@ final class SeedPlanner {
                         gatewaySettings)
                 .withDefinitions(
                         IntStream.range(0, random.nextInt(1, 7))
-                                .mapToObj(this::createSession)
+                                .mapToObj(index -> createSession(index, seed))
                                 .toList(),
                         ClusterPlan.createInstruments(random.nextInt(1, 4)));
         return new ClusterPlan(config, createMachines(), createMatcherOptions(seed), 256);
@@ -157,12 +157,12 @@ final class SeedPlanner {
     }
 
     /** The first session always trades. */
-    private SessionDefinition createSession(int index) {
+    private SessionDefinition createSession(int index, long seed) {
         return ClusterPlan.createSession(
                 index,
                 random.nextInt(4) > 0 ? FixVersion.FIX_4_4 : FixVersion.FIX_5_0_SP2,
                 /* dropCopy= */ index > 0 && random.nextInt(6) == 0,
-                /* cancelOnDisconnect= */ random.nextInt(3) == 0,
+                /* cancelOnDisconnect= */ random.nextInt(3) == 0 && seed < GatewayOperations.FIRST_SEED,
                 /* resetAtEndOfDay= */ false,
                 random.nextInt(4) > 0
                         ? SelfTradePolicy.ALLOW

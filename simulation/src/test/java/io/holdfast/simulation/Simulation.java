@@ -13,6 +13,7 @@ import io.holdfast.platform.simulation.SimulatedNode;
 import io.holdfast.platform.simulation.Simulator;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 
@@ -56,13 +57,18 @@ final class Simulation {
         SeedPlanner planner = new SeedPlanner(random, LateCopySchedule.isUsedBy(seed));
         ClusterPlan plan = planner.createClusterPlan(seed);
         Simulation simulation = new Simulation(seed, plan, planner.createLoad(plan), printsTrace);
+        GatewayOperations operations = new GatewayOperations(simulation);
+        operations.prepareCluster();
         simulation.runWithFaults(() -> {
-            if (LateCopySchedule.isUsedBy(seed)) {
+            if (operations.isUsed()) {
+                operations.scheduleOperations();
+                FaultSchedule.injectFaults(simulation, random, operations.listExcludedFaults());
+            } else if (LateCopySchedule.isUsedBy(seed)) {
                 new LateCopySchedule(simulation, random).injectFaults();
             } else if (plan.config().matchers().size() > 1 && random.nextInt(6) == 0) {
                 new MinorityFaultSchedule(simulation, random).injectFaults();
             } else {
-                FaultSchedule.injectFaults(simulation, random);
+                FaultSchedule.injectFaults(simulation, random, List.of());
             }
         });
         return simulation;

@@ -52,15 +52,12 @@ final class DrainScenario {
                 SessionMoves.DEFAULT_RECONNECT_TIMEOUT_S);
         List<BrokerEntry> brokers = cluster.getNodes().getClusterFile().readBrokers();
         List<Reconnect> reconnects = new ArrayList<>();
-        // Like stock engines, these brokers resend their requests instead of gap-filling them.
+
         LoadOptions.Builder plan = bench.planLoadForFaults(
                         cluster.listGateways().size())
-                .setSessions(new SessionSettings(
-                        bench.options.heartbeatSeconds,
-                        /* useBackup= */ true,
-                        Duration.ZERO,
-                        SessionSettings.DEFAULT.nextExpectedRatio(),
-                        /* gapFillRatio= */ 0));
+                .setSessions(SessionSettings.DEFAULT
+                        .withHeartbeatSeconds(bench.options.heartbeatSeconds)
+                        .withoutGapFills());
         Measurement measurement = bench.runLoad(figures, plan, steps -> {
             for (NodeId gateway : cluster.listGateways()) {
                 steps.runStep(DRAIN, SETTLE_TIME, () -> {

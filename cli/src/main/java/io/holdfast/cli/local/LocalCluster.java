@@ -43,7 +43,7 @@ public final class LocalCluster implements AutoCloseable {
 
     private final Path directory;
     private final ClusterFile clusterFile;
-    private final OperatorClient client;
+    private OperatorClient client;
     private Function<NodeId, List<String>> extraOptions = _ -> List.of();
 
     public LocalCluster(Path directory) {
@@ -79,6 +79,12 @@ public final class LocalCluster implements AutoCloseable {
 
     public OperatorClient getClient() {
         return client;
+    }
+
+    /** Replaces the client by one that uses the current key files. */
+    public void reopenClient() {
+        client.close();
+        client = new OperatorClient(clusterFile.config());
     }
 
     public Path getDataDirectory(NodeId node) {

@@ -7,6 +7,7 @@ import io.holdfast.config.TlsSettings;
 import io.holdfast.platform.NodeId;
 import java.time.Instant;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -21,12 +22,14 @@ record Certificates(Map<String, Instant> expiryTimes) {
     }
 
     void addMetrics(Metrics metrics) {
-        expiryTimes.forEach((tableName, time) -> metrics.addGauge(
-                        "certificate_expiry_timestamp_seconds",
-                        "When a certificate of this process expires.",
-                        "store",
-                        tableName)
-                .setValue(time.getEpochSecond()));
+        for (String tableName : List.of("link_tls", "fix_tls")) {
+            metrics.addGauge(
+                            "certificate_expiry_timestamp_seconds",
+                            "When a certificate of this process expires, or 0 if it has none.",
+                            "store",
+                            tableName)
+                    .setValue(expiryTimes.getOrDefault(tableName, Instant.EPOCH).getEpochSecond());
+        }
     }
 
     private void addCertificate(String tableName, @Nullable TlsSettings settings, Instant now) {

@@ -85,7 +85,7 @@ public record ClusterPlan(
      * Up to 100 gateways get their FIX, admin and metrics ports from offsets 100, 200 and 300. More are packed behind
      * the matchers' ports, reuse ports across hosts, and go without a metrics port where none is left.
      */
-    List<GatewayConfig> listGateways() {
+    public List<GatewayConfig> listGateways() {
         List<String> hosts = IntStream.range(0, gatewayCount)
                 .mapToObj(index -> gatewayHosts.get(index % gatewayHosts.size()))
                 .toList();

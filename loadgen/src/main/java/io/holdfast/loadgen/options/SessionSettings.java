@@ -28,6 +28,11 @@ public record SessionSettings(
         return new SessionSettings(heartbeatSeconds, false, failBackDelay, nextExpectedRatio, gapFillRatio);
     }
 
+    /** Returns the settings of brokers that resend their requests, as stock engines do. */
+    public SessionSettings withoutGapFills() {
+        return new SessionSettings(heartbeatSeconds, useBackup, failBackDelay, nextExpectedRatio, 0);
+    }
+
     public SessionSettings withHeartbeatSeconds(int seconds) {
         return new SessionSettings(seconds, useBackup, failBackDelay, nextExpectedRatio, gapFillRatio);
     }

@@ -19,6 +19,7 @@ public abstract class StockEngine implements AutoCloseable {
     private final BlockingQueue<ReceivedMessage> applicationMessages = new LinkedBlockingQueue<>();
     private final List<ReceivedMessage> sessionMessages = new CopyOnWriteArrayList<>();
     private final List<Boolean> logonStates = new CopyOnWriteArrayList<>();
+    private boolean isSendingAllowed;
 
     /** Sends an application message whose {@code fields} start with tag 35. */
     public abstract void sendMessage(String fields);
@@ -53,6 +54,18 @@ public abstract class StockEngine implements AutoCloseable {
         assertThat(logonStates).containsExactly(true);
     }
 
+    /** Sends nothing from a Logout until the next Logon, as the FIX specification of the venue asks. */
+    synchronized boolean trySendMessage(String fields) {
+        if (isSendingAllowed) {
+            sendMessage(fields);
+        }
+        return isSendingAllowed;
+    }
+
+    List<ReceivedMessage> listSessionMessages() {
+        return List.copyOf(sessionMessages);
+    }
+
     /** Takes an application message that has passed the engine's validation. */
     protected void onApplicationMessage(String wireText) {
         applicationMessages.add(ReceivedMessage.parseMessage(wireText));
@@ -60,11 +73,20 @@ public abstract class StockEngine implements AutoCloseable {
 
     /** Takes a session message of either direction. */
     protected void onSessionMessage(String wireText) {
-        sessionMessages.add(ReceivedMessage.parseMessage(wireText));
+        ReceivedMessage message = ReceivedMessage.parseMessage(wireText);
+        sessionMessages.add(message);
+        if (message.hasFields("35=5")) {
+            setSendingAllowed(false);
+        }
     }
 
     protected void onLogonState(boolean isLoggedOn) {
+        setSendingAllowed(isLoggedOn);
         logonStates.add(isLoggedOn);
+    }
+
+    private synchronized void setSendingAllowed(boolean isAllowed) {
+        isSendingAllowed = isAllowed;
     }
 
     /** Returns the settings file that both QuickFIX engines read. Its dictionary names are relative. */

@@ -12,7 +12,7 @@ class BenchTest {
     @Test
     void reportsCheckedFiguresAndRemovesItsCluster(@TempDir Path directory, @TempDir Path outputDirectory) {
         CommandRun run = SmallVenue.runCommand(
-                "bench steady failover mass-operations throttled-flood busy-session --share-cluster --duration 1 --warm-up 1 --faults 2"
+                "bench steady failover mass-operations throttled-flood busy-session gateway-drain --share-cluster --duration 1 --warm-up 1 --faults 2"
                         + " --mass-orders 1000 --flood-time 1",
                 directory,
                 "--output",
@@ -24,7 +24,8 @@ class BenchTest {
                         "failover.violations 0",
                         "mass-operations.violations 0",
                         "throttled-flood.violations 0",
-                        "busy-session.violations 0")
+                        "busy-session.violations 0",
+                        "gateway-drain.violations 0")
                 .noneMatch(line -> line.contains(".invalid ") && !line.contains("the load was not offered"));
         assertThat(run.output())
                 .contains(
@@ -36,7 +37,8 @@ class BenchTest {
                         "mass-operations.close_day.duration_s ",
                         "throttled-flood.flooder.refusal_count ",
                         "throttled-flood.p99_ratio ",
-                        "busy-session.own_p99_ms ");
+                        "busy-session.own_p99_ms ",
+                        "gateway-drain.logged_out_max_ms ");
         assertThat(run.exitCode()).isEqualTo(run.output().contains(".invalid ") ? 1 : 0);
         assertThat(outputDirectory.resolve("failover.svg")).content().contains("<polyline");
         assertThat(outputDirectory.resolve("failover/matcher-0.log")).isNotEmptyFile();

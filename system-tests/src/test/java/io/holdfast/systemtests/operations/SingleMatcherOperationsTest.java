@@ -9,7 +9,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.holdfast.cli.CommandException;
 import io.holdfast.cli.Polling;
 import io.holdfast.cli.local.LocalCluster;
-import io.holdfast.config.ClusterConfig;
 import io.holdfast.platform.DataDirectory;
 import io.holdfast.platform.NodeId;
 import io.holdfast.systemtests.fixture.FixClient;
@@ -17,9 +16,6 @@ import io.holdfast.systemtests.fixture.ReceivedMessage;
 import io.holdfast.systemtests.fixture.TestCluster;
 import io.holdfast.systemtests.fixture.TestSession;
 import java.io.IOException;
-import java.io.InputStream;
-import java.net.URI;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -127,7 +123,7 @@ class SingleMatcherOperationsTest {
 
     @Test
     void alertRulesNameOnlyExportedMetrics() throws IOException {
-        String exportedText = readMetrics(MATCHER) + readMetrics(GATEWAY);
+        String exportedText = cluster.readMetrics(MATCHER) + cluster.readMetrics(GATEWAY);
 
         assertThat(listMetricNames(exportedText))
                 .containsAll(listMetricNames(Files.readString(Path.of("../deploy/prometheus/alerts.yml"))))
@@ -199,14 +195,6 @@ class SingleMatcherOperationsTest {
 
     private static String readIdentity(TestCluster owner, NodeId node) throws IOException {
         return Files.readString(owner.getNodes().getDataDirectory(node).resolve(DataDirectory.IDENTITY_FILE));
-    }
-
-    private String readMetrics(NodeId node) throws IOException {
-        String address = ClusterConfig.LOOPBACK_HOST + ":" + nodes.getConfig().getMetricsPort(node);
-        try (InputStream input =
-                URI.create("http://" + address + "/metrics").toURL().openStream()) {
-            return new String(input.readAllBytes(), StandardCharsets.UTF_8);
-        }
     }
 
     private static List<String> listMetricNames(String text) {

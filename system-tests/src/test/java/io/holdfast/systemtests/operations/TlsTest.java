@@ -6,9 +6,11 @@ import static io.holdfast.systemtests.fixture.Orders.formatSell;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.holdfast.cli.CommandException;
+import io.holdfast.cli.local.Launcher;
 import io.holdfast.config.Secret;
 import io.holdfast.config.TlsSettings;
 import io.holdfast.config.file.BrokersFile;
+import io.holdfast.platform.NodeId;
 import io.holdfast.systemtests.fixture.CommandRun;
 import io.holdfast.systemtests.fixture.FixClient;
 import io.holdfast.systemtests.fixture.TestCluster;
@@ -90,6 +92,28 @@ class TlsTest {
         runCommand(cluster, "close-day").assertExitCode(0);
     }
 
+    @Test
+    void exportsExpiryAndRefusesToStartOnExpiredCertificate() throws IOException {
+        assertThat(cluster.readMetrics(NodeId.ofGateway(0)))
+                .containsPattern("expiry_timestamp_seconds.store=\"fix_tls\". [1-9]")
+                .containsPattern("expiry_timestamp_seconds.store=\"link_tls\". [1-9]")
+                .contains("holdfast_release{version=");
+        createTlsTable("expired", "-startdate", "-10d", "-validity", "9");
+        cluster.writeFile(
+                "expired.toml",
+                Files.readString(cluster.getNodes().getClusterFile().path()).replace("fix_tls.p12", "expired.p12"));
+
+        CommandRun run = CommandRun.runProcess(Launcher.createProcess(List.of(
+                "gateway",
+                "--id=0",
+                "--config=" + cluster.getDirectory().resolve("expired.toml"),
+                "--data-dir=" + storeDirectory.resolve("data"))));
+
+        assertThat(run.assertExitCode(CommandException.INVALID_INPUT))
+                .contains("expired.p12: its certificate expired at ");
+        assertThat(storeDirectory.resolve("data")).doesNotExist();
+    }
+
     private static FixClient logOnWithTls(int brokerIndex) {
         SocketFactory socketFactory = new TlsSettings(getStore("fix_tls"), null, new Secret(STORE_PASSWORD))
                 .createContext()
@@ -106,11 +130,12 @@ class TlsTest {
     }
 
     /** Generates a key store, and returns the table of cluster.toml that names it. */
-    private static String createTlsTable(String name) {
+    private static String createTlsTable(String name, String... keytoolOptions) {
         List<String> command = new ArrayList<>();
         command.add(Path.of(System.getProperty("java.home"), "bin", "keytool").toString());
         command.addAll(List.of("-genkeypair", "-keyalg", "EC", "-alias", name, "-dname", "CN=" + name));
         command.addAll(List.of("-keystore", getStore(name).toString(), "-storepass", STORE_PASSWORD));
+        command.addAll(List.of(keytoolOptions));
         CommandRun.runProcess(new ProcessBuilder(command)).assertExitCode(0);
         return "[%s]\nkey_store = '%s'\npassword_file = '%s'\n"
                 .formatted(name, getStore(name), storeDirectory.resolve("tls.password"));

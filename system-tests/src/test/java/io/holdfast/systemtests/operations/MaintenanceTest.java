@@ -1,0 +1,288 @@
+package io.holdfast.systemtests.operations;
+
+import static io.holdfast.cli.CommandException.REFUSED;
+import static io.holdfast.systemtests.fixture.CommandRun.runCommand;
+import static io.holdfast.systemtests.fixture.TestCluster.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.holdfast.cli.CommandException;
+import io.holdfast.cli.Polling;
+import io.holdfast.cli.local.Launcher;
+import io.holdfast.cli.local.LocalCluster;
+import io.holdfast.cli.local.PortReservation;
+import io.holdfast.cli.operator.NodeStatus;
+import io.holdfast.config.ClusterConfig;
+import io.holdfast.config.GatewayConfig;
+import io.holdfast.config.MatcherConfig;
+import io.holdfast.config.file.ClusterPlan;
+import io.holdfast.platform.NodeId;
+import io.holdfast.systemtests.fixture.CommandRun;
+import io.holdfast.systemtests.fixture.FixClient;
+import io.holdfast.systemtests.fixture.TestCluster;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.channels.SocketChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Pattern;
+import org.agrona.CloseHelper;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+
+/** Follows the operations guide through patching, adding, retiring and replacing nodes, and through an outage. */
+@Execution(ExecutionMode.SAME_THREAD)
+class MaintenanceTest {
+    private static final int SESSION_COUNT = 8;
+
+    @AutoClose
+    private static TestCluster cluster;
+
+    private final LocalCluster nodes = cluster.getNodes();
+
+    @BeforeAll
+    static void startCluster() {
+        cluster = TestCluster.startCluster(3, 2, SESSION_COUNT, "");
+    }
+
+    @AfterEach
+    void startStoppedNodes() {
+        cluster.startAllNodes();
+    }
+
+    @Test
+    void patchesGatewayAndMovesItsSessionsBack() throws Exception {
+        try (VenueTraffic traffic = new VenueTraffic(cluster);
+                FixClient absentBroker = cluster.logOnNewSession(0)) {
+            runCommand(cluster, "can-stop", "gateway-0").assertExitCode(0);
+            runCommand(cluster, "drain-gateway", "gateway-0").assertExitCode(0);
+            assertThat(runCommand(cluster, "can-stop", "gateway-1").assertExitCode(REFUSED))
+                    .contains("gateway-0, the other address");
+            nodes.stopNode(NodeId.ofGateway(0));
+            traffic.broker.waitUntilLoggedOn(2);
+            cluster.startAllNodes();
+            assertThat(cluster.readMetrics(cluster.findLeader())).contains("holdfast_absent_sessions 1.0");
+            assertThat(runCommand(cluster, "status").output())
+                    .contains("since a drain or move (1): "
+                            + absentBroker.getSession().senderCompId());
+
+            assertThat(runCommand(cluster, "sessions", "rebalance").assertExitCode(0))
+                    .contains(traffic.sessionName);
+
+            waitForSessionCounts(SESSION_COUNT / 2 + 1, SESSION_COUNT / 2);
+            traffic.assertUndisturbed(3);
+            assertThat(nodes.getLogFile(NodeId.ofGateway(1)))
+                    .content()
+                    .contains(traffic.sessionName + " logged on from 127.0.0.1");
+        }
+    }
+
+    @Test
+    void addsGatewayMovesSessionThereAndRetiresIt() throws Exception {
+        try (PortReservation ports = PortReservation.reservePorts(1)) {
+            GatewayConfig addresses = new ClusterPlan(1, 1, 1, 1, 1, ports.getBasePort())
+                    .listGateways()
+                    .getFirst();
+            try (VenueTraffic traffic =
+                    new VenueTraffic(cluster, addresses.getFixAddress(), cluster.getFixAddress(0))) {
+                assertThat(runCommand(
+                                        cluster,
+                                        "add-gateway",
+                                        "--host=127.0.0.1",
+                                        "--fix-port=" + cluster.getFixAddress(0).getPort())
+                                .assertExitCode(CommandException.INVALID_INPUT))
+                        .containsPattern("cluster.toml:\\d+: the address .* is already on line");
+                runCommand(
+                                cluster,
+                                "add-gateway",
+                                "--host=127.0.0.1",
+                                "--fix-port=" + addresses.fixPort(),
+                                "--admin-port=" + addresses.adminPort(),
+                                "--metrics-port=0")
+                        .assertExitCode(0);
+                runAddedGateway(traffic);
+
+                assertThat(runCommand(cluster, "retire-gateway", "gateway-2").assertExitCode(0))
+                        .contains(traffic.sessionName);
+
+                traffic.assertUndisturbed(3);
+            }
+        }
+        assertThat(runCommand(cluster, "status").output()).doesNotContain("gateway-2");
+        assertThat(nodes.getClusterFile().getBrokersPath()).content().doesNotContain("gateway-2");
+        nodes.killNode(NodeId.ofMatcher(0));
+        nodes.killNode(NodeId.ofMatcher(1));
+        nodes.startNode(NodeId.ofMatcher(1));
+        waitUntil(
+                "the recovery of a bare majority",
+                () -> nodes.getStatus().getNode(NodeId.ofMatcher(1)).isServing());
+    }
+
+    @Test
+    void knowsWhatIsSafeAndReplacesMatcherBesideDeadGateway() throws Exception {
+        NodeId matcher = NodeId.ofMatcher(2);
+        try (VenueTraffic traffic = new VenueTraffic(cluster)) {
+            runCommand(cluster, "drain-gateway", "gateway-0").assertExitCode(0);
+            nodes.stopNode(NodeId.ofGateway(0));
+            runCommand(cluster, "can-stop", "matcher-2").assertExitCode(0);
+            waitUntil(
+                    "one tolerated failure",
+                    () -> cluster.readMetrics(cluster.findLeader()).contains("holdfast_tolerated_failures 1.0"));
+            nodes.stopNode(matcher);
+            nodes.wipeNode(matcher);
+
+            assertThat(runCommand(cluster, "can-stop", "matcher-0").assertExitCode(REFUSED))
+                    .contains("no majority without matcher-2");
+            assertThat(cluster.readMetrics(cluster.findLeader())).contains("holdfast_tolerated_failures 0.0");
+            assertThat(runCommand(cluster, "replace-matcher", "matcher-2", "--host", "localhost")
+                            .assertExitCode(0))
+                    .contains("once they answer: gateway-0");
+            nodes.startNode(matcher);
+
+            waitUntil(
+                    "a safe stop",
+                    () -> runCommand(cluster, "can-stop", "matcher-0").exitCode() == 0);
+            traffic.assertUndisturbed(2);
+        }
+    }
+
+    /** Matcher 2 dials the others, and matcher 0 is dialed by them. */
+    @Test
+    void stopsClonedMatchers(@TempDir Path directory) throws Exception {
+        try (PortReservation ports = PortReservation.reservePorts(1);
+                VenueTraffic traffic = new VenueTraffic(cluster)) {
+            for (int index : List.of(0, 2)) {
+                MatcherConfig original = nodes.getConfig().matchers().get(index);
+                cluster.writeFile(
+                        "clone.toml",
+                        Files.readString(nodes.getClusterFile().path())
+                                .replace("port = " + original.port(), "port = " + ports.getBasePort())
+                                .replace("port = " + original.metricsPort(), "port = 0"));
+
+                CommandRun clone = CommandRun.runProcess(Launcher.createProcess(List.of(
+                        "matcher",
+                        "--id=" + index,
+                        "--config=" + cluster.getDirectory().resolve("clone.toml"),
+                        "--data-dir=" + directory.resolve("clone-" + index))));
+
+                assertThat(clone.assertExitCode(CommandException.NEEDS_OPERATOR))
+                        .contains("another process already runs as matcher-" + index);
+                assertThat(nodes.findProcess(NodeId.ofMatcher(index))).isPresent();
+            }
+            traffic.assertUndisturbed(1);
+        }
+    }
+
+    @Test
+    void keepsOutagesAndFailoversAcrossRestart() throws Exception {
+        List<NodeId> matchers = nodes.getConfig().listNodes(NodeId.Kind.MATCHER);
+        try (VenueTraffic traffic = new VenueTraffic(cluster)) {
+            runCommand(cluster, "transfer-leader").assertExitCode(0);
+            matchers.forEach(nodes::pauseNode);
+            Polling.sleepFor(Duration.ofSeconds(2));
+            matchers.forEach(nodes::resumeNode);
+            Pattern outage = Pattern.compile("Z +\\d{4,}\\.\\d+ +[\\d.]+ +[1-9]\\d* .*matcher-. was paused");
+            waitUntil(
+                    "the outage with its phases",
+                    () -> outage.matcher(runCommand(cluster, "status").output()).find());
+            assertThat(traffic.load.finish().check().examples()).isEmpty();
+        }
+
+        nodes.killAll();
+        Polling.sleepFor(Duration.ofSeconds(1));
+        cluster.startAllNodes();
+
+        List<String> outages = runCommand(cluster, "history", "outages")
+                .assertExitCode(0)
+                .lines()
+                .toList();
+        assertThat(outages).anyMatch(line -> line.contains("was paused") && line.contains("the leader matcher-"));
+        assertThat(outages.getLast()).contains("was down");
+        assertThat(runCommand(cluster, "history", "failovers", "--limit=10000").assertExitCode(0))
+                .containsPattern("( +[\\d.]+){6} +matcher-. +the leader handed over: it was asked to");
+    }
+
+    @Test
+    void keepsFileDescriptorsForItsOwnFiles() throws Exception {
+        NodeId matcher = NodeId.ofMatcher(1);
+        NodeId gateway = NodeId.ofGateway(0);
+        for (NodeId node : List.of(matcher, gateway)) {
+            nodes.stopNode(node);
+            ProcessBuilder builder = Launcher.createProcess(
+                    List.of("local", "start", "--dir=" + cluster.getDirectory(), node.toString()));
+            builder.command().addAll(0, List.of("bash", "-c", "ulimit -n 1024 && exec \"$@\"", "bash"));
+            CommandRun.runProcess(builder).assertExitCode(0);
+        }
+        cluster.startAllNodes();
+        ClusterConfig config = nodes.getConfig();
+        List<SocketChannel> idleConnections = new ArrayList<>();
+        try (VenueTraffic traffic = new VenueTraffic(cluster)) {
+            for (int port : List.of(
+                    config.getMetricsPort(matcher),
+                    config.getMetricsPort(gateway),
+                    config.getOperatorAddress(gateway).getPort(),
+                    cluster.getFixAddress(0).getPort())) {
+                for (int count = 0; count < 1100; count++) {
+                    idleConnections.add(openIdleConnection(port));
+                }
+            }
+
+            runCommand(cluster, "snapshot", matcher.toString()).assertExitCode(0);
+            try (FixClient broker = cluster.logOnNewSession(0)) {
+                broker.expectNoOtherMessage();
+            }
+
+            assertThat(runCommand(cluster, "history", "commands").assertExitCode(0))
+                    .containsPattern("matcher-1 .*TakeSnapshot")
+                    .doesNotContain("incomplete");
+            traffic.assertUndisturbed(1);
+            assertThat(List.of(matcher, gateway))
+                    .allSatisfy(
+                            node -> assertThat(nodes.getLogFile(node)).content().doesNotContain("Too many open files"));
+        } finally {
+            CloseHelper.quietCloseAll(idleConnections);
+        }
+    }
+
+    private static void runAddedGateway(VenueTraffic traffic) {
+        NodeId gateway = NodeId.ofGateway(2);
+        try (LocalCluster extended = new LocalCluster(cluster.getDirectory())) {
+            extended.startNode(gateway);
+            waitUntil("the added gateway", () -> extended.getStatus().canAcceptOrders());
+            runCommand(cluster, "sessions", "move", traffic.sessionName, "gateway-2")
+                    .assertExitCode(0);
+            traffic.broker.waitUntilLoggedOn(2);
+            assertThat(extended.getStatus().getNode(gateway).sessionCount()).isEqualTo(1);
+            assertThat(runCommand(cluster, "retire-gateway", "gateway-2").assertExitCode(REFUSED))
+                    .contains("still running");
+            runCommand(cluster, "drain-gateway", "gateway-2").assertExitCode(0);
+        } finally {
+            cluster.getNodes().wipeNode(gateway);
+        }
+    }
+
+    /** The metrics port has a short backlog, so a blocking connect could wait seconds for a retransmission. */
+    private static SocketChannel openIdleConnection(int port) throws IOException {
+        SocketChannel channel = SocketChannel.open();
+        channel.configureBlocking(false);
+        channel.connect(new InetSocketAddress(ClusterConfig.LOOPBACK_HOST, port));
+        Polling.sleepFor(Duration.ofNanos(200_000));
+        return channel;
+    }
+
+    private void waitForSessionCounts(Integer... expectedCounts) {
+        waitUntil(
+                "the session counts " + List.of(expectedCounts),
+                () -> nodes.getStatus().listGateways().stream()
+                        .map(NodeStatus::sessionCount)
+                        .toList()
+                        .equals(List.of(expectedCounts)));
+    }
+}
