@@ -2,18 +2,27 @@ package io.holdfast.consensus.raft;
 
 /**
  * Limits the committed entries that a lagging follower gets in one round trip. No order waits for them, and at full
- * speed they would queue in the leader's network ahead of everything that orders do wait for.
+ * speed they would queue in the leader's network ahead of everything that orders do wait for. Such a queue lengthens the
+ * round trip, and the window then shrinks.
  */
 final class CatchUpWindow {
-    private static final int BYTES_PER_ROUND_TRIP = 128 * 1024;
+    private static final int MIN_WINDOW_BYTES = 8 * 1024;
+    private static final int MAX_WINDOW_BYTES = 256 * 1024;
 
-    private long creditBytes = BYTES_PER_ROUND_TRIP;
+    /** Half of the lowest handover margin. */
+    private static final long MAX_QUEUEING_DELAY_NS = 5_000_000;
+
+    private int windowBytes = MIN_WINDOW_BYTES;
+    private long creditBytes = MIN_WINDOW_BYTES;
+    private long minRoundTripNs = Long.MAX_VALUE;
+    private long roundStartNs;
 
     /** The entry whose acknowledgement ends the current round trip, or 0 if none has begun. */
     private long awaitedIndex;
 
-    boolean hasCredit() {
-        return creditBytes > 0;
+    /** Returns how many of {@code maxBytes} may be sent now. */
+    int limitLength(int maxBytes) {
+        return Math.clamp(creditBytes, 0, maxBytes);
     }
 
     /** New entries come on top, so that a distant follower catches up at any load. */
@@ -21,19 +30,33 @@ final class CatchUpWindow {
         creditBytes += awaitedIndex == 0 ? 0 : length;
     }
 
-    void onEntriesSent(long lastIndex, int length) {
+    void onEntriesSent(long lastIndex, int length, long nowNs) {
         creditBytes -= length;
-        awaitedIndex = awaitedIndex == 0 ? lastIndex : awaitedIndex;
-    }
-
-    void onAcknowledged(long index) {
-        if (index >= awaitedIndex) {
-            reset();
+        if (awaitedIndex == 0) {
+            awaitedIndex = lastIndex;
+            roundStartNs = nowNs;
         }
     }
 
+    void onAcknowledged(long index, long nowNs) {
+        if (awaitedIndex == 0 || index < awaitedIndex) {
+            return;
+        }
+        long roundTripNs = nowNs - roundStartNs;
+        minRoundTripNs = Math.min(minRoundTripNs, roundTripNs);
+        if (roundTripNs - minRoundTripNs <= MAX_QUEUEING_DELAY_NS) {
+            windowBytes = creditBytes > 0 ? windowBytes : Math.min(windowBytes + windowBytes / 4, MAX_WINDOW_BYTES);
+        } else if (windowBytes > MIN_WINDOW_BYTES) {
+            windowBytes = Math.max(windowBytes / 2, MIN_WINDOW_BYTES);
+        } else {
+            // The delay is not the catch-up's: the path or the follower's disk has become slower.
+            minRoundTripNs += (roundTripNs - minRoundTripNs) / 8;
+        }
+        reset();
+    }
+
     void reset() {
-        creditBytes = BYTES_PER_ROUND_TRIP;
+        creditBytes = windowBytes;
         awaitedIndex = 0;
     }
 }

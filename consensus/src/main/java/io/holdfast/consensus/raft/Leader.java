@@ -122,13 +122,13 @@ final class Leader {
         getStream(member).restart(log.getLastIndex(), nowNs);
     }
 
-    void onAccepted(int member, AppendAcceptedDecoder accepted) {
+    void onAccepted(int member, AppendAcceptedDecoder accepted, long nowNs) {
         if (replica.isLeading() && accepted.term() == replica.getTerm()) {
             ReplicationStream source = getStream(member);
             if (source.updateLinkEpoch(accepted.linkEpoch())) {
                 requestAcknowledgements(source);
             }
-            source.onAccepted(accepted.streamId(), accepted.durableIndex());
+            source.onAccepted(accepted.streamId(), accepted.durableIndex(), nowNs);
         }
     }
 

@@ -96,7 +96,7 @@ final class MessageDispatcher {
             case ProbeDecoder.TEMPLATE_ID ->
                 costMonitor.onProbe(replica.getPeer(member), probe.wrapAndApplyHeader(message, 0, header), nowNs);
             case AppendAcceptedDecoder.TEMPLATE_ID ->
-                leader.onAccepted(member, accepted.wrapAndApplyHeader(message, 0, header));
+                leader.onAccepted(member, accepted.wrapAndApplyHeader(message, 0, header), nowNs);
             case AppendRejectedDecoder.TEMPLATE_ID ->
                 leader.onRejected(member, rejected.wrapAndApplyHeader(message, 0, header), nowNs);
             case StatusDecoder.TEMPLATE_ID -> {

@@ -74,14 +74,14 @@ final class ReplicationStream {
         moveCursor(nextIndex - 1, nowNs);
     }
 
-    void onAccepted(int acceptedStreamId, long durableIndex) {
+    void onAccepted(int acceptedStreamId, long durableIndex, long nowNs) {
         if (durableIndex > log.getLastIndex()) {
             throw new MalformedMessageException("AppendAccepted has durableIndex " + durableIndex + " past the log");
         }
         if (acceptedStreamId == streamId) {
             isProbing = false;
             matchIndex = Math.max(matchIndex, durableIndex);
-            catchUpWindow.onAcknowledged(durableIndex);
+            catchUpWindow.onAcknowledged(durableIndex, nowNs);
         }
     }
 
@@ -105,16 +105,17 @@ final class ReplicationStream {
         }
         boolean isHeartbeatDue = nowNs - heartbeatDueNs >= 0;
         boolean hasCapacity = replica.outbox.getQueuedBytes(peer.index) < MAX_QUEUED_BYTES;
+        int maxBytes = nextIndex > log.getCommitIndex() ? maxMessageBytes : catchUpWindow.limitLength(maxMessageBytes);
         boolean hasEntries = hasCapacity
                 && !isProbing
                 && nextIndex <= log.getLastIndex()
-                && (nextIndex > log.getCommitIndex() || catchUpWindow.hasCredit())
-                && reader.read(nextIndex, maxMessageBytes, range);
+                && maxBytes > 0
+                && reader.read(nextIndex, maxBytes, range);
         if (hasEntries || isHeartbeatDue) {
             heartbeatDueNs = nowNs + replica.detector.getHeartbeatIntervalNs();
             if (hasCapacity && sendAppend(hasEntries ? range.getLength() : 0) && hasEntries) {
                 nextIndex = range.getLastIndex() + 1;
-                catchUpWindow.onEntriesSent(range.getLastIndex(), range.getLength());
+                catchUpWindow.onEntriesSent(range.getLastIndex(), range.getLength(), nowNs);
                 return 1;
             }
         }
