@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param matcherSpinTime how long a matcher's event loop polls without blocking after its last work
  * @param gatewaySpinTime the same for a gateway
  * @param isMatcherSingleThreaded whether a matcher runs consensus, the gateways' I/O and the engine on one event loop
+ * @param compressesLinks whether a node compresses what it sends to the others
  * @param fixTls TLS on the FIX ports, or null for plain TCP
  * @param linkTls TLS between nodes, or null for plain TCP
  * @param maxClusterVersion {@link ClusterVersion#LATEST}, unless a fault test makes this node stand for another release
@@ -35,6 +36,7 @@ public record ClusterConfig(
         Duration matcherSpinTime,
         Duration gatewaySpinTime,
         boolean isMatcherSingleThreaded,
+        boolean compressesLinks,
         @Nullable TlsSettings fixTls,
         @Nullable TlsSettings linkTls,
         MatcherSettings matcherSettings,
@@ -71,6 +73,7 @@ public record ClusterConfig(
                 Duration.ZERO,
                 Duration.ZERO,
                 /* isMatcherSingleThreaded= */ false,
+                /* compressesLinks= */ false,
                 null,
                 null,
                 matcherSettings,
@@ -83,11 +86,11 @@ public record ClusterConfig(
 
     public ClusterConfig withDefinitions(
             List<SessionDefinition> newSessions, List<InstrumentDefinition> newInstruments) {
-        return copyWith(keySource, newSessions, newInstruments, controls, maxClusterVersion);
+        return copyWith(keySource, newSessions, newInstruments, controls, maxClusterVersion, compressesLinks);
     }
 
     public ClusterConfig withControls(ControlDefinitions newControls) {
-        return copyWith(keySource, sessions, instruments, newControls, maxClusterVersion);
+        return copyWith(keySource, sessions, instruments, newControls, maxClusterVersion, compressesLinks);
     }
 
     /** Tells whether a definition has no effect before cluster version 3. */
@@ -99,11 +102,15 @@ public record ClusterConfig(
     }
 
     public ClusterConfig withMaxClusterVersion(int version) {
-        return copyWith(keySource, sessions, instruments, controls, version);
+        return copyWith(keySource, sessions, instruments, controls, version, compressesLinks);
     }
 
     public ClusterConfig withKeySource(KeySource newKeySource) {
-        return copyWith(newKeySource, sessions, instruments, controls, maxClusterVersion);
+        return copyWith(newKeySource, sessions, instruments, controls, maxClusterVersion, compressesLinks);
+    }
+
+    public ClusterConfig withLinkCompression(boolean isEnabled) {
+        return copyWith(keySource, sessions, instruments, controls, maxClusterVersion, isEnabled);
     }
 
     private ClusterConfig copyWith(
@@ -111,7 +118,8 @@ public record ClusterConfig(
             List<SessionDefinition> newSessions,
             List<InstrumentDefinition> newInstruments,
             ControlDefinitions newControls,
-            int newMaxClusterVersion) {
+            int newMaxClusterVersion,
+            boolean newCompressesLinks) {
         return new ClusterConfig(
                 clusterId,
                 newKeySource,
@@ -121,6 +129,7 @@ public record ClusterConfig(
                 matcherSpinTime,
                 gatewaySpinTime,
                 isMatcherSingleThreaded,
+                newCompressesLinks,
                 fixTls,
                 linkTls,
                 matcherSettings,

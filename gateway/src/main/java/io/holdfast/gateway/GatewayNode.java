@@ -95,7 +95,12 @@ public final class GatewayNode implements Agent {
         metrics = new GatewayMetrics(environment.getClock());
         records = new RecordStream(environment);
         ClusterClient.Options options = new ClusterClient.Options(
-                index, matcherCount, maxInFlightCount, maxBatchLength, config.maxClusterVersion());
+                index,
+                matcherCount,
+                config.gateways().size(),
+                maxInFlightCount,
+                maxBatchLength,
+                config.maxClusterVersion());
         client = new ClusterClient(options, environment, records, new Listener(), metrics);
         GatewaySettings settings = config.gatewaySettings();
         clock = new LoopClock(environment.getClock());
@@ -133,7 +138,7 @@ public final class GatewayNode implements Agent {
                 environment,
                 nodeId,
                 credentials,
-                LinkTransport.Options.DEFAULT,
+                LinkTransport.Options.DEFAULT.withCompression(config.compressesLinks()),
                 new ClusterBinding(environment, dataDirectory, nodeId));
 
         GatewayConfig addresses = config.gateways().get(index);

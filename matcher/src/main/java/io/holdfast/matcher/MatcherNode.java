@@ -76,7 +76,8 @@ public final class MatcherNode implements Agent {
         DataDirectory.Origin origin = directory.open(() -> LogDirectory.migrateFormatted(disk));
         binding = new ClusterBinding(ioLoop, directory, nodeId);
         ClusterCredentials credentials = config.createCredentials(nodeId);
-        transport = new LinkTransport(ioLoop, nodeId, credentials, options.linkOptions(), binding);
+        transport = new LinkTransport(
+                ioLoop, nodeId, credentials, options.linkOptions().withCompression(config.compressesLinks()), binding);
 
         KnownGateways knownGateways = new KnownGateways(config.getGatewaySet());
         EngineAgent.Connections connections = new EngineAgent.Connections(

@@ -49,7 +49,10 @@ public record MatcherOptions(
                         sizes.snapshotBytesPerSecond()),
                 // The buffers start large, so that none grows during a failover.
                 new LinkTransport.Options(
-                        PRODUCTION_LINK_BUFFER_BYTES, links.maxSendBufferBytes(), links.livenessTimeoutNs()),
+                        PRODUCTION_LINK_BUFFER_BYTES,
+                        links.maxSendBufferBytes(),
+                        links.livenessTimeoutNs(),
+                        links.isCompressed()),
                 DeliveryLimits.DEFAULT,
                 new Threading(/* isSingleThreaded= */ false, PRODUCTION_RING_BYTES));
     }

@@ -74,7 +74,8 @@ final class SeedPlanner {
                                 .mapToObj(index -> createSession(index, seed))
                                 .toList(),
                         ClusterPlan.createInstruments(random.nextInt(1, 4)));
-        return new ClusterPlan(config, createMachines(), createMatcherOptions(seed), 256);
+        return new ClusterPlan(
+                config.withLinkCompression(seed % 3 == 1), createMachines(), createMatcherOptions(seed), 256);
     }
 
     LoadOptions createLoad(ClusterPlan plan) {

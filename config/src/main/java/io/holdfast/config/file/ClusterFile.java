@@ -46,7 +46,8 @@ public record ClusterFile(Path path, ClusterConfig config, KeyFiles keyFiles, Pa
             "instruments_file",
             "metrics_bind_host",
             "spin_time_us",
-            "single_threaded_matcher");
+            "single_threaded_matcher",
+            "link_compression");
     private static final List<String> TABLE_NAMES =
             List.of("matcher", "gateway", "replication", "fix", "trading_day", "storage", "fix_tls", "link_tls");
 
@@ -74,6 +75,7 @@ public record ClusterFile(Path path, ClusterConfig config, KeyFiles keyFiles, Pa
                 readSpinTime(root, profile.getSpinTime(NodeId.Kind.MATCHER)),
                 readSpinTime(root, profile.getSpinTime(NodeId.Kind.GATEWAY)),
                 root.getBoolean("single_threaded_matcher", !profile.hasCoresForMatcherThreads()),
+                root.getBoolean("link_compression", profile.nodesPerHost() < matchers.size() + gateways.size()),
                 SettingTables.readTlsSettings(document, "fix_tls"),
                 SettingTables.readTlsSettings(document, "link_tls"),
                 SettingTables.readMatcherSettings(document, profile.getMinFailureTimeout()),

@@ -55,6 +55,16 @@ class ClusterFileTest {
     }
 
     @Test
+    void compressesLinksByDefaultOnlyOnSeveralHosts() throws IOException {
+        String twoHosts = TEXT.replace("\"127.0.0.1\" # comment", "\"matcher\"");
+
+        assertThat(readFile(TEXT).config().compressesLinks()).isFalse();
+        assertThat(readFile(twoHosts).config().compressesLinks()).isTrue();
+        assertThat(readFile("link_compression = false\n" + twoHosts).config().compressesLinks())
+                .isFalse();
+    }
+
+    @Test
     void readsStorageSettings() throws IOException {
         String table =
                 "\n[storage]\nreport_retention_hours = 1\nstop_on_lost_report = false\nmemory_budget_mib = 2\ndisk_budget_mib = 4096\n";

@@ -25,6 +25,9 @@ final class FramedLink implements Link, ConnectionHandler {
     /** Bounds the messages that one link dispatches in one loop iteration. */
     private static final int MAX_READ_BYTES = 128 * 1024;
 
+    /** Fewer bytes gain less than the call costs. */
+    private static final int MIN_COMPRESSED_LENGTH = 512;
+
     private static final Logger LOG = LoggerFactory.getLogger(FramedLink.class);
 
     private final Environment environment;
@@ -35,6 +38,11 @@ final class FramedLink implements Link, ConnectionHandler {
     private final SendQueue sendQueue;
     private final UnsafeBuffer input;
     private final CRC32C crc = new CRC32C();
+    private final boolean isCompressed;
+
+    /** The length of the frames at the end of the send queue that the next block will hold. */
+    private int openBlockLength;
+
     private int sentFrameCount;
     private int receivedFrameCount;
     private int inputStart;
@@ -58,6 +66,7 @@ final class FramedLink implements Link, ConnectionHandler {
         this.peer = peer;
         this.handler = handler;
         this.livenessTimeoutNs = options.livenessTimeoutNs();
+        this.isCompressed = options.isCompressed() && peer.maxVersion() >= Frames.FIRST_VERSION_WITH_BLOCKS;
         this.sendQueue = new SendQueue(options.initialBufferBytes(), options.maxSendBufferBytes());
         this.input = new UnsafeBuffer(new byte[options.initialBufferBytes()]);
         this.lastReceiveNs = environment.getClock().getNanoTime();
@@ -121,6 +130,7 @@ final class FramedLink implements Link, ConnectionHandler {
         if (sendQueue.getSize() == 0 || isWriteBlocked || !isOpen()) {
             return;
         }
+        finishBlock();
         boolean isWritten = sendQueue.writeTo(connection);
         isWriteBlocked = sendQueue.getSize() > 0;
         if (!isWritten) {
@@ -221,6 +231,35 @@ final class FramedLink implements Link, ConnectionHandler {
         crc.reset();
         sendQueue.updateChecksum(crc, length);
         sendQueue.appendInt((int) crc.getValue() ^ sentFrameCount++);
+        if (isCompressed) {
+            openBlockLength += OVERHEAD_LENGTH + length;
+            if (openBlockLength >= Frames.FULL_BLOCK_LENGTH) {
+                finishBlock();
+            }
+        }
+    }
+
+    private void finishBlock() {
+        if (openBlockLength >= MIN_COMPRESSED_LENGTH) {
+            FrameCompressor.getInstance().compressTail(sendQueue, openBlockLength);
+        }
+        openBlockLength = 0;
+    }
+
+    /** Replaces the block at the start of the input by its frames. */
+    private void expandBlock(int dataLength) {
+        FrameCompressor compressor = FrameCompressor.getInstance();
+        int framesLength = compressor.expandBlock(input.byteArray(), inputStart + PREFIX_LENGTH, dataLength);
+        if (framesLength == Frames.DAMAGED) {
+            closeDamaged("compressed form");
+            return;
+        }
+        inputStart += PREFIX_LENGTH + dataLength;
+        if (inputStart < framesLength) {
+            moveInput(framesLength, framesLength + inputEnd - inputStart);
+        }
+        inputStart -= framesLength;
+        input.putBytes(inputStart, compressor.getOutput(), 0, framesLength);
     }
 
     private boolean isFrameIntact(int length) {
@@ -237,13 +276,17 @@ final class FramedLink implements Link, ConnectionHandler {
         int incompleteFrameLength = PREFIX_LENGTH;
         while (isOpen() && inputEnd - inputStart >= PREFIX_LENGTH) {
             int length = Frames.decodePrefix(input.getInt(inputStart, LITTLE_ENDIAN));
+            boolean isBlock = length > Frames.BLOCK_BASE;
+            int encodedLength = isBlock ? PREFIX_LENGTH + length - Frames.BLOCK_BASE : OVERHEAD_LENGTH + length;
             if (length == KEEP_ALIVE) {
                 inputStart += PREFIX_LENGTH;
             } else if (length == Frames.DAMAGED) {
                 closeDamaged("length");
-            } else if (inputEnd - inputStart < OVERHEAD_LENGTH + length) {
-                incompleteFrameLength = OVERHEAD_LENGTH + length;
+            } else if (inputEnd - inputStart < encodedLength) {
+                incompleteFrameLength = encodedLength;
                 break;
+            } else if (isBlock) {
+                expandBlock(encodedLength - PREFIX_LENGTH);
             } else if (!isChecked && !isFrameIntact(length)) {
                 closeDamaged("checksum");
             } else if (handler.onMessage(this, input, inputStart + PREFIX_LENGTH, length)) {
@@ -278,17 +321,20 @@ final class FramedLink implements Link, ConnectionHandler {
 
     /** Moves the incomplete frame to the front. The buffer grows to fit that frame, or if the last read filled it. */
     private void compactInput(int frameLength) {
-        int remainingBytes = inputEnd - inputStart;
         int readCapacity = inputEnd == input.capacity() ? Math.min(2 * inputEnd, MAX_READ_BYTES) : 0;
-        int requiredCapacity = Math.max(frameLength, readCapacity);
+        moveInput(0, Math.max(frameLength, readCapacity));
+    }
+
+    private void moveInput(int newStart, int requiredCapacity) {
+        int remainingBytes = inputEnd - inputStart;
         if (requiredCapacity > input.capacity()) {
             byte[] larger = new byte[BitUtil.findNextPositivePowerOfTwo(requiredCapacity)];
-            input.getBytes(inputStart, larger, 0, remainingBytes);
+            input.getBytes(inputStart, larger, newStart, remainingBytes);
             input.wrap(larger);
-        } else if (inputStart > 0 && remainingBytes > 0) {
-            System.arraycopy(input.byteArray(), inputStart, input.byteArray(), 0, remainingBytes);
+        } else if (inputStart != newStart && remainingBytes > 0) {
+            System.arraycopy(input.byteArray(), inputStart, input.byteArray(), newStart, remainingBytes);
         }
-        inputStart = 0;
-        inputEnd = remainingBytes;
+        inputStart = newStart;
+        inputEnd = newStart + remainingBytes;
     }
 }

@@ -6,6 +6,7 @@ package io.holdfast.platform.link;
  * <pre>
  * frame:      prefix (4) | message | CRC-32C of the message XOR the count of earlier frames (4)
  * keep-alive: prefix (4)
+ * block:      prefix (4) with BLOCK_BASE plus the length of the data | Zstandard data of whole frames
  * prefix:     length (20 bits) | parity of the length (12 bits)
  * </pre>
  *
@@ -25,6 +26,17 @@ final class Frames {
 
     static final int KEEP_ALIVE = LENGTH_MASK;
 
+    /** The first cluster version whose nodes read blocks. The checksums of the frames also cover their block. */
+    static final int FIRST_VERSION_WITH_BLOCKS = 3;
+
+    static final int BLOCK_BASE = Link.MAX_MESSAGE_LENGTH;
+    static final int MAX_BLOCK_DATA_LENGTH = KEEP_ALIVE - 1 - BLOCK_BASE;
+
+    /** A block ends with the frame that reaches this length. */
+    static final int FULL_BLOCK_LENGTH = 64 * 1024;
+
+    static final int MAX_EXPANDED_LENGTH = FULL_BLOCK_LENGTH + OVERHEAD_LENGTH + Link.MAX_MESSAGE_LENGTH;
+
     private Frames() {}
 
     static void checkMessageLength(int length) {
@@ -38,11 +50,9 @@ final class Frames {
         return length | ((length ^ (length >>> PARITY_BITS) ^ PARITY_SEED) << LENGTH_BITS);
     }
 
-    /** Returns a message length, {@link #KEEP_ALIVE} or {@link #DAMAGED}. */
+    /** Returns a message length, a value above {@link #BLOCK_BASE} for a block, {@link #KEEP_ALIVE} or {@link #DAMAGED}. */
     static int decodePrefix(int prefix) {
         int length = prefix & LENGTH_MASK;
-        return encodePrefix(length) == prefix && (length <= Link.MAX_MESSAGE_LENGTH || length == KEEP_ALIVE)
-                ? length
-                : DAMAGED;
+        return encodePrefix(length) == prefix ? length : DAMAGED;
     }
 }

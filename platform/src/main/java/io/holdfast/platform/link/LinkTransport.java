@@ -30,16 +30,23 @@ public final class LinkTransport implements Transport {
      * @param initialBufferBytes first size of the send and receive buffers, which grow on demand
      * @param maxSendBufferBytes queued bytes beyond which {@link Link#offer} returns false
      * @param livenessTimeoutNs silence after which a link is closed; both ends must use the same value
+     * @param isCompressed whether this end compresses what it sends; either end reads both forms
      */
-    public record Options(int initialBufferBytes, int maxSendBufferBytes, long livenessTimeoutNs) {
+    public record Options(
+            int initialBufferBytes, int maxSendBufferBytes, long livenessTimeoutNs, boolean isCompressed) {
         /** Suits the simulator too: a link that carries little stays small. */
-        public static final Options DEFAULT = new Options(1024, 4 * 1024 * 1024, 2_000_000_000L);
+        public static final Options DEFAULT =
+                new Options(1024, 4 * 1024 * 1024, 2_000_000_000L, /* isCompressed= */ false);
 
         public Options {
             if (initialBufferBytes < Frames.PREFIX_LENGTH || maxSendBufferBytes < initialBufferBytes) {
                 throw new IllegalArgumentException("initialBufferBytes is " + initialBufferBytes + ", expected "
                         + Frames.PREFIX_LENGTH + " to maxSendBufferBytes=" + maxSendBufferBytes);
             }
+        }
+
+        public Options withCompression(boolean isEnabled) {
+            return new Options(initialBufferBytes, maxSendBufferBytes, livenessTimeoutNs, isEnabled);
         }
     }
 

@@ -4,6 +4,7 @@ import io.holdfast.platform.Connection;
 import java.util.zip.CRC32C;
 import org.agrona.BitUtil;
 import org.agrona.DirectBuffer;
+import org.agrona.MutableDirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /** A ring of unsent bytes that starts small and grows on demand, so that an idle link costs little memory. */
@@ -64,6 +65,17 @@ final class SendQueue {
         if (firstLength < length) {
             crc.update(ring.byteArray(), 0, length - firstLength);
         }
+    }
+
+    void copyTail(int length, MutableDirectBuffer target) {
+        int start = (head + size - length) & (ring.capacity() - 1);
+        int firstLength = Math.min(length, ring.capacity() - start);
+        target.putBytes(0, ring.byteArray(), start, firstLength);
+        target.putBytes(firstLength, ring.byteArray(), 0, length - firstLength);
+    }
+
+    void removeTail(int length) {
+        size -= length;
     }
 
     /** Writes until the queue is empty or a write is short. Returns false on a connection error. */

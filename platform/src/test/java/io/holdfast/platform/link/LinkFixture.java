@@ -25,6 +25,7 @@ final class LinkFixture {
     final SimulatedNode gatewayNode;
     ClusterCredentials matcherCredentials = CREDENTIALS;
     ClusterCredentials gatewayCredentials = CREDENTIALS;
+    LinkTransport.Options gatewayOptions = LinkTransport.Options.DEFAULT;
     NodeId listeningId = MATCHER;
     LinkPeer matcher;
     LinkPeer gateway;
@@ -37,7 +38,7 @@ final class LinkFixture {
             return matcher;
         });
         gatewayNode = simulator.addNode("gateway", environment -> {
-            gateway = new LinkPeer(new LinkTransport(environment, GATEWAY, gatewayCredentials));
+            gateway = new LinkPeer(new LinkTransport(environment, GATEWAY, gatewayCredentials, gatewayOptions));
             gateway.transport.dial(MATCHER, ADDRESS, gateway);
             return gateway;
         });

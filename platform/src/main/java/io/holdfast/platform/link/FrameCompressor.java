@@ -1,0 +1,56 @@
+package io.holdfast.platform.link;
+
+import com.github.luben.zstd.Zstd;
+import com.github.luben.zstd.ZstdCompressCtx;
+import com.github.luben.zstd.ZstdDecompressCtx;
+import com.github.luben.zstd.ZstdException;
+import org.agrona.DirectBuffer;
+import org.agrona.ExpandableArrayBuffer;
+
+/**
+ * Converts between whole {@link Frames} and the Zstandard data of a block. Blocks are independent, so the links of a thread
+ * share one instance. Each result is in {@link #getOutput} until the next call. See journal/link-compression.md.
+ */
+final class FrameCompressor {
+    private static final int COMPRESSION_LEVEL = 1;
+    private static final ThreadLocal<FrameCompressor> INSTANCES = ThreadLocal.withInitial(FrameCompressor::new);
+
+    private final ZstdCompressCtx compressor = new ZstdCompressCtx().setLevel(COMPRESSION_LEVEL);
+    private final ZstdDecompressCtx decompressor = new ZstdDecompressCtx();
+    private final ExpandableArrayBuffer input = new ExpandableArrayBuffer();
+    private final ExpandableArrayBuffer output = new ExpandableArrayBuffer();
+
+    private FrameCompressor() {}
+
+    static FrameCompressor getInstance() {
+        return INSTANCES.get();
+    }
+
+    DirectBuffer getOutput() {
+        return output;
+    }
+
+    /** Replaces the last {@code length} bytes of {@code queue}, which are whole frames, by a block if that is shorter. */
+    void compressTail(SendQueue queue, int length) {
+        int maxLength = (int) Zstd.compressBound(length);
+        queue.copyTail(length, input);
+        output.checkLimit(maxLength);
+        int dataLength = compressor.compressByteArray(output.byteArray(), 0, maxLength, input.byteArray(), 0, length);
+        if (Frames.PREFIX_LENGTH + dataLength < length && dataLength <= Frames.MAX_BLOCK_DATA_LENGTH) {
+            queue.removeTail(length);
+            queue.appendInt(Frames.encodePrefix(Frames.BLOCK_BASE + dataLength));
+            queue.appendBytes(output, 0, dataLength);
+        }
+    }
+
+    /** Returns the length of the block's frames, or {@link Frames#DAMAGED}. */
+    int expandBlock(byte[] data, int offset, int length) {
+        try {
+            int maxLength = Math.clamp(Zstd.getFrameContentSize(data, offset, length), 0, Frames.MAX_EXPANDED_LENGTH);
+            output.checkLimit(maxLength);
+            return decompressor.decompressByteArray(output.byteArray(), 0, maxLength, data, offset, length);
+        } catch (ZstdException e) {
+            return Frames.DAMAGED;
+        }
+    }
+}
