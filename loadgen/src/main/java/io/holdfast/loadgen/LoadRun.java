@@ -31,6 +31,9 @@ public final class LoadRun implements AutoCloseable {
     private static final double MAX_RECORD_MEMORY_SHARE = 0.7;
     private static final Duration POLL_INTERVAL = Duration.ofMillis(2);
 
+    /** More spinning threads would take the cores of a venue on the same machine, so they sleep between their polls. */
+    private static final int MAX_SPINNING_THREAD_COUNT = 6;
+
     /** Spinning for the selector's whole granularity makes the sends punctual. It needs a core per thread. */
     private static final EventLoop.Options PUNCTUAL = new EventLoop.Options(1_000_000, 0);
 
@@ -52,7 +55,8 @@ public final class LoadRun implements AutoCloseable {
         BrokerFleet fleet = new BrokerFleet(options, new SecureRandom().nextLong(), threadCount);
         checkMemory(fleet.estimateRecordBytes());
         LoadRun run = new LoadRun(options, fleet);
-        boolean hasSpareCores = !EventLoop.Options.createDefault().equals(EventLoop.Options.BLOCKING);
+        boolean hasSpareCores = !EventLoop.Options.createDefault().equals(EventLoop.Options.BLOCKING)
+                && threadCount <= MAX_SPINNING_THREAD_COUNT;
         for (int index = 0; index < threadCount; index++) {
             run.startThread(index, hasSpareCores ? PUNCTUAL : EventLoop.Options.BLOCKING);
         }
@@ -66,6 +70,11 @@ public final class LoadRun implements AutoCloseable {
     /** Returns the counts so far, and the latencies since the previous call. */
     public Progress getProgress() {
         return fleet.getProgress();
+    }
+
+    /** Returns how many requests wait for their outcome. */
+    public long getUnsettledCount() {
+        return fleet.getUnsettledCount();
     }
 
     /** Waits until the run is in {@code phase} or a later one, and returns false after {@code timeout}. */
@@ -163,6 +172,7 @@ public final class LoadRun implements AutoCloseable {
 
     private void startThread(int index, EventLoop.Options loopOptions) {
         EventLoop loop = new EventLoop(loopOptions);
+        loop.enablePollPacing();
         Runnable task = () -> {
             try (loop) {
                 loop.run(fleet.createOffHeapGroup(index, loop, arena));

@@ -12,6 +12,7 @@ import io.holdfast.loadgen.report.LatencyWindow;
 import io.holdfast.loadgen.report.LoadResult;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 
 /** Runs a {@link RateSearch} over FIX within one load. Live figures steer it, and the checked record gives its result. */
 final class MaxRateScenario {
@@ -24,6 +25,9 @@ final class MaxRateScenario {
 
     /** A trial starts once the backlog is below this part of a second's requests at the first rate. */
     private static final double MAX_BACKLOG_SECONDS = 0.02;
+
+    /** A trial ends early once the backlog is this part of a second's requests. */
+    private static final double OVERLOAD_BACKLOG_SECONDS = 0.15;
 
     private final Figures figures;
     private final long firstRate;
@@ -61,12 +65,17 @@ final class MaxRateScenario {
     private Verdict runTrial(Steps steps, String name, long rate, Duration duration) {
         LoadRun run = steps.getLoad().getRun();
         Polling.waitUntil(
-                () -> run.getProgress().unsettledCount() <= MAX_BACKLOG_SECONDS * (double) firstRate,
+                () -> run.getUnsettledCount() <= MAX_BACKLOG_SECONDS * (double) firstRate,
                 TemporaryCluster.RECOVERY_TIMEOUT);
         run.setRate((double) rate);
-        LatencyWindow window = steps.timeWindow(() -> Polling.sleepFor(duration));
+        BooleanSupplier isOverloaded = () -> run.getUnsettledCount() > OVERLOAD_BACKLOG_SECONDS * (double) rate;
+        LatencyWindow window = steps.timeWindow(() -> Polling.waitUntil(isOverloaded, duration));
         Progress progress = run.getProgress();
         run.setRate((double) firstRate);
+        if (window.endNs() - window.startNs() < duration.toNanos()) {
+            figures.createGroup(name).addDiagnostic("backlog", (double) progress.unsettledCount());
+            return Verdict.OVERLOADED;
+        }
         steps.addAnalysis(
                 (recording, _) -> analyzeTrial(figures.createGroup(name), rate, window, recording.sessions()));
         return RateSearch.judgeLatency(progress.latencyP50Us() / 1e3, progress.latencyP99Us() / 1e3);

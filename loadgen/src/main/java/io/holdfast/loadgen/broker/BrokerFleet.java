@@ -92,17 +92,20 @@ public final class BrokerFleet {
         faults.add(fault);
     }
 
+    public long getUnsettledCount() {
+        long settledCount = sumMetric(group -> group.publishedSettledCount);
+        return sumMetric(group -> group.publishedSentCount) - settledCount;
+    }
+
     public Progress getProgress() {
         Histogram latenciesUs = GroupMetrics.createLatencyHistogram();
         metrics.forEach(group -> latenciesUs.add(group.takeLatencies()));
-        long settledCount = sumMetric(group -> group.publishedSettledCount);
-        long sentCount = sumMetric(group -> group.publishedSentCount);
         return new Progress(
                 getPhase(),
                 (int) sumMetric(group -> group.publishedLoggedOnCount),
                 (int) sumMetric(group -> group.publishedSynchronizedCount),
-                sentCount,
-                sentCount - settledCount,
+                sumMetric(group -> group.publishedSentCount),
+                getUnsettledCount(),
                 sumMetric(group -> group.publishedRestingOrderCount),
                 sumMetric(group -> group.publishedSessionLossCount),
                 latenciesUs.getValueAtPercentile(50),

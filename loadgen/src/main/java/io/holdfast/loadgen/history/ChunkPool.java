@@ -13,13 +13,16 @@ public final class ChunkPool {
 
     private static final int CACHE_LINE_LENGTH = 64;
 
-    private final IntFunction<UnsafeBuffer> slabAllocator;
+    /** One slab is smaller than a huge page, so only a block of many can get them. */
+    private static final int SLABS_PER_RESERVATION = 32;
+
+    private final IntFunction<UnsafeBuffer> allocator;
     private final int slabShift;
     private final List<UnsafeBuffer> slabs = new ArrayList<>();
     private int chunkCount;
 
-    private ChunkPool(IntFunction<UnsafeBuffer> slabAllocator, int slabShift) {
-        this.slabAllocator = slabAllocator;
+    private ChunkPool(IntFunction<UnsafeBuffer> allocator, int slabShift) {
+        this.allocator = allocator;
         this.slabShift = slabShift;
     }
 
@@ -40,13 +43,13 @@ public final class ChunkPool {
     public void reserveEvents(long eventCount, int sessionCount) {
         long reservedChunkCount = eventCount / EVENTS_PER_CHUNK + sessionCount;
         while ((long) slabs.size() << slabShift < reservedChunkCount) {
-            addSlab();
+            addSlabs(SLABS_PER_RESERVATION);
         }
     }
 
     int allocateChunk() {
         if (chunkCount >> slabShift == slabs.size()) {
-            addSlab();
+            addSlabs(1);
         }
         return chunkCount++;
     }
@@ -59,7 +62,11 @@ public final class ChunkPool {
         return (chunk & ((1 << slabShift) - 1)) * CHUNK_LENGTH;
     }
 
-    private void addSlab() {
-        slabs.add(slabAllocator.apply(CHUNK_LENGTH << slabShift));
+    private void addSlabs(int slabCount) {
+        int slabLength = CHUNK_LENGTH << slabShift;
+        UnsafeBuffer block = allocator.apply(slabCount * slabLength);
+        for (int index = 0; index < slabCount; index++) {
+            slabs.add(new UnsafeBuffer(block, index * slabLength, slabLength));
+        }
     }
 }

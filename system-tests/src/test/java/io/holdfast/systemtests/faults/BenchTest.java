@@ -46,6 +46,14 @@ class BenchTest {
     }
 
     @Test
+    void raisesTheFixRateWithinOneLoad(@TempDir Path directory) {
+        CommandRun run = SmallVenue.runCommand("bench max-rate --duration 0.1 --warm-up 0.1", directory);
+
+        assertThat(run.output()).contains("max-rate.at_500.", "max-rate.violations 0", "max-rate.orders_per_s ");
+        assertThat(run.exitCode()).isZero();
+    }
+
+    @Test
     void drivesMatchersWithoutGateways(@TempDir Path directory) {
         CommandRun run = SmallVenue.runCommand("bench matcher-rate --duration 0.1 --warm-up 0.1", directory);
 
