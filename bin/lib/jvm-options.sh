@@ -36,6 +36,18 @@ skip_optimization() {
   done
 }
 
+# The operator's own setting wins, but not that of the command that has started this node.
+set_malloc_options() {
+  if [[ ${GLIBC_TUNABLES:-} == "${HOLDFAST_DEFAULT_TUNABLES:-}" ]]; then
+    export GLIBC_TUNABLES=$1 HOLDFAST_DEFAULT_TUNABLES=$1
+  fi
+}
+
+# The JVM option covers only the heap and code; this asks for huge pages for off-heap memory too.
+use_huge_pages() {
+  set_malloc_options glibc.malloc.hugetlb=1
+}
+
 # Linux stalls a threaded process for 10 to 30 ms each time that its file descriptor table doubles. Using a high
 # descriptor once grows the table of this shell, which the JVM inherits. See journal/session-isolation.md.
 reserve_file_descriptors() {
@@ -53,23 +65,26 @@ select_jvm_options() {
     matcher)
       add_node_options 256m 384m 2g
       skip_optimization platform.simulation loadgen gateway fix
-      # The JVM option covers only the heap and code; this asks for huge pages for the off-heap state too.
-      export GLIBC_TUNABLES=${GLIBC_TUNABLES:-glibc.malloc.hugetlb=1}
+      use_huge_pages
       ;;
     gateway)
       # Growing the heap stalls the allocating thread for 20 to 300 ms, so neither garbage nor an outage's queues may
       # make it grow. Below 1 GiB, ZGC's medium pages are 16 MiB instead of 32. See journal/response-deadline.md.
       add_node_options 288m 192m 1000m
       skip_optimization platform.simulation loadgen matcher engine consensus
+      # Less inlining halves the compiler's time and memory. See journal/warm-up.md.
+      jvm_options+=(-XX:FreqInlineSize=100 -XX:InlineSmallCode=1000)
       # The C library would keep about 70 MB that the compiler has freed.
       jvm_options+=(-XX:TrimNativeHeapInterval=15000)
-      export GLIBC_TUNABLES=${GLIBC_TUNABLES:-glibc.malloc.mmap_threshold=131072:glibc.malloc.arena_max=2}
+      set_malloc_options glibc.malloc.mmap_threshold=131072:glibc.malloc.arena_max=2
       reserve_file_descriptors
       ;;
     load | check | demo | bench | chaos)
       # Above 32 GiB, ZGC needs more memory mappings than Linux allows by default.
       jvm_options+=(-XX:+UseZGC -XX:MaxRAMPercentage=50 -XX:ErgoHeapSizeLimit=32g -XX:MaxDirectMemorySize=1024g)
-      jvm_options+=("${compile_all_branches[@]}")
+      jvm_options+=("${compile_all_branches[@]}" -XX:AutoBoxCacheMax=65536)
+      # The brokers' record is gigabytes, in which cancels look their orders up at random.
+      use_huge_pages
       # Otherwise the garbage of TLS lands on gigabytes of new pages, at a page fault each. See journal/tls.md.
       [[ " $* " != *" --tls "* ]] || jvm_options+=(-XX:ZCollectionIntervalMinor=1)
       ;;

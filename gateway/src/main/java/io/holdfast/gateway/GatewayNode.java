@@ -37,7 +37,6 @@ import io.holdfast.platform.link.Transport;
 import io.holdfast.platform.tls.TlsNetwork;
 import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.NodeState;
-import java.util.function.BooleanSupplier;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -75,7 +74,7 @@ public final class GatewayNode implements Agent {
     private @Nullable Runnable onShutdown;
     private long shutdownDeadlineNs;
 
-    private BooleanSupplier isWarmingUp = () -> false;
+    private boolean isWarmingUp;
 
     public GatewayNode(ClusterConfig config, int index, Environment environment) {
         this(config, index, environment, DEFAULT_MAX_IN_FLIGHT_COUNT, Messages.MAX_BATCH_LENGTH);
@@ -174,9 +173,17 @@ public final class GatewayNode implements Agent {
         return metrics;
     }
 
-    /** While {@code isWarmingUp} holds, a large venue's gateway accepts Logons but does not report that it is ready. */
-    public void setWarmUpCondition(BooleanSupplier isWarmingUp) {
-        this.isWarmingUp = isWarmingUp;
+    /** Until {@link #onWarmUpEnded}, a large venue's gateway accepts Logons but does not report that it is ready. */
+    public void onWarmUpStarted() {
+        isWarmingUp = true;
+    }
+
+    /** Unless brokers would wait for it, the order table takes the heap that the warm-up has freed. */
+    public void onWarmUpEnded(int gatewayCount) {
+        isWarmingUp = false;
+        if (!scheduler.hasSessions()) {
+            orderTable.reserveCapacity(directory.getSessionCount() / gatewayCount);
+        }
     }
 
     /** Logs every session out, and runs {@code onDone} once their closing records and the witness are durable, or time is up. */
@@ -226,7 +233,7 @@ public final class GatewayNode implements Agent {
         metrics.uncommittedBytes.setValue(records.getUncommittedBytes());
         NodeState state = NodeState.NO_LEADER;
         if (client.getLeaderLink() != null) {
-            boolean isCold = isWarmingUp.getAsBoolean() && directory.findEntry(MIN_WARM_UP_SESSION_COUNT - 1) != null;
+            boolean isCold = isWarmingUp && directory.getSessionCount() >= MIN_WARM_UP_SESSION_COUNT;
             state = client.isReady() && !isCold ? NodeState.READY : NodeState.RECOVERING;
         }
         if (state != metrics.registry.getNodeState()) {

@@ -12,10 +12,25 @@ import java.util.jar.JarFile;
 final class ClassPreloader {
     private static final String CLASS_SUFFIX = ".class";
 
+    /**
+     * The JIT assumes that a class without a loaded subclass has none. Loading one of these later would discard all compiled
+     * code that uses a ByteBuffer or a MemorySegment. See journal/warm-up.md.
+     */
+    private static final List<String> JDK_CLASS_NAMES = List.of(
+            "jdk.internal.foreign.HeapMemorySegmentImpl$OfByte",
+            "jdk.internal.foreign.HeapMemorySegmentImpl$OfLong",
+            "jdk.internal.foreign.MappedMemorySegmentImpl",
+            "jdk.internal.foreign.ConfinedSession",
+            "jdk.internal.foreign.ImplicitSession",
+            "jdk.internal.foreign.GlobalSession$HeapSession",
+            "java.nio.DirectByteBufferR",
+            "java.nio.HeapByteBufferR");
+
     private ClassPreloader() {}
 
     /** Initializes every class in the jars that hold {@code members}. */
     static void loadModules(List<Class<?>> members) {
+        JDK_CLASS_NAMES.forEach(name -> Class.forName(Object.class.getModule(), name));
         members.parallelStream()
                 .map(ClassLocator::findFile)
                 .filter(path -> !path.toString().endsWith(CLASS_SUFFIX))

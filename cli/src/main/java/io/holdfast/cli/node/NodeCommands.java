@@ -91,8 +91,7 @@ public final class NodeCommands {
                 GatewayNode node = new GatewayNode(config, index, faults.decorateEnvironment(environment));
                 SoftHeapLimit.startAdjusting();
                 GatewayMetrics metrics = node.getMetrics();
-                node.setWarmUpCondition(
-                        WarmUpThread.startForGateway(config, () -> metrics.loggedOnSessions.getValue() > 0));
+                WarmUpThread.startForGateway(config, node, environment);
                 return new NodeRunner.Node(faults.decorateAgent(node), metrics.registry, node::requestShutdown);
             });
         }

@@ -2,6 +2,8 @@ package io.holdfast.cli.warmup;
 
 import io.holdfast.config.ClusterConfig;
 import io.holdfast.config.MachineProfile;
+import io.holdfast.gateway.GatewayNode;
+import io.holdfast.platform.Environment;
 import java.time.Duration;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.TimeUnit;
@@ -24,28 +26,37 @@ public final class WarmUpThread {
     /** On shared cores the failure timeout is so long that cold code adds little, and the warm-up would slow the start. */
     public static void startForMatcher(ClusterConfig config) {
         if (detectProfile(config).hasCorePerNode()) {
-            startThread(Duration.ZERO, MATCHER_LEADER_CHANGE_COUNT, () -> false);
+            startThread(Duration.ZERO, MATCHER_LEADER_CHANGE_COUNT, () -> false, () -> {});
         }
     }
 
-    /** Returns a test of whether the warm-up is still running. */
-    public static BooleanSupplier startForGateway(ClusterConfig config, BooleanSupplier hasSessions) {
-        return detectProfile(config).hasCorePerNode()
-                ? startThread(GATEWAY_START_DELAY, GATEWAY_LEADER_CHANGE_COUNT, hasSessions)::isAlive
-                : () -> false;
+    /** Call it on the thread of {@code loop}, which runs {@code gateway}. */
+    public static void startForGateway(ClusterConfig config, GatewayNode gateway, Environment loop) {
+        if (detectProfile(config).hasCorePerNode()) {
+            gateway.onWarmUpStarted();
+            startThread(
+                    GATEWAY_START_DELAY,
+                    GATEWAY_LEADER_CHANGE_COUNT,
+                    () -> gateway.getMetrics().loggedOnSessions.getValue() > 0,
+                    () -> loop.execute(
+                            () -> gateway.onWarmUpEnded(config.gateways().size())));
+        }
     }
 
     private static MachineProfile detectProfile(ClusterConfig config) {
         return MachineProfile.detectProfile(config.matchers(), config.gateways());
     }
 
-    private static Thread startThread(Duration delay, int leaderChangeCount, BooleanSupplier isCancelled) {
-        return Thread.ofPlatform().name("warm-up").daemon().start(() -> {
+    private static void startThread(
+            Duration delay, int leaderChangeCount, BooleanSupplier isCancelled, Runnable onEnded) {
+        Thread.ofPlatform().name("warm-up").daemon().start(() -> {
             LockSupport.parkNanos(delay.toNanos());
             long startNs = System.nanoTime();
             try {
                 SocketWarmUp.runWarmUp(isCancelled);
                 VenueWarmUp.Result result = VenueWarmUp.runWarmUp(leaderChangeCount, isCancelled);
+                // Otherwise the first load would collect the simulated cluster.
+                System.gc();
                 LOG.info(
                         "the warm-up took {} ms: {}",
                         TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNs),
@@ -55,6 +66,7 @@ public final class WarmUpThread {
             } catch (RuntimeException | Error e) {
                 LOG.warn("the warm-up failed, so this node's first load and failover will be slower", e);
             }
+            onEnded.run();
         });
     }
 }

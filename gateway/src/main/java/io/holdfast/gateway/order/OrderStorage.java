@@ -81,10 +81,17 @@ final class OrderStorage {
     OrderOwner addOwner() {
         OrderOwner owner = new OrderOwner(++lastOwnerId);
         owners.put(owner.id, owner);
-        while (records.getCapacity() < toRecordCount(getReservedSlots())) {
-            records.addPage();
-        }
+        reserveRecords(owners.size());
         return owner;
+    }
+
+    void reserveCapacity(int ownerCount) {
+        reserveRecords(ownerCount);
+        for (int shardIndex = 0; shardIndex < shards.length; shardIndex++) {
+            if (entryCounts[shardIndex] == 0) {
+                setShard(shardIndex, new long[getReservedSlots(ownerCount) * ENTRY_LONGS], 0);
+            }
+        }
     }
 
     void removeOwner(OrderOwner owner) {
@@ -142,12 +149,16 @@ final class OrderStorage {
                 System.arraycopy(scratch, source, shard, slot, ENTRY_LONGS);
             }
         }
+        setShard(shardIndex, shard, validCount - evictedCount);
+    }
+
+    private void setShard(int shardIndex, long[] shard, int entryCount) {
         if (scratch.length < shard.length) {
             scratch = new long[shard.length + shard.length / 2];
             priorities = new long[scratch.length / ENTRY_LONGS];
         }
         shards[shardIndex] = shard;
-        entryCounts[shardIndex] = validCount - evictedCount;
+        entryCounts[shardIndex] = entryCount;
     }
 
     /** Copies the entries that lead to an order to {@link #scratch}, sets their priorities, and returns their count. */
@@ -218,7 +229,8 @@ final class OrderStorage {
         boolean isTooLarge =
                 entryCount < getEntryLimit(shard, MIN_LOAD) && shard.length > MAX_RESERVED_SLOTS * ENTRY_LONGS;
         if (isTooSmall || isTooLarge) {
-            int slotCount = Math.clamp(entryCount * 100L / RESIZED_LOAD, getReservedSlots(), maxShardSlots);
+            int slotCount =
+                    Math.clamp(entryCount * 100L / RESIZED_LOAD, getReservedSlots(owners.size()), maxShardSlots);
             // Open orders are never dropped, so a shard that has more than its share of them exceeds maxShardSlots.
             return new long[Math.max(slotCount, (entryCount + 2) * 100 / MAX_LOAD) * ENTRY_LONGS];
         }
@@ -226,8 +238,14 @@ final class OrderStorage {
         return shard;
     }
 
-    private int getReservedSlots() {
-        long slotCount = (long) owners.size() * RESERVED_SLOTS_PER_OWNER;
+    private void reserveRecords(int ownerCount) {
+        while (records.getCapacity() < toRecordCount(getReservedSlots(ownerCount))) {
+            records.addPage();
+        }
+    }
+
+    private int getReservedSlots(int ownerCount) {
+        long slotCount = (long) ownerCount * RESERVED_SLOTS_PER_OWNER;
         return Math.min(maxShardSlots, Math.clamp(slotCount, MIN_RESERVED_SLOTS, MAX_RESERVED_SLOTS));
     }
 

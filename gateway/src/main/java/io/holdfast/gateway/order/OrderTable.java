@@ -34,6 +34,11 @@ public final class OrderTable {
         return storage.getMaxOpenOrderCount();
     }
 
+    /** Allocates now what the first orders of {@code sessionCount} sessions would. It can take tens of milliseconds. */
+    public void reserveCapacity(int sessionCount) {
+        storage.reserveCapacity(sessionCount);
+    }
+
     long getSeed() {
         return seed;
     }

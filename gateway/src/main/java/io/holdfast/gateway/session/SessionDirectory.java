@@ -18,6 +18,10 @@ public final class SessionDirectory {
         return restrictions;
     }
 
+    public int getSessionCount() {
+        return entriesById.size();
+    }
+
     public long getVersion() {
         return version;
     }

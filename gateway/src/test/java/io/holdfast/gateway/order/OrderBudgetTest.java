@@ -17,6 +17,20 @@ class OrderBudgetTest {
     private final UnsafeBuffer clOrdId = new UnsafeBuffer(new byte[Long.BYTES]);
 
     @Test
+    void allocatesNothingForTheOrdersAfterAReservation() {
+        long key = putOrder(lightCache, 0, false);
+        table.reserveCapacity(10);
+        long reservedBytes = table.getSizeBytes();
+
+        for (int index = 0; index < 10_000; index++) {
+            putOrder(heavyCache, index, false);
+        }
+
+        assertThat(table.getSizeBytes()).isEqualTo(reservedBytes);
+        assertThat(lightCache.containsOrder(key)).isTrue();
+    }
+
+    @Test
     void stopsTheHeaviestSessionAtTwoThirdsAndAdmitsItAgainAfterACancel() {
         long orderCount = 0;
         while (heavyCache.hasCapacity()) {
