@@ -48,9 +48,9 @@ final class FailureDetector {
         sharedJitterNs = jitterNs;
     }
 
-    /** Returns the total time that this replica's event loop was late. */
-    long getStalledNs() {
-        return stalledNs;
+    /** Returns the time on a clock that stands still while this replica's event loop is late. */
+    long getRunningTimeNs(long nowNs) {
+        return nowNs - stalledNs;
     }
 
     /** Tells whether a pause of this replica has ended so recently that its measurements still contain it. */

@@ -82,7 +82,7 @@ final class Leader {
             return false;
         }
         termStartIndex = log.getLastIndex();
-        majorityContactNs = getRunningTimeNs(nowNs);
+        majorityContactNs = replica.detector.getRunningTimeNs(nowNs);
         reviewedNs = nowNs;
         reviewedIndex = termStartIndex;
         replica.successorIndex = ReplicatedLog.NO_NODE;
@@ -282,7 +282,7 @@ final class Leader {
                 followerSet |= Membership.toSet(peer.index);
             }
         }
-        long runningTimeNs = getRunningTimeNs(nowNs);
+        long runningTimeNs = replica.detector.getRunningTimeNs(nowNs);
         if (replica.membership.isQuorum(followerSet | replica.selfSet)) {
             majorityContactNs = runningTimeNs;
         }
@@ -295,10 +295,6 @@ final class Leader {
             // The followers that wait for its reads lag, and so do not find themselves cheaper.
             replica.suspectLeader("its disk has stalled, and no follower can take over");
         }
-    }
-
-    private long getRunningTimeNs(long nowNs) {
-        return nowNs - replica.detector.getStalledNs();
     }
 
     private ReplicationStream getStream(int member) {

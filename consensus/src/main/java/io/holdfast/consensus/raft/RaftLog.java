@@ -210,7 +210,7 @@ public final class RaftLog implements ReplicatedLog {
 
     @Override
     public long getWriteAgeNs() {
-        return replica.diskMonitor.getWriteAgeNs(clock.getNanoTime());
+        return replica.diskMonitor.getWriteAgeNs(detector.getRunningTimeNs(clock.getNanoTime()));
     }
 
     @Override
@@ -327,7 +327,7 @@ public final class RaftLog implements ReplicatedLog {
         long nowNs = clock.getNanoTime();
         detector.advanceTime(nowNs);
         log.doWork(nowNs);
-        replica.diskMonitor.doWork(nowNs);
+        replica.diskMonitor.doWork(detector.getRunningTimeNs(nowNs));
         follower.acknowledgeEntries();
         gate.doWork(nowNs);
         costMonitor.updateCost(nowNs);
@@ -416,7 +416,10 @@ public final class RaftLog implements ReplicatedLog {
     }
 
     private void onWriteCompleted(long durationNs) {
-        replica.diskMonitor.onWriteCompleted(clock.getNanoTime());
+        // A completion that this loop sees late is no delay of the disk.
+        long nowNs = clock.getNanoTime();
+        detector.advanceTime(nowNs);
+        replica.diskMonitor.onWriteCompleted(detector.getRunningTimeNs(nowNs));
         timers.write().accept(durationNs);
     }
 
