@@ -35,7 +35,15 @@ class SeededBugTest {
     private static final String UNUSED_EXEC_ID = "X1";
 
     @ParameterizedTest
-    @EnumSource(ViolationKind.class)
+    @EnumSource(
+            mode = EnumSource.Mode.EXCLUDE,
+            names = {
+                "TRADING_HOURS_IGNORED",
+                "WRONG_SESSION_STATUS",
+                "PRICE_BAND_EXCEEDED",
+                "FIRM_LIMIT_EXCEEDED",
+                "KILL_SWITCH_IGNORED"
+            })
     void checkerReportsSeededBug(ViolationKind kind) {
         SimulatedRun run = startRun(kind == ViolationKind.MISSING_CANCEL ? 0.02 : 0);
         run.venue.bug = createBug(kind, run);
@@ -114,6 +122,13 @@ class SeededBugTest {
                 });
             case PENDING_STATUS_MISSING -> createUnansweredReplace(run);
             case WRONG_TRANSACT_TIME -> changeField(ACKNOWLEDGEMENT, 60, "20270107-09:00:00.000");
+            case WRONG_REGULATORY_FIELDS -> changeField(FILL, 528, "A");
+            case TRADING_HOURS_IGNORED,
+                    WRONG_SESSION_STATUS,
+                    PRICE_BAND_EXCEEDED,
+                    FIRM_LIMIT_EXCEEDED,
+                    KILL_SWITCH_IGNORED ->
+                throw new IllegalArgumentException("the mock venue has no controls, so PlantedBugTest covers " + kind);
             case TEXT_TOO_LONG -> changeField(ACKNOWLEDGEMENT, 58, "x".repeat(65));
             case RESPONSE_TIMEOUT ->
                 runAfterReport(ACKNOWLEDGEMENT, (_, _) -> {

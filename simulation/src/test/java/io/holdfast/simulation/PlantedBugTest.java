@@ -2,6 +2,7 @@ package io.holdfast.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.holdfast.loadgen.check.ViolationKind;
 import java.lang.classfile.CodeBuilder;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.ConstantDescs;
@@ -50,6 +51,15 @@ class PlantedBugTest {
         public Function<String, List<String>> get() {
             return regex ->
                     findFirstFailures(LongStream.rangeClosed(1, MAX_SEED).filter(LateCopySchedule::isUsedBy), regex);
+        }
+    }
+
+    /** Searches the seeds with the venue's controls, for failures that match a regular expression. */
+    public static final class ControlsSeedSearch implements Supplier<Function<String, List<String>>> {
+        @Override
+        public Function<String, List<String>> get() {
+            return regex -> findFirstFailures(
+                    LongStream.rangeClosed(1, MAX_SEED).map(index -> ControlsSchedule.FIRST_SEED + index), regex);
         }
     }
 
@@ -136,6 +146,42 @@ class PlantedBugTest {
 
         assertThat(runMutated(LateCopySeedSearch.class, noReject).apply("^HELD_CANCEL_LOST.* CANCEL "))
                 .isNotEmpty();
+    }
+
+    /** Each control has one bug, and its own kind of violation must show that one. */
+    @Test
+    void findsEachIgnoredControl() throws ReflectiveOperationException {
+        String validator = MATCHING_PACKAGE + ".RequestValidator";
+        Function<String, List<String>> search = runMutated(
+                ControlsSeedSearch.class,
+                new MutatingClassLoader.Mutation(
+                        validator, "TradingHours.isOpen", code -> code.pop().iconst_1()),
+                new MutatingClassLoader.Mutation(
+                        validator,
+                        "SessionPolicies.isFirmBlocked",
+                        code -> code.pop2().iconst_0()),
+                new MutatingClassLoader.Mutation(
+                        validator,
+                        "Firms.exceedsLimit",
+                        code -> code.pop2().pop().iconst_0()),
+                new MutatingClassLoader.Mutation(
+                        MATCHING_PACKAGE + ".Taker",
+                        "Instrument.hasBand",
+                        code -> code.pop().iconst_0()),
+                new MutatingClassLoader.Mutation(
+                        MATCHING_PACKAGE + ".VenueControls", "StatusPublisher.onVenueOpenedOrClosed", CodeBuilder::pop),
+                new MutatingClassLoader.Mutation(
+                        MATCHING_PACKAGE + ".ReportWriter",
+                        "AttributeMerger.mergeAttributes",
+                        code -> code.pop().swap().pop()));
+
+        for (ViolationKind kind : ViolationKind.values()) {
+            if (kind.getPromise().equals("controls")) {
+                assertThat(search.apply("^" + kind))
+                        .as("the search for %s", kind)
+                        .isNotEmpty();
+            }
+        }
     }
 
     /** Returns the failures of the first seed with one that contains {@code regex}, after checking that it fails in the same way again. */

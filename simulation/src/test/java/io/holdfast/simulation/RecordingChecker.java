@@ -6,6 +6,7 @@ import io.holdfast.loadgen.check.CheckOptions;
 import io.holdfast.loadgen.check.CheckResult;
 import io.holdfast.loadgen.check.GatewayFaults;
 import io.holdfast.loadgen.check.HistoryChecker;
+import io.holdfast.loadgen.check.VenueRules;
 import io.holdfast.loadgen.check.ViolationKind;
 import io.holdfast.loadgen.history.DisconnectReason;
 import io.holdfast.loadgen.history.Event;
@@ -45,10 +46,11 @@ final class RecordingChecker {
         CheckOptions options = new CheckOptions(
                 mayExhaustLease() ? Duration.ofNanos(nowNs) : CheckOptions.DEFAULT.responseTimeout(),
                 this::getGatewayFaults,
-                /* allowOperatorCancels= */ false,
+                /* allowOperatorCancels= */ faults.hasUsedKillSwitch,
                 faults.operatorCloseCount > 0 || plan.getScheduledCloseNs() <= nowNs + faults.maxClockErrorNs,
                 getCloseEpochNs(),
-                Duration.ofNanos(faults.maxClockErrorNs + MAX_LOG_TIME_ERROR_NS));
+                Duration.ofNanos(faults.maxClockErrorNs + MAX_LOG_TIME_ERROR_NS),
+                VenueRules.ofConfig(plan.config(), faults.firmBlocks));
         CheckResult result = HistoryChecker.checkRecordings(List.of(recording), options);
         // A reclaimed range is gap-filled, as a lost report or a skipped lease is.
         boolean mayHaveReclaimed = plan.reclaimsReports() && faults.operatorCloseCount > 1;

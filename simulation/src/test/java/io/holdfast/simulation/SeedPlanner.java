@@ -102,6 +102,7 @@ final class SeedPlanner {
                 .setRestingOrderCount(
                         Draws.drawValue(random, delaysCopies ? List.of(20, 300, 300) : List.of(0, 0, 20, 300)))
                 .setTraffic(new TrafficShape(Draws.drawValue(random, List.of(1, 4, 30)), 0, 0))
+                .setUsesRegulatoryFields(plan.config().controls().calendar() != null)
                 .setSessions(sessions)
                 .setMisbehavior(misbehavior)
                 .setAudit(new AuditSettings(1, Integer.MAX_VALUE, PROGRESS_TIMEOUT))

@@ -12,7 +12,10 @@ import io.holdfast.platform.simulation.SimulatedNode;
 import io.holdfast.platform.simulation.Simulator;
 import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.CloseDayEncoder;
+import io.holdfast.protocol.sbe.CommandOutcome;
+import io.holdfast.protocol.sbe.CommandResultDecoder;
 import io.holdfast.protocol.sbe.DrainGatewayEncoder;
+import io.holdfast.protocol.sbe.MessageHeaderDecoder;
 import io.holdfast.protocol.sbe.MessageHeaderEncoder;
 import io.holdfast.protocol.sbe.MoveSessionEncoder;
 import io.holdfast.protocol.sbe.OperatorCommandEncoder;
@@ -21,15 +24,17 @@ import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
-/** One run of an operator's command, which sends one message to one node and ignores the reply. */
+/** One run of an operator's command, which sends one message to one node. */
 final class SimulatedOperator implements Agent, LinkHandler {
     private static final long TIMEOUT_NS = 500 * MILLISECOND_NS;
 
     private final LinkTransport transport;
     private final DirectBuffer message;
+    private final Runnable onSuccess;
     private boolean isSent;
 
-    private SimulatedOperator(Environment environment, ClusterMember target, DirectBuffer message) {
+    private SimulatedOperator(Environment environment, ClusterMember target, DirectBuffer message, Runnable onSuccess) {
+        this.onSuccess = onSuccess;
         this.message = message;
         transport = new LinkTransport(
                 environment, NodeId.OPERATOR, target.getConfig().createCredentials(NodeId.OPERATOR));
@@ -46,11 +51,15 @@ final class SimulatedOperator implements Agent, LinkHandler {
 
     /** Asks {@code leader} to commit {@code payload}, which holds exactly one command. */
     static void commitCommand(Simulator simulator, MatcherMember leader, DirectBuffer payload) {
+        commitCommand(simulator, leader, payload, () -> {});
+    }
+
+    static void commitCommand(Simulator simulator, MatcherMember leader, DirectBuffer payload, Runnable onSuccess) {
         OperatorCommandEncoder command = new OperatorCommandEncoder()
                 .wrapAndApplyHeader(new ExpandableArrayBuffer(), 0, new MessageHeaderEncoder())
                 .commandId(1)
                 .putPayload(payload, 0, payload.capacity());
-        sendMessage(simulator, leader, new UnsafeBuffer(command.buffer(), 0, command.limit()));
+        sendMessage(simulator, leader, new UnsafeBuffer(command.buffer(), 0, command.limit()), onSuccess);
     }
 
     /** {@code holdfast add-gateway} or {@code retire-gateway}. */
@@ -81,8 +90,13 @@ final class SimulatedOperator implements Agent, LinkHandler {
     }
 
     private static void sendMessage(Simulator simulator, ClusterMember target, DirectBuffer message) {
-        SimulatedNode node =
-                simulator.addNode("operator", environment -> new SimulatedOperator(environment, target, message));
+        sendMessage(simulator, target, message, () -> {});
+    }
+
+    private static void sendMessage(
+            Simulator simulator, ClusterMember target, DirectBuffer message, Runnable onSuccess) {
+        SimulatedNode node = simulator.addNode(
+                "operator", environment -> new SimulatedOperator(environment, target, message, onSuccess));
         node.start();
         simulator.schedule(TIMEOUT_NS, node::kill);
     }
@@ -101,6 +115,12 @@ final class SimulatedOperator implements Agent, LinkHandler {
 
     @Override
     public boolean onMessage(Link link, DirectBuffer buffer, int offset, int length) {
+        if (new CommandResultDecoder()
+                        .wrapAndApplyHeader(buffer, offset, new MessageHeaderDecoder())
+                        .outcome()
+                == CommandOutcome.OK) {
+            onSuccess.run();
+        }
         return true;
     }
 

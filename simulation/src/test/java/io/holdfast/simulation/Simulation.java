@@ -55,11 +55,13 @@ final class Simulation {
     static Simulation runSeed(long seed, boolean printsTrace) {
         RandomGenerator random = new SplittableRandom(seed).split();
         SeedPlanner planner = new SeedPlanner(random, LateCopySchedule.isUsedBy(seed));
-        ClusterPlan plan = planner.createClusterPlan(seed);
+        ControlsSchedule controls = new ControlsSchedule(seed);
+        ClusterPlan plan = controls.addControls(planner.createClusterPlan(seed));
         Simulation simulation = new Simulation(seed, plan, planner.createLoad(plan), printsTrace);
         GatewayOperations operations = new GatewayOperations(simulation);
         operations.prepareCluster();
         simulation.runWithFaults(() -> {
+            controls.scheduleKillSwitch(simulation);
             if (operations.isUsed()) {
                 operations.scheduleOperations();
                 FaultSchedule.injectFaults(simulation, random, operations.listExcludedFaults());

@@ -10,6 +10,7 @@ import org.junit.jupiter.api.Test;
 class SimulationTest {
     private static final int MAX_THREAD_COUNT = 6;
     private static final int SEEDS_PER_THREAD = 200;
+    private static final int CONTROL_SEEDS_PER_THREAD = 40;
 
     @Test
     void keepsEveryPromiseUnderSeededFaults() {
@@ -45,6 +46,19 @@ class SimulationTest {
                         StopCause.OLD_RELEASE.countName)
                 .anyMatch(path -> path.startsWith("log SnapshotInstaller"))
                 .anyMatch(path -> path.startsWith("log DayCloser"));
+    }
+
+    @Test
+    void keepsEveryControlUnderSeededFaults() {
+        int threadCount = Math.min(Runtime.getRuntime().availableProcessors(), MAX_THREAD_COUNT);
+        SeedBatch batch = new SeedBatch(false);
+        batch.runSeeds(
+                ControlsSchedule.FIRST_SEED,
+                ControlsSchedule.FIRST_SEED + (long) CONTROL_SEEDS_PER_THREAD * threadCount,
+                threadCount);
+
+        assertThat(batch.getFailuresBySeed()).isEmpty();
+        assertThat(batch.getCounts()).containsKey("confirmed kill switches");
     }
 
     @Test

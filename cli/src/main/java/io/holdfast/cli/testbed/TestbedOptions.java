@@ -3,12 +3,14 @@ package io.holdfast.cli.testbed;
 import io.holdfast.cli.local.PortReservation;
 import io.holdfast.config.TlsSettings;
 import io.holdfast.config.file.ClusterPlan;
+import io.holdfast.loadgen.check.VenueRules;
 import io.holdfast.loadgen.options.LoadOptions;
 import io.holdfast.platform.NodeId;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -57,6 +59,11 @@ public final class TestbedOptions {
     @Option(names = "--tls", description = "Use TLS on the FIX ports and between the nodes.")
     private boolean usesTls;
 
+    @Option(
+            names = "--controls",
+            description = "Use a calendar, price bands, firm limits, status messages and regulatory fields.")
+    private boolean usesControls;
+
     /** The clusters of one command run one after another, and share these ports until the process ends. */
     private @Nullable PortReservation ports;
 
@@ -81,8 +88,11 @@ public final class TestbedOptions {
                         Math.min(firmCount, sessionCount),
                         symbolCount,
                         selectBasePort()),
-                settings,
+                settings + (usesControls ? ControlFiles.createSettings() : ""),
                 usesTls);
+        if (usesControls) {
+            ControlFiles.writeFiles(cluster.getNodes().getClusterFile());
+        }
         if (keepsDirectory) {
             cluster.keepDirectory();
         }
@@ -93,6 +103,12 @@ public final class TestbedOptions {
         TlsSettings tls = cluster.getNodes().getConfig().fixTls();
         return LoadOptions.builder(cluster.readVenue())
                 .setTlsContext(tls == null ? null : tls.createContext())
+                .setUsesRegulatoryFields(usesControls)
+                .setRules(
+                        usesControls
+                                ? VenueRules.ofConfig(
+                                        cluster.getNodes().getClusterFile().readDefinitions(), List.of())
+                                : VenueRules.UNKNOWN)
                 .setRate(rate)
                 .setRestingOrderCount(restingOrderCount)
                 .setSeed(seed)

@@ -77,6 +77,12 @@ public final class SessionsFile {
         return FORMAT.parseArguments(row, SessionsFile::parseSession);
     }
 
+    public static SessionDefinition replaceColumn(SessionDefinition session, String column, String value) {
+        Map<String, String> row = toRow(session);
+        row.put(column, value);
+        return parseRow(row);
+    }
+
     /** Returns the columns of {@code session} that are required or differ from their default. */
     public static Map<String, String> toRow(SessionDefinition session) {
         Map<String, String> row = FORMAT.createRow(

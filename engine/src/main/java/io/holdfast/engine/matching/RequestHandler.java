@@ -98,7 +98,9 @@ final class RequestHandler {
 
     private void handleUnstorableUpdate(Request request) {
         boolean isNewOrder = request.type == RequestType.NEW_ORDER;
-        int order = findOrder(request, isNewOrder ? request.clOrdId : request.origClOrdId);
+        int order = namesOnlyOrderId(request)
+                ? findOrderById(request)
+                : findOrder(request, isNewOrder ? request.clOrdId : request.origClOrdId);
         refuseUpdate(request, order, Reason.CAPACITY_EXHAUSTED);
     }
 
@@ -223,7 +225,23 @@ final class RequestHandler {
     }
 
     private int findAmendedOrder(Request request) {
-        return findNamedOrder(request, request.origClOrdId, request.origClOrdIdHash);
+        return namesOnlyOrderId(request)
+                ? findOrderById(request)
+                : findNamedOrder(request, request.origClOrdId, request.origClOrdIdHash);
+    }
+
+    private boolean namesOnlyOrderId(Request request) {
+        return request.origClOrdId.isEmpty() && request.orderId > 0 && state.isVersion3Active();
+    }
+
+    /** Like its ClOrdIDs, the OrderID of a finished order leads to it only until the end of its day. */
+    private int findOrderById(Request request) {
+        int order = state.heldCancelTargets.findOrder(request.sessionId, request.orderId);
+        if (order == 0 || request.orderId > request.maxOrderId) {
+            return 0;
+        }
+        closer.applyBarriers(request.sessionId, order);
+        return orders.wasClosedBefore(order, state.counters.getDay()) ? 0 : order;
     }
 
     /**

@@ -145,7 +145,7 @@ public final class FixValidator {
 
     private @Nullable SessionRejectReason validateRequiredTags(FixMessage message, Layout layout) {
         for (int tag : layout.requiredTags) {
-            if (!message.hasField(tag)) {
+            if (!message.hasField(tag) && !(tag == Tags.ORIG_CL_ORD_ID && message.hasField(Tags.ORDER_ID))) {
                 return rejectTag(tag, SessionRejectReason.REQUIRED_TAG_MISSING);
             }
         }

@@ -47,6 +47,7 @@ public final class RequestTranslator {
     private final BitSet regulatoryTags = new BitSet();
     private final IntSupplier clusterVersion;
     private int refTag;
+    private boolean namesNoOrder;
 
     public RequestTranslator() {
         this(() -> ClusterVersion.LATEST, List.of());
@@ -98,7 +99,11 @@ public final class RequestTranslator {
             MutableDirectBuffer buffer,
             int offset) {
         RequestType requestType = getRequestType(message.getMsgType());
-        refTag = findUnrepresentableTag(message, requestType);
+        // Before cluster version 3, an OrderID alone names no order.
+        namesNoOrder = getSecondIdTag(requestType) == Tags.ORIG_CL_ORD_ID
+                && !message.hasField(Tags.ORIG_CL_ORD_ID)
+                && !isVersion3Active();
+        refTag = namesNoOrder ? Tags.ORIG_CL_ORD_ID : findUnrepresentableTag(message, requestType);
         if (refTag == Tags.NONE) {
             refTag = encodeAttributes(message, requestType);
         }
@@ -125,7 +130,7 @@ public final class RequestTranslator {
 
     /** Returns SessionRejectReason(373) after {@link #REJECTED}. */
     public SessionRejectReason getRejectReason() {
-        return SessionRejectReason.VALUE_IS_INCORRECT;
+        return namesNoOrder ? SessionRejectReason.REQUIRED_TAG_MISSING : SessionRejectReason.VALUE_IS_INCORRECT;
     }
 
     /** Returns RefTagID(371) after {@link #REJECTED}. */

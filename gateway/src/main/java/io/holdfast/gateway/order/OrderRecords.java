@@ -101,6 +101,11 @@ final class OrderRecords {
         return order;
     }
 
+    /** Returns false for a free record and for a redirect. */
+    boolean holdsOrder(int record) {
+        return (int) getField(record, OWNER_AND_REFERENCE_COUNT) != 0 && !isRedirect(record);
+    }
+
     int getOwner(int order) {
         return (int) (getField(order, OWNER_AND_REFERENCE_COUNT) >>> Integer.SIZE);
     }

@@ -12,6 +12,7 @@ public final class OrderTable {
     private static final long OWNER_MULTIPLIER = 0xD6E8_FEB8_6659_FD92L;
 
     private final OrderRecords records = new OrderRecords();
+    private final OrderIdIndex orderIds = new OrderIdIndex(records);
     private final OrderStorage storage;
     private final long seed;
     private long openOrderCount;
@@ -57,7 +58,7 @@ public final class OrderTable {
     }
 
     boolean findOrder(OrderOwner owner, long key, OrderState state) {
-        int order = selectOrder(owner, key);
+        int order = getOrderHandle(owner, key);
         if (order != NO_RECORD) {
             records.readState(order, state);
         }
@@ -66,7 +67,7 @@ public final class OrderTable {
 
     /** Returns a number that all keys of one order share, or 0 if {@code key} leads to none. */
     int getOrderHandle(OrderOwner owner, long key) {
-        return selectOrder(owner, key);
+        return isOrderIdKey(key) ? orderIds.findOrder(owner.id, key >>> 1) : selectOrder(owner, key);
     }
 
     AliasType getAliasType(OrderOwner owner, long key) {
@@ -87,14 +88,16 @@ public final class OrderTable {
         }
         changeOpenOrderCount(owner, (isFinished ? 0 : 1) - (records.isOpen(order) ? 1 : 0));
         records.writeState(order, state, isFinished);
+        orderIds.onOrderWritten(order);
         linkSelectedKey(owner, AliasType.NONE, order, nowNs);
     }
 
     /** Does nothing if {@code targetKey} leads to no order. */
     void putAlias(OrderOwner owner, long key, AliasType type, long targetKey, long nowNs) {
         storage.reserveEntry(toStoredKey(owner, key), nowNs);
-        if (selectOrder(owner, targetKey) != NO_RECORD) {
-            int record = getSelectedRecord();
+        int order = getOrderHandle(owner, targetKey);
+        if (order != NO_RECORD) {
+            int record = isOrderIdKey(targetKey) ? order : getSelectedRecord();
             // A matcher has decided the order of an accepted or committed ClOrdID, so no pending reuse can change it.
             boolean isDecided = type == AliasType.NONE || type == AliasType.COMMITTED;
             selectOrder(owner, key);
@@ -192,6 +195,15 @@ public final class OrderTable {
         records.addReference(record);
         records.removeReference(getSelectedRecord());
         KeyEntries.writeEntry(selectedShard, selectedSlot, selectedKey, type, record, hasPendingReuse, nowNs);
+    }
+
+    /** Returns a key that can be looked up and be the target of an alias. It is even, unlike that of a ClOrdID. */
+    static long toOrderIdKey(long orderId) {
+        return orderId << 1;
+    }
+
+    private static boolean isOrderIdKey(long key) {
+        return (key & 1) == 0;
     }
 
     private static long toStoredKey(OrderOwner owner, long key) {

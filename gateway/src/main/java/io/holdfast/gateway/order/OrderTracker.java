@@ -99,7 +99,7 @@ public final class OrderTracker {
         if (isInUse(cache, key)) {
             return false;
         }
-        cache.addAlias(key, AliasType.REUSABLE, computeKey(cache, origClOrdId), nowNs);
+        cache.addAlias(key, AliasType.REUSABLE, computeTargetKey(cache, request), nowNs);
         return true;
     }
 
@@ -120,11 +120,11 @@ public final class OrderTracker {
         return cache.hasEvictedOrdersSince(dayStartNs.getAsLong());
     }
 
-    /** Returns the OrderID that the OrigClOrdID leads to, or 0 for a pending or unknown order. */
+    /** Returns the OrderID that the request leads to, or 0 for a pending or unknown order. */
     public long findOrderId(OrderCache cache, OrderRequestDecoder request) {
         request.sbeRewind().skipClOrdId();
         request.wrapOrigClOrdId(origClOrdId);
-        return cache.findOrder(computeKey(cache, origClOrdId), state) ? state.orderId : 0;
+        return cache.findOrder(computeTargetKey(cache, request), state) ? state.orderId : 0;
     }
 
     /** Tells whether {@code request} is a cancel or replace of an order that {@code cache} lacks. */
@@ -134,7 +134,7 @@ public final class OrderTracker {
         request.sbeRewind();
         RequestType type = request.requestType();
         return (type == RequestType.CANCEL || type == RequestType.REPLACE)
-                && !cache.containsOrder(cache.computeKey(origClOrdId, 0, origClOrdId.capacity()));
+                && !cache.containsOrder(computeTargetKey(cache, request));
     }
 
     /** Takes note of a committed request that gets no notice, and whose report is still to come. */
@@ -184,7 +184,7 @@ public final class OrderTracker {
     private void findState(OrderCache cache, PendingAmendments amendments, OrderRequestDecoder request) {
         RequestType type = request.requestType();
         boolean isNew = type == RequestType.NEW_ORDER;
-        long origKey = computeKey(cache, origClOrdId);
+        long origKey = computeTargetKey(cache, request);
         boolean known = !isNew && cache.findOrder(origKey, state) && (state.orderId != 0 || state.leavesQuantity > 0);
         if (!known) {
             setUnreportedState(request);
@@ -239,8 +239,8 @@ public final class OrderTracker {
                 setUnreportedState(request);
                 cache.putOrder(key, state, false, nowNs);
             }
-            case REPLACE -> cache.addAlias(key, AliasType.PENDING_REPLACE, computeKey(cache, origClOrdId), nowNs);
-            case CANCEL -> cache.addAlias(key, AliasType.PENDING_CANCEL, computeKey(cache, origClOrdId), nowNs);
+            case REPLACE -> cache.addAlias(key, AliasType.PENDING_REPLACE, computeTargetKey(cache, request), nowNs);
+            case CANCEL -> cache.addAlias(key, AliasType.PENDING_CANCEL, computeTargetKey(cache, request), nowNs);
             default -> {
                 // No other ClOrdID leads to an order.
             }
@@ -279,6 +279,13 @@ public final class OrderTracker {
         state.leavesQuantity = request.requestType() == RequestType.NEW_ORDER ? state.orderQuantity : 0;
         state.ordStatus = PENDING_NEW;
         state.finishTimeNs = 0;
+    }
+
+    /** Returns the key of the order that a cancel or replace names, whose OrigClOrdID is wrapped. */
+    private long computeTargetKey(OrderCache cache, OrderRequestDecoder request) {
+        return origClOrdId.capacity() == 0 && request.orderId() > 0
+                ? OrderTable.toOrderIdKey(request.orderId())
+                : computeKey(cache, origClOrdId);
     }
 
     private static long computeKey(OrderCache cache, DirectBuffer text) {

@@ -124,7 +124,9 @@ final class MessageEncoder {
         }
         clOrdIdFormat.putId(
                 writer, type == EventType.MASS_STATUS ? Tags.MASS_STATUS_REQ_ID : Tags.CL_ORD_ID, request.getClOrdId());
-        if (request.getOrigClOrdId() != 0) {
+        if (request.hasFlag(Event.BY_ORDER_ID)) {
+            writer.putLong(Tags.ORDER_ID, request.getRequestOrderId());
+        } else if (request.getOrigClOrdId() != 0) {
             clOrdIdFormat.putId(writer, Tags.ORIG_CL_ORD_ID, request.getOrigClOrdId());
         }
         UnsafeBuffer symbol = symbols[request.getSymbol()];
@@ -151,6 +153,7 @@ final class MessageEncoder {
             writer.putPrice(Tags.PRICE, request.getPriceTicks() * tickSizes[request.getSymbol()]);
         }
         writer.putChar(Tags.TIME_IN_FORCE, (char) request.getTimeInForce());
+        FieldSets.putFields(writer, request.getFieldSet());
     }
 
     private void putSessionFields(EventType type, SessionPlan plan, Event message) {

@@ -67,6 +67,8 @@ final class MessageRecorder {
             case MsgTypes.ORDER_CANCEL_REJECT -> EventType.CANCEL_REJECT;
             case MsgTypes.ORDER_MASS_CANCEL_REPORT -> EventType.MASS_CANCEL_REPORT;
             case MsgTypes.BUSINESS_MESSAGE_REJECT -> EventType.BUSINESS_REJECT;
+            case MsgTypes.TRADING_SESSION_STATUS -> EventType.TRADING_SESSION_STATUS;
+            case MsgTypes.SECURITY_STATUS -> EventType.SECURITY_STATUS;
             case MsgTypes.LOGON -> EventType.LOGON;
             case MsgTypes.HEARTBEAT -> EventType.HEARTBEAT;
             case MsgTypes.TEST_REQUEST -> EventType.TEST_REQUEST;
@@ -105,7 +107,19 @@ final class MessageRecorder {
             case EXECUTION_REPORT -> {
                 recordExecutionFields(message);
                 event.setLink(findAnsweredRequest(message, history));
+                if (event.getFieldSet() != 0
+                        && event.getLink() != 0
+                        && (event.getExecType() == Codes.NEW || event.getExecType() == Codes.REPLACED)) {
+                    history.getEvent(event.getLink(), request).setRequestOrderId(message.getLong(Tags.ORDER_ID));
+                }
             }
+            case TRADING_SESSION_STATUS -> {
+                event.setCode((byte) message.getLong(Tags.TRAD_SES_STATUS));
+                int timeTag =
+                        event.getCode() == Codes.SESSION_OPEN ? Tags.TRAD_SES_CLOSE_TIME : Tags.TRAD_SES_OPEN_TIME;
+                event.setTransactEpochNs(Math.max(0, message.getTimestampNs(timeTag)));
+            }
+            case SECURITY_STATUS -> event.setCode((byte) message.getLong(Tags.SECURITY_TRADING_STATUS));
             case CANCEL_REJECT -> event.setCode((byte) message.getLong(Tags.CXL_REJ_REASON));
             case MASS_CANCEL_REPORT -> event.setCode((byte) message.getLong(Tags.MASS_CANCEL_RESPONSE));
             default -> {
@@ -120,6 +134,7 @@ final class MessageRecorder {
         short symbol = (short) symbolsByHash.get(hashField(message, Tags.SYMBOL));
         long tickSize = symbol == Event.NO_SYMBOL ? 1 : tickSizes[symbol];
         event.setExecType(execType);
+        event.setFieldSet(FieldSets.parseNumber(message));
         event.setSymbol(symbol);
         event.setSide((byte) message.getChar(Tags.SIDE));
         event.setExecId(parseIdentifier(message, Tags.EXEC_ID));

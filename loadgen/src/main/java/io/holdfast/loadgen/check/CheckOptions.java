@@ -10,6 +10,7 @@ import java.time.Duration;
  * @param allowDayClose the day may have closed, which expires day orders and frees the ClOrdIDs of finished orders
  * @param closeEpochNs the scheduled close of the day, or {@link #NO_CLOSE}
  * @param maxClockError the limit on the difference between the venue's time and the brokers' clock
+ * @param rules the venue's controls, which no recording holds
  */
 public record CheckOptions(
         Duration responseTimeout,
@@ -17,7 +18,8 @@ public record CheckOptions(
         boolean allowOperatorCancels,
         boolean allowDayClose,
         long closeEpochNs,
-        Duration maxClockError) {
+        Duration maxClockError,
+        VenueRules rules) {
     public static final long NO_CLOSE = Long.MAX_VALUE;
 
     private static final Duration DEFAULT_MAX_CLOCK_ERROR = Duration.ofSeconds(2);
@@ -32,6 +34,12 @@ public record CheckOptions(
                 allowOperatorActions,
                 allowOperatorActions,
                 NO_CLOSE,
-                DEFAULT_MAX_CLOCK_ERROR);
+                DEFAULT_MAX_CLOCK_ERROR,
+                VenueRules.UNKNOWN);
+    }
+
+    public CheckOptions withRules(VenueRules newRules) {
+        return new CheckOptions(
+                responseTimeout, gateways, allowOperatorCancels, allowDayClose, closeEpochNs, maxClockError, newRules);
     }
 }

@@ -6,6 +6,7 @@ import io.holdfast.loadgen.history.EventType;
 import io.holdfast.loadgen.history.Recording;
 import io.holdfast.loadgen.history.SessionHistory;
 import io.holdfast.loadgen.history.SessionProfile;
+import io.holdfast.protocol.TradingCalendar;
 import java.util.Set;
 import java.util.function.Consumer;
 
@@ -26,6 +27,10 @@ final class CheckedSession {
         this.messages = new SequenceChecker(history, options, findings).checkSequence();
         if (!history.getProfile().dropCopy()) {
             checkOrders(recording, options);
+        }
+        TradingCalendar calendar = options.rules().controls().calendar();
+        if (calendar != null) {
+            new TradingHoursChecker(this, calendar, options.rules()).checkSession();
         }
         if (recording.formatVersion() == 1) {
             findings.removeViolations(KINDS_SINCE_VERSION_2);
@@ -50,9 +55,20 @@ final class CheckedSession {
     }
 
     void forEachExecutionReport(Consumer<Event> consumer) {
+        forEachMessage(EventType.EXECUTION_REPORT, consumer);
+    }
+
+    /** Returns the TransactTime(60) of an ExecutionReport. */
+    long getTransactEpochNs(Event report) {
+        return report.getExecType() == Codes.TRADE
+                ? report.getFillEpochNs(report.getTimeNs() + epochOffsetNs)
+                : report.getTransactEpochNs();
+    }
+
+    void forEachMessage(EventType type, Consumer<Event> consumer) {
         Event report = new Event();
         for (int index : messages) {
-            if (history.getEvent(index, report).getType() == EventType.EXECUTION_REPORT) {
+            if (history.getEvent(index, report).getType() == type) {
                 consumer.accept(report);
             }
         }
@@ -79,7 +95,7 @@ final class CheckedSession {
             }
             if (isForeign(report)) {
                 findings.incrementCounter(Counter.FOREIGN_REPORTS);
-            } else {
+            } else if (!report.getType().isMarketStatus()) {
                 orderChecker.checkReport(report);
                 if (report.getType() == EventType.EXECUTION_REPORT) {
                     timeChecker.checkReport(report);

@@ -64,7 +64,21 @@ public final class HistoryChecker {
                                 partitioned.stream().map(parts -> parts[index]).toList()))
                 .forEach(findings::addAll);
         mapAll(dropCopies, venueChecker::checkDropCopy).forEach(findings::addAll);
+        checkControls(trading, allSessionsRecorded, findings);
         return findings.toResult(allSessionsRecorded);
+    }
+
+    private void checkControls(List<CheckedSession> trading, boolean allSessionsRecorded, Findings findings) {
+        VenueRules rules = options.rules();
+        if (allSessionsRecorded) {
+            findings.addAll(PriceBandChecker.checkTrades(trading, rules.instruments(), getCutoffEpochNs()));
+        }
+        mapAll(
+                        rules.controls().firms(),
+                        firm -> new FirmChecker(firm.firm(), trading)
+                                .checkOpenNotional(firm.maxOpenNotional(), rules.instruments()))
+                .forEach(findings::addAll);
+        rules.firmBlocks().forEach(block -> findings.addAll(new FirmChecker(block.firm(), trading).checkBlock(block)));
     }
 
     private int countDistinctSessions() {

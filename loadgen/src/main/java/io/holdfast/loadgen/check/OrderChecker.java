@@ -345,6 +345,11 @@ final class OrderChecker {
             findings.addViolation(ViolationKind.REPORT_MISMATCH, report, "wrong OrderID, symbol or side, " + order);
         } else if (!order.isDescribedBy(report) || !pendingRequests.hasValidStatus(report, order)) {
             findings.addViolation(kind, report, order);
+        } else if (report.getFieldSet() != order.fieldSet) {
+            findings.addViolation(
+                    ViolationKind.WRONG_REGULATORY_FIELDS,
+                    report,
+                    "has field set " + report.getFieldSet() + ", expected " + order.fieldSet);
         }
     }
 }

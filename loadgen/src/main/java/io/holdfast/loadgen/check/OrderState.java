@@ -23,6 +23,7 @@ final class OrderState {
     int priceTicks;
     int cumulativeQuantity;
     byte status = Codes.NEW;
+    byte fieldSet;
     private long notionalTicks;
 
     OrderState(Event request, Event acknowledgement) {
@@ -42,6 +43,7 @@ final class OrderState {
         currentClOrdId = request.getClOrdId();
         quantity = Math.max(request.getOrderQuantity(), cumulativeQuantity);
         priceTicks = request.getPriceTicks();
+        fieldSet = request.getFieldSet() == 0 ? fieldSet : request.getFieldSet();
         if (quantity == cumulativeQuantity) {
             status = Codes.FILLED;
         }

@@ -8,12 +8,12 @@ import java.util.stream.LongStream;
 import org.agrona.collections.Hashing;
 import org.agrona.collections.Long2LongHashMap;
 import org.agrona.collections.LongArrayList;
-import org.agrona.collections.LongHashSet;
 
 /** The checks across sessions: ExecID uniqueness, both sides of each trade, and drop copies. */
 final class VenueChecker {
     private static final long NO_FILL = -1;
     private static final long BOTH_SIDES_SEEN = -2;
+    private static final long NOT_COPIED = Long.MIN_VALUE;
 
     /** The ExecIDs and fills of one session that fall into one partition. A fill is its event index. */
     record Partition(LongArrayList execIds, LongArrayList fills) {}
@@ -65,9 +65,9 @@ final class VenueChecker {
     /** Checks that {@code dropCopy} received each report that changed an order of its firm. */
     Findings checkDropCopy(CheckedSession dropCopy) {
         Findings findings = new Findings(dropCopy.getProfile().name());
-        LongHashSet copiedExecIds = new LongHashSet();
+        Long2LongHashMap fieldSetsByExecId = new Long2LongHashMap(NOT_COPIED);
         dropCopy.forEachExecutionReport(copy -> {
-            if (!copiedExecIds.add(copy.getExecId())) {
+            if (fieldSetsByExecId.put(copy.getExecId(), copy.getFieldSet()) != NOT_COPIED) {
                 findings.addViolation(ViolationKind.DUPLICATE_EXEC_ID, copy, "copied twice");
             }
         });
@@ -76,9 +76,11 @@ final class VenueChecker {
                 session.forEachExecutionReport(report -> {
                     if (changesOrder(report)
                             && session.isOwnReportBefore(report, cutoffEpochNs)
-                            && !copiedExecIds.contains(report.getExecId())) {
+                            && fieldSetsByExecId.get(report.getExecId()) != report.getFieldSet()) {
                         findings.addViolation(
-                                ViolationKind.DROP_COPY_INCOMPLETE,
+                                fieldSetsByExecId.containsKey(report.getExecId())
+                                        ? ViolationKind.WRONG_REGULATORY_FIELDS
+                                        : ViolationKind.DROP_COPY_INCOMPLETE,
                                 report,
                                 "of " + session.getProfile().name());
                     }
@@ -88,7 +90,7 @@ final class VenueChecker {
         return findings;
     }
 
-    private static boolean changesOrder(Event report) {
+    static boolean changesOrder(Event report) {
         byte execType = report.getExecType();
         return execType != Codes.ORDER_STATUS && execType != Codes.REJECTED && !Codes.isPending(execType);
     }
@@ -142,7 +144,7 @@ final class VenueChecker {
     }
 
     private static boolean isCounterpart(Event fill, Event other) {
-        return fill.getSide() != other.getSide()
+        return (fill.getSide() == Codes.BUY) != (other.getSide() == Codes.BUY)
                 && fill.getSymbol() == other.getSymbol()
                 && fill.getPriceTicks() == other.getPriceTicks()
                 && fill.getLastQuantity() == other.getLastQuantity();

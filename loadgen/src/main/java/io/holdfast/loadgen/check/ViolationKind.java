@@ -43,6 +43,16 @@ public enum ViolationKind {
     TIME_IN_FORCE_IGNORED("matching"),
     /** A trade does not have one buyer and one seller at the same symbol, price and quantity. */
     TRADE_MISMATCH("matching"),
+    /** An order was accepted or filled outside the opening hours, or refused for them within them. */
+    TRADING_HOURS_IGNORED("controls"),
+    /** A TradingSessionStatus disagrees with the calendar, is missing, or went to a session that is not configured for it. */
+    WRONG_SESSION_STATUS("controls"),
+    PRICE_BAND_EXCEEDED("controls"),
+    FIRM_LIMIT_EXCEEDED("controls"),
+    /** An order of a blocked firm was accepted, or stayed open. */
+    KILL_SWITCH_IGNORED("controls"),
+    /** A report or its drop copy does not have the regulatory fields of its order. */
+    WRONG_REGULATORY_FIELDS("controls"),
     UNEXPECTED_CANCEL("interface"),
     /** An order survived a mass cancel or a cancel-on-disconnect. */
     MISSING_CANCEL("interface"),

@@ -4,6 +4,8 @@ package io.holdfast.loadgen.history;
 public final class Codes {
     public static final byte BUY = '1';
     public static final byte SELL = '2';
+    public static final byte SELL_SHORT = '5';
+    public static final byte SELL_SHORT_EXEMPT = '6';
 
     public static final byte MARKET = '1';
     public static final byte LIMIT = '2';
@@ -33,6 +35,12 @@ public final class Codes {
 
     /** OrdRejReason(103) and CxlRejReason(102). */
     public static final int DUPLICATE_CL_ORD_ID = 6;
+
+    /** OrdRejReason(103). */
+    public static final int EXCHANGE_CLOSED = 2;
+
+    /** TradSesStatus(340). */
+    public static final int SESSION_OPEN = 2;
 
     /** BusinessRejectReason(380). */
     public static final int APPLICATION_NOT_AVAILABLE = 4;

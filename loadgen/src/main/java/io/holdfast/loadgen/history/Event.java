@@ -32,6 +32,9 @@ public final class Event {
     /** The Text(58) of a received message is longer than {@link Codes#MAX_TEXT_LENGTH}. */
     public static final int LONG_TEXT = 1 << 5;
 
+    /** A cancel or replace that is sent with OrderID(37) in place of its OrigClOrdID(41). */
+    public static final int BY_ORDER_ID = 1 << 6;
+
     private static final EventType[] TYPES = EventType.values();
     private static final Outcome[] OUTCOMES = Outcome.values();
 
@@ -71,6 +74,8 @@ public final class Event {
     private static final int TIME_IN_FORCE = ORD_STATUS;
     private static final int WRITTEN_TIME = EXEC_ID;
     private static final int ANSWERED_TIME = TRADE_ID;
+    private static final int REQUEST_ORDER_ID = CUMULATIVE_QUANTITY;
+    private static final int REQUEST_FIELD_SET = LAST_QUANTITY;
     private static final int RANGE_BEGIN = CL_ORD_ID;
     private static final int RANGE_END = ORIG_CL_ORD_ID;
 
@@ -346,6 +351,24 @@ public final class Event {
 
     public void setTimeInForce(byte value) {
         buffer.putByte(offset + TIME_IN_FORCE, value);
+    }
+
+    /** Returns the OrderID that a request names or that its acceptance showed, or 0 if that was not recorded. */
+    public long getRequestOrderId() {
+        return buffer.getLong(offset + REQUEST_ORDER_ID);
+    }
+
+    public void setRequestOrderId(long value) {
+        buffer.putLong(offset + REQUEST_ORDER_ID, value);
+    }
+
+    /** Returns the number of the regulatory fields of a request, or of an ExecutionReport that is no reject; 0 for none. */
+    public byte getFieldSet() {
+        return buffer.getByte(offset + (getType().isRequest() ? REQUEST_FIELD_SET : CODE));
+    }
+
+    public void setFieldSet(byte value) {
+        buffer.putByte(offset + (getType().isRequest() ? REQUEST_FIELD_SET : CODE), value);
     }
 
     /** Returns when a request was first handed to a socket, or 0. */

@@ -40,7 +40,10 @@ public enum EventType {
     EXECUTION_REPORT(Category.RECEIVED_APPLICATION),
     CANCEL_REJECT(Category.RECEIVED_APPLICATION),
     MASS_CANCEL_REPORT(Category.RECEIVED_APPLICATION),
-    BUSINESS_REJECT(Category.RECEIVED_APPLICATION);
+    BUSINESS_REJECT(Category.RECEIVED_APPLICATION),
+    /** The code is TradSesStatus(340), and the TransactTime is that of the next open or close, or 0. */
+    TRADING_SESSION_STATUS(Category.RECEIVED_APPLICATION),
+    SECURITY_STATUS(Category.RECEIVED_APPLICATION);
 
     private enum Category {
         CONNECTION,
@@ -67,6 +70,10 @@ public enum EventType {
 
     public boolean isNewOrder() {
         return this == NEW_ORDER || this == DUPLICATE_ORDER;
+    }
+
+    public boolean isMarketStatus() {
+        return this == TRADING_SESSION_STATUS || this == SECURITY_STATUS;
     }
 
     public boolean isSent() {

@@ -1,6 +1,7 @@
 package io.holdfast.loadgen.options;
 
 import io.holdfast.loadgen.check.CheckOptions;
+import io.holdfast.loadgen.check.VenueRules;
 import java.time.Duration;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param warmUp load before the timed phase, which is checked but not timed
  * @param restingOrderCount how many orders are placed before the load, which then holds the book near that size
  * @param threadCount how many event loops share the sessions; 0 chooses by the rate and the machine
+ * @param usesRegulatoryFields orders have those fields and include short sales, and half of the cancels and replaces name the OrderID alone
  * @param tlsContext null for plain TCP
  */
 public record LoadOptions(
@@ -24,6 +26,7 @@ public record LoadOptions(
         long seed,
         int threadCount,
         TrafficShape traffic,
+        boolean usesRegulatoryFields,
         SessionSettings sessions,
         Misbehavior misbehavior,
         AuditSettings audit,
@@ -51,6 +54,8 @@ public record LoadOptions(
         private long seed = 1;
         private int threadCount;
         private TrafficShape traffic = TrafficShape.DEFAULT;
+        private boolean usesRegulatoryFields;
+        private VenueRules rules = VenueRules.UNKNOWN;
         private SessionSettings sessions = SessionSettings.DEFAULT;
         private Misbehavior misbehavior = Misbehavior.NONE;
         private AuditSettings audit = AuditSettings.DEFAULT;
@@ -101,6 +106,16 @@ public record LoadOptions(
             return this;
         }
 
+        public Builder setUsesRegulatoryFields(boolean usesRegulatoryFields) {
+            this.usesRegulatoryFields = usesRegulatoryFields;
+            return this;
+        }
+
+        public Builder setRules(VenueRules rules) {
+            this.rules = rules;
+            return this;
+        }
+
         public Builder setSessions(SessionSettings sessions) {
             this.sessions = sessions;
             return this;
@@ -136,10 +151,11 @@ public record LoadOptions(
                     seed,
                     threadCount,
                     traffic,
+                    usesRegulatoryFields,
                     sessions,
                     misbehavior,
                     audit,
-                    check,
+                    check.withRules(rules),
                     tlsContext);
         }
     }

@@ -31,6 +31,7 @@ public final class OrderGenerator {
     private static final int MAX_LOT_COUNT = 100;
     private static final int MAX_DRAW_COUNT = 8;
     private static final int NOT_FOUND = -1;
+    private static final byte[] SELL_SIDES = {Codes.SELL, Codes.SELL_SHORT, Codes.SELL_SHORT_EXEMPT};
     private static final byte[] AGGRESSIVE_TIMES_IN_FORCE = {
         Codes.DAY, Codes.DAY, Codes.IMMEDIATE_OR_CANCEL, Codes.IMMEDIATE_OR_CANCEL, Codes.FILL_OR_KILL
     };
@@ -53,6 +54,7 @@ public final class OrderGenerator {
     private final RandomGenerator random;
     private final Misbehavior misbehavior;
     private final RequestMix mix;
+    private final boolean usesRegulatoryFields;
     private final Limits[] limits;
     private final WeightedSampler symbolSampler;
     private final EarlierRequestSampler earlierRequests;
@@ -64,6 +66,7 @@ public final class OrderGenerator {
         this.random = random;
         this.misbehavior = options.misbehavior();
         this.mix = options.traffic().mix();
+        this.usesRegulatoryFields = options.usesRegulatoryFields();
         this.limits = options.venue().instruments().stream().map(Limits::of).toArray(Limits[]::new);
         this.symbolSampler = new WeightedSampler(WeightedSampler.createZipfWeights(
                 limits.length, options.traffic().hotSymbolShare()));
@@ -159,13 +162,16 @@ public final class OrderGenerator {
 
     private Event appendCancel(Trader trader, long intendedNs) {
         Event request = appendRequestOn(order, trader, EventType.CANCEL, intendedNs);
-        request.setOrigClOrdId(order.getClOrdId());
+        setTargetOrder(request);
         return request;
     }
 
     private Event appendReplace(Trader trader, long intendedNs) {
         Event request = appendRequestOn(order, trader, EventType.REPLACE, intendedNs);
-        request.setOrigClOrdId(order.getClOrdId());
+        setTargetOrder(request);
+        if (usesRegulatoryFields && random.nextBoolean()) {
+            setFieldSet(request);
+        }
         setQuantity(request);
         if (random.nextBoolean()) {
             setPassivePrice(request);
@@ -221,6 +227,10 @@ public final class OrderGenerator {
         Event request = trader.queue().appendRequest(EventType.NEW_ORDER, intendedNs);
         request.setSymbol((short) symbolSampler.drawIndex(random));
         request.setSide(random.nextBoolean() ? Codes.BUY : Codes.SELL);
+        if (usesRegulatoryFields) {
+            request.setSide(request.getSide() == Codes.BUY ? Codes.BUY : SELL_SIDES[random.nextInt(SELL_SIDES.length)]);
+            setFieldSet(request);
+        }
         request.setOrdType(Codes.LIMIT);
         setQuantity(request);
         return request;
@@ -235,6 +245,24 @@ public final class OrderGenerator {
         request.setOrderQuantity(target.getOrderQuantity());
         request.setPriceTicks(target.getPriceTicks());
         return request;
+    }
+
+    /** The checker follows the OrigClOrdID, so the OrderID replaces it only where both can mean no other order. */
+    private void setTargetOrder(Event request) {
+        request.setOrigClOrdId(order.getClOrdId());
+        if (usesRegulatoryFields
+                && order.getOutcome() == Outcome.ACCEPTED
+                && order.getRequestOrderId() != 0
+                && order.getLink() == 0
+                && !order.reusesClOrdId()
+                && random.nextBoolean()) {
+            request.addFlag(Event.BY_ORDER_ID);
+            request.setRequestOrderId(order.getRequestOrderId());
+        }
+    }
+
+    private void setFieldSet(Event request) {
+        request.setFieldSet((byte) (1 + random.nextInt(Byte.MAX_VALUE)));
     }
 
     private void setQuantity(Event request) {

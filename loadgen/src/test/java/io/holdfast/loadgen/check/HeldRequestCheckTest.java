@@ -226,7 +226,8 @@ class HeldRequestCheckTest {
                 /* allowOperatorCancels= */ false,
                 allowsDayClose,
                 closeEpochNs,
-                defaults.maxClockError());
+                defaults.maxClockError(),
+                VenueRules.UNKNOWN);
         Recording recording = new Recording(
                 1, new RunTimes(0, 0, 0, 0), new GeneratorStatistics(0, 0, 0, 0, 0), List.of(), List.of(history));
         return new CheckedSession(history, recording, options)

@@ -146,6 +146,22 @@ class VenueControlsTest {
                 .allMatch(line -> line.contains("|5001=ALGO|") && line.contains("=CLIENT7|"));
     }
 
+    @ParameterizedTest
+    @MethodSource("listBeginStrings")
+    void orderIdAloneNamesOnlyTheSessionsOwnOrder(String beginString) throws Exception {
+        StockEngine broker = startEngine(cluster.addSession("begin_string=" + beginString));
+        String orderId = "37="
+                + broker.expectResponse(formatBuy("A", symbol, 1, "5"), "150=0").getValue(37);
+        try (FixClient other = cluster.logOnNewSession(0)) {
+            other.expectResponse(formatCancel("X", "?", symbol).replace("41=?", orderId), "35=9|102=1|37=NONE");
+            other.expectResponse(formatCancel("Y", "?", symbol).replace("41=?|", ""), "35=3|373=1|371=41");
+        }
+
+        broker.expectResponse(formatReplace("B", "?", symbol, 2, "5").replace("41=?", orderId), "150=5|41=A");
+        broker.expectResponse(formatCancel("C", "?", symbol).replace("41=?", orderId), "150=4|41=B|" + orderId);
+        broker.expectResponse(formatCancel("D", "?", symbol).replace("41=?", orderId), "35=9|102=0|41=C");
+    }
+
     @Test
     void resendHasTheRegulatoryFieldsAndTheStatusMessages() {
         try (FixClient broker = cluster.logOnNewSession(0)) {

@@ -1,0 +1,79 @@
+package io.holdfast.loadgen.check;
+
+import io.holdfast.config.InstrumentDefinition;
+import io.holdfast.config.PriceBand;
+import io.holdfast.loadgen.history.Codes;
+import io.holdfast.loadgen.history.Event;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** Checks that each order trades within the band around the last trade before its arrival. It needs all sessions. */
+final class PriceBandChecker {
+    private static final int BASIS_POINTS_PER_UNIT = 10_000;
+
+    private record Fill(CheckedSession session, Event report) {
+        boolean isOfSameRequest(Fill other) {
+            return session.equals(other.session)
+                    && report.getClOrdId() == other.report.getClOrdId()
+                    && report.getOrderIdHash() == other.report.getOrderIdHash();
+        }
+    }
+
+    private PriceBandChecker() {}
+
+    /** Every trade before one whose fill arrived before {@code cutoffEpochNs} is in the record. */
+    static Findings checkTrades(
+            List<CheckedSession> tradingSessions, List<InstrumentDefinition> instruments, long cutoffEpochNs) {
+        Findings findings = new Findings("all sessions");
+        if (instruments.stream().allMatch(instrument -> instrument.band().equals(PriceBand.NONE))) {
+            return findings;
+        }
+        Map<Short, List<Fill>> fillsBySymbol = new TreeMap<>();
+        for (CheckedSession session : tradingSessions) {
+            session.forEachExecutionReport(report -> {
+                if (report.getExecType() == Codes.TRADE) {
+                    fillsBySymbol
+                            .computeIfAbsent(report.getSymbol(), _ -> new ArrayList<>())
+                            .add(new Fill(session, session.getEvent(report.getIndex(), new Event())));
+                }
+            });
+        }
+        fillsBySymbol.forEach((symbol, fills) -> {
+            int basisPoints = symbol == Event.NO_SYMBOL
+                    ? 0
+                    : instruments.get(symbol).band().basisPoints();
+            if (basisPoints != 0) {
+                checkSymbol(fills, basisPoints, cutoffEpochNs, findings);
+            }
+        });
+        return findings;
+    }
+
+    /** Of the two fills of a trade, the incoming order's has the lower ExecID. */
+    private static void checkSymbol(List<Fill> fills, int basisPoints, long cutoffEpochNs, Findings findings) {
+        fills.sort(Comparator.comparingLong(fill -> fill.report.getExecId()));
+        Fill previous = fills.getFirst();
+        long referenceTicks = 0;
+        for (Fill fill : fills) {
+            if (fill.report.getTradeId() == previous.report.getTradeId()) {
+                continue;
+            }
+            referenceTicks = fill.isOfSameRequest(previous) ? referenceTicks : previous.report.getPriceTicks();
+            long widthTicks = Math.max(1, referenceTicks * basisPoints / BASIS_POINTS_PER_UNIT);
+            if (referenceTicks != 0
+                    && Math.abs(fill.report.getPriceTicks() - referenceTicks) > widthTicks
+                    && fill.session.isOwnReportBefore(fill.report, cutoffEpochNs)) {
+                findings.addViolation(
+                        ViolationKind.PRICE_BAND_EXCEEDED,
+                        fill.report,
+                        "of %s at %d ticks, reference price %d"
+                                .formatted(
+                                        fill.session.getProfile().name(), fill.report.getPriceTicks(), referenceTicks));
+            }
+            previous = fill;
+        }
+    }
+}

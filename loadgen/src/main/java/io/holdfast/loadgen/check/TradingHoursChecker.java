@@ -1,0 +1,96 @@
+package io.holdfast.loadgen.check;
+
+import io.holdfast.loadgen.history.Codes;
+import io.holdfast.loadgen.history.Event;
+import io.holdfast.loadgen.history.EventType;
+import io.holdfast.protocol.TradingCalendar;
+import java.time.Instant;
+
+/** Compares one session's reports and TradingSessionStatus messages with the calendar. */
+final class TradingHoursChecker {
+    private final CheckedSession session;
+    private final TradingCalendar calendar;
+    private final VenueRules rules;
+
+    // The latest result of findPhase, which holds from phaseStartNs on.
+    private TradingCalendar.Phase phase = new TradingCalendar.Phase(false, 0);
+    private long phaseStartNs;
+
+    // The range of the reports' times, and the latest end of a phase that a status message has named.
+    private long firstReportNs = Long.MAX_VALUE;
+    private long lastReportNs;
+    private long announcedEndNs;
+
+    TradingHoursChecker(CheckedSession session, TradingCalendar calendar, VenueRules rules) {
+        this.session = session;
+        this.calendar = calendar;
+        this.rules = rules;
+    }
+
+    void checkSession() {
+        session.forEachExecutionReport(this::checkReport);
+        session.forEachMessage(EventType.TRADING_SESSION_STATUS, this::checkStatus);
+        if (isConfigured()
+                && lastReportNs != 0
+                && findPhase(firstReportNs).endNs() <= lastReportNs
+                && announcedEndNs <= lastReportNs) {
+            session.getFindings()
+                    .addViolation(
+                            ViolationKind.WRONG_SESSION_STATUS,
+                            () -> "no message announces the phase at " + Instant.EPOCH.plusNanos(lastReportNs));
+        }
+    }
+
+    private void checkReport(Event report) {
+        if (report.isPendingNotice() || report.getClOrdId() <= 0) {
+            return;
+        }
+        long timeNs = session.getTransactEpochNs(report);
+        firstReportNs = Math.min(firstReportNs, timeNs);
+        lastReportNs = Math.max(lastReportNs, timeNs);
+        boolean isOpen = findPhase(timeNs).isOpen();
+        boolean isWrong = switch (report.getExecType()) {
+            case Codes.NEW, Codes.TRADE -> !isOpen;
+            case Codes.REPLACED -> !isOpen && report.getLeavesQuantity() > 0;
+            case Codes.REJECTED ->
+                isOpen
+                        && report.getCode() == Codes.EXCHANGE_CLOSED
+                        && !rules.instruments().get(report.getSymbol()).halted();
+            default -> false;
+        };
+        if (isWrong) {
+            session.getFindings()
+                    .addViolation(
+                            ViolationKind.TRADING_HOURS_IGNORED,
+                            report,
+                            "the venue is " + (isOpen ? "open" : "closed") + " at " + Instant.EPOCH.plusNanos(timeNs));
+        }
+    }
+
+    private void checkStatus(Event status) {
+        long endNs = status.getTransactEpochNs() == 0 ? TradingCalendar.NEVER : status.getTransactEpochNs();
+        announcedEndNs = Math.max(announcedEndNs, endNs);
+        boolean isTrue = endNs == TradingCalendar.NEVER
+                || findPhase(endNs - 1)
+                        .equals(new TradingCalendar.Phase(status.getCode() == Codes.SESSION_OPEN, endNs));
+        if (!isTrue || !isConfigured()) {
+            session.getFindings()
+                    .addViolation(
+                            ViolationKind.WRONG_SESSION_STATUS,
+                            status,
+                            isTrue ? "the session is not configured for it" : "the calendar has no such phase");
+        }
+    }
+
+    private boolean isConfigured() {
+        return rules.statusSessions().contains(session.getProfile().name());
+    }
+
+    private TradingCalendar.Phase findPhase(long epochNs) {
+        if (epochNs < phaseStartNs || epochNs >= phase.endNs()) {
+            phase = calendar.findPhase(epochNs);
+            phaseStartNs = epochNs;
+        }
+        return phase;
+    }
+}
