@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonValue;
 import io.holdfast.cli.Output;
 import io.holdfast.cli.Output.Row;
 import io.holdfast.config.file.InstrumentsFile;
+import io.holdfast.fix.venue.RegulatoryFieldWriter;
 import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.FixVersion;
 import io.holdfast.protocol.sbe.MessageHeaderDecoder;
@@ -12,6 +13,7 @@ import io.holdfast.protocol.sbe.ReportDecoder;
 import io.holdfast.protocol.sbe.ReportEncoder;
 import java.util.List;
 import java.util.Locale;
+import java.util.stream.Collectors;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /** The columns of a report, which the export and the audit trail share. */
@@ -67,7 +69,15 @@ final class ReportRows {
                 .addValue("leaves_quantity", decoder.leavesQuantity())
                 .addValue("last_quantity", decoder.lastQuantity())
                 .addValue("last_price", new Price(decoder.lastPrice()))
-                .addValue("average_price", new Price(decoder.averagePrice()));
+                .addValue("average_price", new Price(decoder.averagePrice()))
+                .addValue("regulatory_fields", formatRegulatoryFields(decoder));
+    }
+
+    /** Joins the fields with {@code |}, and escapes that character and the backslash within a value. */
+    private static String formatRegulatoryFields(ReportDecoder report) {
+        return RegulatoryFieldWriter.listFields(report).stream()
+                .map(field -> field.replace("\\", "\\\\").replace("|", "\\|"))
+                .collect(Collectors.joining("|"));
     }
 
     static String formatEnum(Enum<?> value) {

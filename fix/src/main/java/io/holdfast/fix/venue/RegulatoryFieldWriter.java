@@ -6,6 +6,7 @@ import io.holdfast.protocol.AttributeFormat;
 import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.RegulatoryTags;
 import io.holdfast.protocol.sbe.FixVersion;
+import io.holdfast.protocol.sbe.ReportDecoder;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -13,7 +14,7 @@ import java.util.List;
  * Writes the regulatory fields of a stored message. A drop copy may speak another version than the order's session, so a
  * field or value that the recipient's version lacks is translated if it has a counterpart, and else omitted.
  */
-final class RegulatoryFieldWriter {
+public final class RegulatoryFieldWriter {
     // Values of PartyRole(452), for which FIX 4.2 has ExecBroker(76) and ClientID(109).
     private static final char EXECUTING_FIRM = '1';
     private static final char CLIENT = '3';
@@ -57,8 +58,21 @@ final class RegulatoryFieldWriter {
         }
     }
 
-    /** Returns every regulatory field as {@code tag=value}, whatever the version. */
-    List<String> listFields() {
+    /** Returns every regulatory field of {@code report} as {@code tag=value}, whatever a FIX version can carry. */
+    public static List<String> listFields(ReportDecoder report) {
+        report.sbeRewind().skipClOrdId();
+        report.skipOrigClOrdId();
+        report.skipSymbol();
+        report.skipAccount();
+        if (report.attributesLength() == 0) {
+            return List.of();
+        }
+        StoredAttributes attributes = new StoredAttributes();
+        attributes.wrapField(report.buffer(), report.limit(), report.actingVersion());
+        return new RegulatoryFieldWriter(attributes).listFields();
+    }
+
+    private List<String> listFields() {
         List<String> fields = new ArrayList<>();
         attributes.moveToEntry(AttributeFormat.SEPARATOR_TAG);
         while (attributes.moveToNextEntry()) {

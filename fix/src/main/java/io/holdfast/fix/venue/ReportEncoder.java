@@ -12,7 +12,6 @@ import io.holdfast.protocol.sbe.Reason;
 import io.holdfast.protocol.sbe.ReportDecoder;
 import io.holdfast.protocol.sbe.ReportKind;
 import io.holdfast.protocol.sbe.RequestType;
-import java.util.List;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -49,12 +48,6 @@ public final class ReportEncoder {
             case PendingNoticeDecoder.TEMPLATE_ID -> notice.transactTimeNs();
             default -> businessReject.transactTimeNs();
         };
-    }
-
-    /** Returns the regulatory fields as {@code tag=value}, including those that a FIX version cannot carry. */
-    public List<String> listRegulatoryFields(DirectBuffer buffer, int offset) {
-        attributes.wrapField(buffer, wrapTexts(buffer, wrapMessage(buffer, offset)), header.version());
-        return regulatoryFields.listFields();
     }
 
     /**

@@ -10,7 +10,9 @@ import io.holdfast.fix.codec.Tags;
 import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.RegulatoryTags;
 import io.holdfast.protocol.sbe.FixVersion;
+import io.holdfast.protocol.sbe.MessageHeaderDecoder;
 import io.holdfast.protocol.sbe.Reason;
+import io.holdfast.protocol.sbe.ReportDecoder;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
@@ -77,7 +79,8 @@ class RegulatoryFieldsTest {
         assertThat(translate("D", Frames.ORDER + parties)).isEqualTo(RequestTranslator.REJECTED);
         assertThat(translator.getRefTag()).isEqualTo(Tags.NO_PARTY_IDS);
         assertThat(translate("F", "11=B|41=A|55=S|54=1|526=S|" + parties)).isPositive();
-        assertThat(new ReportEncoder().listRegulatoryFields(StoredMessages.createRefusal(request), 0))
+        assertThat(RegulatoryFieldWriter.listFields(new ReportDecoder()
+                        .wrapAndApplyHeader(StoredMessages.createRefusal(request), 0, new MessageHeaderDecoder())))
                 .containsExactly("526=S");
     }
 

@@ -82,9 +82,10 @@ final class FirmChecker {
                                 * instruments.get(event.getSymbol()).tickSize());
             }
             if (VenueChecker.changesOrder(report) && prices.containsKey(report.getOrderIdHash())) {
-                long notional = prices.get(report.getOrderIdHash()) * report.getLeavesQuantity();
-                changes.add(new NotionalChange(
-                        report.getExecId(), notional - notionals.put(report.getOrderIdHash(), notional)));
+                long amount = prices.get(report.getOrderIdHash()) * report.getLeavesQuantity()
+                        - notionals.get(report.getOrderIdHash());
+                notionals.getAndAdd(report.getOrderIdHash(), amount);
+                changes.add(new NotionalChange(report.getExecId(), amount));
             }
         });
     }

@@ -11,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.holdfast.cli.local.Launcher;
 import io.holdfast.config.InstrumentDefinition;
 import io.holdfast.config.file.BrokersFile;
+import io.holdfast.platform.NodeId;
 import io.holdfast.systemtests.fixture.CommandRun;
 import io.holdfast.systemtests.fixture.FixClient;
 import io.holdfast.systemtests.fixture.ReceivedMessage;
@@ -160,6 +161,25 @@ class VenueControlsTest {
         broker.expectResponse(formatReplace("B", "?", symbol, 2, "5").replace("41=?", orderId), "150=5|41=A");
         broker.expectResponse(formatCancel("C", "?", symbol).replace("41=?", orderId), "150=4|41=B|" + orderId);
         broker.expectResponse(formatCancel("D", "?", symbol).replace("41=?", orderId), "35=9|102=0|41=C");
+    }
+
+    @Test
+    void heldCancelByOrderIdGetsTrueNoticeAndItsOutcome() {
+        try (FixClient broker = cluster.logOnNewSession(0)) {
+            String orderId = "37="
+                    + broker.expectResponse(formatBuy("A", symbol, 7, "5"), "150=0")
+                            .getValue(37);
+
+            cluster.getNodes().killNode(NodeId.ofMatcher(0));
+            try {
+                broker.expectResponse(
+                        formatCancel("C", "?", symbol).replace("41=?", orderId), "150=6|151=7|" + orderId);
+            } finally {
+                cluster.startAllNodes();
+            }
+
+            broker.expectMessage("150=4|11=C|41=A");
+        }
     }
 
     @Test
