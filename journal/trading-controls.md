@@ -29,14 +29,19 @@ changes is drained in the background instead. It does not share the sweep queue,
 close only after a million expiries. Each message has the state at its writing, not at the change: otherwise a fresh answer
 could be followed by a stale announcement. A SecurityList is a mass status job, and shares its limits.
 
+At first only a change between open and closed was announced. In 15 of 501 seeds no entry fell into a closed period, as in an
+outage overnight, so brokers kept a closing time that had passed. The phase's end is now compared too.
+
 ## Price bands
 
 Refusing passive orders outside the band too would refuse harmless far bids, and would not spare the check in matching, because
 the band moves. The band is fixed when an order arrives: if it followed each fill, one order could walk the book without
 bound. For a market order it is only another limit key, so fill-or-kill needed no change.
 
-Trading cannot leave a sell below the band, because the last price never passes a resting order. An operator's new reference
-price can. Cancelling the incoming order then would block the book until the owner reacts, so the resting order is cancelled.
+Wrong guess: that trading cannot leave a buy above the band, because the last price never passes a resting order. Seed
+1000000156 had a buy at the top of the band that filled at the bottom, and whose remainder rested above the new band. Its limit
+price now becomes the reference. An operator's new reference price can still leave an order there.
+Cancelling the incoming order then would block the book until the owner reacts, so the resting order is cancelled.
 
 ## Open notional
 

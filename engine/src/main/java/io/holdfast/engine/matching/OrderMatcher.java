@@ -108,8 +108,7 @@ final class OrderMatcher {
 
     private void clearNextMaker() {
         int maker = books.getFirstOrder(taker.makerBook, taker.maxMakerKey);
-        Instrument instrument = state.instruments.getInstrument(orders.getInstrumentIndex(taker.order));
-        if (maker == 0 || !state.bands.isBeyondBand(instrument, taker.isMakerBuy, orders.getPrice(maker))) {
+        if (maker == 0 || !isBeyondBand(maker)) {
             startMatching();
         } else if (state.barriers.isCancelled(orders.getSessionId(maker), maker)) {
             removeCancelledMakers(maker);
@@ -263,6 +262,10 @@ final class OrderMatcher {
     private void restOrCancelTaker() {
         int order = taker.order;
         if (orders.canRest(order)) {
+            if (taker.hasBand && isBeyondBand(order)) {
+                // Its own fills at better prices have moved the band away from it.
+                state.bands.setReferencePrice(orders.getInstrumentIndex(order), orders.getPrice(order));
+            }
             state.sessionOrders.addOrder(taker.sessionId, order);
             if (books.addOrder(taker.sessionId, order)) {
                 extender.startForAddedOrder(order);
@@ -273,6 +276,13 @@ final class OrderMatcher {
         } else {
             cancelTaker(Reason.UNFILLED_REMAINDER);
         }
+    }
+
+    private boolean isBeyondBand(int order) {
+        return state.bands.isBeyondBand(
+                state.instruments.getInstrument(orders.getInstrumentIndex(order)),
+                orders.isBuy(order),
+                orders.getPrice(order));
     }
 
     private void cancelTaker(Reason reason) {

@@ -1,5 +1,6 @@
 package io.holdfast.engine.matching;
 
+import io.holdfast.engine.memory.LongTable;
 import io.holdfast.engine.memory.PagedRegion;
 import io.holdfast.engine.memory.StateMemory;
 import io.holdfast.protocol.TradingCalendar;
@@ -16,6 +17,10 @@ final class TradingHours {
     private static final int CALENDAR = 8;
 
     private final PagedRegion region;
+
+    /** The end of the phase that the subscribers were last told of. */
+    private final LongTable phaseEnd;
+
     private @Nullable TradingCalendar calendar;
     private boolean isOpen;
 
@@ -25,6 +30,7 @@ final class TradingHours {
 
     TradingHours(StateMemory memory) {
         region = memory.getRegion("matching.calendar");
+        phaseEnd = new LongTable(memory, "matching.calendar.phaseEnd", 1);
         isOpen = region.getInt(IS_CLOSED) == 0;
         if (region.getInt(CALENDAR_LENGTH) != 0) {
             loadCalendar();
@@ -52,7 +58,7 @@ final class TradingHours {
         loadCalendar();
     }
 
-    /** Returns whether the venue has opened or closed. The log time may also step back. */
+    /** Returns whether the venue has opened or closed, or will do so at another time than before. The log time may also step back. */
     boolean advanceTime(long timestampNs) {
         if (calendar == null || (timestampNs >= checkedNs && timestampNs < nextChangeNs)) {
             return false;
@@ -63,7 +69,9 @@ final class TradingHours {
         checkedNs = timestampNs;
         nextChangeNs = phase.endNs();
         region.putInt(IS_CLOSED, isOpen ? 0 : 1);
-        return isOpen != wasOpen;
+        boolean hasSameEnd = phaseEnd.getValue(0, 0) == nextChangeNs;
+        phaseEnd.setValue(0, 0, nextChangeNs);
+        return isOpen != wasOpen || !hasSameEnd;
     }
 
     private void loadCalendar() {

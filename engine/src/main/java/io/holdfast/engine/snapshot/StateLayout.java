@@ -44,7 +44,7 @@ public final class StateLayout {
                 held-requests.range-applied.lists held-requests.range-applied.nodes held-requests.range-histories
                 gateways moving-sessions matching.clOrdIds.links matching.ordersById matching.positions.clOrdIds matching.positions.sessions
                 matching.calendar matching.firms matching.priceBands matching.statusChanges matching.subscribers
-                matching.subscriptions matching.subscriptions.buckets matching.subscriptions.overflow
+                matching.subscriptions matching.subscriptions.buckets matching.subscriptions.overflow matching.calendar.phaseEnd
                 """);
     }
 

@@ -76,6 +76,12 @@ class PriceBandTest {
     }
 
     @Test
+    void remainderThatItsOwnFillsLeaveBeyondTheBandBecomesItsCentre() {
+        fixture.submitRequests(createSell(1, "s", 1, 90), createBuy(0, "b", 2, 110));
+        assertReports(fixture.submitRequests(createSell(1, "m", 1, 0)), "m 0/0", "m F/2 1@110", "b F/2 1@110");
+    }
+
+    @Test
     void narrowBandAllowsOneTick() {
         defineBand(1, 100);
         assertReports(

@@ -61,6 +61,20 @@ class TradingHoursTest {
     }
 
     @Test
+    void subscriberLearnsOfNewPeriodAlsoIfNoEntryFellBetweenTheTwo() {
+        fixture.defineCalendar(new TradingCalendar(
+                List.of(new TradingCalendar.Period(0, 10, 20), new TradingCalendar.Period(0, 30, 40)), List.of()));
+        advanceToSecond(10);
+        fixture.submitRequests(createRequest(RequestType.TRADING_SESSION_STATUS, 0, "id", '1'));
+
+        advanceToSecond(30);
+
+        assertThat(fixture.finishBackgroundWork())
+                .map(TradingHoursTest::formatStatus)
+                .containsExactly("0 id  o");
+    }
+
+    @Test
     void securityListHasEachInstrumentAndThenEachNewOne() {
         List<TestReport> list = fixture.submitRequests(createRequest(RequestType.SECURITY_LIST, 0, "list", '1'));
         assertThat(list)

@@ -56,24 +56,48 @@ final class PriceBandChecker {
     private static void checkSymbol(List<Fill> fills, int basisPoints, long cutoffEpochNs, Findings findings) {
         fills.sort(Comparator.comparingLong(fill -> fill.report.getExecId()));
         Fill previous = fills.getFirst();
-        long referenceTicks = 0;
+        List<Integer> referenceTicks = List.of();
         for (Fill fill : fills) {
             if (fill.report.getTradeId() == previous.report.getTradeId()) {
                 continue;
             }
-            referenceTicks = fill.isOfSameRequest(previous) ? referenceTicks : previous.report.getPriceTicks();
-            long widthTicks = Math.max(1, referenceTicks * basisPoints / BASIS_POINTS_PER_UNIT);
-            if (referenceTicks != 0
-                    && Math.abs(fill.report.getPriceTicks() - referenceTicks) > widthTicks
+            referenceTicks =
+                    fill.isOfSameRequest(previous) ? referenceTicks : listReferenceTicks(previous, basisPoints);
+            if (!referenceTicks.isEmpty()
+                    && referenceTicks.stream()
+                            .allMatch(ticks -> isOutsideBand(fill.report.getPriceTicks(), ticks, basisPoints))
                     && fill.session.isOwnReportBefore(fill.report, cutoffEpochNs)) {
                 findings.addViolation(
                         ViolationKind.PRICE_BAND_EXCEEDED,
                         fill.report,
-                        "of %s at %d ticks, reference price %d"
+                        "of %s at %d ticks, reference price %s"
                                 .formatted(
                                         fill.session.getProfile().name(), fill.report.getPriceTicks(), referenceTicks));
             }
             previous = fill;
         }
+    }
+
+    /**
+     * Returns the price of an incoming order's last fill, and its limit price if a remainder may rest there outside the band. A
+     * reused ClOrdID has two requests.
+     */
+    private static List<Integer> listReferenceTicks(Fill fill, int basisPoints) {
+        List<Integer> referenceTicks = new ArrayList<>(List.of(fill.report.getPriceTicks()));
+        Event request = new Event();
+        for (int index = fill.report.getClOrdId();
+                index > 0 && fill.report.getLeavesQuantity() > 0;
+                index = request.getLink()) {
+            if (!new OrderState(fill.session.getEvent(index, request), fill.report).isImmediate()
+                    && isOutsideBand(request.getPriceTicks(), fill.report.getPriceTicks(), basisPoints)) {
+                referenceTicks.add(request.getPriceTicks());
+            }
+        }
+        return referenceTicks;
+    }
+
+    private static boolean isOutsideBand(int priceTicks, long referenceTicks, int basisPoints) {
+        return Math.abs(priceTicks - referenceTicks)
+                > Math.max(1, referenceTicks * basisPoints / BASIS_POINTS_PER_UNIT);
     }
 }

@@ -3,6 +3,7 @@ package io.holdfast.systemtests.clients;
 import static io.holdfast.systemtests.fixture.CommandRun.runCommand;
 import static io.holdfast.systemtests.fixture.Orders.GOOD_TILL_CANCEL;
 import static io.holdfast.systemtests.fixture.Orders.formatBuy;
+import static io.holdfast.systemtests.fixture.Orders.formatCancel;
 import static io.holdfast.systemtests.fixture.Orders.formatOrder;
 import static io.holdfast.systemtests.fixture.Orders.formatReplace;
 import static io.holdfast.systemtests.fixture.Orders.formatSell;
