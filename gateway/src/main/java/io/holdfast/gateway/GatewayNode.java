@@ -94,12 +94,7 @@ public final class GatewayNode implements Agent {
         metrics = new GatewayMetrics(environment.getClock());
         records = new RecordStream(environment);
         ClusterClient.Options options = new ClusterClient.Options(
-                index,
-                matcherCount,
-                config.gateways().size(),
-                maxInFlightCount,
-                maxBatchLength,
-                config.maxClusterVersion());
+                index, matcherCount, maxInFlightCount, maxBatchLength, config.maxClusterVersion());
         client = new ClusterClient(options, environment, records, new Listener(), metrics);
         GatewaySettings settings = config.gatewaySettings();
         clock = new LoopClock(environment.getClock());

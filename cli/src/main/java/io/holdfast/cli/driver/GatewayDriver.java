@@ -54,12 +54,7 @@ final class GatewayDriver implements Agent, ClusterListener {
         records = new RecordStream(environment);
         int matcherCount = config.matchers().size();
         ClusterClient.Options options = new ClusterClient.Options(
-                nodeId.index(),
-                matcherCount,
-                config.gateways().size(),
-                GatewayNode.DEFAULT_MAX_IN_FLIGHT_COUNT,
-                Messages.MAX_BATCH_LENGTH,
-                config.maxClusterVersion());
+                nodeId.index(), matcherCount, GatewayNode.DEFAULT_MAX_IN_FLIGHT_COUNT, Messages.MAX_BATCH_LENGTH);
         client = new ClusterClient(options, environment, records, this, new GatewayMetrics(environment.getClock()));
         transport = new LinkTransport(
                 environment,

@@ -9,6 +9,7 @@ import io.holdfast.platform.DurationSampler;
 import io.holdfast.platform.Environment;
 import io.holdfast.platform.link.Link;
 import io.holdfast.platform.link.LinkHandler;
+import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.CommitPositionDecoder;
 import io.holdfast.protocol.sbe.HeldCopiesCommittedDecoder;
@@ -41,13 +42,8 @@ public final class ClusterClient implements LinkHandler, RecordStream.EntryConsu
     /** That window grows with the backlog, so that a busy or distant gateway drains it as fast as the others. */
     private static final int BACKLOG_ROUND_TRIP_COUNT = 32;
 
-    private static final int MIN_BATCHES_PER_COMMIT = 4;
-    private static final int MAX_BATCHES_PER_COMMIT = 8;
-
-    /** Each further group of this many gateways lengthens the batch interval, so that the leader gets no more segments. */
-    private static final int GATEWAY_GROUP_SIZE = 12;
-
-    private static final long MAX_BATCH_INTERVAL_PER_GROUP_NS = 1_000_000;
+    private static final int BATCHES_PER_COMMIT = 8;
+    private static final long MAX_BATCH_INTERVAL_NS = 1_000_000;
     private static final int SMOOTHED_COMMIT_COUNT = 16;
 
     private final int clientId;
@@ -63,7 +59,8 @@ public final class ClusterClient implements LinkHandler, RecordStream.EntryConsu
     private final int recordSlotCount;
     private final FailoverLog failoverLog;
     private final DurationSampler commitSampler;
-    private final BatchInterval batchInterval;
+    private final BatchInterval batchInterval =
+            new BatchInterval(BATCHES_PER_COMMIT, 0, MAX_BATCH_INTERVAL_NS, SMOOTHED_COMMIT_COUNT);
     private final MessageHeaderDecoder headerDecoder = new MessageHeaderDecoder();
     private final MatcherStatusDecoder statusDecoder = new MatcherStatusDecoder();
     private final CommitPositionDecoder positionDecoder = new CommitPositionDecoder();
@@ -88,12 +85,11 @@ public final class ClusterClient implements LinkHandler, RecordStream.EntryConsu
 
     /** The sizes of a {@link ClusterClient}. {@code maxInFlightCount} is a power of two. */
     public record Options(
-            int clientId,
-            int matcherCount,
-            int gatewayCount,
-            int maxInFlightCount,
-            int maxBatchLength,
-            int maxClusterVersion) {}
+            int clientId, int matcherCount, int maxInFlightCount, int maxBatchLength, int maxClusterVersion) {
+        public Options(int clientId, int matcherCount, int maxInFlightCount, int maxBatchLength) {
+            this(clientId, matcherCount, maxInFlightCount, maxBatchLength, ClusterVersion.LATEST);
+        }
+    }
 
     public ClusterClient(
             Options options,
@@ -112,12 +108,6 @@ public final class ClusterClient implements LinkHandler, RecordStream.EntryConsu
         inFlight = new InFlightRequests(options.maxInFlightCount(), options.maxBatchLength());
         recordSlotCount = options.maxInFlightCount() / 8;
         failoverLog = new FailoverLog(metrics);
-        int groupCount = Math.ceilDiv(options.gatewayCount(), GATEWAY_GROUP_SIZE);
-        batchInterval = new BatchInterval(
-                Math.max(MIN_BATCHES_PER_COMMIT, MAX_BATCHES_PER_COMMIT / groupCount),
-                0,
-                groupCount * MAX_BATCH_INTERVAL_PER_GROUP_NS,
-                SMOOTHED_COMMIT_COUNT);
         commitSampler = new DurationSampler(latencyNs -> {
             metrics.commitLatency.recordDuration(latencyNs);
             batchInterval.onCommit(latencyNs);
