@@ -73,6 +73,11 @@ final class ReportRouter implements ReportSink {
         streams.prefetchStreamEnds(sessionIds, sessionCount, queue);
     }
 
+    @Override
+    public void prefetchStore(int reportCount, PrefetchQueue queue) {
+        store.prefetchEnd(reportCount, queue);
+    }
+
     private boolean isOrderEvent(DirectBuffer buffer, int offset) {
         report.wrap(buffer, offset + Messages.HEADER_LENGTH, ReportDecoder.BLOCK_LENGTH, ReportDecoder.SCHEMA_VERSION);
         return Messages.isOrderEvent(report);

@@ -80,7 +80,8 @@ final class StateLifecycle implements Agent {
         this.listener = listener;
         this.allocator = allocator;
         this.blockPool = new BlockPool(allocator, config.snapshot());
-        this.stageWorkers = IntStream.range(1, config.pipeline().threadCount())
+        this.stageWorkers = IntStream.range(
+                        1, config.pipeline().threadCount() + config.pipeline().shardCount())
                 .mapToObj(index -> workerFactory.apply("engine-stage-" + index))
                 .toList();
         this.writeWorker = workerFactory.apply("report-writer");

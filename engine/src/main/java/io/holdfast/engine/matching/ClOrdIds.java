@@ -102,11 +102,17 @@ final class ClOrdIds {
 
     /** Stores an unused ClOrdID, which leads to {@code order} unless that is 0, and returns its handle. */
     int addClOrdId(int sessionId, Text text, int hash, int order) {
-        int clOrdId = texts.addText(sessionId, text, order != 0 ? order : ~counters.getDay());
-        index.addHandle(hash, clOrdId);
+        int clOrdId = addUnlinkedClOrdId(sessionId, text, hash, order);
         if (order != 0) {
             chains.linkClOrdId(clOrdId, order);
         }
+        return clOrdId;
+    }
+
+    /** Like {@link #addClOrdId}, but the caller must add the ClOrdID to its order's chain. */
+    int addUnlinkedClOrdId(int sessionId, Text text, int hash, int order) {
+        int clOrdId = texts.addText(sessionId, text, order != 0 ? order : ~counters.getDay());
+        index.addHandle(hash, clOrdId);
         return clOrdId;
     }
 

@@ -13,6 +13,8 @@ import io.holdfast.protocol.sbe.Flag;
 import io.holdfast.protocol.sbe.OrderRequestDecoder;
 import io.holdfast.protocol.sbe.Reason;
 import io.holdfast.protocol.sbe.RequestType;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The deterministic matching state machine: the same calls on the same {@link StateMemory} give the same reports.
@@ -26,6 +28,7 @@ public final class MatchingEngine {
     private static final int RECLAIMED_RECORDS_PER_ORDER = 4;
 
     private final MatchingState state;
+    private final ReportSink sink;
     private final StorageQuota quota;
     private final ReportWriter reports;
     private final OrderMatcher matcher;
@@ -37,6 +40,7 @@ public final class MatchingEngine {
     private final OpenOrderScanner scanner;
     private final RequestPrefetcher prefetcher;
     private final RequestStages stages;
+    private final @Nullable ShardedMatcher shards;
     private final Request groupRequest = new Request();
     private final Request heldRequest = new Request();
     private final Request version2HeldRequest = new Request();
@@ -51,6 +55,7 @@ public final class MatchingEngine {
     }
 
     MatchingEngine(StateMemory memory, ReportSink sink, PipelineConfig pipeline, WorkLimits limits) {
+        this.sink = sink;
         stages = new RequestStages(memory, pipeline);
         quota = new StorageQuota(memory, sink::countRetainedReports);
         quantum = limits.quantum();
@@ -66,6 +71,17 @@ public final class MatchingEngine {
         reclaimer = new MemoryReclaimer(memory, state);
         scanner = new OpenOrderScanner(state, reclaimer, reports);
         prefetcher = new RequestPrefetcher(state, sink);
+        shards = pipeline.shardCount() == 0
+                ? null
+                : new ShardedMatcher(
+                        state,
+                        validator,
+                        handler,
+                        this::areSymbolsIndependent,
+                        Stream.generate(() ->
+                                        new SymbolShard(memory, state, sink, quota, statusPublisher, sweeps, pipeline))
+                                .limit(pipeline.shardCount())
+                                .toList());
     }
 
     /** Adds or updates a session. IDs are dense from 0. Only the fixed-size fields of {@code definition} are read. */
@@ -118,6 +134,10 @@ public final class MatchingEngine {
         return stages;
     }
 
+    public @Nullable ShardedMatcher getShards() {
+        return shards;
+    }
+
     /** Loads what {@code group} will need into the CPU cache, together with the lines in {@code queue}. */
     public void startGroup(RequestGroup group, PrefetchQueue queue) {
         requireFinishedRequest();
@@ -125,7 +145,15 @@ public final class MatchingEngine {
             state.clOrdIds.shareHashSeed(stages.getDecoder());
         }
         stages.clOrdIdIndex.startGroup(group);
-        prefetcher.prefetchGroup(group, queue);
+        if (shards != null && shards.isActive()) {
+            prefetcher.prefetchGroup(group, queue);
+            prefetcher.skipBooks(queue);
+        } else {
+            prefetcher.prefetchBookRoots(group.bookVisits, queue);
+            prefetcher.prefetchGroup(group, queue);
+            prefetcher.prefetchBooks(group.bookVisits, queue);
+            sink.prefetchStore(group.size, queue);
+        }
     }
 
     /** Returns an order of the started group, in an object that the next call reuses. */
@@ -363,6 +391,11 @@ public final class MatchingEngine {
             throw new IllegalStateException(
                     "the request with inboundSeqNum " + request.inboundSeqNum + " is unfinished");
         }
+    }
+
+    /** Without background work no open order is logically cancelled, and no stored ClOrdID is released. */
+    private boolean areSymbolsIndependent() {
+        return state.isVersion3Active() && !hasBackgroundWork() && quota.getMaxReportCount() == StorageQuota.UNLIMITED;
     }
 
     /** The open-order count includes logically cancelled orders, which must not cause a refusal. */

@@ -90,9 +90,15 @@ final class Orders extends RecordPool {
         long pointer = getRecordWritePointer(order);
         UnsafeApi.putLong(pointer + PRICE, request.price);
         UnsafeApi.putInt(pointer + QUANTITY, request.quantity);
-        if (!request.account.isEmpty() || !request.attributes.isEmpty()) {
+        if (changesAccount(order, request) || !request.attributes.isEmpty()) {
             setAccountAndAttributes(order, request);
         }
+    }
+
+    boolean changesAccount(int order, Request request) {
+        return !request.account.isEmpty()
+                && (getAccountHandle(order) == 0
+                        || !texts.holdsText(getAccountHandle(order), request.sessionId, request.account));
     }
 
     /** Tells whether {@link #setTerms} could keep the order's attributes beside those of {@code request}. */

@@ -3,6 +3,7 @@ package io.holdfast.engine.matching;
 import io.holdfast.engine.matching.table.RecordPool;
 import io.holdfast.engine.memory.PrefetchQueue;
 import io.holdfast.engine.memory.StateMemory;
+import java.util.function.BiFunction;
 import java.util.function.IntPredicate;
 
 /**
@@ -42,8 +43,12 @@ final class PriceLevels {
     private boolean isRemovalStopped;
 
     PriceLevels(StateMemory memory) {
-        levels = new RecordPool(memory, "matching.levels", LEVEL_SIZE);
-        nodes = new RecordPool(memory, "matching.levelNodes", NODE_SIZE);
+        this((name, recordSize) -> new RecordPool(memory, name, recordSize));
+    }
+
+    PriceLevels(BiFunction<String, Integer, RecordPool> poolFactory) {
+        levels = poolFactory.apply("matching.levels", LEVEL_SIZE);
+        nodes = poolFactory.apply("matching.levelNodes", NODE_SIZE);
     }
 
     RecordPool getLevelRecords() {

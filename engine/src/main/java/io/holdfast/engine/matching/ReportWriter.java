@@ -83,7 +83,7 @@ final class ReportWriter {
     void reportMassStatus(Request request, int order, boolean isLast) {
         report.setEvent(RequestType.MASS_STATUS, request.inboundSeqNum, FixCodes.EXEC_ORDER_STATUS, Reason.NONE);
         report.setLastInResponse(isLast);
-        encodeOrder(order);
+        encodeOrder(order, 0);
         publishAnswer(
                 request, orders.getSessionId(order), orders.loadClOrdId(order, orderClOrdId), request.origClOrdId);
     }
@@ -158,7 +158,7 @@ final class ReportWriter {
     private void encodeOrderOrRequest(Request request, int order) {
         symbol = request.symbol;
         if (order != 0) {
-            encodeOrder(order);
+            encodeOrder(order, request.instrument == null ? 0 : request.instrument.index());
             account = account.isEmpty() ? request.account : account;
             return;
         }
@@ -170,10 +170,13 @@ final class ReportWriter {
         report.setFills(0, 0, 0);
     }
 
-    /** An order that was rejected for its symbol has no instrument, and keeps the symbol of the current request. */
-    private void encodeOrder(int order) {
+    /**
+     * An order that was rejected for its symbol has no instrument, and keeps the symbol of the current request. So does one of
+     * {@code requestInstrumentIndex}, which saves a cache miss.
+     */
+    private void encodeOrder(int order, int requestInstrumentIndex) {
         int instrumentIndex = orders.getInstrumentIndex(order);
-        if (instrumentIndex != 0) {
+        if (instrumentIndex != requestInstrumentIndex && instrumentIndex != 0) {
             symbol = instruments.getInstrument(instrumentIndex).symbol();
         }
         if (orders.hasAccountOrAttributes(order)) {
@@ -201,7 +204,7 @@ final class ReportWriter {
 
     private void publishOrder(int order, Text origClOrdId, ReportSink target) {
         int sessionId = orders.getSessionId(order);
-        encodeOrder(order);
+        encodeOrder(order, 0);
         report.setTexts(sessionId, orders.loadClOrdId(order, orderClOrdId), origClOrdId, symbol, account);
         report.publishReport(target, sessionId, orderAttributes, state.isVersion2Active());
     }

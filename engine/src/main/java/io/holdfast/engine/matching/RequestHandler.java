@@ -5,7 +5,7 @@ import io.holdfast.protocol.sbe.Reason;
 import io.holdfast.protocol.sbe.RequestType;
 
 /** Deduplicates, validates, applies and answers one request. It leaves an order that may trade with the matcher. */
-final class RequestHandler {
+class RequestHandler {
     private final MatchingState state;
     private final Orders orders;
     private final ClOrdIds clOrdIds;
@@ -47,6 +47,10 @@ final class RequestHandler {
         }
     }
 
+    boolean canStoreTexts(Request request) {
+        return !request.isTruncated && !clOrdIds.isFull() && !state.texts.isFull();
+    }
+
     /** Makes the ClOrdID of a replace that a gateway refused lead to its order. The latest such refusal decides. */
     private void handleRefusedReplace(Request request) {
         if (request.isTruncated
@@ -77,7 +81,7 @@ final class RequestHandler {
             handleRefusedReplace(request);
             return;
         }
-        if (request.isTruncated || clOrdIds.isFull() || state.texts.isFull()) {
+        if (!canStoreTexts(request)) {
             handleUnstorableUpdate(request);
             return;
         }
@@ -88,11 +92,11 @@ final class RequestHandler {
         } else if (firstUse != 0 && !mayCancelWithReusedClOrdId(request, firstUse)) {
             handleDuplicate(request, clOrdIds.getOrder(firstUse));
         } else if (request.type == RequestType.NEW_ORDER) {
-            handleNewOrder(request, hash);
+            handleNewOrder(request);
         } else if (request.type == RequestType.MASS_CANCEL) {
             handleMassCancel(request, hash);
         } else {
-            handleAmendment(request, hash);
+            amendOrder(request, findAmendedOrder(request));
         }
     }
 
@@ -155,31 +159,50 @@ final class RequestHandler {
         }
     }
 
-    private void handleNewOrder(Request request, int hash) {
+    private void handleNewOrder(Request request) {
         if (request.isFromEarlierDay) {
             refuseUpdate(request, 0, Reason.EXPIRED);
             return;
         }
+
         Instrument instrument = request.instrument;
         Reason reason = validator.validateNewOrder(request, instrument);
-        long orderId = reason == Reason.NONE ? state.counters.allocateOrderId() : 0;
-        int order = orders.createOrder(request, orderId, instrument == null ? 0 : instrument.index());
-        orders.setClOrdId(order, clOrdIds.addClOrdId(request.sessionId, request.clOrdId, hash, order));
         if (reason != Reason.NONE || instrument == null) {
+            int order = createOrder(request, 0, instrument == null ? 0 : instrument.index());
             orders.closeOrder(order, FixCodes.REJECTED, reason, state.counters.getDay());
             refuseUpdate(request, 0, reason);
         } else {
-            if (state.isVersion3Active()) {
-                state.heldCancelTargets.onOrderAccepted(order, orderId);
-            }
-            state.firms.addOrder(request.sessionId, order);
-            reports.reportAnswer(request, order, FixCodes.NEW, Reason.NONE);
-            matcher.setTaker(request.sessionId, order, instrument);
+            startOrder(request, acceptOrder(request, instrument), instrument);
         }
     }
 
-    private void handleAmendment(Request request, int hash) {
-        int order = findAmendedOrder(request);
+    /** Gives a valid new order its OrderID, and returns its handle. {@link #startOrder} must follow. */
+    int acceptOrder(Request request, Instrument instrument) {
+        long orderId = state.counters.allocateOrderId();
+        int order = createOrder(request, orderId, instrument.index());
+        if (state.isVersion3Active()) {
+            state.heldCancelTargets.onOrderAccepted(order, orderId);
+        }
+        state.firms.addOrder(request.sessionId, order);
+        return order;
+    }
+
+    void startOrder(Request request, int order, Instrument instrument) {
+        reports.reportAnswer(request, order, FixCodes.NEW, Reason.NONE);
+        matcher.setTaker(request.sessionId, order, instrument);
+    }
+
+    private int createOrder(Request request, long orderId, int instrumentIndex) {
+        int order = orders.createOrder(request, orderId, instrumentIndex);
+        // An order's first ClOrdID is a chain by itself.
+        orders.setClOrdId(
+                order, clOrdIds.addUnlinkedClOrdId(request.sessionId, request.clOrdId, request.clOrdIdHash, order));
+        return order;
+    }
+
+    /** Applies or refuses a cancel or a replace of {@code order}, which may be 0. */
+    void amendOrder(Request request, int order) {
+        int hash = request.clOrdIdHash;
         Reason reason = validator.validateAmendment(request, order);
         if (reason != Reason.NONE) {
             int namedOrder = state.isVersion2Active() ? order : 0;
@@ -204,7 +227,7 @@ final class RequestHandler {
     }
 
     /** Returns the ClOrdID's handle. One of an earlier day is reusable, and yields to a reusable one of today. */
-    private int storeClOrdId(Request request, int hash, int order) {
+    int storeClOrdId(Request request, int hash, int order) {
         boolean isReusable = request.isFromEarlierDay || request.refusal == Reason.BUSINESS_REJECTED;
         int storedHash = isReusable ? ClOrdIds.toReusableHash(hash) : hash;
         boolean isHidden = request.isFromEarlierDay

@@ -33,9 +33,7 @@ final class SymbolTable {
         long sum = 0;
         for (int index = 0; index < group.size; index++) {
             Instrument instrument = instruments[group.getInstrumentIndex(index)];
-            sum += instrument.index()
-                    + instrument.maxPrice()
-                    + instrument.symbol().getLength();
+            sum += instrument.index() + instrument.maxPrice() + instrument.askBook();
         }
         return sum;
     }

@@ -185,7 +185,8 @@ public final class PagedRegion {
         }
     }
 
-    private void allocateChunks(long address, int length) {
+    /** The threads of symbol shards may write to one region, if it has a reservation. */
+    private synchronized void allocateChunks(long address, int length) {
         ensureCapacity(address, length);
         allocatedChunks.set((int) (address >> chunkShift), (int) ((address + length - 1) >> chunkShift) + 1);
         allocatedPrefixSize = (long) allocatedChunks.nextClearBit(0) << chunkShift;

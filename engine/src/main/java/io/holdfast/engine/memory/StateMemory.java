@@ -17,6 +17,7 @@ public final class StateMemory {
     private final Map<String, PagedRegion> regionsByName = new LinkedHashMap<>();
     private final List<LongSupplier> freeByteSources = new ArrayList<>();
     private @Nullable StateMemory cacheMemory;
+    private @Nullable MemoryCapture lastCapture;
 
     public StateMemory(ChunkAllocator allocator) {
         this.allocator = allocator;
@@ -68,7 +69,13 @@ public final class StateMemory {
 
     /** Captures only {@code regionNames}, whose indexes in that list the sink receives. */
     public MemoryCapture startCapture(List<String> regionNames, PageSink sink) {
-        return new MemoryCapture(regionNames.stream().map(this::getRegion).toList(), sink);
+        lastCapture =
+                new MemoryCapture(regionNames.stream().map(this::getRegion).toList(), sink);
+        return lastCapture;
+    }
+
+    public boolean isBeingCaptured() {
+        return lastCapture != null && !lastCapture.isComplete();
     }
 
     /** Frees every region. The regions must not be used afterwards. */
