@@ -619,6 +619,9 @@
            description="Reports of the day's close are still to come, so a required Logout must wait"/>
     <field name="mayHaveHeldRequests" id="18" type="Flag" sinceVersion="3"
            description="The last connection may have held requests that are not committed"/>
+    <field name="nextOutboundSeqNum" id="40" type="int64" sinceVersion="3" description="Counts the reports that are not yet numbered"/>
+    <field name="wasMoving" id="41" type="Flag" sinceVersion="3"
+           description="The connection before this epoch ended with the Logout of a drain or a move"/>
     <data name="appliedSeqNums" id="19" type="Payload" sinceVersion="3"
            description="A bitmap from nextInboundSeqNum on, of the requests whose resend will get no report"/>
   </sbe:message>
@@ -1050,6 +1053,12 @@
     <field name="commandId" id="1" type="int64"/>
     <field name="reconnectTimeoutS" id="2" type="uint16"/>
     <data name="senderCompId" id="3" type="Text"/>
+  </sbe:message>
+
+  <!-- Tells a gateway to load the orders of a session that is about to move to it. CONFLICT means that it has not finished. -->
+  <sbe:message name="PreloadSession" id="166" sinceVersion="3">
+    <field name="commandId" id="1" type="int64"/>
+    <field name="sessionId" id="2" type="int32"/>
   </sbe:message>
 
   <!-- Asks any node for a ResultPage whose one item is whole lines of a history file, from its end backwards. -->

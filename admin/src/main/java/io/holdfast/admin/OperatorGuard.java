@@ -19,6 +19,7 @@ import io.holdfast.protocol.sbe.ListNumberedMessagesDecoder;
 import io.holdfast.protocol.sbe.ListReportsDecoder;
 import io.holdfast.protocol.sbe.ListSessionsDecoder;
 import io.holdfast.protocol.sbe.OperatorCommandDecoder;
+import io.holdfast.protocol.sbe.PreloadSessionDecoder;
 import io.holdfast.protocol.sbe.QueryCredentialsDecoder;
 import io.holdfast.protocol.sbe.QueryNodeDecoder;
 import io.holdfast.protocol.sbe.ReadArchiveBlockDecoder;
@@ -41,6 +42,10 @@ public final class OperatorGuard implements LinkHandler {
             CheckDefinitionsDecoder.TEMPLATE_ID,
             ListHistoryDecoder.TEMPLATE_ID,
             QueryCredentialsDecoder.TEMPLATE_ID);
+
+    /** The first is recorded when it is applied, and the second only prepares another command. */
+    private static final Set<Integer> UNRECORDED_TEMPLATE_IDS =
+            Set.of(OperatorCommandDecoder.TEMPLATE_ID, PreloadSessionDecoder.TEMPLATE_ID);
 
     private final NodeId nodeId;
     private final Clock clock;
@@ -84,7 +89,7 @@ public final class OperatorGuard implements LinkHandler {
             OperatorReplies.sendResult(link, buffer.getLong(offset + Messages.HEADER_LENGTH), CommandOutcome.FORBIDDEN);
         } else if (!service.onMessage(link, buffer, offset, length)) {
             return false;
-        } else if (templateId != OperatorCommandDecoder.TEMPLATE_ID && link.isOpen()) {
+        } else if (!UNRECORDED_TEMPLATE_IDS.contains(templateId) && link.isOpen()) {
             recorder.recordNodeCommand(clock.getEpochNanos(), operator.name(), nodeId, buffer, offset, length);
         }
         return true;

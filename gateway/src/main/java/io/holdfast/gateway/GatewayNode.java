@@ -113,7 +113,7 @@ public final class GatewayNode implements Agent {
         copyLinks = new CopyLinks(environment, matcherCount, config.getGatewaySet(), client, records, copySender);
         membership = new MembershipView(nodeId, config.getGatewaySet(), copyLinks::setGateways, environment::stopNode);
         sessions = new SessionFactory(
-                settings, clock, client, records, copySender, fetches, directory, orderTable, metrics);
+                settings, clock, client, records, copySender, fetches, directory, orderTable, bufferBudget, metrics);
         logons = new LogonService(
                 clock,
                 client,
@@ -126,7 +126,7 @@ public final class GatewayNode implements Agent {
                 environment.getRandom(),
                 restarter -> new SessionScheduler(sessions, client, records, environment.getClock(), restarter));
         scheduler = logons.getScheduler();
-        router = new MatcherMessageRouter(clock, directory, fetches, logons);
+        router = new MatcherMessageRouter(clock, directory, fetches, logons, sessions.getPreloader());
         ClusterCredentials credentials = config.createCredentials(nodeId);
         transport = new LinkTransport(
                 environment,
@@ -146,7 +146,8 @@ public final class GatewayNode implements Agent {
         History history = new History(environment);
         incidents = new IncidentRecorder(environment.getClock(), history, client, metrics);
         client.setFailoverListener(incidents::recordFailover);
-        OperatorService operators = new OperatorService(client, metrics, fixPort, transport, matcherCount);
+        OperatorService operators =
+                new OperatorService(client, metrics, fixPort, sessions.getPreloader(), transport, matcherCount);
         transport.listen(
                 addresses.getAdminBindAddress(),
                 new AdminLinks(
@@ -198,6 +199,7 @@ public final class GatewayNode implements Agent {
         workCount += client.doWork(nowNs);
         workCount += scheduler.doWork(nowNs);
         workCount += client.transmitRequests();
+        sessions.getPreloader().doWork(nowNs);
         fetches.doWork(nowNs);
         copyLinks.doWork(nowNs);
         records.doWork(nowNs);

@@ -5,6 +5,7 @@ import io.holdfast.gateway.cluster.ReplicaFetches;
 import io.holdfast.gateway.logon.LogonService;
 import io.holdfast.gateway.session.ActiveSession;
 import io.holdfast.gateway.session.LoopClock;
+import io.holdfast.gateway.session.Preloader;
 import io.holdfast.gateway.session.SessionDirectory;
 import io.holdfast.gateway.session.SessionEntry;
 import io.holdfast.protocol.Messages;
@@ -24,6 +25,7 @@ final class MatcherMessageRouter {
     private final SessionDirectory directory;
     private final ReplicaFetches fetches;
     private final LogonService logons;
+    private final Preloader preloader;
     private final MessageHeaderDecoder header = new MessageHeaderDecoder();
     private final ReportDeliveryDecoder delivery = new ReportDeliveryDecoder();
     private final ReportDecoder report = new ReportDecoder();
@@ -33,7 +35,13 @@ final class MatcherMessageRouter {
     private final ResendBatchDecoder resendBatch = new ResendBatchDecoder();
     private final OpenOrdersDecoder openOrders = new OpenOrdersDecoder();
 
-    MatcherMessageRouter(LoopClock clock, SessionDirectory directory, ReplicaFetches fetches, LogonService logons) {
+    MatcherMessageRouter(
+            LoopClock clock,
+            SessionDirectory directory,
+            ReplicaFetches fetches,
+            LogonService logons,
+            Preloader preloader) {
+        this.preloader = preloader;
         this.clock = clock;
         this.directory = directory;
         this.fetches = fetches;
@@ -70,9 +78,11 @@ final class MatcherMessageRouter {
     private void onReport(DirectBuffer buffer, int offset) {
         delivery.wrapAndApplyHeader(buffer, offset, header);
         ActiveSession session = directory.findActive(delivery.sessionId());
+        report.wrapAndApplyHeader(buffer, delivery.limit() + ReportDeliveryDecoder.reportHeaderLength(), header);
         if (session != null) {
-            int reportOffset = delivery.limit() + ReportDeliveryDecoder.reportHeaderLength();
-            session.onReport(delivery.reportIndex(), report.wrapAndApplyHeader(buffer, reportOffset, header));
+            session.onReport(delivery.reportIndex(), report);
+        } else {
+            preloader.onReport(delivery.sessionId(), delivery.reportIndex(), report);
         }
     }
 
@@ -87,6 +97,7 @@ final class MatcherMessageRouter {
             session.onTakenOver();
         }
         logons.onSessionState(entry, state);
+        preloader.onSessionState(state);
         session = entry.getActive();
         if (session != null && state.sessionEpoch() == session.getEpoch()) {
             session.onSessionState(state);

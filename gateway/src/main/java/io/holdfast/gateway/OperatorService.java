@@ -5,6 +5,7 @@ import static io.holdfast.protocol.Messages.HEADER_LENGTH;
 import io.holdfast.admin.OperatorReplies;
 import io.holdfast.gateway.cluster.ClusterClient;
 import io.holdfast.gateway.metrics.GatewayMetrics;
+import io.holdfast.gateway.session.Preloader;
 import io.holdfast.gateway.session.SessionMove;
 import io.holdfast.platform.NodeId;
 import io.holdfast.platform.link.Link;
@@ -19,6 +20,7 @@ import io.holdfast.protocol.sbe.MessageHeaderDecoder;
 import io.holdfast.protocol.sbe.MessageHeaderEncoder;
 import io.holdfast.protocol.sbe.MoveSessionDecoder;
 import io.holdfast.protocol.sbe.NodeStatusEncoder;
+import io.holdfast.protocol.sbe.PreloadSessionDecoder;
 import io.holdfast.protocol.sbe.QueryNodeDecoder;
 import io.holdfast.protocol.sbe.SetMatcherAddressDecoder;
 import java.io.UncheckedIOException;
@@ -36,6 +38,7 @@ final class OperatorService implements LinkHandler {
     private final ClusterClient client;
     private final GatewayMetrics metrics;
     private final FixPort fixPort;
+    private final Preloader preloader;
     private final Transport transport;
     private final int matcherCount;
     private final UnsafeBuffer reply = new UnsafeBuffer(
@@ -44,10 +47,16 @@ final class OperatorService implements LinkHandler {
     private final MessageHeaderEncoder headerEncoder = new MessageHeaderEncoder();
 
     OperatorService(
-            ClusterClient client, GatewayMetrics metrics, FixPort fixPort, Transport transport, int matcherCount) {
+            ClusterClient client,
+            GatewayMetrics metrics,
+            FixPort fixPort,
+            Preloader preloader,
+            Transport transport,
+            int matcherCount) {
         this.client = client;
         this.metrics = metrics;
         this.fixPort = fixPort;
+        this.preloader = preloader;
         this.transport = transport;
         this.matcherCount = matcherCount;
     }
@@ -66,6 +75,7 @@ final class OperatorService implements LinkHandler {
             switch (templateId) {
                 case QueryNodeDecoder.TEMPLATE_ID -> sendStatus(link);
                 case DrainGatewayDecoder.TEMPLATE_ID -> drainGateway(link, message);
+                case PreloadSessionDecoder.TEMPLATE_ID -> preloadSession(link, message);
                 case MoveSessionDecoder.TEMPLATE_ID -> moveSession(link, message);
                 case SetMatcherAddressDecoder.TEMPLATE_ID -> setMatcherAddress(link, message);
                 default -> link.close("unexpected message template " + templateId);
@@ -109,6 +119,14 @@ final class OperatorService implements LinkHandler {
             }
         }
         OperatorReplies.sendResult(link, command.commandId(), outcome);
+    }
+
+    private void preloadSession(Link link, DirectBuffer message) {
+        PreloadSessionDecoder command = new PreloadSessionDecoder().wrapAndApplyHeader(message, 0, headerDecoder);
+        OperatorReplies.sendResult(
+                link,
+                command.commandId(),
+                preloader.requestPreload(command.sessionId()) ? CommandOutcome.OK : CommandOutcome.CONFLICT);
     }
 
     private void moveSession(Link link, DirectBuffer message) {

@@ -67,6 +67,33 @@ class DrainScenarioTest {
     }
 
     @Test
+    void writesTruePendingNoticesFromPreloadedOrders() {
+        Simulation simulation = Scenarios.createSimulation(
+                1,
+                new Scenarios.Scale(3, 2, SESSION_COUNT, 3000, Duration.ofSeconds(3)),
+                MatcherSettings.DEFAULT,
+                ClusterPlan::createSession,
+                3000);
+
+        simulation.runWithFaults(() -> {
+            GatewayMember gateway = simulation.cluster.gateways.getFirst();
+            simulation.markGatewayFault(gateway.id.toString(), 0);
+            simulation.simulator.runFor(300 * MILLISECOND_NS);
+            SimulatedOperator.preloadAllSessions(simulation);
+            simulation.simulator.runFor(200 * MILLISECOND_NS);
+            SimulatedOperator.setDraining(simulation.simulator, gateway, true, 90);
+            simulation.simulator.runFor(200 * MILLISECOND_NS);
+            assertThat(simulation.cluster.gateways.getLast().getCounter("gateway_preloaded_logons"))
+                    .isEqualTo(SESSION_COUNT / 2);
+            simulation.cluster.matchers.forEach(matcher -> matcher.node.pause());
+            simulation.simulator.runFor(2 * SECOND_NS);
+        });
+
+        assertThat(simulation.report.getFailures()).isEmpty();
+        assertThat(getCount(simulation, Counter.PENDING_NOTICES)).isGreaterThan(100);
+    }
+
+    @Test
     void cancelsOrdersOfSessionsThatMissTheTimeoutAlsoAfterRestart() {
         Simulation simulation = createSimulation(1, 200);
 

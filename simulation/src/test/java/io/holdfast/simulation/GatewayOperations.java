@@ -63,9 +63,11 @@ final class GatewayOperations {
         long loadNs = simulation.load.duration().toNanos();
         endNs = simulator.getNowNs() + loadNs;
         for (int count = random.nextInt(1, 8); count > 0; count--) {
+            long delayNs = random.nextLong(loadNs - RETRY_INTERVAL_NS);
             simulator.schedule(
-                    random.nextLong(loadNs - RETRY_INTERVAL_NS),
-                    random.nextBoolean() ? this::drainGateway : this::moveSession);
+                    Math.max(0, delayNs - random.nextLong(3 * RETRY_INTERVAL_NS)),
+                    () -> SimulatedOperator.preloadAllSessions(simulation));
+            simulator.schedule(delayNs, random.nextBoolean() ? this::drainGateway : this::moveSession);
         }
         if (addsGateway || retiresGateway) {
             simulator.schedule(random.nextLong(loadNs), addsGateway ? this::addGateway : this::retireGateway);

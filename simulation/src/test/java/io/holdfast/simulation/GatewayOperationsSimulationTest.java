@@ -16,6 +16,7 @@ class GatewayOperationsSimulationTest {
         batch.runSeeds(GatewayOperations.FIRST_SEED, GatewayOperations.FIRST_SEED + SEED_COUNT - 1, THREAD_COUNT);
 
         assertThat(batch.getFailuresBySeed()).isEmpty();
+        assertThat(batch.getCounts().get("metric gateway_preloaded_logons")).isPositive();
         assertThat(List.of("drain", "move", "add", "retire"))
                 .allSatisfy(name ->
                         assertThat(batch.getCounts().get("operation " + name)).isPositive());

@@ -19,6 +19,7 @@ import io.holdfast.protocol.sbe.MessageHeaderDecoder;
 import io.holdfast.protocol.sbe.MessageHeaderEncoder;
 import io.holdfast.protocol.sbe.MoveSessionEncoder;
 import io.holdfast.protocol.sbe.OperatorCommandEncoder;
+import io.holdfast.protocol.sbe.PreloadSessionEncoder;
 import io.holdfast.protocol.sbe.SetGatewayMembershipEncoder;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
@@ -87,6 +88,24 @@ final class SimulatedOperator implements Agent, LinkHandler {
                 .reconnectTimeoutS(reconnectTimeoutS)
                 .senderCompId(senderCompId);
         sendMessage(simulator, gateway, new UnsafeBuffer(command.buffer(), 0, command.limit()));
+    }
+
+    /** The first step of a drain or a move, at the gateway to which the session is expected to go. */
+    private static void preloadSession(Simulator simulator, GatewayMember gateway, int sessionId) {
+        PreloadSessionEncoder command = new PreloadSessionEncoder()
+                .wrapAndApplyHeader(new ExpandableArrayBuffer(), 0, new MessageHeaderEncoder())
+                .sessionId(sessionId);
+        sendMessage(simulator, gateway, new UnsafeBuffer(command.buffer(), 0, command.limit()));
+    }
+
+    static void preloadAllSessions(Simulation simulation) {
+        for (GatewayMember gateway : simulation.cluster.gateways) {
+            for (int sessionId = 0;
+                    sessionId < simulation.plan.config().sessions().size();
+                    sessionId++) {
+                preloadSession(simulation.simulator, gateway, sessionId);
+            }
+        }
     }
 
     private static void sendMessage(Simulator simulator, ClusterMember target, DirectBuffer message) {

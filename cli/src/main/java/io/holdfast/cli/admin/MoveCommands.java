@@ -10,6 +10,7 @@ import io.holdfast.config.BrokerEntry;
 import io.holdfast.config.ConfigException;
 import io.holdfast.config.file.BrokersFile;
 import io.holdfast.config.file.ClusterFile;
+import io.holdfast.platform.FileStatus;
 import io.holdfast.platform.NodeId;
 import java.util.List;
 import picocli.CommandLine.Command;
@@ -56,7 +57,9 @@ public final class MoveCommands {
             if (isUndo) {
                 createMoves(file, client).undoDrain(gateway);
             } else {
-                createMoves(file, client).drainGateway(gateway);
+                createMoves(file, client)
+                        .drainGateway(
+                                gateway, FileStatus.isPresent(file.getBrokersPath()) ? file.readBrokers() : List.of());
             }
             output.printResult(
                     gateway + (isUndo ? " accepts Logons." : " is drained."),
@@ -76,13 +79,13 @@ public final class MoveCommands {
             SessionMoves mover = createMoves(file, client);
             List<Move> moves = mover.listMoves(file.readBrokers());
             if (!isDryRun) {
-                moves.stream().filter(Move::isPossible).forEach(mover::startMove);
+                mover.startMoves(moves);
             }
             output.printRows(moves.stream()
                     .map(move -> new Row()
                             .addValue("sender_comp_id", move.senderCompId())
                             .addValue("gateway", move.current().toString())
-                            .addValue("primary", move.primary().toString())
+                            .addValue("primary", move.target().toString())
                             .addValue("movable", move.isPossible()))
                     .toList());
         }
@@ -119,7 +122,7 @@ public final class MoveCommands {
                         gateway
                                 + " accepts no Logon, or the session's gateway runs an earlier release; nothing was changed");
             }
-            moves.forEach(mover::startMove);
+            mover.startMoves(moves);
             BrokersFile.putBroker(file.getBrokersPath(), broker);
             output.printResult(
                     senderCompId + " now has the primary address " + broker.host() + ":" + broker.port()

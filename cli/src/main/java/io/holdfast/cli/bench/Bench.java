@@ -163,7 +163,11 @@ final class Bench implements AutoCloseable {
     /** Invalidates {@code figures} if any of {@code disruptions} occurred, or if the load was not offered. */
     static void checkUndisturbed(Figures figures, LoadResult result, List<Counter> disruptions) {
         checkCounters(figures, result, disruptions);
-        if (!result.isLoadOffered()) {
+        checkLoadOffered(figures, result, 0);
+    }
+
+    static void checkLoadOffered(Figures figures, LoadResult result, long excusedCount) {
+        if (!result.isLoadOfferedExcept(excusedCount)) {
             figures.markInvalid(String.format(
                     Locale.ROOT,
                     "the load was not offered: %.0f requests/s, generator lag p99 %.1f ms",

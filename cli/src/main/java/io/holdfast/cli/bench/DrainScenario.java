@@ -61,7 +61,7 @@ final class DrainScenario {
         Measurement measurement = bench.runLoad(figures, plan, steps -> {
             for (NodeId gateway : cluster.listGateways()) {
                 steps.runStep(DRAIN, SETTLE_TIME, () -> {
-                    moves.drainGateway(gateway);
+                    moves.drainGateway(gateway, brokers);
                     steps.getLoad().waitUntilSynchronized();
                 });
                 steps.runStep(REBALANCE, SETTLE_TIME, () -> {
@@ -72,14 +72,18 @@ final class DrainScenario {
             steps.addAnalysis((recording, _) ->
                     recording.sessions().forEach(history -> reconnects.addAll(listReconnects(history))));
         });
-        Bench.checkUndisturbed(figures, measurement.result(), REFUSALS);
+        Bench.checkCounters(figures, measurement.result(), REFUSALS);
+        // A broker sends nothing while it is logged out.
+        long skippedCount = measurement.result().generator().skippedCount();
+        figures.addDiagnostic("skipped_requests", (double) skippedCount);
+        Bench.checkLoadOffered(figures, measurement.result(), skippedCount);
         addFigures(figures, measurement, reconnects);
     }
 
     private static void rebalanceSessions(SessionMoves moves, List<BrokerEntry> brokers, ActiveLoad load) {
         List<SessionMoves.Move> pendingMoves = moves.listMoves(brokers);
         long lossCount = load.getSessionLossCount() + pendingMoves.size();
-        pendingMoves.forEach(moves::startMove);
+        moves.startMoves(pendingMoves);
         if (!Polling.waitUntil(() -> load.getSessionLossCount() >= lossCount, TemporaryCluster.RECOVERY_TIMEOUT)) {
             throw new CommandException("not all of " + pendingMoves.size() + " sessions were logged out");
         }

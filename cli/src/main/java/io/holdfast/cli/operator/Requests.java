@@ -19,6 +19,7 @@ import io.holdfast.protocol.sbe.ListSessionsEncoder;
 import io.holdfast.protocol.sbe.MessageHeaderEncoder;
 import io.holdfast.protocol.sbe.MoveSessionEncoder;
 import io.holdfast.protocol.sbe.OperatorCommandEncoder;
+import io.holdfast.protocol.sbe.PreloadSessionEncoder;
 import io.holdfast.protocol.sbe.QueryCredentialsEncoder;
 import io.holdfast.protocol.sbe.QueryNodeEncoder;
 import io.holdfast.protocol.sbe.RemoveArchivedDaysEncoder;
@@ -142,6 +143,14 @@ public final class Requests {
                 .commandId(commandId)
                 .draining(Messages.toFlag(isDraining))
                 .reconnectTimeoutS(reconnectTimeoutS)
+                .limit());
+    }
+
+    static NodeRequest createPreloadSession(int sessionId) {
+        return commandId -> encodeMessage((buffer, header) -> new PreloadSessionEncoder()
+                .wrapAndApplyHeader(buffer, 0, header)
+                .commandId(commandId)
+                .sessionId(sessionId)
                 .limit());
     }
 

@@ -13,19 +13,34 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Makes sessions log on at another gateway. Cancel-on-disconnect waits {@code reconnectTimeoutS} for each. */
 public record SessionMoves(OperatorClient client, ClusterConfig config, int reconnectTimeoutS) {
     /** Covers two attempts of QuickFIX, whose default ReconnectInterval is 30 s. */
     public static final int DEFAULT_RECONNECT_TIMEOUT_S = 90;
 
+    /** A session that is not preloaded by then moves all the same, and waits longer for its Logon reply. */
+    private static final Duration PRELOAD_TIMEOUT = Duration.ofSeconds(30);
+
     private static final Duration DRAIN_TIMEOUT = Duration.ofMinutes(1);
 
-    /** A session that is logged on at {@code current} and belongs at {@code primary}. */
-    public record Move(String senderCompId, NodeId current, NodeId primary, boolean isPossible) {}
+    /** A session that is logged on at {@code current} and belongs at {@code target}. */
+    public record Move(int sessionId, String senderCompId, NodeId current, NodeId target, boolean isPossible) {}
 
-    /** Drains {@code gateway}, and waits until it has no session. */
-    public void drainGateway(NodeId gateway) {
+    /** Drains {@code gateway}, and waits until it has no session. One that {@code brokers} lacks is expected at the next gateway. */
+    public void drainGateway(NodeId gateway, List<BrokerEntry> brokers) {
+        ClusterStatus cluster = client.getStatus(OperatorClient.STATUS_TIMEOUT);
+        // A drain also works without a leader.
+        if (cluster.findLeader().isPresent()) {
+            Map<String, NodeId> primaries = mapPrimaries(brokers);
+            primaries.values().removeIf(gateway::equals);
+            NodeId backup = NodeId.ofGateway(config.getGatewaySet().findNextMember(gateway.index()));
+            preloadSessions(listMoves(cluster, name -> primaries.getOrDefault(name, backup)).stream()
+                    .filter(move -> move.isPossible() && move.current().equals(gateway))
+                    .toList());
+        }
         client.sendCommand(gateway, Requests.createDrainGateway(true, reconnectTimeoutS), "the drain of " + gateway);
         NodeStatus status =
                 Polling.pollUntil(() -> client.queryNode(gateway), sample -> sample.sessionCount() == 0, DRAIN_TIMEOUT);
@@ -45,30 +60,54 @@ public record SessionMoves(OperatorClient client, ClusterConfig config, int reco
 
     /** Returns the sessions of {@code brokers} that are logged on at another gateway than their primary. */
     public List<Move> listMoves(List<BrokerEntry> brokers) {
+        return listMoves(client.getStatus(OperatorClient.STATUS_TIMEOUT), mapPrimaries(brokers)::get);
+    }
+
+    /** Starts those of {@code moves} that are possible. */
+    public void startMoves(List<Move> moves) {
+        List<Move> possibleMoves = moves.stream().filter(Move::isPossible).toList();
+        preloadSessions(possibleMoves);
+        possibleMoves.forEach(this::startMove);
+    }
+
+    private Map<String, NodeId> mapPrimaries(List<BrokerEntry> brokers) {
         Map<String, NodeId> primaries = new HashMap<>();
         brokers.forEach(broker -> primaries.put(
                 broker.senderCompId(), NodeNames.parseNode(config, NodeId.Kind.GATEWAY, broker.gateway())));
-        ClusterStatus status = client.getStatus(OperatorClient.STATUS_TIMEOUT);
+        return primaries;
+    }
+
+    private void preloadSessions(List<Move> moves) {
+        List<Move> pendingMoves = new ArrayList<>(moves);
+        Polling.waitUntil(
+                () -> {
+                    pendingMoves.removeIf(move ->
+                            client.requestOutcome(move.target(), Requests.createPreloadSession(move.sessionId()))
+                                    != CommandOutcome.CONFLICT);
+                    return pendingMoves.isEmpty();
+                },
+                PRELOAD_TIMEOUT);
+    }
+
+    private List<Move> listMoves(ClusterStatus status, Function<String, @Nullable NodeId> findTarget) {
         List<Move> moves = new ArrayList<>();
         for (SessionInfo session : client.listSessions()) {
             String name = session.definition().senderCompId();
-            NodeId primary = primaries.get(name);
-            if (session.isLoggedOn()
-                    && session.owner() != null
-                    && primary != null
-                    && !primary.equals(session.owner())) {
+            NodeId target = findTarget.apply(name);
+            if (session.isLoggedOn() && session.owner() != null && target != null && !target.equals(session.owner())) {
                 moves.add(new Move(
+                        session.sessionId(),
                         name,
                         session.owner(),
-                        primary,
-                        status.getNode(primary).acceptsLogons() && supportsMoves(status, session.owner())));
+                        target,
+                        status.getNode(target).acceptsLogons() && supportsMoves(status, session.owner())));
             }
         }
         return moves;
     }
 
     /** Has the current gateway log the session out, unless it has left meanwhile. */
-    public void startMove(Move move) {
+    private void startMove(Move move) {
         CommandOutcome outcome = client.requestOutcome(
                 move.current(), Requests.createMoveSession(move.senderCompId(), reconnectTimeoutS));
         if (outcome != CommandOutcome.NOT_FOUND) {

@@ -69,11 +69,14 @@ public final class MovingSessions {
         lowerNextDeadline(deadlineNs);
     }
 
-    void finishMove(int sessionId) {
-        if (getDeadlineNs(sessionId) != NOT_MOVING) {
-            rows.setValue(FIRST_SESSION_ROW + sessionId, 0, NOT_MOVING);
-            rows.addValue(MOVING_COUNT_ROW, 0, -1);
+    /** Returns false if the session was not moving. */
+    boolean finishMove(int sessionId) {
+        if (getDeadlineNs(sessionId) == NOT_MOVING) {
+            return false;
         }
+        rows.setValue(FIRST_SESSION_ROW + sessionId, 0, NOT_MOVING);
+        rows.addValue(MOVING_COUNT_ROW, 0, -1);
+        return true;
     }
 
     private long getDeadlineNs(int sessionId) {

@@ -41,6 +41,9 @@ final class SessionColumns {
     /** The session is orphaned, and its owner has committed all that its journal held. */
     static final int IS_JOURNAL_REPLAYED = 22;
 
+    /** The connection before the accepted Logon ended with the Logout of a drain or a move. */
+    static final int WAS_MOVING = 23;
+
     static final int COLUMN_COUNT = 24;
 
     // Values of CONNECTION.

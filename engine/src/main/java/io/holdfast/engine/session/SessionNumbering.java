@@ -283,7 +283,7 @@ public final class SessionNumbering {
 
     private void openConnection(int clientId, LogonDecoder logon) {
         int sessionId = logon.sessionId();
-        movingSessions.finishMove(sessionId);
+        rows.setFlag(sessionId, SessionColumns.WAS_MOVING, movingSessions.finishMove(sessionId));
         endConnection(sessionId, OPEN);
         rows.addValue(sessionId, EPOCH, 1);
         rows.setValue(sessionId, OWNER_CLIENT_ID, clientId);

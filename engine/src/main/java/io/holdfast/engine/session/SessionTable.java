@@ -116,6 +116,8 @@ public final class SessionTable {
                     .expiriesPending(
                             Messages.toFlag(rows.getFlag(sessionId, IS_RESET_DUE) && areExpiriesPending(sessionId)))
                     .mayHaveHeldRequests(Messages.toFlag(mayHaveHeldRequests(sessionId)))
+                    .nextOutboundSeqNum(getNextOutboundSeqNum(sessionId))
+                    .wasMoving(Messages.toFlag(rows.getFlag(sessionId, SessionColumns.WAS_MOVING)))
                     .nextInboundSeqNum(rows.getValue(sessionId, NEXT_INBOUND_SEQ_NUM));
             encodeLatestAttempt(sessionId, clientId);
         }

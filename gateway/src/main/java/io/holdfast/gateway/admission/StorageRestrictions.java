@@ -31,7 +31,7 @@ public final class StorageRestrictions {
         return (isListed || isExhausted) && nowNs - receivedNs < VALIDITY_NS;
     }
 
-    boolean isReserveUsedUp(long nowNs) {
+    public boolean isReserveUsedUp(long nowNs) {
         return exhaustedAnswerCount >= 2 * RESERVED_ANSWER_COUNT && isExhausted && nowNs - receivedNs < VALIDITY_NS;
     }
 

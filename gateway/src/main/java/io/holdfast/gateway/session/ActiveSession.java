@@ -108,7 +108,7 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
         OutputQueue queue = new OutputQueue(socket, nowNs);
         delivery = new DeliveryTracker(grant, nowNs);
         flow = factory.createOrderFlow(logon);
-        orders = factory.createOrders(this, socket.getBudget());
+        orders = factory.loadOrders(this, logon);
         protocol = factory.createProtocol(this, identity, logon);
         MessageEncoder encoder = factory.createEncoder(entry.getSessionId(), identity);
         outbound = factory.createOutbound(logon, encoder, queue, delivery, this::getDurableInboundSeqNum);
@@ -124,7 +124,7 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
     void start() {
         socket.setListener(this);
         protocol.answerLogon();
-        orders.startLoading(grant);
+
         socket.processInput();
     }
 
@@ -497,7 +497,7 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
         if (!flow.isEmpty()) {
             return true;
         }
-        outbound.appendClosingRecord(reconnectTimeoutS);
+        outbound.appendClosingRecord(protocol.canSendMessage() ? 0 : reconnectTimeoutS);
         orders.releaseOrders();
         flow.releaseBudget();
         state = State.FINISHED;

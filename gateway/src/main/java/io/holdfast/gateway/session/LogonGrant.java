@@ -14,6 +14,7 @@ public record LogonGrant(
         long possResendReportIndex,
         long deliveredReportIndex,
         boolean deliveryUncertain,
+        boolean wasMoving,
         long nextInboundSeqNum,
         BitSet appliedSeqNums) {
     public static LogonGrant decodeGrant(SessionStateDecoder state) {
@@ -28,6 +29,7 @@ public record LogonGrant(
                 state.possResendReportIndex(),
                 state.deliveredReportIndex(),
                 state.deliveryUncertain() == Flag.TRUE,
+                state.wasMoving() == Flag.TRUE,
                 state.nextInboundSeqNum(),
                 BitSet.valueOf(appliedSeqNums));
     }

@@ -31,7 +31,7 @@ final class ReportedOrders implements Fetch {
     private final OrderTracker orderTracker;
     private final MessageHeaderDecoder headerDecoder = new MessageHeaderDecoder();
     private final MessageHeaderEncoder headerEncoder = new MessageHeaderEncoder();
-    private final FetchOwner session;
+    private FetchOwner session;
     private final OrderCache cache;
     private final ByteBudget refusalBudget;
     private final PendingAmendments amendments;
@@ -41,6 +41,9 @@ final class ReportedOrders implements Fetch {
 
     private long cursor;
     private long loadStartNs;
+    /** A page from a replica that lacks this report is fetched again. */
+    private long minReportIndex;
+
     /** The Logon reply waits for no further page. */
     private boolean complete;
 
@@ -66,10 +69,16 @@ final class ReportedOrders implements Fetch {
         this.refusalBudget = refusalBudget;
     }
 
-    /** Starts loading, unless the session has never had a report. */
-    void startLoading(LogonGrant grant) {
+    /** Passes preloaded orders to the session's connection. */
+    void setOwner(FetchOwner owner) {
+        session = owner;
+    }
+
+    /** Starts loading the orders as of the report {@code reportIndex} or later, unless that is 0. */
+    void startLoading(long reportIndex) {
+        minReportIndex = reportIndex;
         loadStartNs = clock.getNowNs();
-        complete = grant.lastReportIndex() == 0;
+        complete = reportIndex == 0;
         if (!complete) {
             fetches.schedule(this);
         }
@@ -124,6 +133,10 @@ final class ReportedOrders implements Fetch {
         }
     }
 
+    boolean hasPagesToLoad() {
+        return !complete || (cursor != 0 && !orderTracker.hasEvictedTodaysOrders(cache));
+    }
+
     boolean isComplete() {
         return complete;
     }
@@ -153,7 +166,7 @@ final class ReportedOrders implements Fetch {
     @Override
     public boolean onReply(DirectBuffer buffer, int offset) {
         OpenOrdersDecoder reply = new OpenOrdersDecoder().wrapAndApplyHeader(buffer, offset, headerDecoder);
-        if (reply.status() != FetchStatus.OK) {
+        if (reply.status() != FetchStatus.OK || reply.lastReportIndex() < minReportIndex) {
             return false;
         }
         if (!complete) {

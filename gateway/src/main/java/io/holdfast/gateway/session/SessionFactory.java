@@ -42,6 +42,7 @@ public final class SessionFactory {
     private final ByteBudget totalLogonBacklog = new ByteBudget(MAX_TOTAL_LOGON_BACKLOG_BYTES);
     private final ByteBudget totalRefusedReplaces = new ByteBudget(MAX_TOTAL_REFUSED_REPLACE_BYTES);
     private final OrderTracker orderTracker;
+    private final Preloader preloader;
     private final RequestTranslator translator;
     private final BusinessRejectWriter rejects = new BusinessRejectWriter();
     private final ReportEncoder reportEncoder = new ReportEncoder();
@@ -56,6 +57,7 @@ public final class SessionFactory {
             ReplicaFetches fetches,
             SessionDirectory directory,
             OrderTable orderTable,
+            ByteBudget bufferBudget,
             GatewayMetrics metrics) {
         this.clock = clock;
         this.client = client;
@@ -70,11 +72,16 @@ public final class SessionFactory {
         recordWriter = new RecordWriter(records);
         orderTracker = new OrderTracker(() -> client.getDayStartNs(clock.getEpochNs()), client::getReportedDayStartNs);
         lateResponder = new LateResponder(clock, client, records, copySender, orderTracker, metrics);
+        preloader = new Preloader(clock, client, directory, owner -> createOrders(owner, bufferBudget));
     }
 
     /** Returns the size of all requests that wait for their first response. */
     public long getQueuedBytes() {
         return totalQueued.getUsedBytes();
+    }
+
+    public Preloader getPreloader() {
+        return preloader;
     }
 
     ActiveSession createSession(SessionScheduler scheduler, AcceptedLogon logon) {
@@ -90,7 +97,20 @@ public final class SessionFactory {
         return new OrderFlow(clock, client, translator, totalQueued, metrics, logon);
     }
 
-    ReportedOrders createOrders(FetchOwner session, ByteBudget bufferBudget) {
+    /** Returns the session's preloaded orders, or starts to load them. */
+    ReportedOrders loadOrders(FetchOwner session, AcceptedLogon logon) {
+        ReportedOrders orders = preloader.takeOrders(logon.entry().getSessionId(), logon.grant());
+        if (orders == null) {
+            orders = createOrders(session, logon.socket().getBudget());
+            orders.startLoading(logon.grant().lastReportIndex());
+        } else {
+            orders.setOwner(session);
+            metrics.preloadedLogons.increment();
+        }
+        return orders;
+    }
+
+    private ReportedOrders createOrders(FetchOwner session, ByteBudget bufferBudget) {
         return new ReportedOrders(
                 clock,
                 fetches.openOrders(),

@@ -8,7 +8,8 @@ import org.junit.jupiter.api.Test;
 class DeliveryTrackerTest {
     @Test
     void countsReportsAsDeliveredOnlyAfterBrokerHasResponded() {
-        DeliveryTracker tracker = new DeliveryTracker(new LogonGrant(1, 1, 1, 5, 9, 0, 5, false, 1, new BitSet()), 0);
+        DeliveryTracker tracker =
+                new DeliveryTracker(new LogonGrant(1, 1, 1, 5, 9, 0, 5, false, false, 1, new BitSet()), 0);
         tracker.onWritten(9, 0);
         assertThat(tracker.getDeliveredReportIndex()).isEqualTo(5);
 

@@ -61,8 +61,14 @@ public record LoadResult(
 
     /** Returns true if the generator kept its schedule and sent the configured rate. */
     public boolean isLoadOffered() {
+        return isLoadOfferedExcept(0);
+    }
+
+    /** Like {@link #isLoadOffered}, but counts {@code excusedCount} further requests as sent. */
+    public boolean isLoadOfferedExcept(long excusedCount) {
         return generator.lagP99Ns() <= MAX_LAG_P99_NS
-                && isCountReached(sentRate * timedSeconds, generator.targetRate() * timedSeconds);
+                && isCountReached(
+                        sentRate * timedSeconds + (double) excusedCount, generator.targetRate() * timedSeconds);
     }
 
     /** Tells whether {@code requestCount} is plausible for Poisson arrivals with a mean of at least {@code expectedCount}. */

@@ -20,6 +20,7 @@ import io.holdfast.systemtests.fixture.CommandRun;
 import io.holdfast.systemtests.fixture.FixClient;
 import io.holdfast.systemtests.fixture.TestCluster;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.channels.SocketChannel;
 import java.nio.file.Files;
@@ -272,7 +273,7 @@ class MaintenanceTest {
     private static SocketChannel openIdleConnection(int port) throws IOException {
         SocketChannel channel = SocketChannel.open();
         channel.configureBlocking(false);
-        channel.connect(new InetSocketAddress(ClusterConfig.LOOPBACK_HOST, port));
+        channel.connect(new InetSocketAddress(InetAddress.ofLiteral(ClusterConfig.LOOPBACK_HOST), port));
         Polling.sleepFor(Duration.ofNanos(200_000));
         return channel;
     }
