@@ -88,6 +88,7 @@ select_jvm_options() {
       # Otherwise the garbage of TLS lands on gigabytes of new pages, at a page fault each. See journal/tls.md.
       [[ " $* " != *" --tls "* ]] || jvm_options+=(-XX:ZCollectionIntervalMinor=1)
       ;;
+    export | audit | backup | verify-backup | restore) jvm_options+=(-XX:+UseSerialGC) ;;
     *) jvm_options+=(-XX:+UseSerialGC -XX:TieredStopAtLevel=1) ;;
   esac
   # The last value of an option wins.

@@ -88,6 +88,7 @@
     <field name="agreedTimeNs" id="15" type="int64" sinceVersion="2" description="0 if the sender hears no majority"/>
     <field name="isFenceTerm" id="16" type="uint8" sinceVersion="3" description="1 if a fence began the term, not an election"/>
     <field name="snapshotIndex" id="17" type="int64" sinceVersion="3"/>
+    <field name="hasUnrecordedLoss" id="30" type="uint8" sinceVersion="3" description="1 from a forced recovery until a leader has committed an entry"/>
   </sbe:message>
 
   <!-- Entries fill the rest of the message. Without any it is a heartbeat. -->

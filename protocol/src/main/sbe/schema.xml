@@ -201,6 +201,8 @@
            description="0 if absent or unrepresentable"/>
     <field name="orderId" id="17" type="int64" sinceVersion="2"
            description="OrderID(37) of a cancel, replace or status request: 0 if absent, -1 if the venue cannot have issued it"/>
+    <field name="receipt" id="40" type="int64" sinceVersion="3"
+           description="When and where the request was received, as Receipt.java packs it"/>
     <data name="clOrdId" id="13" type="Text"
            description="At most 40 bytes"/>
     <data name="origClOrdId" id="14" type="Text"
@@ -322,6 +324,8 @@
            description="In whole currency units"/>
     <field name="statusMessages" id="18" type="Flag" sinceVersion="3"
            description="The session gets every open, close, halt and resumption without a subscription"/>
+    <field name="venueWide" id="40" type="Flag" sinceVersion="3"
+           description="A drop copy that gets the reports of every firm"/>
     <data name="senderCompId" id="13" type="Text"/>
     <data name="targetCompId" id="14" type="Text"/>
     <data name="firm" id="15" type="Text"/>
@@ -461,7 +465,8 @@
     <field name="cumulativeQuantity" id="18" type="int32"/>
     <field name="leavesQuantity" id="19" type="int32"/>
     <field name="lastQuantity" id="20" type="int32"/>
-    <field name="lastPrice" id="21" type="int64"/>
+    <field name="lastPrice" id="21" type="int64"
+           description="The answer to a request is never a fill, so since version 3 it has the request's receipt here"/>
     <field name="averagePrice" id="22" type="int64"/>
     <data name="clOrdId" id="23" type="Text"/>
     <data name="origClOrdId" id="24" type="Text"
@@ -497,9 +502,17 @@
     <field name="refSeqNum" id="1" type="int64"/>
     <field name="transactTimeNs" id="2" type="int64"/>
     <field name="reason" id="3" type="BusinessRejectReason"/>
+    <field name="receipt" id="40" type="int64" sinceVersion="3"
+           description="0 unless the reason is CLUSTER_UNAVAILABLE. Only then are the other fields of version 3 valid"/>
+    <field name="side" id="41" type="char" sinceVersion="3"/>
+    <field name="price" id="42" type="int64" sinceVersion="3"/>
+    <field name="quantity" id="43" type="int64" sinceVersion="3"/>
+    <field name="orderId" id="44" type="int64" sinceVersion="3"/>
     <data name="refMsgType" id="4" type="Text"/>
     <data name="refId" id="5" type="Text"/>
     <data name="attributes" id="30" type="Attributes" sinceVersion="2"/>
+    <data name="origClOrdId" id="45" type="Text" sinceVersion="3"/>
+    <data name="symbol" id="46" type="Text" sinceVersion="3"/>
   </sbe:message>
 
   <!-- ===== Gateway to matcher. RequestBatch and RegisterClient are also sent as they are, to the leader. ===== -->
@@ -754,6 +767,8 @@
     <field name="commandId" id="1" type="int64"/>
     <field name="cursor" id="2" type="int64"
            description="The first sessionId"/>
+    <field name="allowsStale" id="40" type="Flag" sinceVersion="3"
+           description="A recovering matcher answers too, from the entries that it has applied"/>
   </sbe:message>
 
   <!-- Asks a matcher for a ResultPage of DefineInstrument, each with the stored fileFingerprint. -->
@@ -769,6 +784,7 @@
     <field name="cursor" id="2" type="int64"
            description="The first reportIndex, or 0 for the oldest stored"/>
     <field name="sessionId" id="3" type="int32"/>
+    <field name="allowsStale" id="40" type="Flag" sinceVersion="3"/>
   </sbe:message>
 
   <!-- Answers a List request with at most 64 KiB. A request that fails gets a CommandResult instead. -->
@@ -811,12 +827,13 @@
     <field name="reconnectTimeoutS" id="3" type="uint16" sinceVersion="3" description="As in SequenceRecord"/>
   </sbe:message>
 
-  <!-- Lists the resendable messages of a session's current numbering, as ResendItems. -->
+  <!-- Lists the numbered messages of a session as ResendItems, since version 3 also those from before a reset. -->
   <sbe:message name="ListNumberedMessages" id="113">
     <field name="commandId" id="1" type="int64"/>
     <field name="cursor" id="2" type="int64"
-           description="The first MsgSeqNum, or 0 for the oldest stored"/>
+           description="0 to start"/>
     <field name="sessionId" id="3" type="int32"/>
+    <field name="allowsStale" id="40" type="Flag" sinceVersion="3"/>
   </sbe:message>
 
   <!-- Asks for a ResultPage with one DefinitionCheck per row. -->
@@ -959,7 +976,8 @@
   <!-- One closed day, as one matcher knows it. -->
   <sbe:message name="ClosedDayInfo" id="204" sinceVersion="3">
     <field name="dayNumber" id="1" type="int32"/>
-    <field name="closeTimeNs" id="2" type="int64"/>
+    <field name="sealTimeNs" id="2" type="int64"
+           description="0 until the day is sealed"/>
     <field name="epochDay" id="3" type="int32"
            description="The trading date"/>
     <field name="fileSize" id="4" type="int64"
@@ -971,7 +989,7 @@
   <sbe:message name="ReadArchiveBlock" id="205" sinceVersion="3">
     <field name="commandId" id="1" type="int64"/>
     <field name="dayNumber" id="2" type="int32"/>
-    <field name="closeTimeNs" id="3" type="int64"/>
+    <field name="sealTimeNs" id="3" type="int64"/>
     <field name="blockIndex" id="4" type="int32"/>
     <field name="expectedOffset" id="5" type="int64"
            description="Of the block in the file. A wrong value only costs a search"/>
@@ -1008,6 +1026,12 @@
     <field name="term" id="4" type="int64"/>
   </sbe:message>
 
+  <!-- Asks any matcher for a ResultPage of the latest FailoverDelays, oldest first. -->
+  <sbe:message name="ListFailoverDelays" id="213" sinceVersion="3">
+    <field name="commandId" id="1" type="int64"/>
+    <field name="cursor" id="2" type="int64"/>
+  </sbe:message>
+
   <!-- ===== Backup and forced recovery. ===== -->
 
   <!-- The first entry of a leader whose election was forced. Entries after lastEntryTimeNs may have been lost. -->
@@ -1021,13 +1045,13 @@
   <sbe:message name="ResumeTrading" id="210" sinceVersion="3">
   </sbe:message>
 
-  <!-- Asks a matcher for a ResultPage whose items are the manifest of its snapshot. The snapshot stays while it is read. -->
-  <sbe:message name="ReadSnapshotManifest" id="211" sinceVersion="3">
+  <!-- Lets this link read a snapshot of the present state, or of a later one. -->
+  <sbe:message name="StartBackup" id="211" sinceVersion="3">
     <field name="commandId" id="1" type="int64"/>
   </sbe:message>
 
-  <!-- Asks for a ResultPage whose items are the next bytes of one extent. CONFLICT: the snapshot has been replaced. -->
-  <sbe:message name="ReadSnapshotChunk" id="212" sinceVersion="3">
+  <!-- Asks for a ResultPage whose items are the next bytes of an extent, or for logIndex 0 the snapshot's manifest. They are empty if that snapshot does not exist yet, or any more. -->
+  <sbe:message name="ReadBackup" id="212" sinceVersion="3">
     <field name="commandId" id="1" type="int64"/>
     <field name="logIndex" id="2" type="int64"/>
     <field name="extentIndex" id="3" type="int32"/>

@@ -13,6 +13,7 @@ import io.holdfast.protocol.sbe.CheckDefinitionsDecoder;
 import io.holdfast.protocol.sbe.CommandOutcome;
 import io.holdfast.protocol.sbe.ListClosedDaysDecoder;
 import io.holdfast.protocol.sbe.ListControlsDecoder;
+import io.holdfast.protocol.sbe.ListFailoverDelaysDecoder;
 import io.holdfast.protocol.sbe.ListHistoryDecoder;
 import io.holdfast.protocol.sbe.ListInstrumentsDecoder;
 import io.holdfast.protocol.sbe.ListNumberedMessagesDecoder;
@@ -23,6 +24,7 @@ import io.holdfast.protocol.sbe.PreloadSessionDecoder;
 import io.holdfast.protocol.sbe.QueryCredentialsDecoder;
 import io.holdfast.protocol.sbe.QueryNodeDecoder;
 import io.holdfast.protocol.sbe.ReadArchiveBlockDecoder;
+import io.holdfast.protocol.sbe.ReadBackupDecoder;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.agrona.DirectBuffer;
@@ -37,7 +39,10 @@ public final class OperatorGuard implements LinkHandler {
             ListControlsDecoder.TEMPLATE_ID,
             ListReportsDecoder.TEMPLATE_ID,
             ListClosedDaysDecoder.TEMPLATE_ID,
+            ListFailoverDelaysDecoder.TEMPLATE_ID,
             ReadArchiveBlockDecoder.TEMPLATE_ID,
+            // It needs an earlier StartBackup on its link.
+            ReadBackupDecoder.TEMPLATE_ID,
             ListNumberedMessagesDecoder.TEMPLATE_ID,
             CheckDefinitionsDecoder.TEMPLATE_ID,
             ListHistoryDecoder.TEMPLATE_ID,

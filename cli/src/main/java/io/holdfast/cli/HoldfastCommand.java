@@ -13,6 +13,7 @@ import io.holdfast.cli.admin.NodeAdminCommands;
 import io.holdfast.cli.admin.SessionsCommand;
 import io.holdfast.cli.admin.StatusCommand;
 import io.holdfast.cli.admin.VenueCommands;
+import io.holdfast.cli.backup.BackupCommands;
 import io.holdfast.cli.bench.BenchCommand;
 import io.holdfast.cli.chaos.ChaosCommand;
 import io.holdfast.cli.demo.DemoCommand;
@@ -64,6 +65,10 @@ public final class HoldfastCommand {
             AuditCommand.class,
             ExportCommand.class,
             ArchiveCommand.class,
+            BackupCommands.Backup.class,
+            BackupCommands.Verify.class,
+            BackupCommands.Restore.class,
+            VenueCommands.Resume.class,
             VenueCommands.CancelFirm.class,
             VenueCommands.CloseDay.class,
             CredentialsCommand.class,

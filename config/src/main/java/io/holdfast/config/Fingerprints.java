@@ -6,10 +6,10 @@ import java.security.NoSuchAlgorithmException;
 import org.agrona.DirectBuffer;
 
 /** SHA-256, and the fingerprint by which the cluster recognises a CSV row that it has already applied. */
-final class Fingerprints {
+public final class Fingerprints {
     private Fingerprints() {}
 
-    static MessageDigest createDigest() {
+    public static MessageDigest createDigest() {
         try {
             return MessageDigest.getInstance("SHA-256");
         } catch (NoSuchAlgorithmException e) {

@@ -25,12 +25,45 @@ public record SessionDefinition(
         boolean resetAtEndOfDay,
         SelfTradePolicy selfTradePolicy,
         SessionLimits limits,
-        boolean statusMessages) {
+        boolean statusMessages,
+        boolean venueWide) {
     /** Upper bound on the length of a CompID, firm or username. */
     public static final int MAX_NAME_LENGTH = 64;
 
     /** Upper bound on an encoded DefineSession. */
     public static final int MAX_ENCODED_LENGTH = 512;
+
+    /** Creates a session that is no venue-wide drop copy. */
+    public SessionDefinition(
+            String senderCompId,
+            String targetCompId,
+            String firm,
+            String username,
+            PasswordHash passwordHash,
+            FixVersion fixVersion,
+            boolean enabled,
+            boolean dropCopy,
+            boolean cancelOnDisconnect,
+            boolean resetAtEndOfDay,
+            SelfTradePolicy selfTradePolicy,
+            SessionLimits limits,
+            boolean statusMessages) {
+        this(
+                senderCompId,
+                targetCompId,
+                firm,
+                username,
+                passwordHash,
+                fixVersion,
+                enabled,
+                dropCopy,
+                cancelOnDisconnect,
+                resetAtEndOfDay,
+                selfTradePolicy,
+                limits,
+                statusMessages,
+                false);
+    }
 
     /** Creates an enabled FIX 4.4 session without policies or limits, whose username is its {@code senderCompId}. */
     public SessionDefinition(String senderCompId, String targetCompId, String firm, PasswordHash passwordHash) {
@@ -72,7 +105,8 @@ public record SessionDefinition(
                         decoder.maxOpenOrders(),
                         decoder.maxOrderQuantity(),
                         decoder.maxOrderNotional()),
-                decoder.statusMessages() == Flag.TRUE);
+                decoder.statusMessages() == Flag.TRUE,
+                decoder.venueWide() == Flag.TRUE);
     }
 
     /** Writes a DefineSession with the fingerprint of this row, and returns its length, header included. */
@@ -92,6 +126,7 @@ public record SessionDefinition(
                 .fixVersion(fixVersion)
                 .enabled(Messages.toFlag(enabled))
                 .dropCopy(Messages.toFlag(dropCopy))
+                .venueWide(Messages.toFlag(venueWide))
                 .cancelOnDisconnect(Messages.toFlag(cancelOnDisconnect))
                 .resetAtEndOfDay(Messages.toFlag(resetAtEndOfDay))
                 .selfTradePolicy(selfTradePolicy)
@@ -123,10 +158,11 @@ public record SessionDefinition(
                 resetAtEndOfDay,
                 selfTradePolicy,
                 limits,
-                statusMessages);
+                statusMessages,
+                venueWide);
     }
 
     public boolean needsVersion3() {
-        return statusMessages;
+        return venueWide || statusMessages;
     }
 }

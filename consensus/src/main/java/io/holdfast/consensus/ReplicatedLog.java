@@ -1,9 +1,11 @@
 package io.holdfast.consensus;
 
+import io.holdfast.consensus.storage.Snapshot;
 import io.holdfast.platform.Agent;
 import io.holdfast.platform.ScrubCounters;
 import io.holdfast.platform.link.LinkHandler;
 import java.util.BitSet;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
@@ -121,6 +123,14 @@ public interface ReplicatedLog extends Agent, LinkHandler {
 
     /** Makes a snapshot due now instead of at the next size threshold. */
     void requestSnapshot();
+
+    /**
+     * Returns the current snapshot if it reaches {@code minIndex}, and otherwise requests one. While the calls repeat, its
+     * files stay as they do for a member's download.
+     */
+    default Optional<Snapshot> leaseSnapshot(long minIndex) {
+        return Optional.empty();
+    }
 
     /** Returns a sentence that names a damaged file which no peer has repaired yet, or null. */
     default @Nullable String getDamage() {

@@ -5,6 +5,7 @@ import io.holdfast.platform.SnapshotCheck;
 import java.util.List;
 import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
 
 /** What a {@link ReplicatedLog} drives. Every call and callback runs on the event loop and takes bounded time. */
 public interface StateMachine {
@@ -37,6 +38,15 @@ public interface StateMachine {
 
     /** Drops the queued entries, because the state is about to be replaced. A snapshot that waits for them fails. */
     default void dropQueuedEntries() {}
+
+    /**
+     * Returns the first entry of a leader whose election was forced, in place of the empty one.
+     *
+     * @param lastTimestampNs that of the last entry which has survived
+     */
+    default DirectBuffer createDataLossEntry(long lastTimestampNs) {
+        return new UnsafeBuffer(new byte[0]);
+    }
 
     void onRoleChanged(Role role, long term);
 

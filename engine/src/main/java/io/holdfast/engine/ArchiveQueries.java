@@ -8,6 +8,7 @@ import io.holdfast.engine.archive.SealedDay;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
 /** Reads the closed days, and computes their archives. See {@link Engine} for the rules of all queries. */
 public final class ArchiveQueries {
@@ -25,8 +26,12 @@ public final class ArchiveQueries {
     }
 
     /** Tells whether expiries of the last close may still follow. */
-    public boolean isClosingDay() {
-        return stateSource.get().matching.isClosingDay();
+    public boolean hasUnreportedExpiries() {
+        EngineState state = stateSource.get();
+        return state.closedDays.getSealedCount() < state.closedDays.getClosedCount()
+                && state.matching.hasPendingSweeps()
+                && IntStream.range(0, state.directory.getSessionCount())
+                        .anyMatch(state.matching::hasUnreportedExpiries);
     }
 
     /** {@code onEncoded} gets nothing if this replica cannot compute the block now. */

@@ -10,6 +10,7 @@ import io.holdfast.engine.session.HeldRequestTable;
 import io.holdfast.engine.session.SessionListener;
 import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.Messages;
+import io.holdfast.protocol.sbe.FailoverDelayDecoder;
 import io.holdfast.protocol.sbe.HeldRequestDecoder;
 import io.holdfast.protocol.sbe.JournalMarkDecoder;
 import io.holdfast.protocol.sbe.LogonDecoder;
@@ -159,6 +160,11 @@ final class BatchApplier {
                         clientId,
                         mark.wrapAndApplyHeader(buffer, offset, header).mark());
             case HeldRequestDecoder.TEMPLATE_ID -> applyHeldRequest(timestampNs, buffer, offset);
+            case FailoverDelayDecoder.TEMPLATE_ID -> {
+                if (state.version.isAtLeast(ClusterVersion.V3)) {
+                    state.failoverDelays.addDelay(buffer, offset);
+                }
+            }
             case NoOperationDecoder.TEMPLATE_ID -> {}
             default -> state.venue.recordMalformedMessage();
         }

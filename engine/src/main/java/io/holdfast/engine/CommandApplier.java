@@ -17,8 +17,10 @@ import io.holdfast.protocol.sbe.DefineVenueDecoder;
 import io.holdfast.protocol.sbe.Flag;
 import io.holdfast.protocol.sbe.MessageHeaderDecoder;
 import io.holdfast.protocol.sbe.OperatorCommandDecoder;
+import io.holdfast.protocol.sbe.RecordDataLossDecoder;
 import io.holdfast.protocol.sbe.RegisterClientDecoder;
 import io.holdfast.protocol.sbe.RemoveArchivedDaysDecoder;
+import io.holdfast.protocol.sbe.ResumeTradingDecoder;
 import io.holdfast.protocol.sbe.SetFirmBlockedDecoder;
 import io.holdfast.protocol.sbe.SetGatewayMembershipDecoder;
 import io.holdfast.protocol.sbe.SetSequenceNumbersDecoder;
@@ -80,8 +82,11 @@ final class CommandApplier {
                 applyClientLoss(new ClientLostDecoder().wrapAndApplyHeader(buffer, offset, header));
             case SetStorageQuotaDecoder.TEMPLATE_ID ->
                 setStorageQuota(new SetStorageQuotaDecoder().wrapAndApplyHeader(buffer, offset, header));
+            case RecordDataLossDecoder.TEMPLATE_ID ->
+                DataLossRecovery.recordLoss(
+                        state, new RecordDataLossDecoder().wrapAndApplyHeader(buffer, offset, header), timestampNs);
             case AdvanceArchiveDecoder.TEMPLATE_ID ->
-                advanceArchive(new AdvanceArchiveDecoder().wrapAndApplyHeader(buffer, offset, header));
+                advanceArchive(new AdvanceArchiveDecoder().wrapAndApplyHeader(buffer, offset, header), timestampNs);
             case VerifyChecksumDecoder.TEMPLATE_ID ->
                 verifyChecksum(new VerifyChecksumDecoder().wrapAndApplyHeader(buffer, offset, header));
             case OperatorCommandDecoder.TEMPLATE_ID -> {
@@ -125,6 +130,8 @@ final class CommandApplier {
                 defineVenue(new DefineVenueDecoder().wrapAndApplyHeader(buffer, offset, header), timestampNs);
             case CloseDayDecoder.TEMPLATE_ID ->
                 closeDay(new CloseDayDecoder().wrapAndApplyHeader(buffer, offset, header), timestampNs);
+            case ResumeTradingDecoder.TEMPLATE_ID ->
+                state.matching.getControls().resumeTrading();
             case RemoveArchivedDaysDecoder.TEMPLATE_ID ->
                 state.closedDays.removeDays(new RemoveArchivedDaysDecoder()
                         .wrapAndApplyHeader(buffer, offset, header)
@@ -165,9 +172,9 @@ final class CommandApplier {
         state.matching.getStorageQuota().setMaxReportCount(command.maxReportCount());
     }
 
-    private void advanceArchive(AdvanceArchiveDecoder command) {
+    private void advanceArchive(AdvanceArchiveDecoder command, long timestampNs) {
         budget.chargeOperations(OPERATIONS_PER_SCAN);
-        state.closedDays.sealDays(command.sealedDayCount());
+        state.closedDays.sealDays(command.sealedDayCount(), timestampNs);
         state.closedDays.raiseArchivedCount(command.archivedDayCount());
         state.reclaimer.onArchiveAdvanced(state.closedDays.getArchivedPosition());
     }

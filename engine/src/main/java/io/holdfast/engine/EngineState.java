@@ -40,6 +40,7 @@ final class EngineState {
     final DayReclaimer reclaimer;
     final ArchivedSessions archivedSessions;
     final ClosedDays closedDays;
+    final FailoverDelays failoverDelays;
 
     /** Local to this replica. */
     @Nullable
@@ -82,6 +83,7 @@ final class EngineState {
                 store.getSegments(),
                 archivedSessions,
                 dayStartPosition -> runs.storeLastRuns(directory.getSessionCount(), dayStartPosition));
+        this.failoverDelays = new FailoverDelays(memory, store);
         this.dayCloser = new DayCloser(venue, version, this::closeDay);
     }
 
@@ -102,7 +104,7 @@ final class EngineState {
     }
 
     private void closeDay(long closeTimeNs, long timestampNs) {
-        closedDays.closeDay(closeTimeNs);
+        closedDays.closeDay(closeTimeNs, timestampNs);
         reclaimer.startPass(timestampNs, closedDays.getArchivedPosition());
         matching.closeDay();
         heldRequests.onDayClosed();

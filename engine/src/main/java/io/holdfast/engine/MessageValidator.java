@@ -16,6 +16,7 @@ import io.holdfast.protocol.sbe.DefineFirmDecoder;
 import io.holdfast.protocol.sbe.DefineInstrumentDecoder;
 import io.holdfast.protocol.sbe.DefineSessionDecoder;
 import io.holdfast.protocol.sbe.DefineVenueDecoder;
+import io.holdfast.protocol.sbe.FailoverDelayDecoder;
 import io.holdfast.protocol.sbe.HeldRequestDecoder;
 import io.holdfast.protocol.sbe.JournalMarkDecoder;
 import io.holdfast.protocol.sbe.LogonDecoder;
@@ -23,9 +24,11 @@ import io.holdfast.protocol.sbe.MessageHeaderDecoder;
 import io.holdfast.protocol.sbe.NoOperationDecoder;
 import io.holdfast.protocol.sbe.OperatorCommandDecoder;
 import io.holdfast.protocol.sbe.OrderRequestDecoder;
+import io.holdfast.protocol.sbe.RecordDataLossDecoder;
 import io.holdfast.protocol.sbe.RegisterClientDecoder;
 import io.holdfast.protocol.sbe.RemoveArchivedDaysDecoder;
 import io.holdfast.protocol.sbe.RequestBatchDecoder;
+import io.holdfast.protocol.sbe.ResumeTradingDecoder;
 import io.holdfast.protocol.sbe.SequenceRecordDecoder;
 import io.holdfast.protocol.sbe.SetFirmBlockedDecoder;
 import io.holdfast.protocol.sbe.SetGatewayMembershipDecoder;
@@ -63,6 +66,7 @@ public final class MessageValidator {
                 SequenceRecordDecoder.class,
                 JournalMarkDecoder.class,
                 NoOperationDecoder.class,
+                FailoverDelayDecoder.class,
                 HeldRequestDecoder.class);
         addLayouts(
                 Kind.COMMAND,
@@ -73,6 +77,7 @@ public final class MessageValidator {
                 OperatorCommandDecoder.class,
                 VerifyChecksumDecoder.class,
                 AdvanceArchiveDecoder.class,
+                RecordDataLossDecoder.class,
                 ActivateVersionDecoder.class,
                 SetStorageQuotaDecoder.class);
         addLayouts(
@@ -82,6 +87,7 @@ public final class MessageValidator {
                 DefineVenueDecoder.class,
                 CloseDayDecoder.class,
                 RemoveArchivedDaysDecoder.class,
+                ResumeTradingDecoder.class,
                 CancelFirmOrdersDecoder.class,
                 SetSequenceNumbersDecoder.class,
                 SetGatewayMembershipDecoder.class,

@@ -3,6 +3,7 @@ package io.holdfast.engine;
 import static io.holdfast.protocol.Messages.HEADER_LENGTH;
 import static io.holdfast.protocol.Messages.LENGTH_PREFIX_SIZE;
 
+import io.holdfast.engine.session.SequenceRuns;
 import io.holdfast.engine.store.MessageBatch;
 import io.holdfast.platform.Worker;
 import io.holdfast.protocol.Messages;
@@ -98,6 +99,24 @@ final class ReadSlot implements Worker.Task {
         FetchStatus status = getResendStatus(state, request);
         messages.clear();
         long nextSeqNum = status == FetchStatus.OK ? resolveResend(state, request) : fromSeqNum;
+        startBatchRead(state, fetchId, sessionId, status, fromSeqNum, nextSeqNum, consumer);
+    }
+
+    /** Answers with a ResendBatch whose nextSeqNum is the next cursor of {@link SequenceRuns#resolveTrail}. */
+    void startTrailRead(EngineState state, int sessionId, long cursor, MessageConsumer consumer) {
+        messages.clear();
+        long nextCursor = state.runs.resolveTrail(sessionId, cursor, seqNums.length, createItemHandler(state));
+        startBatchRead(state, 0, sessionId, FetchStatus.OK, cursor, nextCursor, consumer);
+    }
+
+    private void startBatchRead(
+            EngineState state,
+            long fetchId,
+            int sessionId,
+            FetchStatus status,
+            long fromSeqNum,
+            long nextSeqNum,
+            MessageConsumer consumer) {
         Runnable sendNotYet = () ->
                 consumer.onMessage(reply, 0, encodeResendBatch(fetchId, sessionId, FetchStatus.NOT_YET, fromSeqNum, 0));
         onLoaded = () -> {
@@ -159,13 +178,17 @@ final class ReadSlot implements Worker.Task {
                 request.fromSeqNum(),
                 Math.max(request.fromSeqNum(), lastSeqNum + 1),
                 seqNums.length,
-                (seqNum, reportIndex, isPossResend, pendingStatus, locator) -> {
-                    pendingStatuses[messages.getMessageCount()] = pendingStatus;
-                    seqNums[messages.getMessageCount()] = seqNum;
-                    reportIndexes[messages.getMessageCount()] = reportIndex;
-                    possResendFlags[messages.getMessageCount()] = isPossResend;
-                    messages.addMessage(state.store, locator);
-                });
+                createItemHandler(state));
+    }
+
+    private SequenceRuns.ItemHandler createItemHandler(EngineState state) {
+        return (seqNum, reportIndex, isPossResend, pendingStatus, locator) -> {
+            pendingStatuses[messages.getMessageCount()] = pendingStatus;
+            seqNums[messages.getMessageCount()] = seqNum;
+            reportIndexes[messages.getMessageCount()] = reportIndex;
+            possResendFlags[messages.getMessageCount()] = isPossResend;
+            messages.addMessage(state.store, locator);
+        };
     }
 
     private void deliverReports(int sessionId, long fromIndex, ReportConsumer consumer) {

@@ -1,5 +1,6 @@
 package io.holdfast.engine;
 
+import io.holdfast.engine.session.SequenceRuns;
 import io.holdfast.platform.Clock;
 import io.holdfast.protocol.sbe.FetchOpenOrdersDecoder;
 import io.holdfast.protocol.sbe.FetchResendDecoder;
@@ -67,6 +68,15 @@ public final class ReportQueries {
         ReadSlot slot = reader.findIdleSlot();
         if (slot != null) {
             slot.startResend(getState(), request, consumer);
+        }
+        return slot != null;
+    }
+
+    /** Like {@link #fetchResend}, for the audit trail. The batch's nextSeqNum is the next {@code cursor}, or 0 at the end. */
+    public boolean fetchTrail(int sessionId, long cursor, MessageConsumer consumer) {
+        ReadSlot slot = reader.findIdleSlot();
+        if (slot != null) {
+            slot.startTrailRead(getState(), sessionId, Math.max(cursor, SequenceRuns.FIRST_TRAIL_CURSOR), consumer);
         }
         return slot != null;
     }

@@ -5,13 +5,14 @@ import io.holdfast.engine.memory.PrefetchQueue;
 import io.holdfast.engine.session.ReportStreams;
 import io.holdfast.engine.session.RunRecorder;
 import io.holdfast.engine.session.SessionDirectory;
+import io.holdfast.engine.store.Locator;
 import io.holdfast.engine.store.ReportStore;
 import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.ReportDecoder;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.IntArrayList;
 
-/** Stores each report once, and appends it to its session's stream and to those of the firm's drop copies. */
+/** Stores each report once, and appends it to its session's stream and to those of the firm's and the venue's drop copies. */
 final class ReportRouter implements ReportSink {
 
     private final ReportStore store;
@@ -48,11 +49,14 @@ final class ReportRouter implements ReportSink {
         long locator = store.appendMessage(buffer, offset, length, sessionId);
         venue.recordReport();
         listener.onReportAppended(sessionId, streams.appendReport(sessionId, locator), buffer, offset, length);
-        if (mayHaveDropCopy && !isDropCopy && isOrderEvent(buffer, offset)) {
-            IntArrayList copySessions = directory.getDropCopySessions(sessionId);
-            for (int i = 0; i < copySessions.size(); i++) {
-                int copyId = copySessions.getInt(i);
-                listener.onReportAppended(copyId, streams.appendReport(copyId, locator), buffer, offset, length);
+        boolean hasVenueDropCopy = directory.hasVenueDropCopy();
+        if ((mayHaveDropCopy || hasVenueDropCopy) && !isDropCopy && isOrderEvent(buffer, offset)) {
+            if (mayHaveDropCopy) {
+                copyReport(
+                        directory.getDropCopySessions(sessionId), SessionDirectory.NOT_FOUND, locator, buffer, offset);
+            }
+            if (hasVenueDropCopy) {
+                copyReport(directory.getVenueDropCopies(), directory.getFirmId(sessionId), locator, buffer, offset);
             }
         }
     }
@@ -76,6 +80,20 @@ final class ReportRouter implements ReportSink {
     @Override
     public void prefetchStore(int reportCount, PrefetchQueue queue) {
         store.prefetchEnd(reportCount, queue);
+    }
+
+    private void copyReport(IntArrayList copyIds, int excludedFirmId, long locator, DirectBuffer buffer, int offset) {
+        for (int i = 0; i < copyIds.size(); i++) {
+            int copyId = copyIds.getInt(i);
+            if (directory.getFirmId(copyId) != excludedFirmId) {
+                listener.onReportAppended(
+                        copyId,
+                        streams.appendReport(copyId, locator),
+                        buffer,
+                        offset,
+                        Locator.getMessageLength(locator));
+            }
+        }
     }
 
     private boolean isOrderEvent(DirectBuffer buffer, int offset) {

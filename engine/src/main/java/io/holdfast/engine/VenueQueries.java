@@ -101,6 +101,16 @@ public final class VenueQueries {
                 : state.lastImageSize.estimateNextFileBytes(state.memory);
     }
 
+    /** The result is valid until the next restore. */
+    public FailoverDelays getFailoverDelays() {
+        return getState().failoverDelays;
+    }
+
+    /** Returns the time of the last entry that survived a forced recovery, or 0 once trading has resumed. */
+    public long getDataLossTimeNs() {
+        return getState().matching.getControls().getDataLossTimeNs();
+    }
+
     public long getUsedStateBytes() {
         getState().flushStages();
         return getState().memory.getUsedBytes();

@@ -176,6 +176,7 @@ class SeededBugTest {
                                 .set(151, 0)));
             case MISSING_CANCEL -> dropReport(UNSOLICITED_CANCEL.and(cancel -> cancel.has(59, "1")));
             case DROP_COPY_INCOMPLETE -> dropReport(report -> report.has(797, "Y"));
+            case DROP_COPY_OUT_OF_ORDER -> changeField(report -> report.has(797, "Y"), 17, "999999999");
             case PROTOCOL_ERROR -> runAfterReport(FILL, (session, _) -> session.sendMessage(Message.ofType("3")));
         };
     }

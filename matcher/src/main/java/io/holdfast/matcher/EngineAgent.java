@@ -155,8 +155,7 @@ final class EngineAgent implements Agent {
                 gatewayOutput::broadcastMessage,
                 metrics);
         status.addNoteSource(budgetMonitor::findNote);
-        operators =
-                new OperatorService(engine, replica, status, log, proposer, control, archive, environment.getRandom());
+        operators = new OperatorService(engine, replica, status, log, proposer, control, archive, environment);
         engineMetrics = new EngineMetrics(metrics, engine, replica, archive, log, environment.getClock());
 
         MatcherLinks matcherLinks = new MatcherLinks();

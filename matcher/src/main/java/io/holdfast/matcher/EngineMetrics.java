@@ -55,6 +55,10 @@ final class EngineMetrics {
             ClosedDays days = engine.getArchive().getDays();
             return (long) days.getClosedCount() - days.getArchivedCount();
         });
+        samplers.addGauge(
+                "trading_suspended",
+                "1 from a forced recovery until an operator resumes trading.",
+                () -> engine.getVenue().getDataLossTimeNs() == 0 ? 0 : 1);
         samplers.addGauge("leader", "1 if this matcher is the leader.", () -> replica.isLeader() ? 1 : 0);
         samplers.addGauge("cluster_version", "The cluster version in force.", engine::getActiveVersion);
         samplers.addGauge(

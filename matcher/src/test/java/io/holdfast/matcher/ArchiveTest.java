@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.holdfast.config.StorageSettings;
 import io.holdfast.consensus.raft.RaftLog;
 import io.holdfast.engine.archive.ArchiveFile;
-import io.holdfast.engine.archive.BlockAddress;
 import io.holdfast.engine.archive.BlockFinder;
 import io.holdfast.engine.archive.ItemDecoder;
 import io.holdfast.platform.DiskFile;
@@ -219,13 +218,8 @@ class ArchiveTest {
         ItemDecoder decoder = new ItemDecoder((message, isOfDay) ->
                 count.addAndGet(isOfDay && Messages.getTemplateId(message, 0) == templateId ? 1 : 0));
         try (DiskFile opened = cluster.getNode(matcherIndex).getDisk().openDirectFile(file.getPath())) {
-            BlockFinder finder = new BlockFinder();
-            return BlockAddress.readAllBlocks(
-                            file.day(),
-                            address -> finder.findBlock(opened::read, opened.getSize(), address),
-                            decoder::decodeBlock)
-                    ? count.get()
-                    : -1;
+
+            return new BlockFinder().readAllBlocks(opened, file.day(), decoder::decodeBlock) ? count.get() : -1;
         }
     }
 }

@@ -1,7 +1,6 @@
 package io.holdfast.simulation;
 
 import io.holdfast.engine.archive.ArchiveFile;
-import io.holdfast.engine.archive.BlockAddress;
 import io.holdfast.engine.archive.BlockFinder;
 import io.holdfast.engine.archive.ItemDecoder;
 import io.holdfast.loadgen.history.Event;
@@ -107,12 +106,9 @@ final class ArchiveChecker {
                 messages.add(message);
             }
         });
-        BlockFinder finder = new BlockFinder();
+
         try (DiskFile opened = disk.openExistingDirectFile(file.getPath())) {
-            return BlockAddress.readAllBlocks(
-                            file.day(),
-                            address -> finder.findBlock(opened::read, opened.getSize(), address),
-                            decoder::decodeBlock)
+            return new BlockFinder().readAllBlocks(opened, file.day(), decoder::decodeBlock)
                     ? Optional.of(messages)
                     : Optional.empty();
         }

@@ -73,7 +73,7 @@ record ClusterPlan(
                 SessionLimits.NONE);
     }
 
-    /** Sessions alternate between two firms. */
+    /** Sessions alternate between two firms. A drop copy at index 2 or 5 is venue-wide. */
     static SessionDefinition createSession(
             int index,
             FixVersion fixVersion,
@@ -96,7 +96,8 @@ record ClusterPlan(
                 resetAtEndOfDay,
                 selfTradePolicy,
                 limits,
-                /* statusMessages= */ false);
+                /* statusMessages= */ false,
+                /* venueWide= */ dropCopy && index % 3 == 2);
     }
 
     static List<InstrumentDefinition> createInstruments(int count) {

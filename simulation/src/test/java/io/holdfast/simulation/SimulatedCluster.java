@@ -26,6 +26,7 @@ final class SimulatedCluster {
     final List<GatewayMember> gateways = new ArrayList<>();
     final List<ClusterMember> members = new ArrayList<>();
 
+    private final Long2LongHashMap entryHashes = new Long2LongHashMap(0);
     private final Simulator simulator;
     private final RunReport report;
     private boolean isForcedRecoveryAllowed;
@@ -34,7 +35,6 @@ final class SimulatedCluster {
     SimulatedCluster(ClusterPlan plan, Simulator simulator, RunReport report) {
         this.simulator = simulator;
         this.report = report;
-        Long2LongHashMap entryHashes = new Long2LongHashMap(0);
         for (int index = 0; index < plan.config().matchers().size(); index++) {
             matchers.add(new MatcherMember(index, plan, simulator, report, entryHashes));
         }
@@ -90,6 +90,11 @@ final class SimulatedCluster {
         members.subList(0, members.size() - 1).forEach(member -> member.setListedGatewayCount(gateways.size() - 1));
     }
 
+    /** Declares that committed entries are lost, so that others may take their indexes. */
+    void forgetAppliedEntries() {
+        entryHashes.clear();
+    }
+
     void expectVersion(int version) {
         expectedVersion = version;
     }
@@ -110,6 +115,14 @@ final class SimulatedCluster {
                 "the cluster is live",
                 () -> isServedBy(matchers),
                 RECOVERY_TIMEOUT_NS - (isForcedRecoveryAllowed ? 0 : OPERATOR_DELAY_NS));
+        if (report.getCount("forced recoveries") > 0) {
+            waitUntil("trading has resumed", () -> {
+                findLeader().ifPresent(leader -> SimulatedOperator.resumeTrading(simulator, leader));
+                simulator.runFor(SECOND_NS);
+                return isServedBy(matchers)
+                        && matchers.stream().allMatch(matcher -> matcher.getGauge("trading_suspended") == 0);
+            });
+        }
     }
 
     /** Runs the simulation until {@code condition} holds, and throws AssertionError if it takes too long. */

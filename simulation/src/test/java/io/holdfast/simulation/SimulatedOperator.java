@@ -20,6 +20,7 @@ import io.holdfast.protocol.sbe.MessageHeaderEncoder;
 import io.holdfast.protocol.sbe.MoveSessionEncoder;
 import io.holdfast.protocol.sbe.OperatorCommandEncoder;
 import io.holdfast.protocol.sbe.PreloadSessionEncoder;
+import io.holdfast.protocol.sbe.ResumeTradingEncoder;
 import io.holdfast.protocol.sbe.SetGatewayMembershipEncoder;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
@@ -48,6 +49,13 @@ final class SimulatedOperator implements Agent, LinkHandler {
                 .wrapAndApplyHeader(new ExpandableArrayBuffer(), 0, new MessageHeaderEncoder())
                 .scheduledTimeNs(0);
         commitCommand(simulator, leader, new UnsafeBuffer(closeDay.buffer(), 0, closeDay.limit()));
+    }
+
+    /** {@code holdfast resume}. */
+    static void resumeTrading(Simulator simulator, MatcherMember leader) {
+        ResumeTradingEncoder resume = new ResumeTradingEncoder()
+                .wrapAndApplyHeader(new ExpandableArrayBuffer(), 0, new MessageHeaderEncoder());
+        commitCommand(simulator, leader, new UnsafeBuffer(resume.buffer(), 0, resume.limit()));
     }
 
     /** Asks {@code leader} to commit {@code payload}, which holds exactly one command. */

@@ -1,6 +1,5 @@
 package io.holdfast.cli.admin;
 
-import io.holdfast.cli.Output;
 import io.holdfast.cli.Output.Row;
 import io.holdfast.cli.operator.OperatorClient;
 import io.holdfast.cli.operator.Requests;
@@ -9,6 +8,7 @@ import io.holdfast.cli.records.DirectoryArchive;
 import io.holdfast.config.file.ClusterFile;
 import io.holdfast.engine.archive.ArchiveFile;
 import io.holdfast.platform.DataDirectory;
+import io.holdfast.platform.FileDisk;
 import io.holdfast.platform.FileStatus;
 import java.nio.file.Path;
 import java.time.LocalDate;
@@ -34,9 +34,6 @@ public final class ArchiveCommand {
                             .map(day -> new Row()
                                     .addValue("date", day.file().date().toString())
                                     .addValue("day_number", day.file().day().dayNumber())
-                                    .addValue(
-                                            "close_time",
-                                            Output.formatTime(day.file().day().closeTimeNs()))
                                     .addValue("bytes", day.file().size())
                                     .addValue("copies", day.holders().size())
                                     .addValue("moved", day.isRemoved()))
@@ -67,17 +64,19 @@ public final class ArchiveCommand {
         @Override
         void runCommand(ClusterFile file, OperatorClient client) {
             ClusterArchive archive = new ClusterArchive(client);
-            List<ArchiveFile> files = archive.listDays().stream()
+            List<ArchiveFile> files = archive.waitForFiles(days -> days.stream()
                     .filter(day -> !day.isRemoved())
-                    .map(ClusterArchive.Day::file)
-                    .takeWhile(day -> !day.date().isAfter(lastDate))
-                    .toList();
+                    .takeWhile(day -> !day.file().date().isAfter(lastDate))
+                    .toList());
             if (!files.isEmpty()) {
                 if (FileStatus.isPresent(
                         directory.toAbsolutePath().normalize().resolveSibling(DataDirectory.IDENTITY_FILE))) {
                     throw new IllegalArgumentException("--to " + directory + " lies in a node's data directory");
                 }
-                new DirectoryArchive(directory).copyDays(archive, files);
+                try (FileDisk disk = new FileDisk(directory)) {
+                    DirectoryArchive.copyDays(archive, files, disk, ArchiveFile::getName, _ -> {});
+                    disk.syncDirectory("");
+                }
                 client.commitCommand(
                         Requests.encodeRemoveArchivedDays(files.getLast().day().dayNumber() + 1),
                         "the removal, which needs a majority to have archived every day,");

@@ -16,6 +16,8 @@ import java.net.UnknownHostException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -130,11 +132,30 @@ public final class NodeAdminCommands {
             }
             List<NodeId> matchers = namedMatcher == null ? listRecoveringMatchers(client) : List.of(namedMatcher);
             Broadcast broadcast = Broadcast.sendToNodes(client, matchers, Requests.createForceRecovery());
-            output.printResult("Opened the recovery gate of " + broadcast.describeNodes() + ".", broadcast.toRow());
             // The first matchers can elect a leader, after which the last one is no longer recovering.
             if (broadcast.confirmedNodes().size() <= file.config().matchers().size() / 2) {
                 broadcast.checkFailures();
             }
+            String note = describeRecovery(
+                    client,
+                    broadcast.confirmedNodes().size() > file.config().matchers().size() / 2);
+            output.printResult(
+                    "Opened the recovery gate of " + broadcast.describeNodes() + ": " + note + ".",
+                    broadcast.toRow().addValue("note", note));
+        }
+
+        private static String describeRecovery(OperatorClient client, boolean isMajorityForced) {
+            NodeStatus leader = Polling.pollUntil(
+                            () -> client.queryMatchers().findLeader(),
+                            Optional::isPresent,
+                            Duration.ofSeconds(isMajorityForced ? 60 : 5))
+                    .orElse(null);
+            if (leader == null) {
+                return "there is no leader yet; its note in `holdfast status` will give the time of the last entry that survived";
+            }
+            return Objects.requireNonNullElse(
+                    leader.note(),
+                    "a matcher runs an earlier release, so trading is NOT suspended and IDs may be issued again");
         }
     }
 

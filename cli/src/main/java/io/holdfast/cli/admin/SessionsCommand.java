@@ -69,6 +69,7 @@ public final class SessionsCommand {
                     .addValue("begin_string", SessionsFile.getBeginString(definition.fixVersion()))
                     .addValue("enabled", definition.enabled())
                     .addValue("drop_copy", definition.dropCopy())
+                    .addValue("venue_wide", definition.venueWide())
                     .addValue("logged_on", session.isLoggedOn())
                     .addValue(
                             "gateway",

@@ -22,6 +22,18 @@ public final class VenueCommands {
         }
     }
 
+    /** {@code holdfast resume}. */
+    @Command(name = "resume", description = "Accept new orders again after a restore or a forced recovery.")
+    public static final class Resume extends AdminCommand {
+        @Override
+        void runCommand(ClusterFile file, OperatorClient client) {
+            client.requireVersion3("resume");
+            client.commitCommand(Requests.encodeResumeTrading(), "the resumption");
+            output.printResult(
+                    "New orders are accepted within the trading hours.", new Row().addValue("resumed", true));
+        }
+    }
+
     /** {@code holdfast close-day}. */
     @Command(name = "close-day", description = "End the trading day now: day orders expire and GTC orders carry over.")
     public static final class CloseDay extends AdminCommand {

@@ -3,6 +3,7 @@ package io.holdfast.cli.bench;
 import io.holdfast.cli.CommandException;
 import io.holdfast.cli.testbed.TemporaryCluster;
 import io.holdfast.config.Secret;
+import io.holdfast.config.SessionDefinition;
 import io.holdfast.config.TlsSettings;
 import io.holdfast.fix.codec.FixMessage;
 import io.holdfast.fix.codec.FixWriter;
@@ -11,6 +12,7 @@ import io.holdfast.fix.codec.SessionHeader;
 import io.holdfast.fix.codec.Tags;
 import io.holdfast.platform.NodeId;
 import io.holdfast.protocol.Messages;
+import java.util.function.UnaryOperator;
 import javax.net.SocketFactory;
 import org.jspecify.annotations.Nullable;
 
@@ -42,12 +44,16 @@ final class ProbeSession implements AutoCloseable {
 
     /** Defines the session, with cancel-on-disconnect, and its symbol. */
     ProbeSession(TemporaryCluster cluster, NodeId gateway) {
+        this(cluster, gateway, session -> session);
+    }
+
+    ProbeSession(TemporaryCluster cluster, NodeId gateway, UnaryOperator<SessionDefinition> policy) {
         this.cluster = cluster;
         this.gateway = gateway;
         TlsSettings tls = cluster.getNodes().getConfig().fixTls();
         socketFactory =
                 tls == null ? SocketFactory.getDefault() : tls.createContext().getSocketFactory();
-        ExtraBroker identity = ExtraBroker.defineBroker(cluster, session -> session);
+        ExtraBroker identity = ExtraBroker.defineBroker(cluster, policy);
         name = identity.getName();
         password = identity.password();
         header = new SessionHeader(
@@ -174,7 +180,7 @@ final class ProbeSession implements AutoCloseable {
     }
 
     /** A mass cancel's own report may come before or after its cancels, so it is skipped like a new heartbeat. */
-    private FixMessage readMessage() {
+    FixMessage readMessage() {
         FixMessage message;
         do {
             message = getSocket().readMessage();

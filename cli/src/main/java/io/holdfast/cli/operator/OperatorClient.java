@@ -15,11 +15,9 @@ import io.holdfast.protocol.sbe.CommandResultDecoder;
 import io.holdfast.protocol.sbe.DefineCalendarDecoder;
 import io.holdfast.protocol.sbe.FirmInfoDecoder;
 import io.holdfast.protocol.sbe.MessageHeaderDecoder;
-import io.holdfast.protocol.sbe.NodeState;
 import io.holdfast.protocol.sbe.ResultPageDecoder;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -134,7 +132,7 @@ public final class OperatorClient implements AutoCloseable {
     }
 
     public List<SessionInfo> listSessions() {
-        return streamItems(findLeader(), Requests::createListSessions)
+        return streamItems(findLeader(), cursor -> Requests.createListSessions(cursor, /* allowsStale= */ false))
                 .map(SessionInfo::decodeMessage)
                 .toList();
     }
@@ -172,20 +170,6 @@ public final class OperatorClient implements AutoCloseable {
         waitForLeader(
                 leader -> leader.activeVersion() >= ClusterVersion.V3,
                 feature + " needs cluster version 3, which begins once every node runs this release");
-    }
-
-    /** Returns the stored messages of a session, which are read from a follower if there is one. */
-    public SessionHistory openHistory(int sessionId) {
-        NodeId replica = queryMatchers().nodes().stream()
-                .filter(node -> node.state() == NodeState.FOLLOWER)
-                .max(Comparator.comparingLong(NodeStatus::appliedIndex))
-                .map(NodeStatus::node)
-                .orElseGet(this::findLeader);
-        return new SessionHistory(
-                () -> streamItems(replica, cursor -> Requests.createListReports(sessionId, cursor))
-                        .map(StoredMessage::decodeReportDelivery),
-                () -> streamItems(replica, cursor -> Requests.createListNumberedMessages(sessionId, cursor))
-                        .map(StoredMessage::decodeResendItem));
     }
 
     /** Returns the ClosedDayInfo items of {@code matcher}. */

@@ -8,9 +8,11 @@ import io.holdfast.protocol.sbe.CloseDayEncoder;
 import io.holdfast.protocol.sbe.CommitDefinitionsEncoder;
 import io.holdfast.protocol.sbe.ConfirmDiskEncoder;
 import io.holdfast.protocol.sbe.DrainGatewayEncoder;
+import io.holdfast.protocol.sbe.Flag;
 import io.holdfast.protocol.sbe.ForceRecoveryEncoder;
 import io.holdfast.protocol.sbe.ListClosedDaysEncoder;
 import io.holdfast.protocol.sbe.ListControlsEncoder;
+import io.holdfast.protocol.sbe.ListFailoverDelaysEncoder;
 import io.holdfast.protocol.sbe.ListHistoryEncoder;
 import io.holdfast.protocol.sbe.ListInstrumentsEncoder;
 import io.holdfast.protocol.sbe.ListNumberedMessagesEncoder;
@@ -22,12 +24,15 @@ import io.holdfast.protocol.sbe.OperatorCommandEncoder;
 import io.holdfast.protocol.sbe.PreloadSessionEncoder;
 import io.holdfast.protocol.sbe.QueryCredentialsEncoder;
 import io.holdfast.protocol.sbe.QueryNodeEncoder;
+import io.holdfast.protocol.sbe.ReadBackupEncoder;
 import io.holdfast.protocol.sbe.RemoveArchivedDaysEncoder;
+import io.holdfast.protocol.sbe.ResumeTradingEncoder;
 import io.holdfast.protocol.sbe.SetFirmBlockedEncoder;
 import io.holdfast.protocol.sbe.SetGatewayMembershipEncoder;
 import io.holdfast.protocol.sbe.SetMatcherAddressEncoder;
 import io.holdfast.protocol.sbe.SetSequenceNumbersEncoder;
 import io.holdfast.protocol.sbe.StageDefinitionsEncoder;
+import io.holdfast.protocol.sbe.StartBackupEncoder;
 import io.holdfast.protocol.sbe.TakeSnapshotEncoder;
 import io.holdfast.protocol.sbe.TransferLeadershipEncoder;
 import java.util.function.ToIntBiFunction;
@@ -56,6 +61,28 @@ public final class Requests {
         return encodeMessage((buffer, header) -> new CloseDayEncoder()
                 .wrapAndApplyHeader(buffer, 0, header)
                 .scheduledTimeNs(0)
+                .limit());
+    }
+
+    public static DirectBuffer encodeResumeTrading() {
+        return encodeMessage((buffer, header) ->
+                new ResumeTradingEncoder().wrapAndApplyHeader(buffer, 0, header).limit());
+    }
+
+    public static NodeRequest createStartBackup() {
+        return commandId -> encodeMessage((buffer, header) -> new StartBackupEncoder()
+                .wrapAndApplyHeader(buffer, 0, header)
+                .commandId(commandId)
+                .limit());
+    }
+
+    public static NodeRequest createReadBackup(long logIndex, int extentIndex, long position) {
+        return commandId -> encodeMessage((buffer, header) -> new ReadBackupEncoder()
+                .wrapAndApplyHeader(buffer, 0, header)
+                .commandId(commandId)
+                .logIndex(logIndex)
+                .extentIndex(extentIndex)
+                .position(position)
                 .limit());
     }
 
@@ -197,11 +224,12 @@ public final class Requests {
                 .limit());
     }
 
-    static NodeRequest createListSessions(long cursor) {
+    static NodeRequest createListSessions(long cursor, boolean allowsStale) {
         return commandId -> encodeMessage((buffer, header) -> new ListSessionsEncoder()
                 .wrapAndApplyHeader(buffer, 0, header)
                 .commandId(commandId)
                 .cursor(cursor)
+                .allowsStale(Messages.toFlag(allowsStale))
                 .limit());
     }
 
@@ -229,11 +257,20 @@ public final class Requests {
                 .limit());
     }
 
+    static NodeRequest createListFailoverDelays(long cursor) {
+        return commandId -> encodeMessage((buffer, header) -> new ListFailoverDelaysEncoder()
+                .wrapAndApplyHeader(buffer, 0, header)
+                .commandId(commandId)
+                .cursor(cursor)
+                .limit());
+    }
+
     static NodeRequest createListReports(int sessionId, long cursor) {
         return commandId -> encodeMessage((buffer, header) -> new ListReportsEncoder()
                 .wrapAndApplyHeader(buffer, 0, header)
                 .commandId(commandId)
                 .cursor(cursor)
+                .allowsStale(Flag.TRUE)
                 .sessionId(sessionId)
                 .limit());
     }
@@ -243,6 +280,7 @@ public final class Requests {
                 .wrapAndApplyHeader(buffer, 0, header)
                 .commandId(commandId)
                 .cursor(cursor)
+                .allowsStale(Flag.TRUE)
                 .sessionId(sessionId)
                 .limit());
     }

@@ -6,7 +6,7 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
- * The stored messages of one session, read page by page in constant memory. The current numbering covers a contiguous
+ * The stored messages of one session, read page by page in constant memory. The numbered messages are a contiguous
  * range of its reports, and the messages that gateways originated between them.
  */
 public final class SessionHistory {
@@ -18,7 +18,7 @@ public final class SessionHistory {
         this.numberedMessages = numberedMessages;
     }
 
-    /** Passes on the reports from before the last reset, the numbered messages, and the reports not yet numbered. */
+    /** Passes on the reports whose numbers an earlier release has dropped, the numbered messages, and the reports not yet numbered. */
     public void readMessages(Consumer<StoredMessage> consumer) {
         long firstNumberedIndex = numberedMessages
                 .get()

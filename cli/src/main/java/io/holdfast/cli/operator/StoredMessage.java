@@ -10,7 +10,7 @@ import org.agrona.concurrent.UnsafeBuffer;
 /**
  * A Report, PendingNotice or BusinessReject of one session.
  *
- * @param seqNum its MsgSeqNum, or 0 if the session's current numbering does not include it
+ * @param seqNum its MsgSeqNum, or 0 if none is known
  * @param reportIndex 0 for a message that a gateway originated
  */
 public record StoredMessage(long seqNum, long reportIndex, boolean isPossResend, DirectBuffer body) {

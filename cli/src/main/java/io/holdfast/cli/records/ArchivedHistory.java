@@ -5,6 +5,7 @@ import io.holdfast.engine.archive.ArchiveFile;
 import io.holdfast.engine.archive.ItemDecoder;
 import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.BusinessRejectDecoder;
+import io.holdfast.protocol.sbe.FailoverDelayDecoder;
 import io.holdfast.protocol.sbe.Flag;
 import io.holdfast.protocol.sbe.MessageHeaderDecoder;
 import io.holdfast.protocol.sbe.NumberedRunDecoder;
@@ -23,6 +24,7 @@ final class ArchivedHistory {
     private final Archive archive;
     private final ArchiveFile file;
     private final SessionIdentities sessions;
+    private final FailoverIndex failovers;
     private final String senderCompId;
     private final NavigableMap<Long, Run> runsByFirstReportIndex = new TreeMap<>();
 
@@ -31,7 +33,13 @@ final class ArchivedHistory {
 
     private boolean isComplete;
 
-    ArchivedHistory(Archive archive, ArchiveFile file, SessionIdentities sessions, String senderCompId) {
+    ArchivedHistory(
+            Archive archive,
+            ArchiveFile file,
+            SessionIdentities sessions,
+            FailoverIndex failovers,
+            String senderCompId) {
+        this.failovers = failovers;
         this.archive = archive;
         this.file = file;
         this.sessions = sessions;
@@ -110,6 +118,7 @@ final class ArchivedHistory {
                         consumer.accept(new StoredMessage(run.firstSeqNum(), 0, false, message));
                     }
                 }
+                case FailoverDelayDecoder.TEMPLATE_ID -> failovers.addDelay(message);
                 default -> {}
             }
         }

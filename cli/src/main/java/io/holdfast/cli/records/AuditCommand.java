@@ -2,12 +2,11 @@ package io.holdfast.cli.records;
 
 import io.holdfast.cli.CommandException;
 import io.holdfast.cli.Output;
+import io.holdfast.cli.operator.AuditSource;
 import io.holdfast.cli.operator.OperatorClient;
 import io.holdfast.cli.operator.StoredMessage;
 import java.time.LocalDate;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +32,9 @@ public final class AuditCommand implements Runnable {
     @Option(names = "--date", paramLabel = "YYYY-MM-DD", description = "Read the archive of this closed date.")
     private @Nullable LocalDate date;
 
+    @Option(names = "--explain", description = "Add when and where each request was received, as --json does.")
+    private boolean isExplained;
+
     @Mixin
     private final ArchiveOptions archiveOptions = new ArchiveOptions();
 
@@ -40,6 +42,7 @@ public final class AuditCommand implements Runnable {
     private final Output output = new Output();
 
     private final SessionIdentities sessions = new SessionIdentities();
+    private final FailoverIndex failovers = new FailoverIndex();
 
     /** Reads the session's messages in the order sent, as often as it is called. */
     private interface History {
@@ -59,46 +62,41 @@ public final class AuditCommand implements Runnable {
     }
 
     private void printRetainedDays(OperatorClient client) {
-        client.listSessions()
+        AuditSource source = new AuditSource(client);
+        source.findWarning().ifPresent(warning -> System.err.println("holdfast: " + warning));
+        source.listSessions()
                 .forEach(session -> sessions.addIdentity(
                         session.sessionId(), 0, SessionIdentity.ofDefinition(session.definition())));
-        History history = client.openHistory(getSessionId())::readMessages;
-        printMessages(history, clOrdId == null ? Set.of() : findOrderIds(history));
+        source.listFailoverDelays().forEach(failovers::addDelay);
+        printMessages(source.openHistory(getSessionId())::readMessages, /* needsFirstPass= */ clOrdId != null);
     }
 
     private void printArchivedDate(Archive archive, LocalDate archivedDate) {
         List<ArchivedHistory> days = archive.findDays(archivedDate).stream()
-                .map(file -> new ArchivedHistory(archive, file, sessions, senderCompId))
+                .map(file -> new ArchivedHistory(archive, file, sessions, failovers, senderCompId))
                 .toList();
         if (days.isEmpty()) {
             throw new CommandException(CommandException.REFUSED, "no day closed on " + archivedDate);
         }
         History history = consumer -> days.forEach(day -> day.readMessages(consumer));
-        printMessages(history, findOrderIds(history));
+        printMessages(history, /* needsFirstPass= */ true);
         Archive.requireComplete(days.stream().allMatch(ArchivedHistory::isComplete), archivedDate);
     }
 
-    /** A replace changes the ClOrdID, so a first pass finds the OrderID that ties the whole chain together. */
-    private Set<Long> findOrderIds(History history) {
-        Set<Long> orderIds = new HashSet<>();
-        history.readMessages(message -> {
-            AuditRecord record = new AuditRecord(sessions, getSessionId(), message);
-            if (clOrdId != null && record.hasClOrdId(clOrdId) && record.getOrderId() != 0) {
-                orderIds.add(record.getOrderId());
-            }
-        });
-        return orderIds;
-    }
-
-    private void printMessages(History history, Set<Long> chainOrderIds) {
-        int sessionId = getSessionId();
+    private void printMessages(History history, boolean needsFirstPass) {
+        Consumer<Consumer<AuditRecord>> pass = consumer -> history.readMessages(
+                message -> consumer.accept(new AuditRecord(sessions, failovers, getSessionId(), message)));
+        OrderSelector selector = new OrderSelector(clOrdId, orderId);
+        if (needsFirstPass) {
+            selector.findOrderIds(pass);
+            // An archive has named its sessions by now.
+            getSessionId();
+        }
         AtomicBoolean isFound = new AtomicBoolean();
-        history.readMessages(message -> {
-            AuditRecord record = new AuditRecord(sessions, sessionId, message);
-            if ((orderId == null || record.getOrderId() == orderId)
-                    && (clOrdId == null || chainOrderIds.contains(record.getOrderId()) || record.hasClOrdId(clOrdId))) {
+        pass.accept(record -> {
+            if (selector.isSelected(record)) {
                 isFound.set(true);
-                output.printResult(record.formatFix(), record.toRow());
+                output.printResult(record.formatFix() + (isExplained ? record.formatRequest() : ""), record.toRow());
             }
         });
         if (!isFound.get() && (clOrdId != null || orderId != null)) {

@@ -7,18 +7,22 @@ import io.holdfast.fix.codec.FixWriter;
 import io.holdfast.fix.codec.SessionHeader;
 import io.holdfast.fix.codec.Tags;
 import io.holdfast.fix.venue.ReportEncoder;
+import io.holdfast.platform.NodeId;
 import io.holdfast.protocol.Messages;
+import io.holdfast.protocol.Receipt;
 import io.holdfast.protocol.sbe.BusinessRejectDecoder;
 import io.holdfast.protocol.sbe.MessageHeaderDecoder;
 import io.holdfast.protocol.sbe.PendingNoticeDecoder;
 import io.holdfast.protocol.sbe.ReportDecoder;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.stream.Stream;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
 /** One stored message of a session, in the forms that the audit trail prints. */
-record AuditRecord(SessionIdentities sessions, int sessionId, StoredMessage message) {
+record AuditRecord(SessionIdentities sessions, FailoverIndex failovers, int sessionId, StoredMessage message) {
     private static final char SOH = '\u0001';
 
     /** Returns 0 if the message belongs to no order. */
@@ -26,26 +30,35 @@ record AuditRecord(SessionIdentities sessions, int sessionId, StoredMessage mess
         return switch (getTemplateId()) {
             case ReportDecoder.TEMPLATE_ID -> wrapReport().orderId();
             case PendingNoticeDecoder.TEMPLATE_ID -> wrapNotice().orderId();
-            default -> 0;
+            default ->
+                getReceipt() == Receipt.NONE ? 0 : Math.max(0, wrapReject().orderId());
         };
     }
 
-    boolean hasClOrdId(String clOrdId) {
-        return switch (getTemplateId()) {
+    /** Returns the ClOrdID and the OrigClOrdID, except for an empty one. */
+    List<String> listClOrdIds() {
+        Stream<String> clOrdIds = switch (getTemplateId()) {
             case ReportDecoder.TEMPLATE_ID -> {
                 ReportDecoder report = wrapReport();
-                yield report.clOrdId().equals(clOrdId) || report.origClOrdId().equals(clOrdId);
+                yield Stream.of(report.clOrdId(), report.origClOrdId());
             }
             case PendingNoticeDecoder.TEMPLATE_ID -> {
                 PendingNoticeDecoder notice = wrapNotice();
-                yield notice.clOrdId().equals(clOrdId) || notice.origClOrdId().equals(clOrdId);
+                yield Stream.of(notice.clOrdId(), notice.origClOrdId());
             }
             default -> {
                 BusinessRejectDecoder reject = wrapReject();
                 reject.skipRefMsgType();
-                yield reject.refId().equals(clOrdId);
+                String refId = reject.refId();
+                reject.skipAttributes();
+                yield Stream.of(refId, reject.origClOrdId());
             }
         };
+        return clOrdIds.filter(clOrdId -> !clOrdId.isEmpty()).toList();
+    }
+
+    boolean isBusinessReject() {
+        return getTemplateId() == BusinessRejectDecoder.TEMPLATE_ID;
     }
 
     /**
@@ -71,9 +84,18 @@ record AuditRecord(SessionIdentities sessions, int sessionId, StoredMessage mess
             writer.putFlag(Tags.POSS_RESEND, true);
         }
         encoder.writeFields(writer, body, 0, session.fixVersion(), findOriginCompId());
-        String text = new String(bytes, 0, writer.finish(), StandardCharsets.ISO_8859_1);
-        return Output.escapeControls(
-                text.replace("\\", "\\\\").replace("|", "\\|").replace(SOH, '|'));
+        return formatFields(new String(bytes, 0, writer.finish(), StandardCharsets.ISO_8859_1));
+    }
+
+    /** Returns what is known of the request that the message answers, as further fields. */
+    String formatRequest() {
+        StringBuilder text = new StringBuilder();
+        addRequestValues(new Row()).getValues().forEach((name, value) -> {
+            if (value != null && !value.equals(false) && !value.equals("")) {
+                text.append(name).append('=').append(value).append(SOH);
+            }
+        });
+        return formatFields(text.toString());
     }
 
     Row toRow() {
@@ -83,12 +105,51 @@ record AuditRecord(SessionIdentities sessions, int sessionId, StoredMessage mess
                 .addValue("report_index", message.reportIndex() == 0 ? null : message.reportIndex())
                 .addValue("time", Output.formatTime(timeNs))
                 .addValue("poss_resend", message.isPossResend());
-        return switch (getTemplateId()) {
-            case ReportDecoder.TEMPLATE_ID ->
-                ReportRows.addReportValues(row, wrapReport()).addValue("on_behalf_of", findOriginCompId());
-            case PendingNoticeDecoder.TEMPLATE_ID -> addNoticeValues(row, wrapNotice());
-            default -> addRejectValues(row, wrapReject());
-        };
+        return addRequestValues(
+                switch (getTemplateId()) {
+                    case ReportDecoder.TEMPLATE_ID ->
+                        ReportRows.addReportValues(row, wrapReport()).addValue("on_behalf_of", findOriginCompId());
+                    case PendingNoticeDecoder.TEMPLATE_ID -> addNoticeValues(row, wrapNotice());
+                    default -> addRejectValues(row, wrapReject());
+                });
+    }
+
+    /** Adds nothing if the message answers no request, or one from before cluster version 3. */
+    private Row addRequestValues(Row row) {
+        long receipt = getReceipt();
+        if (receipt == Receipt.NONE) {
+            return row;
+        }
+        row.addValue("received_time", Output.formatTime(Receipt.getTimeNs(receipt)))
+                .addValue(
+                        "gateway",
+                        NodeId.ofGateway(Receipt.getGatewayIndex(receipt)).toString())
+                .addValue("resubmitted", Receipt.isResubmitted(receipt))
+                .addValue("failover_term", failovers.findTerm(receipt));
+        if (isBusinessReject()) {
+            BusinessRejectDecoder reject = wrapReject();
+            reject.skipRefMsgType();
+            reject.skipRefId();
+            reject.skipAttributes();
+            row.addValue("orig_cl_ord_id", reject.origClOrdId())
+                    .addValue("symbol", reject.symbol())
+                    .addValue("side", ReportRows.formatCode(reject.side()))
+                    .addValue("price", new ReportRows.Price(reject.price()))
+                    .addValue("order_quantity", reject.quantity());
+        }
+        return row;
+    }
+
+    private static String formatFields(String text) {
+        return Output.escapeControls(
+                text.replace("\\", "\\\\").replace("|", "\\|").replace(SOH, '|'));
+    }
+
+    private long getReceipt() {
+        if (isBusinessReject() && wrapReject().receipt() != BusinessRejectDecoder.receiptNullValue()) {
+            return wrapReject().receipt();
+        }
+        return isReport() ? Receipt.readReceipt(wrapReport()) : Receipt.NONE;
     }
 
     private static Row addNoticeValues(Row row, PendingNoticeDecoder decoder) {

@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.agrona.DirectBuffer;
 
@@ -39,7 +40,7 @@ public final class ClusterArchive implements Archive {
         static Day decodeMessage(NodeId matcher, DirectBuffer item) {
             ClosedDayInfoDecoder info =
                     new ClosedDayInfoDecoder().wrapAndApplyHeader(item, 0, new MessageHeaderDecoder());
-            DayId id = new DayId(info.dayNumber(), info.closeTimeNs());
+            DayId id = new DayId(info.dayNumber(), info.sealTimeNs());
             return new Day(
                     new ArchiveFile(id, LocalDate.ofEpochDay(info.epochDay()), info.fileSize()),
                     info.removed() == Flag.TRUE,
@@ -48,7 +49,7 @@ public final class ClusterArchive implements Archive {
 
         Day mergeWith(Day other) {
             return new Day(
-                    holders.isEmpty() ? other.file : file,
+                    holders.isEmpty() && other.file.day().sealTimeNs() != 0 ? other.file : file,
                     isRemoved || other.isRemoved,
                     Stream.concat(holders.stream(), other.holders.stream()).toList());
         }
@@ -69,13 +70,13 @@ public final class ClusterArchive implements Archive {
             leaderSeenTime = Instant.now();
         }
         matchers.clear();
-        Map<DayId, Day> days = new TreeMap<>();
+        Map<Integer, Day> days = new TreeMap<>();
         String failure = status.describeProblems();
         for (NodeStatus matcher : status.listMatchersForReading()) {
             try {
                 client.listClosedDays(matcher.node())
                         .map(item -> Day.decodeMessage(matcher.node(), item))
-                        .forEach(day -> days.merge(day.file.day(), day, Day::mergeWith));
+                        .forEach(day -> days.merge(day.file.day().dayNumber(), day, Day::mergeWith));
                 matchers.add(matcher.node());
             } catch (CommandException e) {
                 failure = e.getMessage();
@@ -97,16 +98,22 @@ public final class ClusterArchive implements Archive {
     /** Waits for a day that is still being archived. */
     @Override
     public List<ArchiveFile> findDays(LocalDate date) {
+        return waitForFiles(days -> selectDays(days, date));
+    }
+
+    /** Returns the days that {@code selector} takes from {@link #listDays}, once a matcher has the file of each. */
+    public List<ArchiveFile> waitForFiles(UnaryOperator<List<Day>> selector) {
         Instant deadline = Instant.now().plus(ARCHIVE_TIMEOUT);
         while (true) {
-            List<Day> days = selectDays(listDays(), date);
+            List<Day> days = selector.apply(listDays());
             if (days.stream().noneMatch(day -> day.holders.isEmpty())) {
                 return days.stream().map(Day::file).toList();
             }
             if (Instant.now().isAfter(deadline) || Instant.now().isAfter(leaderSeenTime.plus(LEADER_TIMEOUT))) {
                 throw new CommandException(
                         CommandException.UNAVAILABLE,
-                        "no reachable matcher has archived " + date + " yet; see 'holdfast status'");
+                        "no reachable matcher has archived "
+                                + days.getLast().file.date() + " yet; see 'holdfast status'");
             }
             Polling.sleepFor(POLL_INTERVAL);
         }

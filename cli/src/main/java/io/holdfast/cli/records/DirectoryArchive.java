@@ -6,8 +6,8 @@ import io.holdfast.engine.archive.ArchiveFile;
 import io.holdfast.engine.archive.BlockAddress;
 import io.holdfast.engine.archive.BlockFinder;
 import io.holdfast.platform.AlignedBuffer;
+import io.holdfast.platform.Disk;
 import io.holdfast.platform.DiskFile;
-import io.holdfast.platform.FileDisk;
 import io.holdfast.platform.FileStatus;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -18,6 +18,9 @@ import java.nio.file.Path;
 import java.time.LocalDate;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 
 /** Archive files in a directory of this machine, which may be read-only. */
@@ -58,21 +61,28 @@ public final class DirectoryArchive implements Archive {
         }
     }
 
-    /** Copies {@code files} to this directory durably, and reads the copies back. */
-    public void copyDays(Archive source, List<ArchiveFile> files) {
+    /** Copies {@code files} to {@code disk}, fsyncs them and reads them back. {@code onTransferred} may limit the rate. */
+    public static void copyDays(
+            Archive source,
+            List<ArchiveFile> files,
+            Disk disk,
+            Function<ArchiveFile, String> toPath,
+            LongConsumer onTransferred) {
         AlignedBuffer buffer = new AlignedBuffer();
-        try (FileDisk disk = new FileDisk(directory)) {
-            for (ArchiveFile file : files) {
-                String temporaryName = file.getName() + ".tmp";
-                try (DiskFile copy = disk.openDirectFile(temporaryName)) {
-                    copy.truncate(0);
-                    source.readBlocks(file, block -> buffer.writeBytes(copy, copy.getSize(), block.getBytes()));
-                    copy.sync();
+        BlockFinder copyFinder = new BlockFinder();
+        Consumer<ArchiveBlock> limitRate = block -> onTransferred.accept(block.getPaddedLength());
+        for (ArchiveFile file : files) {
+            String temporaryPath = toPath.apply(file) + ".tmp";
+            try (DiskFile copy = disk.openDirectFile(temporaryPath)) {
+                copy.truncate(0);
+                source.readBlocks(
+                        file, limitRate.andThen(block -> buffer.writeBytes(copy, copy.getSize(), block.getBytes())));
+                copy.sync();
+                if (!copyFinder.readAllBlocks(copy, file.day(), limitRate)) {
+                    throw new CommandException("the copy " + temporaryPath + " failed its read-back");
                 }
-                disk.renameFile(temporaryName, file.getName());
-                readBlocks(file, _ -> {});
             }
-            disk.syncDirectory("");
+            disk.renameFile(temporaryPath, toPath.apply(file));
         }
     }
 

@@ -68,7 +68,7 @@ final class ReportRows {
                 .addValue("cumulative_quantity", decoder.cumulativeQuantity())
                 .addValue("leaves_quantity", decoder.leavesQuantity())
                 .addValue("last_quantity", decoder.lastQuantity())
-                .addValue("last_price", new Price(decoder.lastPrice()))
+                .addValue("last_price", new Price(decoder.lastQuantity() == 0 ? 0 : decoder.lastPrice()))
                 .addValue("average_price", new Price(decoder.averagePrice()))
                 .addValue("regulatory_fields", formatRegulatoryFields(decoder));
     }
@@ -84,7 +84,7 @@ final class ReportRows {
         return value.name().toLowerCase(Locale.ROOT);
     }
 
-    private static String formatCode(byte code) {
+    static String formatCode(byte code) {
         return code == 0 ? "" : Character.toString(Byte.toUnsignedInt(code));
     }
 }

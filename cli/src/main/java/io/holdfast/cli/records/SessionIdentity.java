@@ -18,7 +18,7 @@ record SessionIdentity(
                 session.firm(),
                 session.fixVersion(),
                 session.dropCopy(),
-                false);
+                session.venueWide());
     }
 
     /** Tells whether this session gets copies of the reports of {@code owner}. */

@@ -25,9 +25,7 @@ class AuditRecordTest {
 
     @Test
     void findsCurrentAndPreviousClOrdId() {
-        assertThat(record.hasClOrdId("a|39=2\n")).isTrue();
-        assertThat(record.hasClOrdId("previous")).isTrue();
-        assertThat(record.hasClOrdId("SYM")).isFalse();
+        assertThat(record.listClOrdIds()).containsExactly("a|39=2\n", "previous");
         assertThat(Output.formatTable(List.of(record.toRow())))
                 .containsPattern("a\\|39=2\\? +previous +SYM +account +42");
     }
@@ -49,6 +47,6 @@ class AuditRecordTest {
                 .attributes("");
         SessionIdentities sessions = new SessionIdentities();
         sessions.addIdentity(0, -1, new SessionIdentity("S1", "VENUE", "F", FixVersion.FIX_4_4, false, false));
-        return new AuditRecord(sessions, 0, new StoredMessage(9, 4, false, buffer));
+        return new AuditRecord(sessions, new FailoverIndex(), 0, new StoredMessage(9, 4, false, buffer));
     }
 }

@@ -40,6 +40,15 @@ public final class SessionsFile {
             "cancel_resting", SelfTradePolicy.CANCEL_RESTING,
             "cancel_both", SelfTradePolicy.CANCEL_BOTH);
 
+    private static final Map<String, DropCopyScope> DROP_COPY_SCOPES =
+            Map.of("false", DropCopyScope.NONE, "true", DropCopyScope.FIRM, "venue", DropCopyScope.VENUE);
+
+    private enum DropCopyScope {
+        NONE,
+        FIRM,
+        VENUE
+    }
+
     private SessionsFile() {}
 
     public static List<SessionDefinition> readSessions(Path file) {
@@ -94,7 +103,7 @@ public final class SessionsFile {
         SessionLimits limits = session.limits();
         CsvFormat.putOptional(row, "begin_string", getBeginString(session.fixVersion()), "FIX.4.4");
         CsvFormat.putOptional(row, "enabled", session.enabled(), true);
-        CsvFormat.putOptional(row, "drop_copy", session.dropCopy(), false);
+        CsvFormat.putOptional(row, "drop_copy", session.venueWide() ? "venue" : session.dropCopy(), false);
         CsvFormat.putOptional(row, "cancel_on_disconnect", session.cancelOnDisconnect(), false);
         CsvFormat.putOptional(row, "reset_at_end_of_day", session.resetAtEndOfDay(), false);
         CsvFormat.putOptional(row, "status_messages", session.statusMessages(), false);
@@ -121,6 +130,7 @@ public final class SessionsFile {
     }
 
     private static SessionDefinition parseSession(Fields row) {
+        DropCopyScope dropCopy = row.getChoice("drop_copy", DROP_COPY_SCOPES, DropCopyScope.NONE);
         return new SessionDefinition(
                 row.getName("sender_comp_id", MAX_NAME_LENGTH),
                 row.getName("target_comp_id", MAX_NAME_LENGTH),
@@ -129,7 +139,7 @@ public final class SessionsFile {
                 parsePasswordHash(row),
                 row.getChoice("begin_string", FIX_VERSIONS, FixVersion.FIX_4_4),
                 row.getBoolean("enabled", true),
-                row.getBoolean("drop_copy", false),
+                dropCopy != DropCopyScope.NONE,
                 row.getBoolean("cancel_on_disconnect", false),
                 row.getBoolean("reset_at_end_of_day", false),
                 row.getChoice("self_trade_prevention", SELF_TRADE_POLICIES, SelfTradePolicy.ALLOW),
@@ -139,7 +149,8 @@ public final class SessionsFile {
                         row.getInt("max_open_orders", 0, 0),
                         row.getLong("max_order_quantity", 0, MAX_LIMIT, 0),
                         row.getLong("max_order_notional", 0, MAX_LIMIT, 0)),
-                row.getBoolean("status_messages", false));
+                row.getBoolean("status_messages", false),
+                dropCopy == DropCopyScope.VENUE);
     }
 
     private static PasswordHash parsePasswordHash(Fields row) {

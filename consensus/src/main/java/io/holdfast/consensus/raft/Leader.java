@@ -77,8 +77,9 @@ final class Leader {
     }
 
     /** Appends the term's first entry and starts to lead, unless the log has no room yet. */
-    boolean tryStartTerm(long nowNs) {
-        if (!appendEntry(EMPTY_PAYLOAD, 0, 0, nowNs)) {
+    boolean tryStartTerm(boolean recordsLoss, long nowNs) {
+        DirectBuffer firstEntry = recordsLoss ? applier.createDataLossEntry() : EMPTY_PAYLOAD;
+        if (!appendEntry(firstEntry, 0, firstEntry.capacity(), nowNs)) {
             return false;
         }
         termStartIndex = log.getLastIndex();

@@ -33,6 +33,11 @@ final class Peer {
     boolean isGated;
     boolean isReplacement;
     boolean isDiskConfirmed;
+    boolean hasUnrecordedLoss;
+
+    /** False for a release that would stop at the entry of {@code StateMachine.createDataLossEntry}. */
+    boolean canRecordLoss;
+
     boolean offersVote;
     boolean isFitToLead;
     boolean isSnapshotDue;
@@ -83,6 +88,8 @@ final class Peer {
         isGated = status.flags().isGated();
         isReplacement = status.flags().isReplacement();
         isDiskConfirmed = status.flags().isDiskConfirmed();
+        hasUnrecordedLoss = status.hasUnrecordedLoss() == 1;
+        canRecordLoss = status.hasUnrecordedLoss() != StatusDecoder.hasUnrecordedLossNullValue();
         offersVote = status.flags().offersVote();
         isFitToLead = status.flags().isFitToLead();
         isSnapshotDue = status.flags().isSnapshotDue();

@@ -13,6 +13,7 @@ import io.holdfast.consensus.snapshot.SnapshotInstaller;
 import io.holdfast.consensus.snapshot.SnapshotManager;
 import io.holdfast.consensus.snapshot.SnapshotServer;
 import io.holdfast.consensus.storage.LogStore;
+import io.holdfast.consensus.storage.Snapshot;
 import io.holdfast.consensus.storage.StorageLimits;
 import io.holdfast.consensus.wire.Outbox;
 import io.holdfast.platform.Clock;
@@ -25,6 +26,7 @@ import io.holdfast.platform.link.Link;
 import io.holdfast.platform.link.MalformedMessageException;
 import io.holdfast.platform.link.Transport;
 import java.util.BitSet;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
@@ -309,6 +311,11 @@ public final class RaftLog implements ReplicatedLog {
     public void forceRecovery() {
         repair.acceptDataLoss();
         gate.forceRecovery();
+    }
+
+    @Override
+    public Optional<Snapshot> leaseSnapshot(long minIndex) {
+        return server.leaseSnapshot(minIndex, clock.getNanoTime());
     }
 
     @Override

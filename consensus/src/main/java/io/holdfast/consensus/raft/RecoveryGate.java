@@ -25,6 +25,7 @@ final class RecoveryGate {
     private boolean isClosed = true;
     private boolean hasEvidence;
     private boolean isForced;
+    private boolean hasUnrecordedLoss;
     private boolean isDiskConfirmed;
     private long learnedTerm;
     private long targetTerm;
@@ -78,7 +79,24 @@ final class RecoveryGate {
         if (isClosed) {
             LOG.warn("Recovery is forced: entries that only absent or replaced disks hold are lost");
             isForced = true;
+            hasUnrecordedLoss = true;
         }
+    }
+
+    boolean hasUnrecordedLoss() {
+        return hasUnrecordedLoss;
+    }
+
+    /** Tells whether a leader that is elected now may lack committed entries, and every member present can record that. */
+    boolean mustRecordLoss(long nowNs) {
+        boolean isElectionForced = hasUnrecordedLoss;
+        for (Peer peer : replica.peers) {
+            if (peer.isHeard(nowNs) && !peer.canRecordLoss) {
+                return false;
+            }
+            isElectionForced |= peer.isHeard(nowNs) && peer.hasUnrecordedLoss;
+        }
+        return isElectionForced;
     }
 
     /** Notes the end of a leader's log, which includes every entry that this replica can have acknowledged before. */
@@ -92,6 +110,7 @@ final class RecoveryGate {
         if (isClosed && targetTerm == replica.getTerm() && targetTerm > 0 && confirmedIndex >= targetIndex) {
             isClosed = false;
             isForced = false;
+            hasUnrecordedLoss = false;
             replica.log.setReplacement(false);
             LOG.info(
                     "matcher-{} has recovered up to entry {} in term {}",
@@ -105,6 +124,14 @@ final class RecoveryGate {
     void doWork(long nowNs) {
         if (!isClosed) {
             return;
+        }
+        for (Peer peer : replica.peers) {
+            // Otherwise each election during a long catch-up would record the loss again.
+            hasUnrecordedLoss &= !(targetTerm > 0
+                    && targetTerm == replica.getTerm()
+                    && peer.index == replica.getLeaderIndex()
+                    && peer.term == targetTerm
+                    && peer.appliedIndex >= targetIndex);
         }
         LogPosition position = evidence.findPosition(classifyOwnDisk(), nowNs);
         if (position == null) {

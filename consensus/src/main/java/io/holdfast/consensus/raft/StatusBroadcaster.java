@@ -43,6 +43,7 @@ final class StatusBroadcaster {
                 | (replica.diskMonitor.isStalled() ? 16 : 0)
                 | (snapshots.isWritingSnapshot() ? 8 : 0)
                 | (snapshots.isSnapshotDue() ? 4 : 0)
+                | (gate.hasUnrecordedLoss() ? 128 : 0)
                 | (gate.isClosed() ? 2 : 0)
                 | (election.offersVote() ? 1 : 0);
         if (isDue
@@ -75,6 +76,7 @@ final class StatusBroadcaster {
                 .requiredIndex(required.getIndex())
                 .appliedIndex(applier.getAppliedIndex())
                 .snapshotIndex(replica.log.getSnapshot().index())
+                .hasUnrecordedLoss((short) (gate.hasUnrecordedLoss() ? 1 : 0))
                 .clientCount(replica.clientCount)
                 .linkEpoch(replica.getLinkEpoch())
                 .leaderIndex((byte) getSupportedLeader())

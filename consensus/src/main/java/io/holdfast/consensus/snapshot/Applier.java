@@ -37,6 +37,10 @@ public final class Applier {
     }
 
     /** Returns 0 while the state machine holds no usable state. */
+    public DirectBuffer createDataLossEntry() {
+        return stateMachine.createDataLossEntry(log.getLastTimestampNs());
+    }
+
     public long getAppliedIndex() {
         return isRunning ? acceptedIndex - stateMachine.countQueuedEntries() : 0;
     }

@@ -17,6 +17,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -73,18 +74,26 @@ public final class SnapshotServer {
         return isServing && nowNs - lastRequestNs < IDLE_TIMEOUT_NS;
     }
 
-    public void onSnapshotRequest(int member, SnapshotRequestDecoder request, long nowNs) {
-        Snapshot snapshot = log.getSnapshot();
-        if (!manager.isStateLoaded() || snapshot.index() < request.minIndex()) {
+    /** Returns the current snapshot, which then counts as being served, unless it is older than {@code minIndex}. */
+    public Optional<Snapshot> leaseSnapshot(long minIndex, long nowNs) {
+        if (!manager.isStateLoaded() || log.getSnapshot().index() < minIndex) {
             // The only snapshot that is new enough may be damaged, so this member provides another.
-            manager.requestSnapshotFrom(request.minIndex());
+            manager.requestSnapshotFrom(minIndex);
+            return Optional.empty();
+        }
+        isServing = true;
+        lastRequestNs = nowNs;
+        return Optional.of(log.getSnapshot());
+    }
+
+    public void onSnapshotRequest(int member, SnapshotRequestDecoder request, long nowNs) {
+        Snapshot snapshot = leaseSnapshot(request.minIndex(), nowNs).orElse(null);
+        if (snapshot == null) {
             outbox.sendSnapshotRefusal(member, request.transferId());
             return;
         }
         transferIds[member] = request.transferId();
         offeredIndexes[member] = snapshot.index();
-        isServing = true;
-        lastRequestNs = nowNs;
         outbox.sendSnapshotOffer(member, log.getHardState().term(), request.transferId(), snapshot);
     }
 

@@ -22,6 +22,13 @@ public final class LogDirectory {
         new CheckpointFile(disk).write(Checkpoint.ofUnusedLog(false));
     }
 
+    /** Writes an empty log that follows {@code snapshot}. It counts as having lost entries, so it elects nobody unforced. */
+    public static void restoreSnapshot(Disk disk, Snapshot snapshot) {
+        HardState hardState = new HardState(snapshot.term(), HardState.NO_VOTE, /* isReplacement= */ true);
+        new CheckpointFile(disk)
+                .write(new Checkpoint(0, 0, 0, snapshot.index(), snapshot.term(), hardState, snapshot, 0));
+    }
+
     /** Completes a formatted data directory of version 1, which had no log until its first start. */
     public static void migrateFormatted(Disk disk) {
         if (!isUsed(disk) && !disk.hasFile(CheckpointFile.PATH)) {

@@ -67,7 +67,7 @@ final class LogRecovery {
             if (content == null) {
                 content = replaceLostCheckpoint(isFormatted);
             } else if (content.checkpoint().isUnused()) {
-                content = createLog(content.checkpoint().hardState());
+                content = createLog(content.checkpoint());
             }
             return openLog(content);
         }
@@ -82,16 +82,23 @@ final class LogRecovery {
         }
         Checkpoint unused = Checkpoint.ofUnusedLog(true);
         checkpointFile.write(unused);
-        return createLog(unused.hardState());
+        return createLog(unused);
     }
 
     /** The first segment precedes the checkpoint that refers to it, so that its absence always means loss. */
-    private CheckpointFile.Content createLog(HardState hardState) {
+    private CheckpointFile.Content createLog(Checkpoint unused) {
         long logId = environment.getRandom().nextLong();
         long position = findSegmentsEnd();
         files.fillAndSync(BlankPattern.ofLog(logId).createChunk(limits), position, position + limits.segmentBytes());
-        Checkpoint checkpoint =
-                new Checkpoint(logId, limits.segmentBytes(), position, 0, 0, hardState, Snapshot.EMPTY, 0);
+        Checkpoint checkpoint = new Checkpoint(
+                logId,
+                limits.segmentBytes(),
+                position,
+                unused.baseIndex(),
+                unused.baseTerm(),
+                unused.hardState(),
+                unused.snapshot(),
+                0);
         checkpointFile.write(checkpoint);
         return new CheckpointFile.Content(CheckpointFile.FORMAT_VERSION, checkpoint);
     }

@@ -23,7 +23,7 @@ public final class ArchiveBlock {
     private static final int MAGIC_OFFSET = 8;
     private static final int VERSION_OFFSET = 12;
     private static final int IS_LAST_OFFSET = 14;
-    private static final int CLOSE_TIME_OFFSET = 16;
+    private static final int SEAL_TIME_OFFSET = 16;
     private static final int DAY_NUMBER_OFFSET = 24;
     private static final int INDEX_OFFSET = 28;
 
@@ -44,7 +44,7 @@ public final class ArchiveBlock {
                 .putInt(MAGIC_OFFSET, MAGIC)
                 .putChar(VERSION_OFFSET, (char) VERSION)
                 .putChar(IS_LAST_OFFSET, (char) (isLast ? 1 : 0))
-                .putLong(CLOSE_TIME_OFFSET, day.closeTimeNs())
+                .putLong(SEAL_TIME_OFFSET, day.sealTimeNs())
                 .putInt(DAY_NUMBER_OFFSET, day.dayNumber())
                 .putInt(INDEX_OFFSET, index)
                 .put(HEADER_LENGTH, frame.byteArray(), 0, frameLength);
@@ -70,7 +70,7 @@ public final class ArchiveBlock {
         if (version != VERSION) {
             throw new UnsupportedVersionException("the archive of day " + day.dayNumber(), version, VERSION, VERSION);
         }
-        boolean isOfDay = day.equals(new DayId(bytes.getInt(DAY_NUMBER_OFFSET), bytes.getLong(CLOSE_TIME_OFFSET)));
+        boolean isOfDay = day.equals(new DayId(bytes.getInt(DAY_NUMBER_OFFSET), bytes.getLong(SEAL_TIME_OFFSET)));
         return isOfDay ? Optional.of(new ArchiveBlock(bytes)) : Optional.empty();
     }
 

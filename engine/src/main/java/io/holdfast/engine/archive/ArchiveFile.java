@@ -27,7 +27,7 @@ public record ArchiveFile(DayId day, LocalDate date, long size) {
     }
 
     public String getName() {
-        return String.format(Locale.ROOT, "%s-%06d-%d.day", date, day.dayNumber(), day.closeTimeNs());
+        return String.format(Locale.ROOT, "%s-%06d-%d.day", date, day.dayNumber(), day.sealTimeNs());
     }
 
     public String getPath() {

@@ -8,6 +8,7 @@ import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.ArchivedSessionEncoder;
 import io.holdfast.protocol.sbe.DefineSessionDecoder;
+import io.holdfast.protocol.sbe.Flag;
 import io.holdfast.protocol.sbe.MessageHeaderEncoder;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -49,6 +50,7 @@ public final class ArchivedSessions {
                 .lastExecId(lastExecId)
                 .fixVersion(definition.fixVersion())
                 .dropCopy(Messages.toFlag(directory.isDropCopy(sessionId)))
+                .venueWide(Messages.toFlag(definition.venueWide() == Flag.TRUE))
                 .senderCompId(definition.senderCompId())
                 .targetCompId(definition.targetCompId())
                 .firm(definition.firm())

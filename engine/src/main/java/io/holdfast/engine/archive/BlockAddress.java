@@ -18,7 +18,7 @@ public record BlockAddress(DayId day, int index, long expectedOffset) {
 
     public static BlockAddress decodeRequest(ReadArchiveBlockDecoder request) {
         return new BlockAddress(
-                new DayId(request.dayNumber(), request.closeTimeNs()), request.blockIndex(), request.expectedOffset());
+                new DayId(request.dayNumber(), request.sealTimeNs()), request.blockIndex(), request.expectedOffset());
     }
 
     /** Passes the blocks of {@code day} to {@code consumer} in order. Returns false once {@code source} lacks one. */
@@ -48,7 +48,7 @@ public record BlockAddress(DayId day, int index, long expectedOffset) {
                 .wrapAndApplyHeader(request, 0, new MessageHeaderEncoder())
                 .commandId(commandId)
                 .dayNumber(day.dayNumber())
-                .closeTimeNs(day.closeTimeNs())
+                .sealTimeNs(day.sealTimeNs())
                 .blockIndex(index)
                 .expectedOffset(expectedOffset);
         return request;

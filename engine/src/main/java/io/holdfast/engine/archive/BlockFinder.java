@@ -4,6 +4,7 @@ import io.holdfast.platform.AlignedBuffer;
 import io.holdfast.platform.DiskFile;
 import java.io.UncheckedIOException;
 import java.util.Optional;
+import java.util.function.Consumer;
 
 /** Reads blocks by their index, also behind damage. It blocks, and an instance belongs to one thread. */
 public final class BlockFinder {
@@ -32,6 +33,11 @@ public final class BlockFinder {
             }
         }
         return Optional.empty();
+    }
+
+    /** See {@link BlockAddress#readAllBlocks}. */
+    public boolean readAllBlocks(DiskFile file, DayId day, Consumer<ArchiveBlock> consumer) {
+        return BlockAddress.readAllBlocks(day, address -> findBlock(file::read, file.getSize(), address), consumer);
     }
 
     private Optional<ArchiveBlock> readBlock(AlignedBuffer.Source file, DayId day, long offset) {

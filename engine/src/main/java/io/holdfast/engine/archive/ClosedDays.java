@@ -8,6 +8,9 @@ import io.holdfast.engine.store.SegmentTable;
 import io.holdfast.engine.version.ActiveVersion;
 import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.sbe.CommandOutcome;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.ZoneId;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
 
@@ -30,7 +33,8 @@ public final class ClosedDays {
     private static final int DAY_CLOSE_POSITION = 1;
     private static final int DAY_END_POSITION = 2;
     private static final int DAY_SESSIONS_LENGTH = 3;
-    private static final int DAY_COLUMN_COUNT = 4;
+    private static final int DAY_SEAL_TIME_NS = 4;
+    private static final int DAY_COLUMN_COUNT = 5;
 
     private final ActiveVersion version;
     private final LongTable header;
@@ -66,7 +70,12 @@ public final class ClosedDays {
     }
 
     public DayId getDayId(int dayNumber) {
-        return new DayId(dayNumber, days.getValue(dayNumber, DAY_CLOSE_TIME_NS));
+        return new DayId(dayNumber, days.getValue(dayNumber, DAY_SEAL_TIME_NS));
+    }
+
+    /** Returns the trading date. A close at midnight belongs to the date that it ends. */
+    public LocalDate getDate(int dayNumber, ZoneId timeZone) {
+        return LocalDate.ofInstant(Instant.EPOCH.plusNanos(days.getValue(dayNumber, DAY_CLOSE_TIME_NS) - 1), timeZone);
     }
 
     public SealedDay getSealedDay(int dayNumber) {
@@ -94,22 +103,22 @@ public final class ClosedDays {
         header.setValue(0, START_POSITION, segments.getReclaimPosition());
         retention.forEachRetainedDay((closeTimeNs, endPosition) -> {
             addDay(closeTimeNs - VERSION_2_CLOSE_DELAY_NS, endPosition);
-            setEndPosition(endPosition);
+            addSeal(endPosition, closeTimeNs);
         });
     }
 
-    public void closeDay(long closeTimeNs) {
+    public void closeDay(long closeTimeNs, long timestampNs) {
         if (version.isAtLeast(ClusterVersion.V3)) {
-            sealDays(getClosedCount());
+            sealDays(getClosedCount(), timestampNs);
             addDay(closeTimeNs, segments.getEndPosition());
         }
     }
 
     /** Only the last closed day can be unsealed. */
-    public void sealDays(int dayCount) {
+    public void sealDays(int dayCount, long timestampNs) {
         if (dayCount == getClosedCount() && getSealedCount() < dayCount) {
             beforeSeal.accept(getStartPosition(dayCount - 1));
-            setEndPosition(segments.getEndPosition());
+            addSeal(segments.getEndPosition(), timestampNs);
         }
     }
 
@@ -131,8 +140,9 @@ public final class ClosedDays {
         days.setValue(dayNumber, DAY_CLOSE_POSITION, closePosition);
     }
 
-    private void setEndPosition(long endPosition) {
+    private void addSeal(long endPosition, long timestampNs) {
         long dayNumber = header.addValue(0, SEALED_COUNT, 1) - 1;
+        days.setValue(dayNumber, DAY_SEAL_TIME_NS, timestampNs);
         days.setValue(dayNumber, DAY_END_POSITION, endPosition);
         days.setValue(dayNumber, DAY_SESSIONS_LENGTH, sessions.getLength());
     }

@@ -1,19 +1,11 @@
 package io.holdfast.engine.archive;
 
-import java.time.Instant;
-import java.time.LocalDate;
-import java.time.ZoneId;
 import java.util.Comparator;
 
-/** Identifies a closed day. After a restore, another day can get the same {@code dayNumber}. */
-public record DayId(int dayNumber, long closeTimeNs) implements Comparable<DayId> {
+/** Identifies a closed day. After a restore, another day can get the same {@code dayNumber} and close time, but no later {@code sealTimeNs} repeats an earlier one. */
+public record DayId(int dayNumber, long sealTimeNs) implements Comparable<DayId> {
     private static final Comparator<DayId> ORDER =
-            Comparator.comparingInt(DayId::dayNumber).thenComparingLong(DayId::closeTimeNs);
-
-    /** Returns the trading date. A close at midnight belongs to the date that it ends. */
-    public LocalDate getDate(ZoneId timeZone) {
-        return LocalDate.ofInstant(Instant.EPOCH.plusNanos(closeTimeNs - 1), timeZone);
-    }
+            Comparator.comparingInt(DayId::dayNumber).thenComparingLong(DayId::sealTimeNs);
 
     @Override
     public int compareTo(DayId other) {

@@ -11,6 +11,8 @@ class Counters extends RegionView {
     private static final int END_OF_DAY_BARRIER = 24;
     private static final int RESTING_ORDER_COUNT = 32;
     private static final int DAY = 40;
+    private static final int SKIPPED_ORDER_ID_COUNT = 48;
+    private static final int LAST_SKIPPED_ORDER_ID = 56;
 
     Counters(StateMemory memory) {
         super(memory, "matching.counters");
@@ -23,6 +25,24 @@ class Counters extends RegionView {
 
     long getLastOrderId() {
         return getLong(LAST_ORDER_ID);
+    }
+
+    void raiseIds(long lastUsedId) {
+        addLong(SKIPPED_ORDER_ID_COUNT, Math.max(0, lastUsedId - getLastOrderId()));
+        for (int counter : new int[] {LAST_ORDER_ID, LAST_EXEC_ID, LAST_TRADE_ID}) {
+            putLong(counter, Math.max(getLong(counter), lastUsedId));
+        }
+        putLong(LAST_SKIPPED_ORDER_ID, getLastOrderId());
+    }
+
+    /** Returns the OrderID after which today's are consecutive. */
+    long getDenseOrderIdBase() {
+        return Math.max(getEndOfDayBarrier(), getLong(LAST_SKIPPED_ORDER_ID));
+    }
+
+    /** Returns how many OrderIDs {@link #raiseIds} has left out. */
+    long getSkippedOrderIdCount() {
+        return getLong(SKIPPED_ORDER_ID_COUNT);
     }
 
     long getLastExecId() {

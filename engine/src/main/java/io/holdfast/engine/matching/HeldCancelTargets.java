@@ -7,7 +7,7 @@ import org.agrona.collections.Long2LongHashMap;
 
 /** Finds the order of a held request by its OrderID. */
 final class HeldCancelTargets {
-    /** The order handles by OrderID, counted from the last close. */
+    /** The order handles by OrderID, counted from the last close or forced recovery. */
     private final RegionView todaysOrders;
 
     private final Orders orders;
@@ -50,7 +50,7 @@ final class HeldCancelTargets {
     }
 
     void onOrderAccepted(int order, long orderId) {
-        todaysOrders.putInt((orderId - counters.getEndOfDayBarrier()) * Integer.BYTES, order);
+        todaysOrders.putInt((orderId - counters.getDenseOrderIdBase()) * Integer.BYTES, order);
     }
 
     /** Returns the session's order with {@code orderId} if it is open or has finished today, else 0. */
@@ -64,7 +64,7 @@ final class HeldCancelTargets {
     }
 
     private int findTodaysOrder(long orderId) {
-        long index = Math.clamp(orderId - counters.getEndOfDayBarrier(), 0, Integer.MAX_VALUE);
+        long index = Math.clamp(orderId - counters.getDenseOrderIdBase(), 0, Integer.MAX_VALUE);
         int order = index == 0 ? 0 : todaysOrders.getInt(index * Integer.BYTES);
         return hasOrderId(order, orderId) ? order : 0;
     }

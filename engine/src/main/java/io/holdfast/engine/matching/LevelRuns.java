@@ -60,11 +60,16 @@ final class LevelRuns {
     void addToSummary(int run, int sessionId, long orderId, boolean isGoodTillCancel) {
         long summary = records.getLong(run, SUMMARY);
         boolean isOnlySession = (summary == 0 || getSessionId(run) == sessionId) && sessionId < SESSION_MASK;
-        long newSummary = Math.max(orderId, getHighestOrderId(run)) << ORDER_ID_SHIFT
+        // The IDs after a forced recovery would not fit. An earlier summary then reads too high, which is safe.
+        long storedOrderId =
+                Math.max(1, Math.max(orderId - levels.skippedOrderIdCount.getAsLong(), summary >>> ORDER_ID_SHIFT));
+        long newSummary = storedOrderId << ORDER_ID_SHIFT
                 | (isOnlySession ? sessionId + 1L : 0) << SESSION_SHIFT
                 | (isGoodTillCancel ? GOOD_TILL_CANCEL_FLAG : summary & GOOD_TILL_CANCEL_FLAG);
         records.putLong(
-                run, SUMMARY, Long.numberOfLeadingZeros(orderId) < ORDER_ID_SHIFT ? OVERFLOWED_SUMMARY : newSummary);
+                run,
+                SUMMARY,
+                Long.numberOfLeadingZeros(storedOrderId) < ORDER_ID_SHIFT ? OVERFLOWED_SUMMARY : newSummary);
     }
 
     /** Returns the session of all the run's orders, or MIXED_SESSIONS. */
@@ -73,7 +78,7 @@ final class LevelRuns {
     }
 
     long getHighestOrderId(int run) {
-        return records.getLong(run, SUMMARY) >>> ORDER_ID_SHIFT;
+        return (records.getLong(run, SUMMARY) >>> ORDER_ID_SHIFT) + levels.skippedOrderIdCount.getAsLong();
     }
 
     boolean hasGoodTillCancelOrder(int run) {

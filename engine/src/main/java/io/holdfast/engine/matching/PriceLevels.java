@@ -5,6 +5,7 @@ import io.holdfast.engine.memory.PrefetchQueue;
 import io.holdfast.engine.memory.StateMemory;
 import java.util.function.BiFunction;
 import java.util.function.IntPredicate;
+import java.util.function.LongSupplier;
 
 /**
  * The non-empty price levels of every book, ordered by a non-negative key. A book is a path-compressed trie with 8
@@ -37,18 +38,29 @@ final class PriceLevels {
     private static final int BEST_LEVEL = 4;
     private static final int BEST_KEY = 8;
 
+    /** See {@link Counters#getSkippedOrderIdCount}. */
+    final LongSupplier skippedOrderIdCount;
+
     private final RecordPool levels;
     private final RecordPool nodes;
     private final PrefetchQueue childLines = new PrefetchQueue(1 << DIGIT_BITS);
     private boolean isRemovalStopped;
 
     PriceLevels(StateMemory memory) {
-        this((name, recordSize) -> new RecordPool(memory, name, recordSize));
+        this(
+                (name, recordSize) -> new RecordPool(memory, name, recordSize),
+                new Counters(memory)::getSkippedOrderIdCount);
     }
 
+    /** For levels that have no {@link LevelRuns}. */
     PriceLevels(BiFunction<String, Integer, RecordPool> poolFactory) {
+        this(poolFactory, () -> 0);
+    }
+
+    private PriceLevels(BiFunction<String, Integer, RecordPool> poolFactory, LongSupplier skippedOrderIdCount) {
         levels = poolFactory.apply("matching.levels", LEVEL_SIZE);
         nodes = poolFactory.apply("matching.levelNodes", NODE_SIZE);
+        this.skippedOrderIdCount = skippedOrderIdCount;
     }
 
     RecordPool getLevelRecords() {

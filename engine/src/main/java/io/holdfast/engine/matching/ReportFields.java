@@ -60,6 +60,10 @@ final class ReportFields {
         ByteArrays.putLong(bytes, BLOCK_OFFSET + ReportEncoder.lastPriceEncodingOffset(), price);
     }
 
+    void setReceipt(long receipt) {
+        ByteArrays.putLong(bytes, BLOCK_OFFSET + ReportEncoder.lastPriceEncodingOffset(), receipt);
+    }
+
     void setOrder(long orderId, byte status) {
         ByteArrays.putLong(bytes, BLOCK_OFFSET + ReportEncoder.orderIdEncodingOffset(), orderId);
         ByteArrays.putByte(bytes, BLOCK_OFFSET + ReportEncoder.ordStatusEncodingOffset(), status);

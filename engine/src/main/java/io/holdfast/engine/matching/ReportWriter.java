@@ -4,6 +4,7 @@ import io.holdfast.engine.matching.table.AttributeMerger;
 import io.holdfast.engine.matching.table.Attributes;
 import io.holdfast.engine.matching.table.Text;
 import io.holdfast.protocol.MarketStatus;
+import io.holdfast.protocol.Receipt;
 import io.holdfast.protocol.TradingCalendar;
 import io.holdfast.protocol.sbe.Reason;
 import io.holdfast.protocol.sbe.ReportKind;
@@ -47,7 +48,7 @@ final class ReportWriter {
 
     /** Answers a request with the state of {@code order}, or with the request's own fields and 39=8 if that is 0. */
     void reportAnswer(Request request, int order, byte execType, Reason reason) {
-        report.setEvent(request.type, request.inboundSeqNum, execType, reason);
+        startAnswer(request, execType, reason);
         encodeOrderOrRequest(request, order);
         Text origClOrdId = request.origClOrdId;
         if (execType == FixCodes.REJECTED && request.isAmendment()) {
@@ -64,7 +65,7 @@ final class ReportWriter {
     /** A refused mass cancel has a {@code reason} and no {@code orderId}. */
     void reportMassCancel(Request request, long orderId, Reason reason) {
         byte status = reason == Reason.NONE ? FixCodes.CANCELED : FixCodes.REJECTED;
-        report.setEvent(request.type, request.inboundSeqNum, status, reason);
+        startAnswer(request, status, reason);
         encodeOrderOrRequest(request, 0);
         report.setKind(ReportKind.MASS_CANCEL);
         report.setOrder(orderId, status);
@@ -92,7 +93,8 @@ final class ReportWriter {
     void reportTradingSession(Request request) {
         startMarketStatus(request, Reason.NONE, state.hours.isOpen() ? MarketStatus.OPEN : MarketStatus.CLOSED);
         long nextChangeNs = state.hours.getNextChangeNs();
-        report.setMarketValues(nextChangeNs == TradingCalendar.NEVER ? 0 : nextChangeNs, 0, 0);
+        report.setMarketValues(
+                nextChangeNs == TradingCalendar.NEVER || state.hours.getDataLossTimeNs() != 0 ? 0 : nextChangeNs, 0, 0);
         publishMarketStatus(request, EMPTY_TEXT);
     }
 
@@ -153,6 +155,11 @@ final class ReportWriter {
     private void publishMarketStatus(Request request, Text reportedSymbol) {
         symbol = reportedSymbol;
         publishAnswer(request, request.sessionId, EMPTY_TEXT, request.origClOrdId);
+    }
+
+    private void startAnswer(Request request, byte execType, Reason reason) {
+        report.setEvent(request.type, request.inboundSeqNum, execType, reason);
+        report.setReceipt(state.isVersion3Active() ? request.receipt : Receipt.NONE);
     }
 
     private void encodeOrderOrRequest(Request request, int order) {

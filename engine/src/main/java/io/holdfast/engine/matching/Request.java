@@ -4,6 +4,7 @@ import io.holdfast.engine.matching.table.Attributes;
 import io.holdfast.engine.matching.table.ByteArrays;
 import io.holdfast.engine.matching.table.Text;
 import io.holdfast.protocol.Messages;
+import io.holdfast.protocol.Receipt;
 import io.holdfast.protocol.sbe.Flag;
 import io.holdfast.protocol.sbe.MessageHeaderDecoder;
 import io.holdfast.protocol.sbe.OrderRequestDecoder;
@@ -47,6 +48,9 @@ public final class Request {
 
     /** OrderID(37), or 0. */
     long orderId;
+
+    /** See {@link Receipt}. */
+    long receipt;
 
     /** A request that was held while its session went on knows only the orders up to this ID. */
     long maxOrderId = Long.MAX_VALUE;
@@ -114,6 +118,9 @@ public final class Request {
         next = decodeShortText(symbol, bytes, next, Messages.MAX_SYMBOL_LENGTH);
         next = decodeShortText(account, bytes, next, Messages.MAX_ACCOUNT_LENGTH);
         int version = ByteArrays.getUnsignedShort(bytes, offset + MessageHeaderDecoder.versionEncodingOffset());
+        receipt = version >= OrderRequestDecoder.receiptSinceVersion()
+                ? ByteArrays.getLong(bytes, block + OrderRequestDecoder.receiptEncodingOffset())
+                : Receipt.NONE;
         if (version >= OrderRequestDecoder.attributesSinceVersion()) {
             orderId = ByteArrays.getLong(bytes, block + OrderRequestDecoder.orderIdEncodingOffset());
             isTruncated |= !attributes.decodeField(bytes, next);

@@ -20,6 +20,8 @@ final class TradingHours {
 
     /** The end of the phase that the subscribers were last told of. */
     private final LongTable phaseEnd;
+    /** One cell, which keeps the venue closed while it is not 0. */
+    private final LongTable dataLossTime;
 
     private @Nullable TradingCalendar calendar;
     private boolean isOpen;
@@ -31,7 +33,8 @@ final class TradingHours {
     TradingHours(StateMemory memory) {
         region = memory.getRegion("matching.calendar");
         phaseEnd = new LongTable(memory, "matching.calendar.phaseEnd", 1);
-        isOpen = region.getInt(IS_CLOSED) == 0;
+        dataLossTime = new LongTable(memory, "matching.dataLossTime", 1);
+        updateOpenState();
         if (region.getInt(CALENDAR_LENGTH) != 0) {
             loadCalendar();
         }
@@ -64,14 +67,28 @@ final class TradingHours {
             return false;
         }
         TradingCalendar.Phase phase = calendar.findPhase(timestampNs);
-        boolean wasOpen = isOpen;
-        isOpen = phase.isOpen();
         checkedNs = timestampNs;
         nextChangeNs = phase.endNs();
-        region.putInt(IS_CLOSED, isOpen ? 0 : 1);
         boolean hasSameEnd = phaseEnd.getValue(0, 0) == nextChangeNs;
         phaseEnd.setValue(0, 0, nextChangeNs);
-        return isOpen != wasOpen || !hasSameEnd;
+        region.putInt(IS_CLOSED, phase.isOpen() ? 0 : 1);
+        return updateOpenState() || !hasSameEnd;
+    }
+
+    long getDataLossTimeNs() {
+        return dataLossTime.getValue(0, 0);
+    }
+
+    /** Returns whether the venue has opened or closed. */
+    boolean setDataLossTimeNs(long timeNs) {
+        dataLossTime.setValue(0, 0, timeNs);
+        return updateOpenState();
+    }
+
+    private boolean updateOpenState() {
+        boolean wasOpen = isOpen;
+        isOpen = region.getInt(IS_CLOSED) == 0 && getDataLossTimeNs() == 0;
+        return isOpen != wasOpen;
     }
 
     private void loadCalendar() {

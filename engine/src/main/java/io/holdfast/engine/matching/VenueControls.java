@@ -1,6 +1,7 @@
 package io.holdfast.engine.matching;
 
 import io.holdfast.protocol.TradingCalendar;
+import io.holdfast.protocol.sbe.CommandOutcome;
 import io.holdfast.protocol.sbe.DefineFirmDecoder;
 import io.holdfast.protocol.sbe.FirmInfoEncoder;
 import java.util.function.IntConsumer;
@@ -24,6 +25,25 @@ public final class VenueControls {
         if (state.hours.advanceTime(timestampNs)) {
             statusPublisher.onVenueOpenedOrClosed();
         }
+    }
+
+    /** Closes the venue until {@link #resumeTrading}, whatever the calendar says. Every later ID exceeds {@code lastUsedId}. */
+    public void suspendTrading(long lastEntryTimeNs, long lastUsedId) {
+        state.counters.raiseIds(lastUsedId);
+        state.heldCancelTargets.dropIndexes();
+        if (getDataLossTimeNs() == 0) {
+            setDataLossTimeNs(Math.max(1, lastEntryTimeNs));
+        }
+    }
+
+    public CommandOutcome resumeTrading() {
+        setDataLossTimeNs(0);
+        return CommandOutcome.OK;
+    }
+
+    /** Returns the time of the last entry that survived a forced recovery, or 0 unless trading is suspended. */
+    public long getDataLossTimeNs() {
+        return state.hours.getDataLossTimeNs();
     }
 
     /** Stores a DefineCalendar, which takes effect in the next {@link #advanceTime}. */
@@ -56,5 +76,11 @@ public final class VenueControls {
     /** Encodes the fixed-size fields into an {@code encoder} that is already wrapped. */
     public void encodeFirm(int firmId, FirmInfoEncoder encoder) {
         state.firms.encodeFirm(firmId, encoder);
+    }
+
+    private void setDataLossTimeNs(long timeNs) {
+        if (state.hours.setDataLossTimeNs(timeNs)) {
+            statusPublisher.onVenueOpenedOrClosed();
+        }
     }
 }

@@ -52,7 +52,7 @@ public final class RetainedReportScan implements RetainedRecords {
 
     /** Returns false if the session has no further local message in the range. */
     private boolean visitRun(LongConsumer consumer) {
-        run = Math.max(run, runs.getFirstRun(sessionId));
+        run = Math.max(run, runs.getOldestRun(sessionId));
         if (!runs.mayHaveLocalMessage(sessionId, run, range.end())) {
             return false;
         }

@@ -12,6 +12,8 @@ import org.agrona.DirectBuffer;
 
 /** Each session's MsgSeqNum ranges that map to consecutive reports or to one stored local message, in rising order. */
 public final class SequenceRuns {
+    public static final long FIRST_TRAIL_CURSOR = 1;
+
     private static final int FIRST_SEQ_NUM = 0;
     /** The first report index, or the locator of a local message. */
     private static final int TARGET = 1;
@@ -29,7 +31,7 @@ public final class SequenceRuns {
     private static final int COLUMN_COUNT = 2;
 
     private final LongListPool elements;
-    /** The runs below it were dropped by a reset, and wait for the next reclamation. */
+    /** The runs below it were dropped by a reset, and only the audit trail reads them. */
     private final LongTable firstValidRuns;
 
     private final LongTable header;
@@ -61,8 +63,6 @@ public final class SequenceRuns {
         int budget = maxItemCount;
         for (long run = findRun(sessionId, fromSeqNum); run < getEndRun(sessionId); run++) {
             long firstSeqNum = getField(sessionId, run, FIRST_SEQ_NUM);
-            long target = getField(sessionId, run, TARGET);
-            long countAndFlag = getField(sessionId, run, COUNT_AND_FLAG);
             long seqNum = Math.max(fromSeqNum, firstSeqNum + countReclaimed(sessionId, run));
             long runEnd = Math.min(endSeqNum, getEndSeqNum(sessionId, run));
             if (firstSeqNum >= endSeqNum || budget == 0) {
@@ -75,17 +75,33 @@ public final class SequenceRuns {
                 if (budget == 0) {
                     return seqNum;
                 }
-                long reportIndex = countAndFlag == 0 ? 0 : target + seqNum - firstSeqNum;
-                long locator = reportIndex == 0 ? target : streams.getLocator(sessionId, reportIndex);
-                handler.onItem(
-                        seqNum,
-                        reportIndex,
-                        (countAndFlag & 1) != 0,
-                        (byte) (countAndFlag >> PENDING_STATUS_SHIFT),
-                        locator);
+                passItem(sessionId, run, seqNum - firstSeqNum, handler);
             }
         }
         return endSeqNum;
+    }
+
+    /**
+     * Like {@link #resolveRange}, for all numbered messages, also those from before a reset.
+     *
+     * @param cursor {@link #FIRST_TRAIL_CURSOR}, and then the previous result, which is 0 at the end
+     */
+    public long resolveTrail(int sessionId, long cursor, int maxItemCount, ItemHandler handler) {
+        long position = Math.max(cursor - FIRST_TRAIL_CURSOR, getOldestRun(sessionId) << Integer.SIZE);
+        for (int budget = maxItemCount; (position >>> Integer.SIZE) < getEndRun(sessionId); budget--) {
+            if (budget == 0) {
+                return position + FIRST_TRAIL_CURSOR;
+            }
+            long run = position >>> Integer.SIZE;
+            long index = Math.max(Integer.toUnsignedLong((int) position), countReclaimed(sessionId, run));
+            if (index < getLength(sessionId, run)) {
+                passItem(sessionId, run, index, handler);
+            }
+            position = index + 1 < getLength(sessionId, run)
+                    ? run << Integer.SIZE | (index + 1)
+                    : (run + 1) << Integer.SIZE;
+        }
+        return 0;
     }
 
     void addReports(int sessionId, long firstSeqNum, long firstReportIndex, long count, boolean isPossResend) {
@@ -156,10 +172,11 @@ public final class SequenceRuns {
 
     /** Frees at most {@code maxRunCount} leading runs that no resend needs, and returns how many. */
     int trimRuns(int sessionId, int maxRunCount) {
-        long start = elements.getStartIndex(sessionId) / RUN_SIZE;
+        long start = getOldestRun(sessionId);
         long limit = Math.min(getEndRun(sessionId), start + maxRunCount);
         long run = start;
-        while (run < limit && (run < getFirstRun(sessionId) || canTrimRun(sessionId, run))) {
+        while (run < limit
+                && (run < getFirstRun(sessionId) ? canTrimDroppedRun(sessionId, run) : canTrimRun(sessionId, run))) {
             run++;
         }
         firstValidRuns.raiseValue(sessionId, 0, run);
@@ -203,6 +220,31 @@ public final class SequenceRuns {
         return low;
     }
 
+    private void passItem(int sessionId, long run, long index, ItemHandler handler) {
+        long target = getField(sessionId, run, TARGET);
+        long countAndFlag = getField(sessionId, run, COUNT_AND_FLAG);
+        long reportIndex = countAndFlag == 0 ? 0 : target + index;
+        handler.onItem(
+                getField(sessionId, run, FIRST_SEQ_NUM) + index,
+                reportIndex,
+                (countAndFlag & 1) != 0,
+                (byte) (countAndFlag >> PENDING_STATUS_SHIFT),
+                reportIndex == 0 ? target : streams.getLocator(sessionId, reportIndex));
+    }
+
+    /** From cluster version 3, the audit trail keeps a run that a reset has dropped for as long as its day. */
+    private boolean canTrimDroppedRun(int sessionId, long run) {
+        if (!header.getFlag(0, KEEPS_UNDELIVERED_MESSAGES)
+                || countReclaimed(sessionId, run) == getLength(sessionId, run)) {
+            return true;
+        }
+        long target = getField(sessionId, run, TARGET);
+        long lastLocator = isLocalMessage(sessionId, run)
+                ? target
+                : streams.getLocator(sessionId, target + getLength(sessionId, run) - 1);
+        return Locator.getPosition(lastLocator) < segments.getReclaimPosition();
+    }
+
     private boolean isLocalMessage(int sessionId, long run) {
         return getField(sessionId, run, COUNT_AND_FLAG) == 0;
     }
@@ -231,8 +273,7 @@ public final class SequenceRuns {
 
     private void storeLastRun(int sessionId) {
         long run = getEndRun(sessionId) - 1;
-        long countAndFlag =
-                run * RUN_SIZE < elements.getStartIndex(sessionId) ? 0 : getField(sessionId, run, COUNT_AND_FLAG);
+        long countAndFlag = run < getOldestRun(sessionId) ? 0 : getField(sessionId, run, COUNT_AND_FLAG);
         if (countAndFlag != 0) {
             recorder.storeRun(
                     sessionId,
@@ -255,6 +296,11 @@ public final class SequenceRuns {
 
     private long getEndSeqNum(int sessionId, long run) {
         return getField(sessionId, run, FIRST_SEQ_NUM) + getLength(sessionId, run);
+    }
+
+    /** Unlike {@link #getFirstRun}, this includes the runs that a reset has dropped. */
+    long getOldestRun(int sessionId) {
+        return elements.getStartIndex(sessionId) / RUN_SIZE;
     }
 
     long getFirstRun(int sessionId) {

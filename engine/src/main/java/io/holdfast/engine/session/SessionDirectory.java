@@ -44,6 +44,7 @@ public final class SessionDirectory {
     private final ActiveVersion activeVersion;
     private final DropCopyIndex allDropCopies = new DropCopyIndex();
     private final DropCopyIndex enabledDropCopies = new DropCopyIndex();
+    private final IntArrayList venueDropCopies = new IntArrayList();
     private final UnsafeBuffer scratch = new UnsafeBuffer(new byte[MAX_DEFINITION_LENGTH]);
     private final DefineSessionDecoder decoder = new DefineSessionDecoder();
     private final MessageHeaderDecoder headerDecoder = new MessageHeaderDecoder();
@@ -146,6 +147,16 @@ public final class SessionDirectory {
         return index.getSessions(getFirmId(sessionId));
     }
 
+    /** Tells whether {@link #getVenueDropCopies} get the reports of other firms too. */
+    public boolean hasVenueDropCopy() {
+        return !venueDropCopies.isEmpty() && activeVersion.isAtLeast(ClusterVersion.V3);
+    }
+
+    /** Each is also among the drop copies of its own firm. */
+    public IntArrayList getVenueDropCopies() {
+        return venueDropCopies;
+    }
+
     /** Stores a well-formed DefineSession message under a new version, and returns the session's ID. */
     public int defineSession(String senderCompId, String firm, DirectBuffer buffer, int offset, int length) {
         long version = getDirectoryVersion() + 1;
@@ -153,6 +164,7 @@ public final class SessionDirectory {
         if (sessionIdsByVersion.remove(getVersion(sessionId)) != null) {
             allDropCopies.removeSession(getFirmId(sessionId), sessionId);
             enabledDropCopies.removeSession(getFirmId(sessionId), sessionId);
+            venueDropCopies.removeInt(sessionId);
         }
         decoder.wrapAndApplyHeader(buffer, offset, headerDecoder);
         // An operator's change keeps the fingerprint, so that the unchanged file row does not revert it.
@@ -217,6 +229,9 @@ public final class SessionDirectory {
         directoryVersion = Math.max(directoryVersion, getVersion(sessionId));
         if (isDropCopy(sessionId)) {
             allDropCopies.addSession(getFirmId(sessionId), sessionId);
+            if (readDefinition(sessionId).venueWide() == Flag.TRUE) {
+                venueDropCopies.addInt(sessionId);
+            }
             if (isEnabled(sessionId)) {
                 enabledDropCopies.addSession(getFirmId(sessionId), sessionId);
             }

@@ -177,6 +177,11 @@ public final class SessionNumbering {
         }
     }
 
+    /** Gives every later connection an epoch above {@code lastUsedEpoch}. */
+    public void raiseEpochs(long lastUsedEpoch) {
+        table.epochFloor.raiseValue(0, 0, Math.min(lastUsedEpoch, Integer.MAX_VALUE / 4 * 3));
+    }
+
     public void scheduleResets() {
         for (int sessionId = 0; sessionId < directory.getSessionCount(); sessionId++) {
             if (directory.resetsAtEndOfDay(sessionId)) {
@@ -285,6 +290,7 @@ public final class SessionNumbering {
         int sessionId = logon.sessionId();
         rows.setFlag(sessionId, SessionColumns.WAS_MOVING, movingSessions.finishMove(sessionId));
         endConnection(sessionId, OPEN);
+        rows.raiseValue(sessionId, EPOCH, table.epochFloor.getValue(0, 0));
         rows.addValue(sessionId, EPOCH, 1);
         rows.setValue(sessionId, OWNER_CLIENT_ID, clientId);
         rows.setValue(sessionId, LOGON_ID, logon.logonId());

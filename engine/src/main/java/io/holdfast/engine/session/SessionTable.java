@@ -42,6 +42,10 @@ import org.agrona.MutableDirectBuffer;
 /** The numbering rows and their read-only views. {@link SessionNumbering} changes them. */
 public final class SessionTable {
     final LongTable rows;
+
+    /** One cell: every later Logon gets a higher epoch. */
+    final LongTable epochFloor;
+
     final ActiveVersion version;
     private final SessionDirectory directory;
     private final ReportStreams streams;
@@ -54,6 +58,7 @@ public final class SessionTable {
         this.hasUnreportedExpiries = hasUnreportedExpiries;
         this.version = new ActiveVersion(memory);
         this.rows = new LongTable(memory, "sessions", COLUMN_COUNT);
+        this.epochFloor = new LongTable(memory, "sessions.epoch-floor", 1);
         this.directory = directory;
         this.streams = streams;
     }
@@ -175,13 +180,15 @@ public final class SessionTable {
         return rows.getFlag(sessionId, IS_HANDOVER_DUE) && mayHaveUncommittedRecords(sessionId);
     }
 
-    /** A drop copy gets the expiries of its whole firm. */
+    /** A drop copy gets the expiries of its whole firm, or of the venue. */
     private boolean areExpiriesPending(int sessionId) {
         if (!directory.isDropCopy(sessionId)) {
             return hasUnreportedExpiries.test(sessionId);
         }
+        boolean isVenueWide =
+                directory.hasVenueDropCopy() && directory.getVenueDropCopies().containsInt(sessionId);
         return IntStream.range(0, directory.getSessionCount())
-                .filter(otherId -> directory.getFirmId(otherId) == directory.getFirmId(sessionId))
+                .filter(otherId -> isVenueWide || directory.getFirmId(otherId) == directory.getFirmId(sessionId))
                 .anyMatch(hasUnreportedExpiries);
     }
 

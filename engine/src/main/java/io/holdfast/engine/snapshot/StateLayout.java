@@ -39,7 +39,7 @@ public final class StateLayout {
                 """);
         addRegions(new Region(1, ClusterVersion.V3), """
                 reclaim-cursor.run sequence-runs.delivered sequence-runs.header
-                archive.days archive.header archive.sessions
+                archive.days archive.header archive.sessions failover-delays matching.dataLossTime sessions.epoch-floor
                 held-requests.closes held-requests.range-applied held-requests.range-applied.free-nodes
                 held-requests.range-applied.lists held-requests.range-applied.nodes held-requests.range-histories
                 gateways moving-sessions matching.clOrdIds.links matching.ordersById matching.positions.clOrdIds matching.positions.sessions

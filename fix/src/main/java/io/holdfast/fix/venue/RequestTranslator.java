@@ -7,6 +7,7 @@ import io.holdfast.fix.codec.Tags;
 import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.MarketStatus;
 import io.holdfast.protocol.Messages;
+import io.holdfast.protocol.Receipt;
 import io.holdfast.protocol.RegulatoryTags;
 import io.holdfast.protocol.sbe.FixVersion;
 import io.holdfast.protocol.sbe.MessageHeaderEncoder;
@@ -121,6 +122,7 @@ public final class RequestTranslator {
                 .orderType(OrderType.NONE)
                 .timeInForce(TimeInForce.DAY)
                 .price(0)
+                .receipt(Receipt.NONE)
                 .orderId(parseOrderId(message));
         Reason fault = encodeRequest(message, requestType);
         encoder.refusal(refusal != Reason.NONE ? refusal : fault);

@@ -58,6 +58,7 @@ public final class ClusterClient implements LinkHandler, RecordStream.EntryConsu
     private final InFlightRequests inFlight;
     private final int recordSlotCount;
     private final FailoverLog failoverLog;
+    private final FailoverDelayRecorder delayRecorder;
     private final DurationSampler commitSampler;
     private final BatchInterval batchInterval =
             new BatchInterval(BATCHES_PER_COMMIT, 0, MAX_BATCH_INTERVAL_NS, SMOOTHED_COMMIT_COUNT);
@@ -108,6 +109,7 @@ public final class ClusterClient implements LinkHandler, RecordStream.EntryConsu
         inFlight = new InFlightRequests(options.maxInFlightCount(), options.maxBatchLength());
         recordSlotCount = options.maxInFlightCount() / 8;
         failoverLog = new FailoverLog(metrics);
+        delayRecorder = new FailoverDelayRecorder(clientId, environment.getClock(), inFlight);
         commitSampler = new DurationSampler(latencyNs -> {
             metrics.commitLatency.recordDuration(latencyNs);
             batchInterval.onCommit(latencyNs);
@@ -260,7 +262,14 @@ public final class ClusterClient implements LinkHandler, RecordStream.EntryConsu
         failoverLog.logIfSettled(inFlight.getCommittedNumber(), recipient.getChangedNs(), nowNs);
         witnessFile.createIfDue(getStallNs(), nowNs);
         matchers.sendStatusIfDue(listener.getDirectoryVersion(), inFlight.isEmpty() ? nowNs - lastBatchNs : 0, nowNs);
-        return transmitRequests();
+        int sentCount = transmitRequests();
+        if (delayRecorder.isSettled() && leader != null && inFlight.hasCapacity(Integer.MAX_VALUE, 0)) {
+            DirectBuffer delay = delayRecorder.endFailover(followedTerm);
+            if (delay != null && activeVersion >= ClusterVersion.V3) {
+                submit(delay, 0, delay.capacity());
+            }
+        }
+        return sentCount;
     }
 
     /** Transmits the record stream and, once that is drained, the queued requests. Returns the count sent. */
@@ -381,7 +390,12 @@ public final class ClusterClient implements LinkHandler, RecordStream.EntryConsu
 
         followedTerm = target.term;
         registrationSent = false;
-        inFlight.rewindTransmission();
+        long oldestReceivedNs = inFlight.rewindTransmission();
+        if (isFailover) {
+            // Without a recipient, requests have waited in their sessions' queues.
+            long leaderHeardEpochNs = environment.getClock().getEpochNanos() - (nowNs - leaderHeardNs);
+            delayRecorder.onRepoint(Math.min(oldestReceivedNs, leaderHeardEpochNs));
+        }
 
         for (long number = inFlight.getCommittedNumber() + 1; number <= inFlight.getLastNumber(); number++) {
             if (!inFlight.isOrderRequest(number)) {

@@ -6,6 +6,7 @@ import static io.holdfast.protocol.Messages.LENGTH_PREFIX_SIZE;
 import io.holdfast.gateway.buffer.ByteQueue;
 import io.holdfast.platform.link.Link;
 import io.holdfast.protocol.Messages;
+import io.holdfast.protocol.Receipt;
 import io.holdfast.protocol.sbe.MessageHeaderEncoder;
 import io.holdfast.protocol.sbe.NoOperationEncoder;
 import io.holdfast.protocol.sbe.OrderRequestEncoder;
@@ -134,11 +135,21 @@ final class InFlightRequests {
         bytes.consumeTo(getEndPosition(number));
     }
 
-    /** Makes every uncommitted request due for transmission again, in order and under the same number. */
-    void rewindTransmission() {
+    /** Makes every uncommitted request due for transmission again, in order and under the same number. Returns the earliest epoch time at which one of the orders was received, or Long.MAX_VALUE. */
+    long rewindTransmission() {
+        long firstReceivedNs = Long.MAX_VALUE;
+        for (long number = committedNumber + 1; number <= lastNumber; number++) {
+            if (isOrderRequest(number)) {
+                int offset = getOffset(number) + HEADER_LENGTH + OrderRequestEncoder.receiptEncodingOffset();
+                long receipt = getBuffer().getLong(offset);
+                bytes.getBuffer().putLong(offset, number <= sentNumber ? Receipt.markResubmitted(receipt) : receipt);
+                firstReceivedNs = Math.min(firstReceivedNs, Receipt.getTimeNs(receipt));
+            }
+        }
         sentNumber = committedNumber;
         lastRewoundNumber = lastNumber;
         sliceCount = Math.max(MIN_SLICE_COUNT, (lastNumber - committedNumber) / SLICES_PER_REWIND);
+        return firstReceivedNs;
     }
 
     /**

@@ -8,6 +8,7 @@ import io.holdfast.fix.venue.Attributes;
 import io.holdfast.fix.venue.RequestTranslator;
 import io.holdfast.protocol.MarketStatus;
 import io.holdfast.protocol.Messages;
+import io.holdfast.protocol.Receipt;
 import io.holdfast.protocol.sbe.BusinessRejectEncoder;
 import io.holdfast.protocol.sbe.BusinessRejectReason;
 import io.holdfast.protocol.sbe.MessageHeaderEncoder;
@@ -20,6 +21,8 @@ import org.agrona.concurrent.UnsafeBuffer;
 final class BusinessRejectWriter {
     private final UnsafeBuffer buffer = new UnsafeBuffer(new byte[Messages.MAX_REQUEST_LENGTH]);
     private final UnsafeBuffer refId = new UnsafeBuffer();
+    private final UnsafeBuffer origClOrdId = new UnsafeBuffer();
+    private final UnsafeBuffer symbol = new UnsafeBuffer();
     private final UnsafeBuffer attributes = new UnsafeBuffer();
     private final Attributes routingFields = new Attributes();
     private final BusinessRejectEncoder reject = new BusinessRejectEncoder();
@@ -59,14 +62,22 @@ final class BusinessRejectWriter {
         if (!hasClOrdId(request.requestType())) {
             request.wrapOrigClOrdId(refId);
         } else {
-            request.skipOrigClOrdId();
+            request.wrapOrigClOrdId(origClOrdId);
         }
-        request.skipSymbol();
+        request.wrapSymbol(symbol);
         request.skipAccount();
         request.wrapAttributes(attributes);
         beginReject(request.inboundSeqNum(), BusinessRejectReason.CLUSTER_UNAVAILABLE, refMsgType, epochNs)
+                .receipt(request.receipt())
+                .side(request.side())
+                .price(request.price())
+                .quantity(request.quantity())
+                .orderId(request.orderId())
                 .putRefId(refId, 0, refId.capacity())
-                .putAttributes(attributes, 0, attributes.capacity());
+                .putAttributes(attributes, 0, attributes.capacity())
+                .putOrigClOrdId(
+                        origClOrdId, 0, request.requestType() == RequestType.REPLACE ? origClOrdId.capacity() : 0)
+                .putSymbol(symbol, 0, symbol.capacity());
         return HEADER_LENGTH + reject.encodedLength();
     }
 
@@ -76,13 +87,17 @@ final class BusinessRejectWriter {
                 .refSeqNum(refSeqNum)
                 .transactTimeNs(epochNs)
                 .reason(reason)
+                .receipt(Receipt.NONE)
                 .refMsgType(refMsgType);
     }
 
     private int finishReject(FixMessage message) {
         int length = routingFields.encodeFields(message);
         return HEADER_LENGTH
-                + reject.putAttributes(routingFields.getBuffer(), 0, length).encodedLength();
+                + reject.putAttributes(routingFields.getBuffer(), 0, length)
+                        .origClOrdId("")
+                        .symbol("")
+                        .encodedLength();
     }
 
     private static boolean hasClOrdId(RequestType type) {

@@ -10,6 +10,9 @@ import io.holdfast.gateway.cluster.ClusterClient;
 import io.holdfast.gateway.metrics.GatewayMetrics;
 import io.holdfast.gateway.order.RequestQueue;
 import io.holdfast.gateway.order.RequestSubmitter;
+import io.holdfast.protocol.Messages;
+import io.holdfast.protocol.Receipt;
+import io.holdfast.protocol.sbe.OrderRequestEncoder;
 import io.holdfast.protocol.sbe.Reason;
 import io.holdfast.protocol.sbe.ReportDecoder;
 import io.holdfast.protocol.sbe.RequestType;
@@ -99,6 +102,10 @@ final class OrderFlow {
             protocol.rejectMessage(message, translator.getRejectReason(), translator.getRefTag());
             return false;
         }
+        queue.getBuffer()
+                .putLong(
+                        offset + Messages.HEADER_LENGTH + OrderRequestEncoder.receiptEncodingOffset(),
+                        Receipt.packReceipt(clock.getEpochNs() - (clock.getNowNs() - arrivalNs), client.getClientId()));
         int sizeBefore = queue.getSizeBytes();
         queue.addRequest(length, message.getLong(Tags.MSG_SEQ_NUM), arrivalNs);
         accountQueuedBytes(sizeBefore);

@@ -69,7 +69,8 @@ record SessionPlan(
                     definition != null && definition.cancelOnDisconnect(),
                     selfTradePreventionFirms.contains(entry.firm()),
                     role != Role.NORMAL,
-                    definition != null && definition.limits().maxCancelsPerSecond() > 0);
+                    definition != null && definition.limits().maxCancelsPerSecond() > 0,
+                    definition != null && definition.venueWide());
             boolean sendsNextExpected = random.nextDouble() < options.sessions().nextExpectedRatio();
             FixVersion version = definition == null ? FixVersion.FIX_4_4 : definition.fixVersion();
             plans.add(new SessionPlan(

@@ -4,6 +4,7 @@ import io.holdfast.loadgen.history.Codes;
 import io.holdfast.loadgen.history.Event;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.LongStream;
 import org.agrona.collections.Hashing;
 import org.agrona.collections.Long2LongHashMap;
@@ -62,17 +63,21 @@ final class VenueChecker {
         return findings;
     }
 
-    /** Checks that {@code dropCopy} received each report that changed an order of its firm. */
+    /** Checks that {@code dropCopy} received each report that changed an order of its firm or the venue, in match order. */
     Findings checkDropCopy(CheckedSession dropCopy) {
         Findings findings = new Findings(dropCopy.getProfile().name());
         Long2LongHashMap fieldSetsByExecId = new Long2LongHashMap(NOT_COPIED);
+        AtomicLong lastExecId = new AtomicLong();
         dropCopy.forEachExecutionReport(copy -> {
             if (fieldSetsByExecId.put(copy.getExecId(), copy.getFieldSet()) != NOT_COPIED) {
                 findings.addViolation(ViolationKind.DUPLICATE_EXEC_ID, copy, "copied twice");
+            } else if (copy.getExecId() > 0 && lastExecId.getAndSet(copy.getExecId()) > copy.getExecId()) {
+                findings.addViolation(ViolationKind.DROP_COPY_OUT_OF_ORDER, copy, "follows a higher ExecID");
             }
         });
         for (CheckedSession session : tradingSessions) {
-            if (session.getProfile().firm().equals(dropCopy.getProfile().firm())) {
+            if (dropCopy.getProfile().venueWide()
+                    || session.getProfile().firm().equals(dropCopy.getProfile().firm())) {
                 session.forEachExecutionReport(report -> {
                     if (changesOrder(report)
                             && session.isOwnReportBefore(report, cutoffEpochNs)

@@ -57,6 +57,8 @@ public enum ViolationKind {
     /** An order survived a mass cancel or a cancel-on-disconnect. */
     MISSING_CANCEL("interface"),
     DROP_COPY_INCOMPLETE("interface"),
+    /** The engine numbers its reports in match order. */
+    DROP_COPY_OUT_OF_ORDER("interface"),
     /** A fill does not show in its OrdStatus(39) that a cancel or replace with a pending notice is unanswered. */
     PENDING_STATUS_MISSING("interface"),
     /** TransactTime(60) lies before its request was sent or after its report arrived. */

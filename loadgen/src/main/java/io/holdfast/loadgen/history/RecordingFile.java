@@ -112,6 +112,7 @@ public final class RecordingFile {
         output.writeBoolean(profile.selfTradePrevention());
         output.writeBoolean(profile.delaysItself());
         output.writeBoolean(profile.hasCancelRateLimit());
+        output.writeBoolean(profile.venueWide());
     }
 
     private static SessionProfile readProfile(DataInput input, int version) throws IOException {
@@ -122,6 +123,7 @@ public final class RecordingFile {
                 input.readBoolean(),
                 input.readBoolean(),
                 input.readBoolean(),
-                version < 3 || input.readBoolean());
+                version < 3 || input.readBoolean(),
+                version >= 3 && input.readBoolean());
     }
 }

@@ -6,6 +6,7 @@ package io.holdfast.loadgen.history;
  * @param selfTradePrevention the venue may cancel this session's orders to prevent a self-trade
  * @param delaysItself the broker reads slowly or asks for large resends, so no time limit applies to its responses
  * @param hasCancelRateLimit the venue may refuse a cancel for its rate
+ * @param venueWide it is a drop copy of every firm
  */
 public record SessionProfile(
         String name,
@@ -14,4 +15,5 @@ public record SessionProfile(
         boolean cancelOnDisconnect,
         boolean selfTradePrevention,
         boolean delaysItself,
-        boolean hasCancelRateLimit) {}
+        boolean hasCancelRateLimit,
+        boolean venueWide) {}

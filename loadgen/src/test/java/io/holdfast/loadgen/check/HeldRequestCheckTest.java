@@ -27,7 +27,7 @@ class HeldRequestCheckTest {
     private static final int OTHER_REASON = 99;
 
     private final SessionHistory history = new SessionHistory(
-            new SessionProfile("S", "F", false, false, false, false, false), ChunkPool.createOnHeap(), 0);
+            new SessionProfile("S", "F", false, false, false, false, false, false), ChunkPool.createOnHeap(), 0);
     private int nextSeqNum = 1;
     private long closeEpochNs = CheckOptions.NO_CLOSE;
     private boolean allowsDayClose = true;

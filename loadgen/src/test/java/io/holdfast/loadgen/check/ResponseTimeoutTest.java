@@ -16,7 +16,7 @@ import org.junit.jupiter.api.Test;
 /** A request is written at 1,000 ms, and its connection closes without a response. */
 class ResponseTimeoutTest {
     private final SessionHistory history = new SessionHistory(
-            new SessionProfile("S", "F", false, false, false, false, false), ChunkPool.createOnHeap(), 0);
+            new SessionProfile("S", "F", false, false, false, false, false, false), ChunkPool.createOnHeap(), 0);
     private Event request;
 
     @BeforeEach

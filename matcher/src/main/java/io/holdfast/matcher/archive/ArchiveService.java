@@ -187,6 +187,9 @@ public final class ArchiveService {
     }
 
     private ArchiveFile describeFile(DayId day) {
-        return directory.getFiles().getOrDefault(day, new ArchiveFile(day, day.getDate(timeZone), 0));
+        return directory
+                .getFiles()
+                .getOrDefault(
+                        day, new ArchiveFile(day, engine.getArchive().getDays().getDate(day.dayNumber(), timeZone), 0));
     }
 }

@@ -131,6 +131,11 @@ public final class EngineProxy implements StateMachine {
     }
 
     @Override
+    public DirectBuffer createDataLossEntry(long lastTimestampNs) {
+        return DataLossEntry.encodeEntry(lastTimestampNs, environment.getClock().getEpochNanos());
+    }
+
+    @Override
     public long countQueuedEntries() {
         return sentCount - finishedCount;
     }

@@ -18,7 +18,7 @@ final class ArchiveAdvancer implements LeaderTask {
     private final ArchiveQueries archive;
     private final IntSupplier majorityDayCount;
     private final CommandWriter writer;
-    private int observedClosedCount;
+    private int reportedDayCount;
     private long sealNs;
     private long nextPollNs;
 
@@ -41,11 +41,11 @@ final class ArchiveAdvancer implements LeaderTask {
         }
         nextPollNs = nowNs + POLL_INTERVAL_NS;
         ClosedDays days = archive.getDays();
-        if (archive.isClosingDay() || observedClosedCount != days.getClosedCount()) {
-            observedClosedCount = days.getClosedCount();
+        if (reportedDayCount != days.getClosedCount() && !archive.hasUnreportedExpiries()) {
+            reportedDayCount = days.getClosedCount();
             sealNs = nowNs + SEAL_DELAY_NS;
         }
-        int sealedCount = nowNs >= sealNs ? observedClosedCount : days.getSealedCount();
+        int sealedCount = nowNs >= sealNs ? reportedDayCount : days.getSealedCount();
         int archivedCount = Math.min(majorityDayCount.getAsInt(), days.getSealedCount());
         if (sealedCount > days.getSealedCount() || archivedCount > days.getArchivedCount()) {
             command.sealedDayCount(sealedCount).archivedDayCount(archivedCount);

@@ -39,7 +39,7 @@ final class ArchiveRequests {
         for (ArchiveService.DayInfo day : days) {
             ArchiveFile file = day.file();
             encoder.dayNumber(file.day().dayNumber())
-                    .closeTimeNs(file.day().closeTimeNs())
+                    .sealTimeNs(file.day().sealTimeNs())
                     .epochDay((int) file.date().toEpochDay())
                     .fileSize(file.size())
                     .removed(Messages.toFlag(day.isRemoved()));

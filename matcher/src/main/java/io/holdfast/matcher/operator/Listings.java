@@ -2,20 +2,19 @@ package io.holdfast.matcher.operator;
 
 import io.holdfast.admin.OperatorReplies;
 import io.holdfast.engine.Engine;
+import io.holdfast.engine.FailoverDelays;
 import io.holdfast.engine.ReportConsumer;
 import io.holdfast.engine.session.SessionSummary;
-import io.holdfast.matcher.replica.Replica;
 import io.holdfast.platform.link.Link;
 import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.CommandOutcome;
-import io.holdfast.protocol.sbe.FetchResendDecoder;
-import io.holdfast.protocol.sbe.FetchResendEncoder;
 import io.holdfast.protocol.sbe.MessageHeaderDecoder;
 import io.holdfast.protocol.sbe.MessageHeaderEncoder;
 import io.holdfast.protocol.sbe.ReportDeliveryEncoder;
 import io.holdfast.protocol.sbe.ResendBatchDecoder;
 import io.holdfast.protocol.sbe.SessionDefinitionDecoder;
 import io.holdfast.protocol.sbe.SessionInfoEncoder;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntUnaryOperator;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -36,15 +35,13 @@ final class Listings {
     private final SessionDefinitionDecoder sessionDefinition = new SessionDefinitionDecoder();
     private final SessionInfoEncoder sessionInfo = new SessionInfoEncoder();
     private final ReportDeliveryEncoder reportDelivery = new ReportDeliveryEncoder();
-    private final FetchResendEncoder fetchEncoder = new FetchResendEncoder();
-    private final FetchResendDecoder fetchDecoder = new FetchResendDecoder();
     private final ResendBatchDecoder resendBatch = new ResendBatchDecoder();
     private final Engine engine;
-    private final Replica replica;
+    private final BooleanSupplier isReadable;
 
-    Listings(Engine engine, Replica replica) {
+    Listings(Engine engine, BooleanSupplier isReadable) {
         this.engine = engine;
-        this.replica = replica;
+        this.isReadable = isReadable;
     }
 
     void listSessions(Link link, long commandId, long cursor) {
@@ -69,6 +66,11 @@ final class Listings {
                 index -> engine.getVenue().encodeControl(index, item, 0));
     }
 
+    void listFailoverDelays(Link link, long commandId, long cursor) {
+        FailoverDelays delays = engine.getVenue().getFailoverDelays();
+        listDefinitions(link, commandId, cursor, delays.getCount(), index -> delays.encodeDelay(index, item));
+    }
+
     /** Returns false if the reports are on disk and every reader is busy. */
     boolean listReports(Link link, long commandId, int sessionId, long cursor) {
         if (refuseSessionRequest(link, commandId, sessionId, cursor)) {
@@ -87,32 +89,21 @@ final class Listings {
         return true;
     }
 
-    /** Lists what a resend of the whole session would hold. Returns false if every reader is busy. */
+    /** Lists the messages under every number that they have had. Returns false if every reader is busy. */
     boolean listNumberedMessages(Link link, long commandId, int sessionId, long cursor) {
         if (refuseSessionRequest(link, commandId, sessionId, cursor)) {
             return true;
         }
-        boolean isAtEnd = engine.getSessions().getSessionEpoch(sessionId) == 0
-                || Math.max(1, cursor) >= engine.getSessions().getNextSeqNum(sessionId);
-        fetchEncoder
-                .wrapAndApplyHeader(item, 0, headerEncoder)
-                .sessionId(sessionId)
-                .sessionEpoch(engine.getSessions().getSessionEpoch(sessionId))
-                .fromSeqNum(Math.max(1, cursor))
-                .toSeqNum(Long.MAX_VALUE);
         return engine.getReports()
-                .fetchResend(
-                        fetchDecoder.wrapAndApplyHeader(item, 0, headerDecoder),
-                        (buffer, offset, _) -> sendResendBatch(link, commandId, isAtEnd, buffer, offset));
+                .fetchTrail(sessionId, cursor, (buffer, offset, _) -> sendResendBatch(link, commandId, buffer, offset));
     }
 
     /** A batch that met a damaged record is empty and keeps the cursor, so the client asks again. */
-    private void sendResendBatch(Link link, long commandId, boolean isAtEnd, DirectBuffer buffer, int offset) {
+    private void sendResendBatch(Link link, long commandId, DirectBuffer buffer, int offset) {
         if (!refuseRequest(link, commandId, 0)) {
             DirectBuffer items = new UnsafeBuffer();
             resendBatch.wrapAndApplyHeader(buffer, offset, headerDecoder).wrapItems(items);
-            long nextCursor = isAtEnd ? 0 : resendBatch.nextSeqNum();
-            OperatorReplies.sendPage(link, commandId, nextCursor, items, items.capacity());
+            OperatorReplies.sendPage(link, commandId, resendBatch.nextSeqNum(), items, items.capacity());
         }
     }
 
@@ -131,7 +122,7 @@ final class Listings {
 
     /** Answers a request that cannot be served, and returns whether it did. */
     private boolean refuseRequest(Link link, long commandId, long cursor) {
-        if (cursor >= 0 && replica.isServing()) {
+        if (cursor >= 0 && isReadable.getAsBoolean()) {
             return false;
         }
         OperatorReplies.sendResult(link, commandId, cursor < 0 ? CommandOutcome.INVALID : CommandOutcome.NOT_LEADER);

@@ -8,6 +8,7 @@ import io.holdfast.matcher.channel.LogProxy;
 import io.holdfast.matcher.replica.MessageChecker;
 import io.holdfast.matcher.replica.Proposer;
 import io.holdfast.matcher.replica.Replica;
+import io.holdfast.platform.Environment;
 import io.holdfast.platform.link.Link;
 import io.holdfast.platform.link.LinkHandler;
 import io.holdfast.protocol.Messages;
@@ -18,6 +19,7 @@ import io.holdfast.protocol.sbe.Flag;
 import io.holdfast.protocol.sbe.ForceRecoveryDecoder;
 import io.holdfast.protocol.sbe.ListClosedDaysDecoder;
 import io.holdfast.protocol.sbe.ListControlsDecoder;
+import io.holdfast.protocol.sbe.ListFailoverDelaysDecoder;
 import io.holdfast.protocol.sbe.ListInstrumentsDecoder;
 import io.holdfast.protocol.sbe.ListNumberedMessagesDecoder;
 import io.holdfast.protocol.sbe.ListReportsDecoder;
@@ -26,12 +28,13 @@ import io.holdfast.protocol.sbe.MessageHeaderDecoder;
 import io.holdfast.protocol.sbe.OperatorCommandDecoder;
 import io.holdfast.protocol.sbe.QueryNodeDecoder;
 import io.holdfast.protocol.sbe.ReadArchiveBlockDecoder;
+import io.holdfast.protocol.sbe.ReadBackupDecoder;
 import io.holdfast.protocol.sbe.SetGatewayMembershipDecoder;
 import io.holdfast.protocol.sbe.SetMatcherAddressDecoder;
+import io.holdfast.protocol.sbe.StartBackupDecoder;
 import io.holdfast.protocol.sbe.TakeSnapshotDecoder;
 import io.holdfast.protocol.sbe.TransferLeadershipDecoder;
 import java.util.function.IntConsumer;
-import java.util.random.RandomGenerator;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -50,6 +53,9 @@ public final class OperatorService implements LinkHandler {
             .allowMessage(ForceRecoveryDecoder.class)
             .allowMessage(TakeSnapshotDecoder.class)
             .allowMessage(ListClosedDaysDecoder.class)
+            .allowMessage(StartBackupDecoder.class)
+            .allowMessage(ReadBackupDecoder.class)
+            .allowMessage(ListFailoverDelaysDecoder.class)
             .allowMessage(ReadArchiveBlockDecoder.class)
             .allowMessage(SetMatcherAddressDecoder.class)
             .allowMessage(CheckDefinitionsDecoder.class)
@@ -71,6 +77,7 @@ public final class OperatorService implements LinkHandler {
     private final ListSessionsDecoder listSessions = new ListSessionsDecoder();
     private final ListInstrumentsDecoder listInstruments = new ListInstrumentsDecoder();
     private final ListControlsDecoder listControls = new ListControlsDecoder();
+    private final ListFailoverDelaysDecoder listDelays = new ListFailoverDelaysDecoder();
     private final ListReportsDecoder listReports = new ListReportsDecoder();
     private final ListNumberedMessagesDecoder listNumbered = new ListNumberedMessagesDecoder();
 
@@ -80,8 +87,10 @@ public final class OperatorService implements LinkHandler {
     private final NodeControl control;
     private final PendingCommands pendingCommands;
     private final Listings listings;
-    private IntConsumer retirementListener = _ -> {};
+    private final Listings staleListings;
     private final ArchiveRequests archiveRequests;
+    private final BackupRequests backupRequests;
+    private IntConsumer retirementListener = _ -> {};
 
     public OperatorService(
             Engine engine,
@@ -91,14 +100,17 @@ public final class OperatorService implements LinkHandler {
             Proposer proposer,
             NodeControl control,
             ArchiveService archive,
-            RandomGenerator random) {
+            Environment environment) {
         this.engine = engine;
         this.replica = replica;
         this.status = status;
         this.control = control;
-        pendingCommands = new PendingCommands(log, proposer, random.nextLong());
-        listings = new Listings(engine, replica);
+        pendingCommands =
+                new PendingCommands(log, proposer, environment.getRandom().nextLong());
+        listings = new Listings(engine, replica::isServing);
+        staleListings = new Listings(engine, replica::hasState);
         archiveRequests = new ArchiveRequests(archive);
+        backupRequests = new BackupRequests(environment, replica, log);
     }
 
     /** {@code listener} gets each gateway whose retirement was refused because the cluster version is too low. */
@@ -126,10 +138,15 @@ public final class OperatorService implements LinkHandler {
                         link, checkDefinitions.wrapAndApplyHeader(buffer, offset, header), engine, replica);
             }
             case ListSessionsDecoder.TEMPLATE_ID ->
-                listings.listSessions(
+                selectListings(listSessions
+                                .wrapAndApplyHeader(buffer, offset, header)
+                                .allowsStale())
+                        .listSessions(link, listSessions.commandId(), listSessions.cursor());
+            case ListFailoverDelaysDecoder.TEMPLATE_ID ->
+                staleListings.listFailoverDelays(
                         link,
-                        listSessions.wrapAndApplyHeader(buffer, offset, header).commandId(),
-                        listSessions.cursor());
+                        listDelays.wrapAndApplyHeader(buffer, offset, header).commandId(),
+                        listDelays.cursor());
             case ListInstrumentsDecoder.TEMPLATE_ID ->
                 listings.listInstruments(
                         link,
@@ -144,13 +161,18 @@ public final class OperatorService implements LinkHandler {
                         listControls.cursor());
             case ListReportsDecoder.TEMPLATE_ID -> {
                 listReports.wrapAndApplyHeader(buffer, offset, header);
-                return listings.listReports(
-                        link, listReports.commandId(), listReports.sessionId(), listReports.cursor());
+                return selectListings(listReports.allowsStale())
+                        .listReports(link, listReports.commandId(), listReports.sessionId(), listReports.cursor());
             }
             case ListNumberedMessagesDecoder.TEMPLATE_ID -> {
                 listNumbered.wrapAndApplyHeader(buffer, offset, header);
-                return listings.listNumberedMessages(
-                        link, listNumbered.commandId(), listNumbered.sessionId(), listNumbered.cursor());
+                return selectListings(listNumbered.allowsStale())
+                        .listNumberedMessages(
+                                link, listNumbered.commandId(), listNumbered.sessionId(), listNumbered.cursor());
+            }
+            case StartBackupDecoder.TEMPLATE_ID -> backupRequests.startBackup(link, buffer, offset);
+            case ReadBackupDecoder.TEMPLATE_ID -> {
+                return backupRequests.readBackup(link, buffer, offset);
             }
             case ListClosedDaysDecoder.TEMPLATE_ID -> archiveRequests.listDays(link, buffer, offset);
             case ReadArchiveBlockDecoder.TEMPLATE_ID -> {
@@ -163,7 +185,9 @@ public final class OperatorService implements LinkHandler {
 
     /** The link's pending commands stay in the log, and their results are dropped. */
     @Override
-    public void onLinkClosed(Link link, String reason) {}
+    public void onLinkClosed(Link link, String reason) {
+        backupRequests.endBackup(link);
+    }
 
     public void onCommandApplied(long commandId, CommandOutcome outcome) {
         pendingCommands.onCommandApplied(commandId, outcome);
@@ -180,6 +204,10 @@ public final class OperatorService implements LinkHandler {
     /** Closes the links of the commands whose outcome this node can no longer learn. */
     public void abandonCommands(String reason) {
         pendingCommands.abandonCommands(reason);
+    }
+
+    private Listings selectListings(Flag allowsStale) {
+        return allowsStale == Flag.TRUE ? staleListings : listings;
     }
 
     private void controlNode(Link link, int templateId, DirectBuffer buffer, int offset) {

@@ -10,6 +10,7 @@ import io.holdfast.matcher.replica.Replica;
 import io.holdfast.platform.link.Link;
 import io.holdfast.protocol.sbe.MessageHeaderEncoder;
 import io.holdfast.protocol.sbe.NodeStatusEncoder;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -42,6 +43,7 @@ public final class StatusReporter {
         this.replica = replica;
         this.log = log;
         this.maxVersion = maxVersion;
+        noteSources.add(this::describeSuspension);
         noteSources.add(this::describeAbsentSessions);
     }
 
@@ -80,5 +82,13 @@ public final class StatusReporter {
                 ? null
                 : "not logged on since a drain or move (" + names.size() + "): "
                         + String.join(", ", names.subList(0, Math.min(names.size(), MAX_NAMED_SESSION_COUNT)));
+    }
+
+    private @Nullable String describeSuspension() {
+        long timeNs = engine.getVenue().getDataLossTimeNs();
+        return timeNs == 0 || !replica.isLeader()
+                ? null
+                : "the last entry that survived is from " + Instant.EPOCH.plusNanos(timeNs)
+                        + ", and only cancels and status requests are accepted until `holdfast resume`";
     }
 }

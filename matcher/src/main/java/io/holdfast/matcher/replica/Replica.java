@@ -64,6 +64,11 @@ public final class Replica implements StateMachine {
         return state != NodeState.RECOVERING;
     }
 
+    /** Returns whether the engine holds committed state, which may be old. */
+    public boolean hasState() {
+        return isRestored;
+    }
+
     /** Returns whether the engine has yielded in the middle of an entry. */
     public boolean isEntryUnfinished() {
         return isEntryUnfinished;

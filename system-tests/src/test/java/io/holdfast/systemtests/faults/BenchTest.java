@@ -12,7 +12,7 @@ class BenchTest {
     @Test
     void reportsCheckedFiguresAndRemovesItsCluster(@TempDir Path directory, @TempDir Path outputDirectory) {
         CommandRun run = SmallVenue.runCommand(
-                "bench steady failover mass-operations throttled-flood busy-session gateway-drain --share-cluster --duration 1 --warm-up 1 --faults 2"
+                "bench steady failover mass-operations throttled-flood busy-session backup archive venue-drop-copy gateway-drain --share-cluster --duration 1 --warm-up 1 --faults 2"
                         + " --mass-orders 1000 --flood-time 1",
                 directory,
                 "--output",
@@ -37,6 +37,9 @@ class BenchTest {
                         "mass-operations.close_day.duration_s ",
                         "throttled-flood.flooder.refusal_count ",
                         "throttled-flood.p99_ratio ",
+                        "backup.p99_ratio ",
+                        "archive.p99_ratio ",
+                        "venue-drop-copy.copies_per_s ",
                         "busy-session.own_p99_ms ",
                         "gateway-drain.logged_out_max_ms ");
         assertThat(run.exitCode()).isEqualTo(run.output().contains(".invalid ") ? 1 : 0);

@@ -45,6 +45,9 @@ class ForcedRecoveryTest {
             cluster.startAllNodes();
             broker.logOn(cluster.getFixAddress(0));
             broker.expectResponse(formatStatus("A", "SYM0000"), "150=I|39=0|151=10");
+            broker.expectResponse(formatBuy("B", "SYM0000", 10, "5"), "150=8|103=2");
+            runCommand(cluster, "resume").assertExitCode(0);
+            broker.expectResponse(formatBuy("C", "SYM0000", 10, "5"), "150=0");
             runCommand(cluster, "force-recovery", "--accept-data-loss").assertExitCode(CommandException.REFUSED);
         }
     }

@@ -8,8 +8,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.holdfast.cli.CommandException;
+import io.holdfast.cli.Polling;
 import io.holdfast.cli.testbed.ActiveLoad;
 import io.holdfast.platform.NodeId;
+import io.holdfast.protocol.sbe.NodeState;
 import io.holdfast.systemtests.clients.QuickFixJavaEngine;
 import io.holdfast.systemtests.clients.StockEngine;
 import io.holdfast.systemtests.fixture.CommandRun;
@@ -18,6 +20,7 @@ import io.holdfast.systemtests.fixture.ReceivedMessage;
 import io.holdfast.systemtests.fixture.TestCluster;
 import io.holdfast.systemtests.fixture.TestSession;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -95,6 +98,82 @@ class RecordsTest {
         assertThat(runCommand(cluster, "export", "orders", "--date", date, "--archive", directory)
                         .assertExitCode(0))
                 .isEqualTo(orders);
+    }
+
+    @Test
+    void copiesEveryReportInMatchOrderThroughFailures() throws Exception {
+        TestSession session = cluster.addSession("drop_copy=venue");
+        try (StockEngine dropCopy = new QuickFixJavaEngine(session, cluster.getFixAddress(0), "");
+                ActiveLoad load = cluster.startLoad(500)) {
+            dropCopy.waitUntilLoggedOn(1);
+            cluster.getNodes().killNode(cluster.findLeader());
+            cluster.getNodes().killNode(NodeId.ofGateway(0));
+            cluster.startAllNodes();
+            dropCopy.waitUntilLoggedOn(2);
+            load.finish();
+            runCommand(cluster, "close-day").assertExitCode(0);
+
+            String date = listDays().get(0).get("date").asText();
+            List<JsonNode> rows = runCommand(cluster, "export", "orders", "--date", date, "--format", "jsonl")
+                    .parseJsonLines();
+            assertThat(rows.stream().map(row -> row.get("firm")).distinct()).hasSize(2);
+            for (JsonNode row : rows) {
+                ReceivedMessage copy =
+                        dropCopy.expectMessage("115=" + row.get("session").asText() + "|11="
+                                + row.get("cl_ord_id").asText());
+                assertThat(copy.getValue(17)).isIn("", row.get("exec_id").asText());
+            }
+            dropCopy.assertNoSessionMessage("3");
+        }
+    }
+
+    @Test
+    void explainsDelayedAndRefusedRequestsAfterResetAndWithoutLeader() throws Exception {
+        TestSession session = cluster.addSession();
+        List<NodeId> matchers = cluster.getNodes().getConfig().listNodes(NodeId.Kind.MATCHER);
+        List<ReceivedMessage> messages = new ArrayList<>();
+        Instant startTime = Instant.now();
+        try (ActiveLoad load = cluster.startLoad(500);
+                StockEngine broker = new QuickFixJavaEngine(session, cluster.getFixAddress(0), "")) {
+            runCommand(cluster, "instruments", "add", SYMBOL).assertExitCode(0);
+            broker.waitUntilLoggedOn(1);
+            messages.add(broker.expectResponse(formatBuy("A", SYMBOL, 10, "5"), "150=0"));
+            broker.expectResponse(formatBuy("OTHER", SYMBOL, 10, "5"), "150=0");
+            matchers.forEach(cluster.getNodes()::pauseNode);
+            messages.add(broker.expectResponse(formatReplace("B", "A", SYMBOL, 20, "5"), "150=E"));
+            matchers.forEach(cluster.getNodes()::killNode);
+            TestCluster.waitUntil(
+                    "the gateway has no leader",
+                    () -> cluster.getNodes()
+                                    .getStatus()
+                                    .listGateways()
+                                    .getFirst()
+                                    .state()
+                            == NodeState.NO_LEADER);
+            messages.add(broker.expectResponse(formatReplace("C", "A", SYMBOL, 30, "6"), "35=j|380=4"));
+            cluster.startAllNodes();
+            messages.add(broker.expectMessage("11=B"));
+            assertThat(load.isTimed()).isTrue();
+        }
+        cluster.waitUntilLoggedOut(session);
+        try (FixClient broker = new FixClient(session)) {
+            broker.logOnWithReset(cluster.getFixAddress(0));
+        }
+        matchers.forEach(cluster.getNodes()::stopNode);
+        cluster.getNodes().startNode(matchers.getFirst());
+
+        CommandRun audit = Polling.pollUntil(
+                () -> runCommand(cluster, "audit", session.senderCompId(), "--cl-ord-id", "C", "--explain"),
+                run -> run.output().contains("|35=9|"),
+                TestCluster.TIMEOUT);
+        List<String> lines = audit.assertExitCode(0).lines().toList();
+        assertThat(lines.getFirst()).contains("there is no leader");
+        checkAudit(new CommandRun(0, String.join("\n", lines.subList(1, lines.size()))), messages);
+        assertThat(lines.get(1)).contains("|gateway=gateway-0|");
+        assertThat(Instant.parse(lines.get(1).replaceAll(".*received_time=([^|]*).*", "$1")))
+                .isBetween(startTime, Instant.now());
+        assertThat(lines.get(3)).contains("|orig_cl_ord_id=A|symbol=OWN|side=1|price=6|order_quantity=30|");
+        assertThat(lines.get(4)).contains("|resubmitted=true|failover_term=");
     }
 
     private void checkTrades(String date, TestSession session, List<ReceivedMessage> reports) {

@@ -1,0 +1,150 @@
+package io.holdfast.cli.backup;
+
+import io.holdfast.cli.CommandException;
+import io.holdfast.cli.Polling;
+import io.holdfast.cli.operator.OperatorClient;
+import io.holdfast.cli.operator.Requests;
+import io.holdfast.cli.records.ClusterArchive;
+import io.holdfast.cli.records.DirectoryArchive;
+import io.holdfast.config.Fingerprints;
+import io.holdfast.consensus.storage.Snapshot;
+import io.holdfast.engine.EngineConfig;
+import io.holdfast.engine.SnapshotVerifier;
+import io.holdfast.engine.archive.ArchiveFile;
+import io.holdfast.platform.AlignedBuffer;
+import io.holdfast.platform.Disk;
+import io.holdfast.platform.DiskFile;
+import io.holdfast.platform.FileExtent;
+import io.holdfast.platform.NodeId;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.security.MessageDigest;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import org.agrona.DirectBuffer;
+
+/** Copies a new snapshot of one matcher and the archive, at a limited rate, and verifies every record of the copy. */
+final class BackupDownload {
+    /** A matcher waits up to a minute for its turn. */
+    private static final Duration SNAPSHOT_TIMEOUT = Duration.ofMinutes(5);
+
+    /** A matcher replaces the snapshot only if its log outgrows a download. */
+    private static final int MAX_ATTEMPT_COUNT = 3;
+
+    private final OperatorClient client;
+    private final NodeId matcher;
+    private final Disk disk;
+    private final long bytesPerSecond;
+    private final SnapshotVerifier verifier;
+    private final AlignedBuffer buffer = new AlignedBuffer();
+    private final Map<FileExtent, String> checksums = new HashMap<>();
+    private Instant dueTime = Instant.EPOCH;
+
+    BackupDownload(OperatorClient client, NodeId matcher, Disk disk, long bytesPerSecond) {
+        this.client = client;
+        this.matcher = matcher;
+        this.disk = disk;
+        this.bytesPerSecond = bytesPerSecond;
+        verifier = new SnapshotVerifier(disk, EngineConfig.forProduction(), this::limitRate);
+    }
+
+    /** {@code directory} is that of the disk. */
+    BackupManifest writeBackup(String clusterId, Path directory) throws IOException {
+        client.sendCommand(matcher, Requests.createStartBackup(), "the backup of " + matcher);
+        Snapshot snapshot = downloadSnapshot();
+        Map<String, String> checksumsByPath = new HashMap<>();
+        for (FileExtent extent : snapshot.extents()) {
+            verifyExtent(extent);
+            checksumsByPath.put(extent.path(), Objects.requireNonNull(checksums.get(extent)));
+        }
+        ClusterArchive archive = new ClusterArchive(client);
+        // A restored state seals the later days again, with other content.
+        List<ArchiveFile> files = archive.waitForFiles(days -> days.stream()
+                .filter(day -> !day.isRemoved()
+                        && day.file().day().sealTimeNs() > 0
+                        && day.file().day().sealTimeNs() <= snapshot.timestampNs())
+                .toList());
+        DirectoryArchive.copyDays(archive, files, disk, ArchiveFile::getPath, this::limitRate);
+        List<String> archivePaths = files.stream().map(ArchiveFile::getPath).toList();
+        for (String path : archivePaths) {
+            checksumsByPath.put(path, BackupDirectory.computeChecksum(directory.resolve(path)));
+        }
+        BackupManifest manifest = BackupManifest.ofSnapshot(clusterId, snapshot, archivePaths);
+        new BackupDirectory(directory).finishBackup(disk, manifest, checksumsByPath);
+        return manifest;
+    }
+
+    private Snapshot downloadSnapshot() {
+        for (int attemptCount = 0; attemptCount < MAX_ATTEMPT_COUNT; attemptCount++) {
+            DirectBuffer manifest = Polling.pollUntil(
+                    () -> client.readBytes(matcher, Requests.createReadBackup(0, 0, 0)),
+                    bytes -> bytes.capacity() > 0,
+                    SNAPSHOT_TIMEOUT);
+            if (manifest.capacity() == 0) {
+                throw new CommandException(CommandException.UNAVAILABLE, matcher + " has not finished a snapshot");
+            }
+            Snapshot snapshot = Snapshot.decode(manifest, 0);
+            for (FileExtent obsolete : List.copyOf(checksums.keySet())) {
+                if (!snapshot.extents().contains(obsolete)) {
+                    checksums.remove(obsolete);
+                    disk.deleteFile(obsolete.path());
+                }
+            }
+            if (IntStream.range(0, snapshot.extents().size())
+                    .allMatch(index -> checksums.containsKey(snapshot.extents().get(index))
+                            || tryDownloadExtent(snapshot, index))) {
+                return snapshot;
+            }
+        }
+        throw new CommandException(
+                CommandException.UNAVAILABLE,
+                matcher + " replaces its snapshot faster than it is copied; raise --rate-mib");
+    }
+
+    /** Returns false if the snapshot has been replaced. */
+    private boolean tryDownloadExtent(Snapshot snapshot, int extentIndex) {
+        FileExtent extent = snapshot.extents().get(extentIndex);
+        MessageDigest digest = Fingerprints.createDigest();
+        try (DiskFile file = disk.openDirectFile(extent.path())) {
+            for (long position = 0; position < extent.length(); ) {
+                DirectBuffer chunk =
+                        client.readBytes(matcher, Requests.createReadBackup(snapshot.index(), extentIndex, position));
+                if (chunk.capacity() == 0) {
+                    disk.deleteFile(extent.path());
+                    return false;
+                }
+                byte[] bytes = new byte[chunk.capacity()];
+                chunk.getBytes(0, bytes);
+                digest.update(bytes);
+                buffer.writeBytes(file, position, bytes);
+                position += bytes.length;
+                limitRate(bytes.length);
+            }
+            file.truncate(extent.length());
+            file.sync();
+        }
+        checksums.put(extent, HexFormat.of().formatHex(digest.digest()));
+        return true;
+    }
+
+    private void verifyExtent(FileExtent extent) {
+        try {
+            verifier.verifyExtent(extent);
+        } catch (IOException e) {
+            throw new CommandException(
+                    "the copy from " + matcher + " failed its verification, so try another matcher: " + e.getMessage());
+        }
+    }
+
+    private void limitRate(long byteCount) {
+        Polling.sleepUntil(dueTime);
+        dueTime = Instant.now().plusNanos(TimeUnit.SECONDS.toNanos(byteCount) / bytesPerSecond);
+    }
+}

@@ -1,0 +1,56 @@
+package io.holdfast.cli.operator;
+
+import io.holdfast.cli.CommandException;
+import io.holdfast.protocol.ClusterVersion;
+import java.util.Optional;
+import java.util.function.LongFunction;
+import java.util.stream.Stream;
+import org.agrona.DirectBuffer;
+
+/** The matcher from which an audit reads the retained days: a follower if there is one. It needs no leader. */
+public final class AuditSource {
+    private final OperatorClient client;
+    private final NodeStatus matcher;
+    private final boolean isCurrent;
+
+    public AuditSource(OperatorClient client) {
+        this.client = client;
+        ClusterStatus status = client.queryMatchers();
+        matcher = status.listMatchersForReading().stream()
+                .findFirst()
+                .orElseThrow(() -> new CommandException(
+                        CommandException.UNAVAILABLE, "no matcher answers: " + status.describeProblems()));
+        isCurrent = status.findLeader().isPresent();
+    }
+
+    /** Returns a warning if the matcher may lack committed messages. */
+    public Optional<String> findWarning() {
+        return isCurrent
+                ? Optional.empty()
+                : Optional.of("there is no leader, so the trail ends with entry " + matcher.appliedIndex()
+                        + ", the last that " + matcher.node() + " has applied");
+    }
+
+    public Stream<SessionInfo> listSessions() {
+        return streamItems(cursor -> Requests.createListSessions(cursor, /* allowsStale= */ true))
+                .map(SessionInfo::decodeMessage);
+    }
+
+    public Stream<DirectBuffer> listFailoverDelays() {
+        return matcher.activeVersion() < ClusterVersion.V3
+                ? Stream.empty()
+                : streamItems(Requests::createListFailoverDelays);
+    }
+
+    public SessionHistory openHistory(int sessionId) {
+        return new SessionHistory(
+                () -> streamItems(cursor -> Requests.createListReports(sessionId, cursor))
+                        .map(StoredMessage::decodeReportDelivery),
+                () -> streamItems(cursor -> Requests.createListNumberedMessages(sessionId, cursor))
+                        .map(StoredMessage::decodeResendItem));
+    }
+
+    private Stream<DirectBuffer> streamItems(LongFunction<Requests.NodeRequest> pageRequest) {
+        return client.streamItems(matcher.node(), pageRequest);
+    }
+}

@@ -1,0 +1,30 @@
+package io.holdfast.engine;
+
+import io.holdfast.protocol.sbe.RecordDataLossDecoder;
+import java.time.Instant;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Applies a RecordDataLoss. The lost entries have used IDs that this state does not know, and so may an earlier restore of
+ * the same backup. The next IDs therefore come from the clock, which rises faster than any counter. See journal/backup.md.
+ */
+final class DataLossRecovery {
+    private static final Logger LOG = LoggerFactory.getLogger(DataLossRecovery.class);
+
+    /** 2020-01-01. Microseconds since then have 15 digits until 2051, which a spreadsheet and JSON keep exactly. */
+    private static final long ID_EPOCH_NS = TimeUnit.SECONDS.toNanos(1_577_836_800);
+
+    private DataLossRecovery() {}
+
+    static void recordLoss(EngineState state, RecordDataLossDecoder command, long timestampNs) {
+        LOG.warn("A forced recovery has kept the entries until {}", Instant.EPOCH.plusNanos(command.lastEntryTimeNs()));
+        long elapsedNs = Math.max(timestampNs, command.recoveryTimeNs()) - ID_EPOCH_NS;
+        state.matching
+                .getControls()
+                .suspendTrading(command.lastEntryTimeNs(), TimeUnit.NANOSECONDS.toMicros(elapsedNs));
+        // The ExecID of a pending notice is made of its session's epoch.
+        state.numbering.raiseEpochs(TimeUnit.NANOSECONDS.toSeconds(elapsedNs));
+    }
+}

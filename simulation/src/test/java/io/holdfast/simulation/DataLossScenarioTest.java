@@ -1,0 +1,107 @@
+package io.holdfast.simulation;
+
+import static io.holdfast.simulation.Durations.MILLISECOND_NS;
+import static io.holdfast.simulation.Durations.SECOND_NS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.holdfast.config.GatewaySettings;
+import io.holdfast.config.MatcherSettings;
+import io.holdfast.platform.simulation.SimulatedDisk;
+import io.holdfast.platform.simulation.Simulator;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Every disk is lost twice, and both times matcher-0 returns on the same old copy. */
+class DataLossScenarioTest {
+    private static final String TERMS = "|55=SYM0|38=10|40=2|44=5|54=";
+
+    private final ClusterPlan plan =
+            Scenarios.createPlan(ClusterPlan.createConfig(3, 1, MatcherSettings.DEFAULT, GatewaySettings.DEFAULT)
+                    .withDefinitions(List.of(ClusterPlan.createSession(0)), ClusterPlan.createInstruments(1)));
+    private final List<String> identifiers = new ArrayList<>();
+    private Simulator simulator;
+    private SimulatedCluster cluster;
+    private ScriptedBroker broker;
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6, 7})
+    void staysSuspendedThroughLeaderFailureAndIssuesNoIdAgain(int seed) {
+        simulator = new Simulator(seed, plan.machines());
+        cluster = new SimulatedCluster(plan, simulator, new RunReport(simulator, false));
+        broker = new ScriptedBroker(simulator, plan.createBroker(0));
+        cluster.repairAll();
+        logOn();
+        expectResponse("D", "11=OLD|55=SYM0|38=10|40=2|44=1|54=1", "11=OLD");
+        simulator.runFor(SECOND_NS);
+        SimulatedDisk.Image copy = cluster.matchers.getFirst().node.getDisk().captureImage();
+
+        for (int lossCount = 0; lossCount < 2; lossCount++) {
+            tradeUntilEveryDiskIsLost();
+            cluster.matchers.getFirst().node.getDisk().restoreImage(copy);
+            forceRecovery(seed);
+            logOn();
+            assertThat(expectResponse("D", "11=EARLY" + TERMS + 1, "11=EARLY")).contains("|150=8|", "|103=2|");
+            assertThat(expectResponse("F", "11=CANCEL|41=OLD|55=SYM0|54=1", "11=CANCEL"))
+                    .contains("|150=4|");
+            SimulatedOperator.resumeTrading(simulator, cluster.findLeader().orElseThrow());
+            simulator.runFor(SECOND_NS);
+            cluster.findLeader().orElseThrow().node.kill();
+        }
+        tradeUntilEveryDiskIsLost();
+
+        assertThat(identifiers).hasSize(3 * 8 + 2 + 2 * 2).doesNotHaveDuplicates();
+    }
+
+    /** Uses two OrderIDs, a trade's ID, four ExecIDs of the engine and that of a pending notice. */
+    private void tradeUntilEveryDiskIsLost() {
+        expectResponse("D", "11=BUY" + TERMS + 1, "11=BUY");
+        identifiers.add(findField(expectResponse("D", "11=SELL" + TERMS + 2, "150=F"), 527));
+        cluster.matchers.stream().filter(matcher -> matcher.node.isRunning()).forEach(matcher -> matcher.node.pause());
+        expectResponse("F", "11=HELD|41=BUY|55=SYM0|54=1", "11=HELD");
+        broker.listMessages("35=8").forEach(report -> identifiers.add(findField(report, 17)));
+        broker.listMessages("150=0").forEach(report -> identifiers.add(findField(report, 37)));
+        broker.disconnect();
+        for (ClusterMember member : cluster.members) {
+            member.node.powerOff();
+            member.node.getDisk().wipe();
+        }
+        cluster.forgetAppliedEntries();
+    }
+
+    /** In an odd seed the operator leaves the survivor out. The first leader fails just after it has sent its first entry. */
+    private void forceRecovery(int seed) {
+        cluster.members.forEach(ClusterMember::startIfStopped);
+        simulator.runFor(SECOND_NS);
+        MatcherMember survivor = cluster.matchers.getFirst();
+        long lastIndex = survivor.getLog().getLastIndex();
+        cluster.matchers.stream()
+                .skip(seed % 2)
+                .forEach(matcher -> matcher.getLog().forceRecovery());
+        assertThat(simulator.runUntil(
+                        () -> cluster.matchers.getLast().getLog().getLastIndex() > lastIndex, 10 * SECOND_NS))
+                .isTrue();
+        simulator.runFor(seed / 2 * MILLISECOND_NS);
+        survivor.node.powerOff();
+        survivor.startIfStopped();
+    }
+
+    private void logOn() {
+        cluster.waitUntilLive();
+        broker.logOn(true);
+        cluster.waitUntil("the Logon", () -> !broker.listMessages("35=A").isEmpty());
+    }
+
+    private String expectResponse(String msgType, String fields, String responseField) {
+        broker.sendMessage(msgType, fields);
+        cluster.waitUntil(
+                responseField, () -> !broker.listMessages(responseField).isEmpty());
+        simulator.runFor(10 * MILLISECOND_NS);
+        return broker.listMessages(responseField).getFirst();
+    }
+
+    private static String findField(String message, int tag) {
+        return message.replaceAll(".*\\|(" + tag + "=[^|]*).*", "$1");
+    }
+}
