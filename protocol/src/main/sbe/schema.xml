@@ -188,7 +188,7 @@
     <field name="inboundSeqNum" id="3" type="int64"/>
     <field name="requestType" id="4" type="RequestType"/>
     <field name="refusal" id="5" type="Reason"
-           description="Not NONE: the engine refuses the request for this reason, unless its ClOrdID is a repeat. An EXPIRED STATUS or MASS_STATUS gets no report."/>
+           description="Not NONE: the engine refuses the request for this reason, unless its ClOrdID is a repeat. An EXPIRED STATUS or MASS_STATUS gets no report. From version 3, a STATUS or CANCEL with STORAGE_BUDGET is applied, and its answer is stored only if it cancels an order."/>
     <field name="possDup" id="6" type="Flag"/>
     <field name="possResend" id="7" type="Flag"/>
     <field name="side" id="8" type="char"
@@ -586,8 +586,8 @@
     <field name="sequenceLease" id="10" type="int64"/>
     <field name="activeVersion" id="11" type="int32" sinceVersion="2"
            description="The cluster version in force"/>
-    <field name="sessionWorkRate" id="12" type="int32" sinceVersion="2"
-           description="Reports per second that one session may cause before its gateway stops reading it. 0 means no limit"/>
+    <field name="firmWorkRate" id="12" type="int32" sinceVersion="2"
+           description="Reports per second that one firm may cause before the gateways stop reading it. 0 means no limit"/>
     <field name="echoedTimeNs" id="20" type="int64" sinceVersion="3"
            description="The sentTimeNs of the latest GatewayStatus, or the null value"/>
     <field name="dayStartNs" id="30" type="int64" sinceVersion="3"/>
@@ -642,7 +642,8 @@
   <!-- One report of a subscription. -->
   <sbe:message name="ReportDelivery" id="83">
     <field name="sessionId" id="1" type="int32"/>
-    <field name="reportIndex" id="2" type="int64"/>
+    <field name="reportIndex" id="2" type="int64"
+           description="For an answer that is not stored, the negated index of the next report"/>
     <data name="report" id="3" type="Payload"/>
   </sbe:message>
 
@@ -687,11 +688,20 @@
     <field name="index" id="2" type="int64"/>
   </sbe:message>
 
-  <!-- Sent by the leader every 100 ms while a session is restricted, and valid for 1 s. -->
+  <!-- Sent by the leader every 50 ms while a session is restricted, and valid for 1 s. -->
   <sbe:message name="BudgetState" id="88" sinceVersion="2">
     <field name="exhausted" id="1" type="Flag"/>
+    <field name="reservedAnswerCount" id="3" type="int32" sinceVersion="3"
+           description="How many answers that change no order a restricted firm may have stored"/>
     <data name="restrictedSessions" id="2" type="Payload"
            description="Bit n%8 of byte n/8 stands for session n"/>
+  </sbe:message>
+
+  <!-- Sent by the leader every 25 ms for each firm that is busy at several gateways. -->
+  <sbe:message name="FirmSpread" id="89" sinceVersion="3">
+    <field name="sessionId" id="1" type="int32" description="Any session of the firm"/>
+    <field name="spreadPercent" id="2" type="int32"
+           description="The firm's requests at all gateways, in percent of those at its busiest gateway"/>
   </sbe:message>
 
   <!-- ===== Operator links. OperatorCommand is also sent as it is, to the leader. ===== -->

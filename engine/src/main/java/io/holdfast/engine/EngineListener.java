@@ -9,6 +9,9 @@ public interface EngineListener extends SessionListener {
     /** The bytes are valid during the call. A drop copy is a further call with its own session and index. */
     default void onReportAppended(int sessionId, long reportIndex, DirectBuffer buffer, int offset, int length) {}
 
+    /** An answer that only a gateway with a live subscription can get. The bytes are valid during the call. */
+    default void onUnstoredAnswer(int sessionId, DirectBuffer buffer, int offset, int length) {}
+
     /** Lets the listener load what these sessions' next reports need into the CPU cache. An ID may be invalid. */
     default void onReportsExpected(int[] sessionIds, int sessionCount) {}
 

@@ -62,8 +62,13 @@ final class ReportRouter implements ReportSink {
     }
 
     @Override
+    public void onUnstoredAnswer(int sessionId, DirectBuffer buffer, int offset, int length) {
+        listener.onUnstoredAnswer(sessionId, buffer, offset, length);
+    }
+
+    @Override
     public long countRetainedReports(int sessionId) {
-        return streams.getLastReportIndex(sessionId) + 1 - streams.getFirstReportIndex(sessionId);
+        return streams.countReports(sessionId);
     }
 
     @Override

@@ -10,6 +10,8 @@ import org.agrona.MutableDirectBuffer;
 
 /** Reads the gateways' registrations, the sessions and their held requests. See {@link Engine} for the rules of all queries. */
 public final class SessionQueries {
+    private static final int LOCAL_MESSAGE_BYTES = 128;
+
     private final Supplier<EngineState> stateSource;
 
     SessionQueries(Supplier<EngineState> stateSource) {
@@ -54,6 +56,28 @@ public final class SessionQueries {
 
     public boolean isDropCopy(int sessionId) {
         return getState().directory.isDropCopy(sessionId);
+    }
+
+    /** Firm IDs are dense from 0. */
+    public int getFirmId(int sessionId) {
+        return getState().directory.getFirmId(sessionId);
+    }
+
+    public int getFirmCount() {
+        return getState().directory.getFirmCount();
+    }
+
+    /** Covers the session's orders, its ClOrdIDs, and the indexes of its reports and local messages. */
+    public long estimateMemoryBytes(int sessionId) {
+        EngineState state = getState();
+        return state.matching.getSessionBytes(sessionId)
+                + Long.BYTES * (state.streams.countReports(sessionId) + 3 * state.runs.countRuns(sessionId));
+    }
+
+    /** Covers the session's part of the report store. A drop copy pays for its copies as for its own answers. */
+    public long estimateStoreBytes(int sessionId) {
+        return getState().streams.estimateReportBytes(sessionId)
+                + LOCAL_MESSAGE_BYTES * getState().runs.countRuns(sessionId);
     }
 
     public int getSessionCount() {

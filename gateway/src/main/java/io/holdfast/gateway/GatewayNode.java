@@ -192,6 +192,7 @@ public final class GatewayNode implements Agent {
     @Override
     public int doWork(long nowNs) {
         int workCount = transport.doWork(nowNs);
+        directory.getLimits().setFirmWorkRate(client.getFirmWorkRate(), client.getLeaderlessNs());
         workCount += inputScheduler.doWork();
         logons.doWork(nowNs);
         records.doWork(nowNs);
@@ -223,7 +224,7 @@ public final class GatewayNode implements Agent {
         metrics.journalBypassed.setValue(records.isJournalBypassed() ? 1 : 0);
         metrics.registry.setServing(!logons.isDraining());
         metrics.loggedOnSessions.setValue(scheduler.getConnectedCount());
-        metrics.sessionWorkRate.setValue(client.getSessionWorkRate());
+        metrics.firmWorkRate.setValue(client.getFirmWorkRate());
         metrics.bufferBytes.setValue(bufferBudget.getUsedBytes());
         metrics.openOrders.setValue(orderTable.getOpenOrderCount());
         metrics.queuedBytes.setValue(sessions.getQueuedBytes());

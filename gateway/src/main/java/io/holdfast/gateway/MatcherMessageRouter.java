@@ -1,6 +1,7 @@
 package io.holdfast.gateway;
 
 import io.holdfast.config.SessionDefinition;
+import io.holdfast.gateway.cluster.FetchScheduler;
 import io.holdfast.gateway.cluster.ReplicaFetches;
 import io.holdfast.gateway.logon.LogonService;
 import io.holdfast.gateway.session.ActiveSession;
@@ -10,6 +11,7 @@ import io.holdfast.gateway.session.SessionDirectory;
 import io.holdfast.gateway.session.SessionEntry;
 import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.BudgetStateDecoder;
+import io.holdfast.protocol.sbe.FirmSpreadDecoder;
 import io.holdfast.protocol.sbe.MessageHeaderDecoder;
 import io.holdfast.protocol.sbe.OpenOrdersDecoder;
 import io.holdfast.protocol.sbe.ReportDecoder;
@@ -32,6 +34,7 @@ final class MatcherMessageRouter {
     private final SessionStateDecoder state = new SessionStateDecoder();
     private final SessionDefinitionDecoder definition = new SessionDefinitionDecoder();
     private final BudgetStateDecoder budgetState = new BudgetStateDecoder();
+    private final FirmSpreadDecoder spread = new FirmSpreadDecoder();
     private final ResendBatchDecoder resendBatch = new ResendBatchDecoder();
     private final OpenOrdersDecoder openOrders = new OpenOrdersDecoder();
 
@@ -56,23 +59,32 @@ final class MatcherMessageRouter {
             case SessionDefinitionDecoder.TEMPLATE_ID -> onSessionDefinition(buffer, offset);
             case BudgetStateDecoder.TEMPLATE_ID ->
                 directory
-                        .getRestrictions()
+                        .getLimits()
                         .onBudgetState(budgetState.wrapAndApplyHeader(buffer, offset, header), clock.getNowNs());
+            case FirmSpreadDecoder.TEMPLATE_ID ->
+                directory.onFirmSpread(spread.wrapAndApplyHeader(buffer, offset, header), clock.getNowNs());
             case ResendBatchDecoder.TEMPLATE_ID -> {
-                long fetchId =
-                        resendBatch.wrapAndApplyHeader(buffer, offset, header).fetchId();
-                fetches.resends().onReply(fetchId, buffer, offset, clock.getNowNs());
+                resendBatch.wrapAndApplyHeader(buffer, offset, header);
+                onPage(fetches.resends(), resendBatch.fetchId(), resendBatch.sessionId(), buffer, offset);
             }
             case OpenOrdersDecoder.TEMPLATE_ID -> {
-                long fetchId =
-                        openOrders.wrapAndApplyHeader(buffer, offset, header).fetchId();
-                fetches.openOrders().onReply(fetchId, buffer, offset, clock.getNowNs());
+                openOrders.wrapAndApplyHeader(buffer, offset, header);
+                onPage(fetches.openOrders(), openOrders.fetchId(), openOrders.sessionId(), buffer, offset);
             }
             default -> {
                 return false;
             }
         }
         return true;
+    }
+
+    private void onPage(FetchScheduler scheduler, long fetchId, int sessionId, DirectBuffer buffer, int offset) {
+        long startNs = clock.readNanoTime();
+        scheduler.onReply(fetchId, buffer, offset, clock.getNowNs());
+        SessionEntry entry = directory.findEntry(sessionId);
+        if (entry != null) {
+            entry.getAdmission().onPage(clock.readNanoTime() - startNs, clock.getNowNs());
+        }
     }
 
     private void onReport(DirectBuffer buffer, int offset) {

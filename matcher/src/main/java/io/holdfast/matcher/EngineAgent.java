@@ -303,6 +303,16 @@ final class EngineAgent implements Agent {
         }
 
         @Override
+        public void onUnstoredAnswer(int sessionId, DirectBuffer buffer, int offset, int length) {
+            gatewayOutput.onUnstoredAnswer(sessionId, buffer, offset, length);
+        }
+
+        @Override
+        public void onLocalMessage(int sessionId) {
+            gatewayOutput.onLocalMessage(sessionId);
+        }
+
+        @Override
         public void onReportsExpected(int[] sessionIds, int sessionCount) {
             gatewayOutput.prefetchSubscriptions(sessionIds, sessionCount);
         }

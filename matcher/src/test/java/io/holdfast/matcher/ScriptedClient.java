@@ -112,7 +112,7 @@ final class ScriptedClient implements Agent, LinkHandler {
         closeCounts[link.getPeer().index()]++;
     }
 
-    private List<DirectBuffer> getMessages(int matcherIndex, int templateId) {
+    List<DirectBuffer> getMessages(int matcherIndex, int templateId) {
         return messagesBySourceAndTemplate.computeIfAbsent(List.of(matcherIndex, templateId), _ -> new ArrayList<>());
     }
 

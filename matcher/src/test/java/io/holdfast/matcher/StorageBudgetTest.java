@@ -8,6 +8,9 @@ import io.holdfast.platform.simulation.SimulatedNode;
 import io.holdfast.protocol.sbe.BudgetStateDecoder;
 import io.holdfast.protocol.sbe.Flag;
 import io.holdfast.protocol.sbe.Reason;
+import java.util.BitSet;
+import java.util.List;
+import org.agrona.DirectBuffer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -18,7 +21,7 @@ class StorageBudgetTest {
     private static final long LAST_FREE_BYTES = 900_000;
     private static final long MEASUREMENT_DELAY_NS = SECOND_NS * 5 / 4;
     private static final int HEAVY_SESSION = 0;
-    private static final int LIGHT_SESSION = 1;
+    private static final int LIGHT_SESSION = TestCluster.SESSION_COUNT - 1;
 
     private final TestCluster cluster = new TestCluster();
     private final ScriptedGateway gateway = cluster.addRegisteredGateway(0);
@@ -26,11 +29,11 @@ class StorageBudgetTest {
     private final SimulatedNode smallNode = cluster.getNode((leader + 1) % TestCluster.MATCHER_COUNT);
     private final int reportSource = (leader + 2) % TestCluster.MATCHER_COUNT;
     private final SimulatedDisk secondDisk = cluster.getNode(reportSource).getDisk();
-    private final long[] orderCounts = new long[2];
+    private final long[] orderCounts = new long[TestCluster.SESSION_COUNT];
 
     @BeforeEach
     void logOnSessions() {
-        for (int sessionId = 0; sessionId < orderCounts.length; sessionId++) {
+        for (int sessionId : List.of(HEAVY_SESSION, LIGHT_SESSION)) {
             gateway.subscribe(reportSource, sessionId, gateway.logOn(sessionId, 1), 1);
         }
         secondDisk.setCapacityBytes(SMALL_DISK_BYTES);
@@ -38,15 +41,13 @@ class StorageBudgetTest {
     }
 
     @Test
-    void heaviestSessionIsRefusedBeforeAMajorityOfDisksFills() {
+    void heaviestFirmIsRefusedBeforeAMajorityOfDisksFills() {
         floodUntilRefused();
 
         assertThat(submitOrders(LIGHT_SESSION, 50)).isEqualTo(Reason.NONE);
         assertThat(cluster.getNodes()).allMatch(SimulatedNode::isRunning);
         BudgetStateDecoder state = gateway.client.waitForMessage(leader, new BudgetStateDecoder(), _ -> true);
-        byte[] bitmap = new byte[state.restrictedSessionsLength()];
-        state.getRestrictedSessions(bitmap, 0, bitmap.length);
-        assertThat(bitmap).containsExactly(1 << HEAVY_SESSION);
+        assertThat(readRestrictedSessions(state).cardinality()).isEqualTo(TestCluster.SESSION_COUNT - 1);
         assertThat(state.exhausted()).isEqualTo(Flag.FALSE);
 
         resizeSmallDisk(2 * SMALL_DISK_BYTES);
@@ -117,8 +118,22 @@ class StorageBudgetTest {
         assertThat(orderCounts[HEAVY_SESSION]).isGreaterThan(1000);
     }
 
-    /** Returns the reason in the answer to the last order. */
+    private static BitSet readRestrictedSessions(BudgetStateDecoder state) {
+        byte[] bitmap = new byte[state.restrictedSessionsLength()];
+        state.getRestrictedSessions(bitmap, 0, bitmap.length);
+        return BitSet.valueOf(bitmap);
+    }
+
+    /** Returns the reason for which a gateway or the matchers refuse the last order. */
     private Reason submitOrders(int sessionId, int orderCount) {
+        List<DirectBuffer> states = gateway.client.getMessages(cluster.waitForLeader(), BudgetStateDecoder.TEMPLATE_ID);
+        int earlierCount = states.size();
+        cluster.simulator.runFor(SECOND_NS / 5);
+        if (states.size() > earlierCount
+                && readRestrictedSessions(TestMessages.decodeMessage(new BudgetStateDecoder(), states.getLast()))
+                        .get(sessionId)) {
+            return Reason.STORAGE_BUDGET;
+        }
         gateway.submitOrders(sessionId, 1, 2 + orderCounts[sessionId], orderCount);
         orderCounts[sessionId] += orderCount;
         return gateway.waitForReport(reportSource, sessionId, orderCounts[sessionId])

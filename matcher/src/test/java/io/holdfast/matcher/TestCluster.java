@@ -150,7 +150,7 @@ final class TestCluster {
         return new SessionDefinition(
                 senderCompId,
                 "VENUE",
-                "FIRM",
+                senderCompId.equals("S" + (SESSION_COUNT - 1)) ? "OTHER" : "FIRM",
                 senderCompId,
                 passwordHash,
                 FixVersion.FIX_4_4,

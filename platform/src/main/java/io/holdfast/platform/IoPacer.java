@@ -12,29 +12,28 @@ public final class IoPacer {
     private static final long MAX_BURST_NS = 2_000_000;
 
     private final Environment environment;
-    private final long bytesPerSecond;
-    private long dueNs;
+    private final TokenBucket bytes;
 
     public IoPacer(Environment environment, long bytesPerSecond) {
         this.environment = environment;
-        this.bytesPerSecond = bytesPerSecond;
-        dueNs = environment.getClock().getNanoTime();
+        bytes = new TokenBucket(bytesPerSecond, MAX_BURST_NS);
+        bytes.setEmptyNs(environment.getClock().getNanoTime());
     }
 
     /** Tells whether the next transfer may start, and otherwise requests a wake-up for that time. */
     public boolean isDue(long nowNs) {
-        if (nowNs - dueNs < 0) {
-            environment.requestWakeUp(dueNs);
+        if (bytes.isOverdrawn(nowNs)) {
+            environment.requestWakeUp(bytes.getEmptyNs());
             return false;
         }
         return true;
     }
 
     public void onTransferred(long byteCount, long nowNs) {
-        dueNs = Math.max(dueNs, nowNs - MAX_BURST_NS) + byteCount * 1_000_000_000L / bytesPerSecond;
+        bytes.takeTokens(byteCount, nowNs);
     }
 
     public void pause(long durationNs, long nowNs) {
-        dueNs = nowNs + durationNs;
+        bytes.setEmptyNs(nowNs + durationNs);
     }
 }

@@ -2,6 +2,7 @@ package io.holdfast.protocol;
 
 import io.holdfast.protocol.sbe.Flag;
 import io.holdfast.protocol.sbe.MessageHeaderDecoder;
+import io.holdfast.protocol.sbe.Reason;
 import io.holdfast.protocol.sbe.ReportDecoder;
 import io.holdfast.protocol.sbe.RequestType;
 import java.nio.ByteOrder;
@@ -78,6 +79,11 @@ public final class Messages {
     /** Tells whether {@code report} goes to drop copies and exports, which an answer to a query does not. */
     public static boolean isOrderEvent(ReportDecoder report) {
         return report.execType() != EXEC_TYPE_ORDER_STATUS && !isQuery(report.requestType());
+    }
+
+    /** Tells whether the matchers store the answer to a request with these fields only if it cancels an order. */
+    public static boolean hasUnstoredAnswer(RequestType type, Reason refusal) {
+        return refusal == Reason.STORAGE_BUDGET && (type == RequestType.STATUS || type == RequestType.CANCEL);
     }
 
     public static Flag toFlag(boolean value) {

@@ -143,17 +143,21 @@ record ClusterPlan(
     }
 
     BrokerEntry createBroker(int index) {
+        return createBroker(index, index % config.gateways().size());
+    }
+
+    BrokerEntry createBroker(int index, int gatewayIndex) {
         SessionDefinition session = config.sessions().get(index);
         int gatewayCount = config.gateways().size();
         return new BrokerEntry(
                 session.senderCompId(),
                 VENUE_COMP_ID,
                 session.firm(),
-                NodeId.ofGateway(index % gatewayCount).toString(),
+                NodeId.ofGateway(gatewayIndex).toString(),
                 HOST,
-                config.gateways().get(index % gatewayCount).fixPort(),
+                config.gateways().get(gatewayIndex).fixPort(),
                 HOST,
-                config.gateways().get((index + 1) % gatewayCount).fixPort(),
+                config.gateways().get((gatewayIndex + 1) % gatewayCount).fixPort(),
                 session.username(),
                 PASSWORD);
     }

@@ -7,9 +7,11 @@ import io.holdfast.config.GatewaySettings;
 import io.holdfast.config.InstrumentDefinition;
 import io.holdfast.config.MatcherSettings;
 import io.holdfast.config.SessionDefinition;
+import io.holdfast.config.StorageSettings;
 import io.holdfast.engine.EngineConfig;
 import io.holdfast.loadgen.flood.Flood;
 import io.holdfast.loadgen.flood.FloodBroker;
+import io.holdfast.loadgen.flood.FloodFirm;
 import io.holdfast.loadgen.options.LoadOptions;
 import io.holdfast.loadgen.options.TrafficShape;
 import io.holdfast.loadgen.options.VenueDescription;
@@ -19,11 +21,13 @@ import io.holdfast.matcher.MatcherOptions;
 import io.holdfast.platform.simulation.Simulator;
 import io.holdfast.platform.simulation.Simulator.Delay;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 
 /** One flood beside a light load, on machines so slow that the leader applies about as many reports as a real one. */
 final class FloodRun {
+    static final String FIRM = "FLOOD";
     static final int BOOK_DEPTH = 5_000;
 
     /** A matcher makes 64 steps in an iteration, and here each step makes one report. */
@@ -38,21 +42,33 @@ final class FloodRun {
     private static final long PREPARATION_NS = 100 * MILLISECOND_NS;
 
     final Simulation simulation;
-    FloodBroker broker;
+    FloodFirm firm;
     LatencySummary usualLatency;
     LatencySummary floodedLatency;
 
     private final Flood flood;
     private final long floodNs;
+    private final int floodSessionCount;
+    private final long floodSeed;
     private LatencyWindow usualWindow;
     private LatencyWindow floodWindow;
 
-    /** The flooder has session 0, at gateway 0, and the last symbol. */
     FloodRun(Flood flood, long floodNs) {
+        this(flood, floodNs, 1, SEED, StorageSettings.DEFAULT);
+    }
+
+    /** The flooding firm has the first sessions, and a symbol for each after those of the load. */
+    FloodRun(Flood flood, long floodNs, int floodSessionCount, long floodSeed, StorageSettings storage) {
         this.flood = flood;
         this.floodNs = floodNs;
-        ClusterPlan plan = createPlan(flood.createSession(ClusterPlan.createSession(0)));
-        VenueDescription venue = plan.createVenue().selectBrokers(index -> index > 0);
+        this.floodSessionCount = floodSessionCount;
+        this.floodSeed = floodSeed;
+        List<SessionDefinition> sessions = IntStream.range(0, floodSessionCount + flood.getDropCopyCount())
+                .mapToObj(index ->
+                        flood.createSession(ClusterPlan.createSession(index), FIRM, index >= floodSessionCount))
+                .toList();
+        ClusterPlan plan = createPlan(sessions, floodSessionCount == 1 ? 2 : 4, storage, flood == Flood.HALTED_ORDERS);
+        VenueDescription venue = plan.createVenue().selectBrokers(index -> index >= sessions.size());
         List<InstrumentDefinition> instruments = venue.instruments().subList(0, SYMBOL_COUNT - 1);
         simulation = createSimulation(
                 plan,
@@ -64,7 +80,7 @@ final class FloodRun {
 
     /** Creates a run without a flooder at the venue's peak rate, with {@code busyShare} of it on one session. */
     static Simulation createPeakSimulation(double busyShare, Duration duration) {
-        ClusterPlan plan = createPlan(ClusterPlan.createSession(0));
+        ClusterPlan plan = createPlan(List.of(ClusterPlan.createSession(0)), 2, StorageSettings.DEFAULT, false);
         return createSimulation(
                 plan,
                 LoadOptions.builder(plan.createVenue())
@@ -79,12 +95,12 @@ final class FloodRun {
         simulation.runWithFaults(() -> {
             usualWindow = runFor(USUAL_NS);
             startBroker();
-            simulation.cluster.waitUntil("the resting orders are placed", broker::isPrepared);
-            broker.startFlood();
+            simulation.cluster.waitUntil("the resting orders are placed", firm::isPrepared);
+            firm.startFlood();
             long startNs = runFor(floodNs / 2).startNs();
             midwayAction.run();
             floodWindow = new LatencyWindow(startNs, runFor(floodNs / 2).endNs());
-            broker.stopFlood();
+            firm.stopFlood();
         });
         if (simulation.report.getFailures().isEmpty()) {
             usualLatency =
@@ -101,12 +117,28 @@ final class FloodRun {
     }
 
     private void startBroker() {
-        String symbol = simulation.plan.config().instruments().getLast().symbol();
-        FloodBroker.Plan plan = new FloodBroker.Plan(flood, simulation.plan.createBroker(0), symbol, BOOK_DEPTH);
         simulation
                 .simulator
-                .addNode("flooder", machine -> broker = new FloodBroker(plan, machine.getNetwork(), machine.getClock()))
+                .addNode(
+                        "flooder",
+                        machine -> firm = new FloodFirm(IntStream.range(0, floodSessionCount + flood.getDropCopyCount())
+                                .mapToObj(index ->
+                                        new FloodBroker(planBroker(index), machine.getNetwork(), machine.getClock()))
+                                .toList()))
                 .start();
+    }
+
+    private FloodBroker.Plan planBroker(int index) {
+        ClusterConfig config = simulation.plan.config();
+        return new FloodBroker.Plan(
+                flood,
+                simulation.plan.createBroker(
+                        index, flood.selectGateway(index, config.gateways().size())),
+                index >= floodSessionCount,
+                config.instruments().get(SYMBOL_COUNT - 1 + index).symbol(),
+                flood == Flood.REPEATED_SWEEPS ? 25 * BOOK_DEPTH : BOOK_DEPTH,
+                floodSessionCount,
+                floodSeed);
     }
 
     private static Simulation createSimulation(ClusterPlan plan, LoadOptions.Builder load) {
@@ -114,13 +146,28 @@ final class FloodRun {
                 SEED, plan, load.setSeed(SEED).setWarmUp(Duration.ZERO).build(), false);
     }
 
-    private static ClusterPlan createPlan(SessionDefinition firstSession) {
-        ClusterConfig config = ClusterPlan.createConfig(3, 2, MatcherSettings.DEFAULT, GatewaySettings.DEFAULT)
+    private static ClusterPlan createPlan(
+            List<SessionDefinition> firstSessions, int gatewayCount, StorageSettings storage, boolean haltsLastSymbol) {
+        MatcherSettings defaults = MatcherSettings.DEFAULT;
+        MatcherSettings settings = new MatcherSettings(
+                defaults.sequenceLease(),
+                defaults.gatewayLostTimeout(),
+                defaults.minFailureTimeout(),
+                defaults.snapshotThresholdBytes(),
+                null,
+                storage);
+        int addedCount = firstSessions.size() - 1;
+        List<InstrumentDefinition> instruments =
+                new ArrayList<>(ClusterPlan.createInstruments(SYMBOL_COUNT + addedCount));
+        instruments.add(instruments.removeLast().withHalted(haltsLastSymbol));
+        ClusterConfig config = ClusterPlan.createConfig(3, gatewayCount, settings, GatewaySettings.DEFAULT)
                 .withDefinitions(
-                        IntStream.range(0, SESSION_COUNT)
-                                .mapToObj(index -> index == 0 ? firstSession : ClusterPlan.createSession(index))
+                        IntStream.range(0, SESSION_COUNT + addedCount)
+                                .mapToObj(index -> index <= addedCount
+                                        ? firstSessions.get(index)
+                                        : ClusterPlan.createSession(index))
                                 .toList(),
-                        ClusterPlan.createInstruments(SYMBOL_COUNT));
+                        instruments);
         ClusterPlan plan = Scenarios.createPlan(config);
         Simulator.Options machines = plan.machines();
         MatcherOptions matcher = plan.matcherOptions();

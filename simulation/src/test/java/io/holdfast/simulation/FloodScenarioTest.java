@@ -22,13 +22,18 @@ class FloodScenarioTest {
     private static final long FLOOD_NS = 400 * MILLISECOND_NS;
 
     @ParameterizedTest
-    @CsvSource({"NEW_ORDERS, ACCEPTED", "FOK_ORDERS, CANCELED", "MASS_CANCELS, CANCELED", "REFUSED_CANCELS, REFUSAL"})
+    @CsvSource({
+        "NEW_ORDERS, ACCEPTED",
+        "FOK_ORDERS, CANCELED",
+        "MASS_CANCELS, CANCELED",
+        "REFUSED_CANCELS, REFUSAL",
+    })
     void slowsAFastSessionWithoutRefusingIt(Flood flood, Answer expectedAnswer) {
         FloodRun run = runUndisturbed(flood, FLOOD_NS);
 
-        assertThat(run.broker.getAnswerCount(expectedAnswer)).isGreaterThan(2 * FloodRun.BOOK_DEPTH);
-        assertThat(run.broker.getAnswerCount(Answer.BUSINESS_REJECT)).isZero();
-        assertThat(run.broker.getAnswerCount(Answer.LOGOUT)).isZero();
+        assertThat(run.firm.getAnswerCount(expectedAnswer)).isGreaterThan(2 * FloodRun.BOOK_DEPTH);
+        assertThat(run.firm.getAnswerCount(Answer.BUSINESS_REJECT)).isZero();
+        assertThat(run.firm.getAnswerCount(Answer.LOGOUT)).isZero();
     }
 
     @Test
@@ -37,7 +42,7 @@ class FloodScenarioTest {
         run.runFlood(() -> disableFlooder(run.simulation));
 
         assertUsualLatency(run);
-        assertThat(run.broker.getLogoutText()).contains("disabled");
+        assertThat(run.firm.getLogoutText()).contains("disabled");
         long ownReportCount = run.simulation.cluster.matchers.getFirst().getCounter("reports")
                 - run.simulation.report.getCount("brokers REPORTS");
         assertThat(ownReportCount).isLessThan(FloodRun.REPORTS_PER_SECOND * FLOOD_NS / 2 / SECOND_NS);
@@ -51,18 +56,17 @@ class FloodScenarioTest {
 
         assertNoReject(run.simulation);
         long reportCount = (long) reportsPerMaker * FloodRun.BOOK_DEPTH;
-        assertThat(run.broker.getAnswerCount(expectedAnswer)).isBetween(reportCount, reportCount + 1);
+        assertThat(run.firm.getAnswerCount(expectedAnswer)).isBetween(reportCount, reportCount + 1);
         assertThat(run.floodedLatency.maxUs())
                 .isLessThan(reportCount * 1_000_000 / FloodRun.REPORTS_PER_SECOND + 2 * run.usualLatency.maxUs());
     }
 
-    @ParameterizedTest
-    @CsvSource({"THROTTLED_ORDERS, REFUSAL", "TEST_REQUESTS, HEARTBEAT"})
-    void slowsAFlooderToItsAllowanceWithoutALogout(Flood flood, Answer answer) {
-        FloodRun run = runUndisturbed(flood, 2500 * MILLISECOND_NS);
+    @Test
+    void slowsASessionThatIgnoresItsRateLimitWithoutALogout() {
+        FloodRun run = runUndisturbed(Flood.THROTTLED_ORDERS, 2500 * MILLISECOND_NS);
 
-        assertThat(run.broker.getAnswerCount(Answer.LOGOUT)).isZero();
-        assertThat(run.broker.getAnswerCount(answer)).isBetween(10_000L, 10_250L);
+        assertThat(run.firm.getAnswerCount(Answer.LOGOUT)).isZero();
+        assertThat(run.firm.getAnswerCount(Answer.REFUSAL)).isBetween(10_000L, 10_250L);
     }
 
     @Test
@@ -74,9 +78,8 @@ class FloodScenarioTest {
                 .isLessThan(gateway.getGauge("gateway_open_order_budget")));
 
         assertUsualLatency(run);
-        assertThat(run.broker.getAnswerCount(Answer.ACCEPTED))
-                .isLessThan(gateway.getGauge("gateway_open_order_budget"));
-        assertThat(run.broker.getAnswerCount(Answer.REFUSAL)).isPositive();
+        assertThat(run.firm.getAnswerCount(Answer.ACCEPTED)).isLessThan(gateway.getGauge("gateway_open_order_budget"));
+        assertThat(run.firm.getAnswerCount(Answer.REFUSAL)).isPositive();
     }
 
     @Test
@@ -86,7 +89,7 @@ class FloodScenarioTest {
 
         assertNoReject(run.simulation);
         for (Answer answer : List.of(Answer.REFUSAL, Answer.BUSINESS_REJECT, Answer.PENDING_NOTICE, Answer.LOGOUT)) {
-            assertThat(run.broker.getAnswerCount(answer)).as("%s", answer).isZero();
+            assertThat(run.firm.getAnswerCount(answer)).as("%s", answer).isZero();
         }
     }
 
@@ -116,13 +119,13 @@ class FloodScenarioTest {
         return run;
     }
 
-    private static void assertUsualLatency(FloodRun run) {
+    static void assertUsualLatency(FloodRun run) {
         assertNoReject(run.simulation);
         assertThat(run.floodedLatency.p99Us()).isBetween(1L, 2 * run.usualLatency.p99Us());
     }
 
     /** A lost session is a failure of the run. */
-    private static void assertNoReject(Simulation simulation) {
+    static void assertNoReject(Simulation simulation) {
         assertThat(simulation.report.getFailures()).isEmpty();
         for (String counter : List.of("BUSINESS_REJECTS", "ORDER_REJECTS", "PENDING_NOTICES")) {
             assertThat(simulation.report.getCount("brokers " + counter))

@@ -6,44 +6,70 @@ import io.holdfast.cli.testbed.TemporaryCluster;
 import io.holdfast.config.BrokerEntry;
 import io.holdfast.config.ClusterConfig;
 import io.holdfast.config.GatewayConfig;
+import io.holdfast.config.SessionDefinition;
 import io.holdfast.config.TlsSettings;
 import io.holdfast.loadgen.flood.Flood;
 import io.holdfast.loadgen.flood.FloodBroker;
+import io.holdfast.loadgen.flood.FloodFirm;
 import io.holdfast.platform.EventLoop;
 import io.holdfast.platform.Network;
 import io.holdfast.platform.NodeId;
 import io.holdfast.platform.tls.TlsNetwork;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 
-/** A {@link FloodBroker} on a thread of its own, with a new session at the first gateway. */
+/** A {@link FloodFirm} with new sessions, on a thread of its own. */
 final class ActiveFlood implements AutoCloseable {
-    final ExtraBroker identity;
-    final FloodBroker broker;
+    final List<ExtraBroker> identities;
+    final FloodFirm firm;
 
     private final EventLoop loop = new EventLoop(EventLoop.Options.BLOCKING);
     private final CompletableFuture<Void> loopExit;
 
-    ActiveFlood(TemporaryCluster cluster, Flood flood, int bookDepth) {
+    ActiveFlood(TemporaryCluster cluster, Flood flood, BenchOptions options, int sessionCount) {
         ClusterConfig config = cluster.getNodes().getConfig();
-        identity = ExtraBroker.defineBroker(cluster, flood::createSession);
+        String firmName = "FLOOD" + UUID.randomUUID().toString().substring(0, 8);
+        List<UnaryOperator<SessionDefinition>> policies = IntStream.range(0, sessionCount + flood.getDropCopyCount())
+                .<UnaryOperator<SessionDefinition>>mapToObj(
+                        index -> base -> flood.createSession(base, firmName, index >= sessionCount))
+                .toList();
+        identities = ExtraBroker.defineBrokers(cluster, policies, flood == Flood.HALTED_ORDERS);
         TlsSettings tls = config.fixTls();
         Network network = tls == null ? loop.getNetwork() : new TlsNetwork(loop, tls.createContext(), false);
-        BrokerEntry entry = createEntry(identity, config.gateways().getFirst());
-        broker = new FloodBroker(
-                new FloodBroker.Plan(flood, entry, identity.getName(), bookDepth), network, loop.getClock());
+        List<FloodBroker> brokers = new ArrayList<>();
+        for (ExtraBroker identity : identities) {
+            BrokerEntry entry = createEntry(
+                    identity,
+                    config,
+                    flood.selectGateway(brokers.size(), config.gateways().size()));
+            FloodBroker.Plan plan = new FloodBroker.Plan(
+                    flood,
+                    entry,
+                    identity.session().dropCopy(),
+                    identity.getName(),
+                    options.bookDepth,
+                    sessionCount,
+                    options.testbed.getSeed());
+            brokers.add(new FloodBroker(plan, network, loop.getClock()));
+        }
+        firm = new FloodFirm(brokers);
         loopExit = CompletableFuture.runAsync(
                 () -> {
                     try (loop) {
-                        loop.run(broker);
+                        loop.run(firm);
                     }
                 },
                 Thread.ofPlatform().name("flood").daemon()::start);
     }
 
     void waitUntilPrepared() {
-        Polling.waitUntil(() -> broker.isPrepared() || loopExit.isDone(), TemporaryCluster.RECOVERY_TIMEOUT);
-        if (!broker.isPrepared()) {
-            throw new CommandException(identity.getName() + " could not place its resting orders");
+        Polling.waitUntil(() -> firm.isPrepared() || loopExit.isDone(), TemporaryCluster.RECOVERY_TIMEOUT);
+        if (!firm.isPrepared()) {
+            throw new CommandException("the flooding firm could not place its resting orders");
         }
     }
 
@@ -54,12 +80,13 @@ final class ActiveFlood implements AutoCloseable {
         loopExit.join();
     }
 
-    private static BrokerEntry createEntry(ExtraBroker identity, GatewayConfig gateway) {
+    private static BrokerEntry createEntry(ExtraBroker identity, ClusterConfig config, int gatewayIndex) {
+        GatewayConfig gateway = config.gateways().get(gatewayIndex);
         return new BrokerEntry(
                 identity.getName(),
                 identity.session().targetCompId(),
                 identity.session().firm(),
-                NodeId.ofGateway(0).toString(),
+                NodeId.ofGateway(gatewayIndex).toString(),
                 gateway.host(),
                 gateway.fixPort(),
                 gateway.host(),

@@ -40,8 +40,13 @@ final class Bench implements AutoCloseable {
     }
 
     TemporaryCluster getCluster() {
+        return getCluster(null);
+    }
+
+    /** A new cluster has the memory budget of the options, or else {@code defaultMemoryBudgetMib}. */
+    TemporaryCluster getCluster(@Nullable Long defaultMemoryBudgetMib) {
         if (cluster == null) {
-            cluster = createCluster();
+            cluster = createCluster(defaultMemoryBudgetMib);
             faultFiles = usesFaultFiles ? new FaultFiles(cluster) : null;
             hasRestingOrders = false;
             long startNs = System.nanoTime();
@@ -54,7 +59,7 @@ final class Bench implements AutoCloseable {
     /** Replaces the cluster by a new one whose gateways do not run. */
     TemporaryCluster startMatchersAlone() {
         removeCluster();
-        cluster = createCluster();
+        cluster = createCluster(null);
         cluster.startMatchers();
         return cluster;
     }
@@ -122,8 +127,8 @@ final class Bench implements AutoCloseable {
         removeCluster();
     }
 
-    private TemporaryCluster createCluster() {
-        TemporaryCluster newCluster = options.testbed.createCluster(options.formatSettings());
+    private TemporaryCluster createCluster(@Nullable Long defaultMemoryBudgetMib) {
+        TemporaryCluster newCluster = options.testbed.createCluster(options.formatSettings(defaultMemoryBudgetMib));
         System.err.println("# cluster in " + newCluster.getDirectory());
         return newCluster;
     }

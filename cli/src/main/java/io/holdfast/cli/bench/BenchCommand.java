@@ -43,10 +43,10 @@ public final class BenchCommand implements Callable<Integer> {
     }
 
     private void runScenario(Scenario scenario, Bench bench, Figures figures) {
-        boolean keepsCluster = sharesCluster && scenario.needsGateways();
+        boolean keepsCluster = sharesCluster && scenario.usesCommonCluster();
         try {
             System.err.println("# " + scenario);
-            if (scenario.needsGateways()) {
+            if (scenario.usesCommonCluster()) {
                 bench.getCluster();
             }
             scenario.runScenario(bench, figures);

@@ -93,6 +93,18 @@ final class BenchOptions {
             description = "Length of a flood. The usual latency is measured for half as long before it.")
     Duration floodTime = Duration.ofMinutes(1);
 
+    @Option(names = "--flood-sessions", paramLabel = "N", description = "Sessions of the flooding firm that send.")
+    int floodSessionCount = 1;
+
+    @Option(names = "--kill-leader", description = "Kill the leader in the middle of each flood.")
+    boolean killsLeader;
+
+    @Option(names = "--memory-budget", paramLabel = "MIB", description = "Sets [storage] memory_budget_mib.")
+    private @Nullable Long memoryBudgetMib;
+
+    @Option(names = "--disk-budget", paramLabel = "MIB", description = "Sets [storage] disk_budget_mib.")
+    private @Nullable Long diskBudgetMib;
+
     @Option(names = "--book-depth", paramLabel = "N", description = "Resting orders of a flood's deep book.")
     int bookDepth = 500_000;
 
@@ -116,6 +128,7 @@ final class BenchOptions {
         checkPositive("--day-reports", dayReportCount);
         checkPositive("--mass-orders", massOrderCount);
         checkPositive("--flood-time in milliseconds", floodTime.toMillis());
+        checkPositive("--flood-sessions", floodSessionCount);
         if (bookDepth < 1 || bookDepth > Flood.MAX_BOOK_DEPTH) {
             throw new IllegalArgumentException(
                     "--book-depth is " + bookDepth + "; expected 1 to " + Flood.MAX_BOOK_DEPTH);
@@ -123,8 +136,12 @@ final class BenchOptions {
     }
 
     /** Returns the tables to append to cluster.toml. */
-    String formatSettings() {
-        return failureTimeoutMs == null ? "" : "\n[replication]\nmin_failure_timeout_ms = " + failureTimeoutMs + "\n";
+    String formatSettings(@Nullable Long defaultMemoryBudgetMib) {
+        Long memoryMib = memoryBudgetMib == null ? defaultMemoryBudgetMib : memoryBudgetMib;
+        return (failureTimeoutMs == null ? "" : "\n[replication]\nmin_failure_timeout_ms = " + failureTimeoutMs + "\n")
+                + (memoryMib == null && diskBudgetMib == null ? "" : "\n[storage]\n")
+                + (memoryMib == null ? "" : "memory_budget_mib = " + memoryMib + "\n")
+                + (diskBudgetMib == null ? "" : "disk_budget_mib = " + diskBudgetMib + "\n");
     }
 
     /** Returns those of a scenario's {@code kinds} that {@code --fault-kinds} names. */

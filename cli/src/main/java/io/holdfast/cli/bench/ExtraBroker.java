@@ -13,17 +13,33 @@ import io.holdfast.config.file.SessionsFile;
 import io.holdfast.protocol.Messages;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.function.UnaryOperator;
 
-/** A session beside those of the load. Its CompID is also the name of its firm, its user and a symbol of its own. */
+/** A session beside those of the load. Its CompID is also the name of its user and a symbol of its own. */
 record ExtraBroker(SessionDefinition session, Secret password) {
     /** A gateway learns of a new session shortly after its commit. */
     private static final Duration DIRECTORY_DELAY = Duration.ofMillis(500);
 
     /** Defines the symbol, and the session that {@code policy} makes of one with cancel-on-disconnect. */
     static ExtraBroker defineBroker(TemporaryCluster cluster, UnaryOperator<SessionDefinition> policy) {
+        return defineBrokers(cluster, List.of(policy), /* isSymbolHalted= */ false)
+                .getFirst();
+    }
+
+    static List<ExtraBroker> defineBrokers(
+            TemporaryCluster cluster, List<UnaryOperator<SessionDefinition>> policies, boolean isSymbolHalted) {
+        List<ExtraBroker> brokers = policies.stream()
+                .map(policy -> commitBroker(cluster, policy, isSymbolHalted))
+                .toList();
+        Polling.sleepFor(DIRECTORY_DELAY);
+        return brokers;
+    }
+
+    private static ExtraBroker commitBroker(
+            TemporaryCluster cluster, UnaryOperator<SessionDefinition> policy, boolean isSymbolHalted) {
         String name = "PROBE" + UUID.randomUUID().toString().substring(0, 8);
         Secret password = PasswordHash.generatePassword();
         SessionDefinition session = policy.apply(SessionsFile.parseRow(Map.of(
@@ -39,11 +55,11 @@ record ExtraBroker(SessionDefinition session, Secret password) {
                 PasswordHash.hashPassword(password.text(), new SecureRandom()).toText(),
                 "cancel_on_disconnect",
                 "true")));
-        InstrumentDefinition instrument = new InstrumentDefinition(name, Messages.PRICE_SCALE, 1);
+        InstrumentDefinition instrument =
+                new InstrumentDefinition(name, Messages.PRICE_SCALE, 1).withHalted(isSymbolHalted);
         OperatorClient client = cluster.getNodes().getClient();
         client.commitCommand(Requests.encodeDefinition(instrument::encodeCommand), "the symbol " + name);
         commitSession(client, session);
-        Polling.sleepFor(DIRECTORY_DELAY);
         return new ExtraBroker(session, password);
     }
 

@@ -57,6 +57,18 @@ enum Scenario {
     REFUSED_CANCEL_FLOOD(Flood.REFUSED_CANCELS),
     TEST_REQUEST_FLOOD(Flood.TEST_REQUESTS),
     LOGON_FLOOD(Flood.LOGONS),
+    STATUS_FLOOD(Flood.STATUS_REQUESTS),
+    SWEEP_FLOOD(Flood.REPEATED_SWEEPS),
+    REPLACE_FLOOD(Flood.REPLACES),
+    ORDER_TABLE_FLOOD(Flood.ORDER_TABLE),
+    LARGE_LOGON_FLOOD(Flood.LOGONS_WITH_ORDERS),
+    DROP_COPY_FLOOD(Flood.DROP_COPIES),
+    CANCEL_FLOOD(Flood.THROTTLED_CANCELS),
+    HALTED_FLOOD(Flood.HALTED_ORDERS),
+    RESENT_ORDER_FLOOD(Flood.RESENT_ORDERS),
+    RESEND_REQUEST_FLOOD(Flood.RESEND_REQUESTS),
+    RANDOM_FLOOD(Flood.RANDOM_REQUESTS),
+    STORAGE_LIMIT(FloodScenarios::runStorageLimit),
     /** Stands for the scenarios that {@link #streamParts} returns. */
     FLOODS((_, _) -> {});
 
@@ -79,12 +91,12 @@ enum Scenario {
 
     /** Returns the scenarios to run for this name. */
     Stream<Scenario> streamParts() {
-        return this == FLOODS ? EnumSet.range(FOK_FLOOD, BUSY_SESSION).stream() : Stream.of(this);
+        return this == FLOODS ? EnumSet.range(FOK_FLOOD, STORAGE_LIMIT).stream() : Stream.of(this);
     }
 
     /** If false, the scenario starts a cluster of its own, which no other can use. */
-    boolean needsGateways() {
-        return this != MATCHER_RATE;
+    boolean usesCommonCluster() {
+        return this != MATCHER_RATE && this != STORAGE_LIMIT;
     }
 
     boolean needsFaultFiles() {

@@ -27,13 +27,8 @@ public final class StorageQuota {
         reduction.setValue(0, 0, UNLIMITED - Math.max(0, maxReportCount));
     }
 
-    /** Each request causes at least one report, so this measures the memory and the disk that a session takes. */
-    public long countRetainedReports(int sessionId) {
-        return retainedReportCounts.applyAsLong(sessionId);
-    }
-
     public boolean isRestricted(int sessionId) {
         long maxReportCount = getMaxReportCount();
-        return maxReportCount != UNLIMITED && countRetainedReports(sessionId) >= maxReportCount;
+        return maxReportCount != UNLIMITED && retainedReportCounts.applyAsLong(sessionId) >= maxReportCount;
     }
 }

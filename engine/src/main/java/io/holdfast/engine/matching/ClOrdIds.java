@@ -2,6 +2,7 @@ package io.holdfast.engine.matching;
 
 import io.holdfast.engine.matching.table.Text;
 import io.holdfast.engine.matching.table.TextPool;
+import io.holdfast.engine.memory.LongTable;
 import io.holdfast.engine.memory.PrefetchQueue;
 import io.holdfast.engine.memory.RegionView;
 import io.holdfast.engine.memory.StateMemory;
@@ -18,6 +19,10 @@ final class ClOrdIds {
     /** No bucket index includes this bit, so both hashes of a text share a cache line. */
     private static final int REUSABLE_HASH_BIT = 1 << 31;
 
+    /** A text's header, its index entry and its link. */
+    private static final int OVERHEAD_BYTES = 24;
+
+    private final LongTable bytesBySession;
     private final RegionView seed;
     private final TextPool texts;
     private final ClOrdIdIndex index;
@@ -40,6 +45,7 @@ final class ClOrdIds {
             Orders orders,
             Counters counters) {
         this.seed = new RegionView(memory, "matching.clOrdIds.seed");
+        this.bytesBySession = new LongTable(memory, "matching.clOrdIds.bytes", 1);
         this.texts = texts;
         this.index = index;
         this.chains = chains;
@@ -113,6 +119,7 @@ final class ClOrdIds {
     int addUnlinkedClOrdId(int sessionId, Text text, int hash, int order) {
         int clOrdId = texts.addText(sessionId, text, order != 0 ? order : ~counters.getDay());
         index.addHandle(hash, clOrdId);
+        countBytes(sessionId, clOrdId, order != 0 && orders.getClOrdId(order) == 0 ? order : 0);
         return clOrdId;
     }
 
@@ -148,8 +155,23 @@ final class ClOrdIds {
             chains.clearLink(clOrdId);
             positions.removeClOrdId(clOrdId);
             texts.freeText(clOrdId);
+        } else if (clOrdId != 0 && getOrder(clOrdId) != 0) {
+            int order = getOrder(clOrdId);
+            countBytes(texts.getSessionId(clOrdId), clOrdId, orders.getClOrdId(order) == clOrdId ? order : 0);
         }
         return clOrdId;
+    }
+
+    /** Returns about how much memory the session's ClOrdIDs and orders take. No result of a request depends on it. */
+    long getSessionBytes(int sessionId) {
+        return bytesBySession.getValue(sessionId, 0);
+    }
+
+    /** Called at a close. {@link #reclaimNextClOrdId} then counts what remains. */
+    void clearSessionBytes(int sessionId) {
+        if (getSessionBytes(sessionId) != 0) {
+            bytesBySession.setValue(sessionId, 0, 0);
+        }
     }
 
     void prefetchNewTexts(int count, PrefetchQueue queue) {
@@ -160,6 +182,14 @@ final class ClOrdIds {
     void prefetchTexts(int[] clOrdIds, int count, PrefetchQueue queue) {
         for (int position = 0; position < count; position++) {
             texts.prefetchText(clOrdIds[position], queue);
+        }
+    }
+
+    private void countBytes(int sessionId, int clOrdId, int order) {
+        // An older release must be able to load the snapshots until cluster version 3 is active.
+        if (chains.isLinking()) {
+            long orderBytes = order == 0 ? 0 : orders.measureBytes(order);
+            bytesBySession.addValue(sessionId, 0, orderBytes + OVERHEAD_BYTES + texts.getLength(clOrdId));
         }
     }
 

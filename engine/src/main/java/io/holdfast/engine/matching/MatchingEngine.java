@@ -307,6 +307,7 @@ public final class MatchingEngine {
         state.depthIndex.dropAllDepths();
         for (int sessionId = 0; state.policies.isDefined(sessionId); sessionId++) {
             state.sessionOrders.clearFinishedOrders(sessionId);
+            state.clOrdIds.clearSessionBytes(sessionId);
             if (hasRestingOrders(sessionId)) {
                 state.barriers.addEndOfDayBarrier(sessionId);
                 sweeps.scheduleSweep(sessionId);
@@ -367,6 +368,11 @@ public final class MatchingEngine {
     /** Includes the orders of a bulk cancel until they are reported. */
     public boolean hasRestingOrders(int sessionId) {
         return state.sessionOrders.getOrderCount(sessionId) != 0;
+    }
+
+    /** Returns about how much memory the session's orders and ClOrdIDs take. */
+    public long getSessionBytes(int sessionId) {
+        return state.clOrdIds.getSessionBytes(sessionId);
     }
 
     public StorageQuota getStorageQuota() {

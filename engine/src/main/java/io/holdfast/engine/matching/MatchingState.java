@@ -6,6 +6,7 @@ import io.holdfast.engine.matching.table.TextPool;
 import io.holdfast.engine.memory.StateMemory;
 import io.holdfast.engine.version.ActiveVersion;
 import io.holdfast.protocol.ClusterVersion;
+import io.holdfast.protocol.Messages;
 
 /** The tables that the matching logic shares. Constructing them writes nothing, so the memory may be a restored one. */
 final class MatchingState {
@@ -115,6 +116,10 @@ final class MatchingState {
             seenVersion = version.getVersion();
         }
         return seenVersion >= clusterVersion;
+    }
+
+    boolean hasUnstoredAnswer(Request request) {
+        return Messages.hasUnstoredAnswer(request.type, request.refusal) && isVersion3Active();
     }
 
     boolean isAtOpenOrderLimit(int sessionId) {

@@ -150,6 +150,13 @@ final class Orders extends RecordPool {
         freeRecord(order);
     }
 
+    /** Returns about how much memory the order takes without its ClOrdIDs. */
+    int measureBytes(int order) {
+        return hasAccountOrAttributes(order)
+                ? RECORD_SIZE * 3 / 2 + loadAttributes(order, storedAttributes).getFieldLength()
+                : RECORD_SIZE;
+    }
+
     int getHighestOrder() {
         return getHighestRecord();
     }

@@ -9,6 +9,9 @@ public interface ReportSink {
     /** The bytes are valid only during the call, which must not re-enter the {@link MatchingEngine}. */
     void onReport(int sessionId, DirectBuffer buffer, int offset, int length);
 
+    /** Like {@link #onReport}, for an answer that takes no storage and no report index. */
+    default void onUnstoredAnswer(int sessionId, DirectBuffer buffer, int offset, int length) {}
+
     /** Returns how many of the reports that the session has caused are still stored. It is replicated state. */
     default long countRetainedReports(int sessionId) {
         return 0;

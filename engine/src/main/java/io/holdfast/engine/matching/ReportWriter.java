@@ -19,6 +19,7 @@ final class ReportWriter {
     private final Instruments instruments;
     private final Counters counters;
     private final ReportSink sink;
+    private final ReportSink unstoredSink;
     private final ReportFields report = new ReportFields();
     private final Text orderClOrdId = new Text();
     private final Text orderAccount = new Text();
@@ -35,6 +36,7 @@ final class ReportWriter {
         this.instruments = state.instruments;
         this.counters = state.counters;
         this.sink = sink;
+        this.unstoredSink = sink::onUnstoredAnswer;
     }
 
     long getTimestamp() {
@@ -59,7 +61,8 @@ final class ReportWriter {
         } else if (execType == FixCodes.EXEC_ORDER_STATUS && request.isAmendment()) {
             origClOrdId = EMPTY_TEXT;
         }
-        publishAnswer(request, request.sessionId, request.clOrdId, origClOrdId);
+        boolean isUnstored = state.hasUnstoredAnswer(request) && execType != FixCodes.CANCELED;
+        publishAnswer(request, request.sessionId, request.clOrdId, origClOrdId, isUnstored ? unstoredSink : sink);
     }
 
     /** A refused mass cancel has a {@code reason} and no {@code orderId}. */
@@ -217,9 +220,13 @@ final class ReportWriter {
     }
 
     private void publishAnswer(Request request, int ownerSessionId, Text clOrdId, Text origClOrdId) {
+        publishAnswer(request, ownerSessionId, clOrdId, origClOrdId, sink);
+    }
+
+    private void publishAnswer(Request request, int ownerSessionId, Text clOrdId, Text origClOrdId, ReportSink target) {
         Attributes attributes = merger.mergeAttributes(request.attributes, orderAttributes);
         report.setExecution(counters.allocateExecId(), timestampNs);
         report.setTexts(ownerSessionId, clOrdId, origClOrdId, symbol, account);
-        report.publishReport(sink, request.sessionId, attributes, state.isVersion2Active());
+        report.publishReport(target, request.sessionId, attributes, state.isVersion2Active());
     }
 }

@@ -204,6 +204,10 @@ class RequestHandler {
     void amendOrder(Request request, int order) {
         int hash = request.clOrdIdHash;
         Reason reason = validator.validateAmendment(request, order);
+        if (reason != Reason.NONE && state.hasUnstoredAnswer(request)) {
+            refuseUpdate(request, order, reason);
+            return;
+        }
         if (reason != Reason.NONE) {
             int namedOrder = state.isVersion2Active() ? order : 0;
             int clOrdId = storeClOrdId(request, hash, namedOrder);

@@ -146,7 +146,8 @@ final class RequestValidator {
 
     /** A request that only reduces exposure is also applied on a disabled session. */
     private Reason validateSender(Request request, boolean allowsDisabledSession) {
-        if (request.refusal != Reason.NONE) {
+        if (request.refusal != Reason.NONE
+                && !(request.refusal == Reason.STORAGE_BUDGET && allowsDisabledSession && state.isVersion3Active())) {
             return request.refusal;
         }
         if (request.type != RequestType.MASS_STATUS && policies.isDropCopy(request.sessionId)) {

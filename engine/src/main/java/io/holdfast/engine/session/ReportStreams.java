@@ -7,6 +7,10 @@ import io.holdfast.engine.store.Locator;
 
 /** Maps each session's report indexes, from 1, to store locators. Positions rise along a stream. */
 public final class ReportStreams {
+    private static final int TYPICAL_REPORT_BYTES = 150;
+    private static final int SAMPLE_COUNT = 8;
+    private static final int MIN_SAMPLED_REPORT_COUNT = 10_000;
+
     private final LongListPool locators;
 
     public ReportStreams(StateMemory memory) {
@@ -20,6 +24,25 @@ public final class ReportStreams {
 
     public long getLastReportIndex(int sessionId) {
         return locators.getEndIndex(sessionId);
+    }
+
+    public long countReports(int sessionId) {
+        return locators.getEndIndex(sessionId) - locators.getStartIndex(sessionId);
+    }
+
+    /** Estimates the length of all retained reports from a sample, so that the order path need not add it up. */
+    public long estimateReportBytes(int sessionId) {
+        long reportCount = countReports(sessionId);
+        if (reportCount < MIN_SAMPLED_REPORT_COUNT) {
+            return reportCount * TYPICAL_REPORT_BYTES;
+        }
+        long stride = reportCount / SAMPLE_COUNT;
+        long sampleBytes = 0;
+        for (int index = 0; index < SAMPLE_COUNT; index++) {
+            sampleBytes += Locator.getMessageLength(
+                    getLocator(sessionId, getFirstReportIndex(sessionId) + index * stride + stride / 2));
+        }
+        return sampleBytes * stride;
     }
 
     public long getLocator(int sessionId, long reportIndex) {

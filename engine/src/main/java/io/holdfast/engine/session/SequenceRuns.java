@@ -132,6 +132,11 @@ public final class SequenceRuns {
         addRun(sessionId, firstSeqNum, firstReportIndex, count << 1 | flag);
     }
 
+    /** Returns an upper bound on the session's stored local messages. */
+    public long countRuns(int sessionId) {
+        return getEndRun(sessionId) - elements.getStartIndex(sessionId) / RUN_SIZE;
+    }
+
     public void prefetchSession(int sessionId, int round, PrefetchQueue queue) {
         elements.prefetchForAppend(sessionId, round, queue);
     }

@@ -7,6 +7,9 @@ public interface SessionListener {
     /** {@code previousOwnerClientId} is {@link #NO_CLIENT} for a refused Logon and for a session's first one. */
     default void onLogonApplied(int sessionId, int clientId, int previousOwnerClientId) {}
 
+    /** The gateway has sent the session a message that is no report. */
+    default void onLocalMessage(int sessionId) {}
+
     default void onLogoutRequired(int sessionId, int ownerClientId) {}
 
     /** The owner's record contradicts the committed numbering, which is a gateway bug. */

@@ -349,6 +349,7 @@ public final class SessionNumbering {
         numberReports(sessionId, record.reportIndex(), record.pendingStatus());
         if (record.seqNum() != 0) {
             rows.addValue(sessionId, NEXT_SEQ_NUM, 1);
+            listener.onLocalMessage(sessionId);
             record.wrapBody(body);
             if (body.capacity() > 0) {
                 runs.addLocalMessage(sessionId, record.seqNum(), body, store);

@@ -1,50 +1,74 @@
 package io.holdfast.gateway.admission;
 
 import io.holdfast.config.SessionLimits;
+import io.holdfast.platform.TokenBucket;
+import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.Reason;
 import io.holdfast.protocol.sbe.ReportDecoder;
-import io.holdfast.protocol.sbe.ReportKind;
 import io.holdfast.protocol.sbe.RequestType;
 
-/** What one session has used of the venue at this gateway. It outlives the session's connections. */
+/** One session's part in its firm's costs, and its own limits. It outlives the session's connections. */
 public final class SessionAdmission {
-    /** A session that was logged out for flooding gets one Logon per second. */
-    private static final long LOGON_RESERVE_NS = 1_000_000_000L;
+    /** How many cancels may be read without credit before one of them has succeeded. */
+    private static final int MAX_UNCONFIRMED_CANCEL_COUNT = 256;
 
+    private static final long SECOND_NS = 1_000_000_000L;
+
+    /** The wait after an answer that must be stored although the session's reserve is used up. */
+    private static final long UNRESERVED_ANSWER_NS = SECOND_NS / 10;
+
+    // The costs of protocol abuse, in pieces of garbled input.
+    private static final int ABUSE_PER_SECOND = 2500;
+    private static final int INVALID_MESSAGE_COST = 25;
+    private static final int LOGON_COST = 100;
+
+    private static final byte EXEC_TYPE_CANCELED = '4';
     private static final byte EXEC_TYPE_TRADE = 'F';
 
-    /** The taker's report and the maker's. */
-    private static final int REPORTS_PER_TRADE = 2;
-
     private final int sessionId;
-    private final StorageRestrictions restrictions;
-    private final RateLimiter orderLimiter = new RateLimiter();
-    private final RateLimiter cancelLimiter = new RateLimiter();
-    private final WorkPacer pacer = new WorkPacer();
-    private final MessageAllowance allowance = new MessageAllowance();
-    private final MessageAllowance invalidInputAllowance = new MessageAllowance();
+    private final VenueLimits venue;
+    private final TokenBucket orderLimit = new TokenBucket(SECOND_NS);
+    private final TokenBucket cancelLimit = new TokenBucket(SECOND_NS);
+    private final TokenBucket abuse = new TokenBucket(ABUSE_PER_SECOND, 100 * SECOND_NS);
+    private final TokenBucket rateRefusals = new TokenBucket(100, 100 * SECOND_NS);
+    private FirmAccount firm;
+    private long creditNs = Long.MIN_VALUE;
 
     /** The order of the request that was answered last. Its fills follow that answer directly. */
     private long takerOrderId;
 
+    private int takerFillCount;
+
+    /** The refusals that were stored during the current restriction. */
+    private int reserveUseCount;
+
+    /** Cancels that were read without credit or during a restriction, less the cancels that have succeeded since. */
+    private int unconfirmedCancelCount;
+
     private boolean isAtOrderLimit;
     private boolean isFlooding;
-    private long unseenAnswerCount;
 
-    public SessionAdmission(int sessionId, StorageRestrictions restrictions) {
+    public SessionAdmission(int sessionId, FirmAccount firm, VenueLimits venue) {
         this.sessionId = sessionId;
-        this.restrictions = restrictions;
+        this.firm = firm;
+        this.venue = venue;
     }
 
-    /**
-     * Tells whether the session is within {@code workRate} reports per second, where 0 means no limit, and whether its
-     * allowance covers a refusal of each of its {@code unansweredCount} requests.
-     */
-    public boolean canReadMessage(int workRate, int unansweredCount, int unansweredCancelCount, long nowNs) {
-        // A restricted session has paid for all but its cancels on their arrival.
-        int unpaidCount = restrictions.isRestricted(sessionId, nowNs) ? unansweredCancelCount : unansweredCount;
-        return pacer.hasCredit(workRate, nowNs)
-                && allowance.hasCredit(unpaidCount * getRefusedCancelCost(nowNs).durationNs, nowNs);
+    public void setFirm(FirmAccount firm) {
+        this.firm = firm;
+    }
+
+    /** Tells whether the firm has paid for all that this session has caused. */
+    public boolean hasCredit(long nowNs) {
+        return nowNs >= creditNs;
+    }
+
+    public boolean canCancelWithoutCredit() {
+        return unconfirmedCancelCount < MAX_UNCONFIRMED_CANCEL_COUNT;
+    }
+
+    boolean isRestricted(long nowNs) {
+        return venue.isRestricted(sessionId, nowNs);
     }
 
     /** Tells whether the connection has sent so much garbled or invalid input that it must get a Logout. */
@@ -52,144 +76,114 @@ public final class SessionAdmission {
         return isFlooding;
     }
 
-    /** Tells whether a Logon may go to the matchers now. */
+    /** A session that was logged out for flooding gets one Logon per second. */
     public boolean canLogOn(long nowNs) {
-        return allowance.hasCredit(0, nowNs) && invalidInputAllowance.hasCredit(LOGON_RESERVE_NS, nowNs);
+        return abuse.countTokens(nowNs) >= ABUSE_PER_SECOND;
     }
 
-    /** Counts a Logon that goes to the matchers, whatever its outcome. */
     public void onLogon(long nowNs) {
-        if (isFlooding) {
-            invalidInputAllowance.chargeMessage(MessageCost.LOGON, nowNs);
-        }
         isFlooding = false;
-        unseenAnswerCount = 0;
-        allowance.chargeMessage(MessageCost.LOGON, nowNs);
+        abuse.takeTokens(LOGON_COST, nowNs);
     }
 
-    /** Counts any message from the broker. For a request, that covers its first report. */
-    public void onMessage() {
-        pacer.chargeWork(1);
+    /** Charges any message from the broker, which covers its first response. */
+    public void onMessage(long nowNs) {
+        creditNs = firm.chargeReports(1, 0, nowNs);
     }
 
-    public void onGarbledInput(long nowNs) {
-        onMessage();
-        chargeInvalidInput(MessageCost.GARBLED_INPUT, nowNs);
+    /** Counts garbled input, or a message that gets a session-level Reject. */
+    public void onInvalidInput(boolean isGarbled, long nowNs) {
+        abuse.takeTokens(isGarbled ? 1 : INVALID_MESSAGE_COST, nowNs);
+        isFlooding |= abuse.limitOverdraft(0, nowNs);
     }
 
-    /** Counts a message that gets a session-level Reject. */
-    public void onInvalidMessage(long nowNs) {
-        chargeInvalidInput(MessageCost.SESSION_REPLY, nowNs);
+    /** Charges the time that a page of a resend or of open orders has taken. */
+    public void onPage(long durationNs, long nowNs) {
+        waitUntil(firm.chargeGatewayTime(durationNs, nowNs));
     }
 
-    /** Counts a valid message that the gateway answers by itself, which still takes a sequence record in the log. */
-    public void onSessionReply(long nowNs) {
-        allowance.chargeMessage(MessageCost.SESSION_REPLY, nowNs);
-    }
-
-    /** Tells whether the matchers may store the answer to a request, and if not, counts the gateway's refusal. */
-    public boolean admitToStorage(RequestType type, long nowNs) {
-        boolean hasStorage = isCancel(type) || !restrictions.isReserveUsedUp(nowNs);
-        if (!hasStorage) {
-            allowance.chargeMessage(MessageCost.REFUSAL, nowNs);
+    /** Charges what a report shows that the session has caused. A bulk cancel's orders have paid when they were placed. */
+    public void onReport(ReportDecoder report, long nowNs) {
+        if (unconfirmedCancelCount > 0 && report.execType() == EXEC_TYPE_CANCELED) {
+            unconfirmedCancelCount--;
         }
-        return hasStorage;
+        if (report.inboundSeqNum() > 0) {
+            takerOrderId = report.orderId();
+            takerFillCount = 0;
+        } else if (report.orderId() == takerOrderId || Messages.isQuery(report.requestType())) {
+            // The taker pays for the maker's fill too.
+            boolean isFill = report.execType() == EXEC_TYPE_TRADE;
+            waitUntil(firm.chargeReports(isFill ? 2 : 1, isFill ? ++takerFillCount : 0, nowNs));
+        }
     }
 
-    /** Charges a request to the limits, and returns the reason to refuse it, or NONE. A stale one has no rate limit. */
+    /** Returns the reason to refuse a request that is no cancel, or NONE. A stale one has no rate limit. */
     public Reason admitRequest(RequestType type, boolean isStale, SessionLimits limits, long nowNs) {
-        Reason refusal = findRefusal(type, isStale, limits, nowNs);
-        if (!isCancel(type) && restrictions.isRestricted(sessionId, nowNs)) {
-            allowance.chargeMessage(restrictions.countAnswer(), nowNs);
-        } else if (refusal == Reason.THROTTLED) {
-            allowance.chargeMessage(MessageCost.RATE_LIMIT_REFUSAL, nowNs);
+        if (isStale && !Messages.isQuery(type)) {
+            return Reason.RESENT_UNSEEN;
         }
-        return refusal;
+        if (!isStale && !tryAcquire(orderLimit, limits.maxOrdersPerSecond(), nowNs)) {
+            rateRefusals.takeTokens(1, nowNs);
+            waitUntil(rateRefusals.getEmptyNs());
+            return Reason.THROTTLED;
+        }
+        if (isRestricted(nowNs)) {
+            return Reason.STORAGE_BUDGET;
+        }
+        reserveUseCount = 0;
+        return Reason.NONE;
     }
 
-    /**
-     * Tells whether the gateway's order table admits a new order. Until a new connection has loaded the session's open
-     * orders, {@code hasCapacity} counts too few, so an earlier refusal stands.
-     */
+    /** Returns the reason to refuse a cancel or mass cancel if it has no live order, or NONE. */
+    public Reason admitCancel(boolean isStale, SessionLimits limits, long nowNs) {
+        boolean isRestricted = isRestricted(nowNs);
+        if (isRestricted || (!hasCredit(nowNs) && canCancelWithoutCredit())) {
+            unconfirmedCancelCount++;
+        }
+        if (isRestricted && unconfirmedCancelCount > firm.getSessionReserve()) {
+            return Reason.STORAGE_BUDGET;
+        }
+        return isStale || tryAcquire(cancelLimit, limits.maxCancelsPerSecond(), nowNs) ? Reason.NONE : Reason.THROTTLED;
+    }
+
+    /** Follows a STORAGE_BUDGET from {@link #admitCancel}. Each open order can have one successful cancel. */
+    public void onUnreservedCancel(boolean isStored, long openOrderCount, long nowNs) {
+        if (!isStored) {
+            unconfirmedCancelCount--;
+        } else if (unconfirmedCancelCount > openOrderCount + 2 * VenueLimits.MAX_RESERVED_ANSWER_COUNT) {
+            onUnreservedAnswer(nowNs);
+        }
+    }
+
+    public void onUnreservedAnswer(long nowNs) {
+        waitUntil(nowNs + UNRESERVED_ANSWER_NS);
+    }
+
+    /** Takes a refusal's storage from the reserve. An exhausted budget keeps that for ClOrdIDs that lead to an order. */
+    public boolean tryReserveAnswer(RequestType type, long nowNs) {
+        int reserve = venue.isExhausted && type != RequestType.REPLACE ? 0 : firm.getSessionReserve();
+        boolean hasReserve = !isRestricted(nowNs) || reserveUseCount < reserve;
+        reserveUseCount += hasReserve ? 1 : 0;
+        return hasReserve;
+    }
+
+    /** Until a new connection has loaded its open orders, {@code hasCapacity} counts too few, so a refusal stands. */
     public boolean admitOrder(boolean hasCapacity, boolean areOrdersLoaded) {
         isAtOrderLimit = !hasCapacity || (isAtOrderLimit && !areOrdersLoaded);
         return !isAtOrderLimit;
     }
 
-    /**
-     * Charges what a report on one of the session's own orders shows that the session has caused.
-     * A bulk cancel is free, because each of its orders was charged when it was placed.
-     */
-    public void onReport(ReportDecoder report, long nowNs) {
-        if (report.inboundSeqNum() > 0) {
-            takerOrderId = report.orderId();
-            onFirstAnswer(report, nowNs);
-        } else if (report.execType() == EXEC_TYPE_TRADE) {
-            pacer.chargeWork(report.orderId() == takerOrderId ? REPORTS_PER_TRADE : 0);
-        } else if (report.requestType() == RequestType.MASS_STATUS || report.orderId() == takerOrderId) {
-            pacer.chargeWork(1);
+    private void waitUntil(long timeNs) {
+        creditNs = Math.max(creditNs, timeNs);
+    }
+
+    private static boolean tryAcquire(TokenBucket limit, int ratePerSecond, long nowNs) {
+        if (ratePerSecond == 0) {
+            return true;
         }
-    }
-
-    /**
-     * Counts a request whose report the gateway does not wait for, so that not reading hides no stored refusal. Up to
-     * {@code openOrderCount} of them may be successful cancels.
-     */
-    public void onUnseenAnswer(long openOrderCount, long nowNs) {
-        if (restrictions.isRestricted(sessionId, nowNs) && ++unseenAnswerCount > openOrderCount) {
-            allowance.chargeMessage(getRefusedCancelCost(nowNs), nowNs);
-        }
-    }
-
-    private Reason findRefusal(RequestType type, boolean isStale, SessionLimits limits, long nowNs) {
-        if (isStale) {
-            return type == RequestType.NEW_ORDER || type == RequestType.REPLACE ? Reason.RESENT_UNSEEN : Reason.NONE;
-        }
-        boolean isWithinLimit = isCancel(type)
-                ? cancelLimiter.tryAcquire(limits.maxCancelsPerSecond(), nowNs)
-                : orderLimiter.tryAcquire(limits.maxOrdersPerSecond(), nowNs);
-        return isWithinLimit ? Reason.NONE : Reason.THROTTLED;
-    }
-
-    private MessageCost getRefusedCancelCost(long nowNs) {
-        if (!restrictions.isRestricted(sessionId, nowNs)) {
-            return MessageCost.REFUSAL;
-        }
-        return restrictions.isReserveUsedUp(nowNs)
-                ? MessageCost.ANSWER_AT_STORAGE_LIMIT
-                : MessageCost.RESTRICTED_ANSWER;
-    }
-
-    private void chargeInvalidInput(MessageCost cost, long nowNs) {
-        invalidInputAllowance.chargeMessage(cost, nowNs);
-        isFlooding |= !invalidInputAllowance.hasCredit(0, nowNs);
-    }
-
-    private void onFirstAnswer(ReportDecoder report, long nowNs) {
-        unseenAnswerCount = Math.max(0, unseenAnswerCount - 1);
-        if (report.kind() != ReportKind.EXECUTION
-                && isCancel(report.requestType())
-                && restrictions.isRestricted(sessionId, nowNs)) {
-            // Only its answer shows whether a cancel has had an effect. A mass cancel's own report never has one.
-            allowance.chargeMessage(getRefusedCancelCost(nowNs), nowNs);
-        } else if (isRefusal(report) && !isChargedOnArrival(report)) {
-            allowance.chargeMessage(MessageCost.REFUSAL, nowNs);
-        }
-    }
-
-    /** The status of a finished order has the reason for which that order ended. */
-    private static boolean isRefusal(ReportDecoder report) {
-        return report.reason() != Reason.NONE
-                && report.reason() != Reason.EXPIRED
-                && (report.requestType() != RequestType.STATUS || report.orderId() == 0);
-    }
-
-    private static boolean isCancel(RequestType type) {
-        return type == RequestType.CANCEL || type == RequestType.MASS_CANCEL;
-    }
-
-    /** The matchers throttle mass status requests by themselves. */
-    private static boolean isChargedOnArrival(ReportDecoder report) {
-        return report.reason() == Reason.THROTTLED && report.requestType() != RequestType.MASS_STATUS;
+        long intervalNs = SECOND_NS / ratePerSecond;
+        boolean hasToken = !limit.isOverdrawn(nowNs - intervalNs);
+        limit.takeTime(hasToken ? intervalNs : 0, nowNs);
+        return hasToken;
     }
 }

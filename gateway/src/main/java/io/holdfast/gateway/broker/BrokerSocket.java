@@ -1,6 +1,7 @@
 package io.holdfast.gateway.broker;
 
 import io.holdfast.fix.codec.FixFramer;
+import io.holdfast.fix.codec.FixMessage;
 import io.holdfast.gateway.broker.InputQueue.ReadResult;
 import io.holdfast.gateway.buffer.ByteBudget;
 import io.holdfast.gateway.buffer.ByteQueue;
@@ -111,6 +112,13 @@ public final class BrokerSocket implements ConnectionHandler {
             backPressureStartNs = isBackPressureRecent() ? backPressureStartNs : scheduler.getNowNs();
             listener.onInputSuspended();
         }
+    }
+
+    /** Returns the next message without consuming it, or null if it is incomplete or garbled. */
+    public @Nullable FixMessage peekMessage() {
+        int offset = inputBytes.getHeadOffset();
+        int length = FixFramer.findFrame(inputBytes.getBuffer(), offset, offset + inputBytes.getSize());
+        return length > 0 && scheduler.message.parse(inputBytes.getBuffer(), offset, length) ? scheduler.message : null;
     }
 
     /** Frees unused buffer capacity. Must not be called from a listener. */

@@ -154,8 +154,8 @@ public final class ClusterClient implements LinkHandler, RecordStream.EntryConsu
     }
 
     /** Returns the reports per second that one session may cause, or 0 for no limit, as while there is no leader. */
-    public int getSessionWorkRate() {
-        return leader == null ? 0 : leader.sessionWorkRate;
+    public int getFirmWorkRate() {
+        return leader == null ? 0 : leader.firmWorkRate;
     }
 
     public long getSequenceLease() {

@@ -8,6 +8,11 @@ public interface Fetch {
     /** Returns false once the batch is no longer needed. */
     boolean isNeeded();
 
+    /** Returns false while the next batch must wait for its firm's share. */
+    default boolean hasCredit() {
+        return true;
+    }
+
     /** Tells whether the next batch is the last and has few items, so that it may overtake longer fetches. */
     default boolean isShort() {
         return false;

@@ -124,8 +124,13 @@ public final class FetchScheduler {
 
     private void startNext(Slot slot, long nowNs) {
         Fetch fetch = pollFetch();
-        while (fetch != null && !fetch.isNeeded()) {
-            fetch = pollFetch();
+        for (int count = shortFetches.size() + longFetches.size();
+                fetch != null && !(fetch.isNeeded() && fetch.hasCredit());
+                count--) {
+            if (fetch.isNeeded()) {
+                longFetches.add(fetch);
+            }
+            fetch = count == 0 ? null : pollFetch();
         }
         if (fetch == null) {
             return;

@@ -28,7 +28,7 @@ final class MatcherView {
     long incarnation;
     long lastRequestNumber;
     int windowBytes;
-    int sessionWorkRate;
+    int firmWorkRate;
     long directoryVersion;
     long sequenceLease;
 
@@ -59,7 +59,7 @@ final class MatcherView {
         incarnation = status.incarnation();
         lastRequestNumber = status.lastRequestNumber();
         windowBytes = status.windowBytes();
-        sessionWorkRate = status.sessionWorkRate();
+        firmWorkRate = status.firmWorkRate();
         directoryVersion = status.directoryVersion();
         sequenceLease = status.sequenceLease();
         if (status.echoedTimeNs() == MatcherStatusDecoder.echoedTimeNsNullValue()) {

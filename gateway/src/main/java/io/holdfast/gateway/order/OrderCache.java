@@ -9,9 +9,7 @@ import org.agrona.DirectBuffer;
 public final class OrderCache {
     private static final long MULTIPLIER = 0x9E37_79B9_7F4A_7C15L;
 
-    // A session may have this many open orders for each that the table still has room for, so the heaviest stop first.
-    // The second limit is reached only by orders that were in flight, or that were placed through another gateway.
-    private static final int ADMITTED_ORDERS_PER_FREE_ENTRY = 2;
+    /** Beyond what admission allows, so only orders in flight or from another gateway reach it. */
     private static final int STORED_ORDERS_PER_FREE_ENTRY = 3;
 
     private final OrderTable table;
@@ -60,7 +58,7 @@ public final class OrderCache {
 
     /** Stores {@code state}. A {@code finished} entry is dropped when the table needs its slot. */
     public void putOrder(long key, OrderState state, boolean finished, long nowNs) {
-        if (!finished && !isWithinShare(STORED_ORDERS_PER_FREE_ENTRY) && !containsOrder(key)) {
+        if (!finished && !isWithinShare() && !containsOrder(key)) {
             owner.hasDroppedOrders = true;
         } else if (!isReleased) {
             table.putOrder(owner, key, state, finished, nowNs);
@@ -102,11 +100,6 @@ public final class OrderCache {
         return owner.openOrderCount;
     }
 
-    /** Tells whether the table's budget allows this session another open order. */
-    public boolean hasCapacity() {
-        return isWithinShare(ADMITTED_ORDERS_PER_FREE_ENTRY);
-    }
-
     /** Tells whether an open order or one of its ClOrdIDs may be missing, because the table had no room for it. */
     public boolean hasDroppedOrders() {
         return owner.hasDroppedOrders;
@@ -123,8 +116,9 @@ public final class OrderCache {
         isReleased = true;
     }
 
-    private boolean isWithinShare(int ordersPerFreeEntry) {
-        return owner.openOrderCount < (table.getMaxOpenOrderCount() - table.getOpenOrderCount()) * ordersPerFreeEntry;
+    private boolean isWithinShare() {
+        return owner.openOrderCount
+                < (table.getMaxOpenOrderCount() - table.getOpenOrderCount()) * STORED_ORDERS_PER_FREE_ENTRY;
     }
 
     private static long mixWord(long hash, long word) {

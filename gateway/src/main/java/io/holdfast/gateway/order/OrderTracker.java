@@ -120,6 +120,10 @@ public final class OrderTracker {
         return cache.hasEvictedOrdersSince(dayStartNs.getAsLong());
     }
 
+    public boolean isOrderOpen(OrderCache cache, long key) {
+        return cache.findOrder(key, state) && state.leavesQuantity > 0;
+    }
+
     /** Returns the OrderID that the request leads to, or 0 for a pending or unknown order. */
     public long findOrderId(OrderCache cache, OrderRequestDecoder request) {
         request.sbeRewind().skipClOrdId();

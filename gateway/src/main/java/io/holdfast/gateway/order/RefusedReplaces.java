@@ -3,6 +3,7 @@ package io.holdfast.gateway.order;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.holdfast.gateway.buffer.ByteBudget;
+import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.MessageHeaderDecoder;
 import io.holdfast.protocol.sbe.OrderRequestDecoder;
 import io.holdfast.protocol.sbe.RequestType;
@@ -13,8 +14,8 @@ import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One connection's replaces that got a BusinessMessageReject before cluster version 3, whose matchers record them. A cancel
- * or replace that names one is rewritten to name what that replace named.
+ * One connection's replaces that got a BusinessMessageReject and that the matchers do not record: before cluster
+ * version 3, or for lack of storage. A request that names one is rewritten to name what that replace named.
  */
 public final class RefusedReplaces {
     /** About twice the replaces that the busiest session sends while one waits for its response. */
@@ -53,6 +54,12 @@ public final class RefusedReplaces {
         budget.addBytes(BYTES_PER_REPLACE);
     }
 
+    /** Returns the key of the ClOrdID to which a request that names {@code key} is rewritten. */
+    public long resolveKey(long key) {
+        byte[] target = findTarget(key);
+        return target == null ? key : computeKey(followChain(target));
+    }
+
     /** Ends the use of this instance. */
     public void releaseBudget() {
         budget.addBytes(-(recentCount + olderCount) * BYTES_PER_REPLACE);
@@ -62,24 +69,33 @@ public final class RefusedReplaces {
     public @Nullable UnsafeBuffer rewriteRequest(DirectBuffer buffer, int offset, int length) {
 
         RequestType type = request.wrapAndApplyHeader(buffer, offset, header).requestType();
-        long key = readKey(request);
         if (type != RequestType.STATUS) {
+            long key = readKey(request);
             // The broker uses the ClOrdID again, as it may after a BusinessMessageReject.
             recentTargets.remove(key);
             olderTargets.remove(key);
         }
         int prefixLength = request.limit() - offset;
         byte[] firstTarget = findTarget(readKey(request));
-        if (firstTarget == null || (type != RequestType.CANCEL && type != RequestType.REPLACE)) {
+        // Only an answer that is not stored can get the ClOrdID of a status request back.
+        if (firstTarget == null
+                || (type != RequestType.CANCEL
+                        && type != RequestType.REPLACE
+                        && !Messages.hasUnstoredAnswer(type, request.refusal()))) {
             return null;
         }
-        byte[] target = followChain(firstTarget);
-        int suffixLength = offset + length - request.limit();
-        UnsafeBuffer copy = new UnsafeBuffer(new byte[prefixLength + Byte.BYTES + target.length + suffixLength]);
-        copy.putBytes(0, buffer, offset, prefixLength);
-        copy.putByte(prefixLength, (byte) target.length);
-        copy.putBytes(prefixLength + Byte.BYTES, target);
-        copy.putBytes(copy.capacity() - suffixLength, buffer, request.limit(), suffixLength);
+        return replaceText(new UnsafeBuffer(buffer, offset, length), prefixLength, followChain(firstTarget));
+    }
+
+    /** Returns a copy of {@code message} in which {@code text} is the text field at {@code fieldOffset}. */
+    public static UnsafeBuffer replaceText(DirectBuffer message, int fieldOffset, byte[] text) {
+        int suffixOffset = fieldOffset + Byte.BYTES + message.getByte(fieldOffset);
+        int suffixLength = message.capacity() - suffixOffset;
+        UnsafeBuffer copy = new UnsafeBuffer(new byte[fieldOffset + Byte.BYTES + text.length + suffixLength]);
+        copy.putBytes(0, message, 0, fieldOffset);
+        copy.putByte(fieldOffset, (byte) text.length);
+        copy.putBytes(fieldOffset + Byte.BYTES, text);
+        copy.putBytes(copy.capacity() - suffixLength, message, suffixOffset, suffixLength);
         return copy;
     }
 

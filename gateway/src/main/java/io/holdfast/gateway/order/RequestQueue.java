@@ -3,8 +3,6 @@ package io.holdfast.gateway.order;
 import io.holdfast.gateway.buffer.ByteBudget;
 import io.holdfast.gateway.buffer.ByteQueue;
 import io.holdfast.protocol.Messages;
-import io.holdfast.protocol.sbe.OrderRequestDecoder;
-import io.holdfast.protocol.sbe.RequestType;
 import org.agrona.MutableDirectBuffer;
 
 /** One session's OrderRequests from arrival until their first response, oldest first. The transmitted ones lead. */
@@ -17,8 +15,6 @@ public final class RequestQueue {
 
     private final ByteQueue entries;
     private long transmitPosition;
-    private int requestCount;
-    private int cancelCount;
 
     /** The queue counts against {@code budget} until {@link #releaseBudget}. */
     public RequestQueue(ByteBudget budget) {
@@ -31,15 +27,6 @@ public final class RequestQueue {
 
     public int getSizeBytes() {
         return entries.getSize();
-    }
-
-    public int getRequestCount() {
-        return requestCount;
-    }
-
-    /** Counts mass cancels too. */
-    public int getCancelCount() {
-        return cancelCount;
     }
 
     public boolean isEmpty() {
@@ -62,8 +49,6 @@ public final class RequestQueue {
         getBuffer().putLong(offset + REQUEST_NUMBER_OFFSET, 0);
         getBuffer().putLong(offset + SEQ_NUM_OFFSET, seqNum);
         getBuffer().putInt(offset + LENGTH_OFFSET, length);
-        requestCount++;
-        cancelCount += isCancel(offset + ENTRY_HEADER_LENGTH) ? 1 : 0;
         entries.commit(ENTRY_HEADER_LENGTH + length);
     }
 
@@ -97,8 +82,6 @@ public final class RequestQueue {
     }
 
     public void removeHead() {
-        requestCount--;
-        cancelCount -= isCancel(getHeadOffset()) ? 1 : 0;
         entries.consume(ENTRY_HEADER_LENGTH + getHeadLength());
         transmitPosition = Math.max(transmitPosition, entries.getHead());
     }
@@ -109,11 +92,5 @@ public final class RequestQueue {
 
     public void shrink() {
         entries.shrink();
-    }
-
-    private boolean isCancel(int requestOffset) {
-        byte type = getBuffer()
-                .getByte(requestOffset + Messages.HEADER_LENGTH + OrderRequestDecoder.requestTypeEncodingOffset());
-        return type == RequestType.CANCEL.value() || type == RequestType.MASS_CANCEL.value();
     }
 }

@@ -10,7 +10,6 @@ import io.holdfast.fix.session.FixSession;
 import io.holdfast.fix.session.LogonRequest;
 import io.holdfast.fix.session.SessionHost;
 import io.holdfast.fix.session.SessionIdentity;
-import io.holdfast.fix.venue.RequestTranslator;
 import io.holdfast.gateway.admission.SessionAdmission;
 import io.holdfast.gateway.broker.BrokerSocket;
 import io.holdfast.gateway.broker.OutputQueue;
@@ -19,13 +18,9 @@ import io.holdfast.gateway.cluster.ClusterClient;
 import io.holdfast.gateway.metrics.GatewayMetrics;
 import io.holdfast.gateway.order.PendingAmendments;
 import io.holdfast.gateway.order.RequestSubmitter;
-import io.holdfast.protocol.ClusterVersion;
-import io.holdfast.protocol.Messages;
-import io.holdfast.protocol.sbe.BusinessRejectReason;
 import io.holdfast.protocol.sbe.Flag;
 import io.holdfast.protocol.sbe.Reason;
 import io.holdfast.protocol.sbe.ReportDecoder;
-import io.holdfast.protocol.sbe.RequestType;
 import io.holdfast.protocol.sbe.SessionStateDecoder;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
@@ -52,7 +47,6 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
     private final LoopClock clock;
     private final ClusterClient client;
     private final LateResponder lateResponder;
-    private final BusinessRejectWriter rejects;
     private final GatewayMetrics metrics;
     private final SessionScheduler scheduler;
     private final SessionEntry entry;
@@ -66,6 +60,8 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
     private final OutboundSequence outbound;
     private final OrderFlow flow;
     private final ReportedOrders orders;
+    private final RequestGate gate;
+    private final Runnable removeSkippedHead;
     private final LogonReplyGate logonGate;
     private final Resender resender;
     private final FixSession protocol;
@@ -90,12 +86,10 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
             LoopClock clock,
             ClusterClient client,
             LateResponder lateResponder,
-            BusinessRejectWriter rejects,
             GatewayMetrics metrics) {
         this.clock = clock;
         this.client = client;
         this.lateResponder = lateResponder;
-        this.rejects = rejects;
         this.metrics = metrics;
         this.scheduler = scheduler;
         entry = logon.entry();
@@ -113,6 +107,8 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
         MessageEncoder encoder = factory.createEncoder(entry.getSessionId(), identity);
         outbound = factory.createOutbound(logon, encoder, queue, delivery, this::getDurableInboundSeqNum);
         resender = factory.createResender(this, encoder, queue, delivery);
+        gate = factory.createGate(entry, orders, flow, outbound);
+        removeSkippedHead = () -> lateResponder.removeSkippedHead(flow, outbound);
         logonGate = factory.createLogonGate();
         output = factory.createOutput(logon, queue, outbound, delivery, resender, logonGate);
         nextWatermarkNs = nowNs + WATERMARK_INTERVAL_NS;
@@ -143,6 +139,15 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
         return state == State.CONNECTED;
     }
 
+    @Override
+    public boolean hasCredit() {
+        return admission.hasCredit(clock.getNowNs());
+    }
+
+    long getOpenOrderCount() {
+        return orders.getCache().getOpenOrderCount();
+    }
+
     boolean isFinished() {
         return state == State.FINISHED;
     }
@@ -164,7 +169,7 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
     @Override
     public void onTakenOver() {
         disconnect(DisconnectReason.TAKEN_OVER, false);
-        flow.removeAll(orders);
+        flow.removeAll();
     }
 
     /** Handles a SessionState of this epoch. */
@@ -190,6 +195,10 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
     /** Numbers and queues a report if it is the next one. Any other is a repeat, or comes again after a pause. */
     public void onReport(long reportIndex, ReportDecoder report) {
         if (output.isRepeatedReport(reportIndex)) {
+            if (output.isNextReport(-reportIndex) && canSendReports()) {
+                lateResponder.sendUnstoredAnswer(flow, outbound, report);
+                onOutputQueued();
+            }
             return;
         }
         if (!output.isNextReport(reportIndex) || !canSendReports()) {
@@ -197,7 +206,7 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
             return;
         }
         outbound.sendReport(report.buffer(), report.offset() - HEADER_LENGTH, findPendingStatus(reportIndex, report));
-        flow.onReport(reportIndex, report);
+        flow.onReport(reportIndex, report, removeSkippedHead);
         if (report.sessionId() == entry.getSessionId()) {
             orders.trackReport(report, reportIndex <= grant.lastReportIndex());
         }
@@ -293,13 +302,16 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
 
     @Override
     public boolean canAcceptMessage() {
-        return protocol.canAcceptMessage() && !flow.isFull() && output.canAcceptResponse(client.getSequenceLease());
+        return protocol.canAcceptMessage()
+                && !flow.isFull()
+                && output.canAcceptResponse(client.getSequenceLease())
+                && (hasCredit() || gate.isExempt(socket.peekMessage()));
     }
 
     @Override
     public void onMessage(FixMessage message, int offset, int length) {
         delivery.onBrokerMessage();
-        admission.onMessage();
+        admission.onMessage(clock.getNowNs());
         protocol.onMessage(message, offset, length, clock.getNowNs(), clock.getEpochNs());
         logOutIfFlooding();
         if (!protocol.canAcceptMessage() || client.getLeaderLink() == null) {
@@ -309,7 +321,7 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
 
     @Override
     public void onGarbledInput(boolean oversized) {
-        admission.onGarbledInput(clock.getNowNs());
+        admission.onInvalidInput(/* isGarbled= */ true, clock.getNowNs());
         logOutIfFlooding();
         if (oversized) {
             protocol.onOversizedMessage();
@@ -338,9 +350,7 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
     @Override
     public FixWriter beginMessage(int msgType) {
         if (msgType == MsgTypes.REJECT) {
-            admission.onInvalidMessage(clock.getNowNs());
-        } else if (msgType != MsgTypes.LOGON && msgType != MsgTypes.LOGOUT) {
-            admission.onSessionReply(clock.getNowNs());
+            admission.onInvalidInput(/* isGarbled= */ false, clock.getNowNs());
         }
         return outbound.beginSessionMessage(msgType);
     }
@@ -358,30 +368,9 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
 
     @Override
     public void onApplicationMessage(FixMessage message) {
-        if (!flow.isRequest(message)) {
-            admission.onSessionReply(clock.getNowNs());
-            sendBusinessReject(rejects.encodeUnsupportedReject(message, clock.getEpochNs()));
-            return;
-        }
-        RequestType type = RequestTranslator.getRequestType(message.getMsgType());
-        if (!admission.admitToStorage(type, clock.getNowNs())) {
-            if (type == RequestType.REPLACE && client.getActiveVersion() >= ClusterVersion.V3) {
-                // Its ClOrdID must lead to its order, because a cancel may name it.
-                if (!flow.addRequest(message, Reason.BUSINESS_REJECTED, socket.getArrivalNs(), protocol)) {
-                    return;
-                }
-                scheduler.scheduleTransmit(this);
-            }
-            rejects.encodeRequestReject(message, BusinessRejectReason.STORAGE_EXHAUSTED, clock.getEpochNs());
-            outbound.sendUnstoredMessage(rejects.getBuffer());
+        Reason refusal = gate.admitMessage(message, protocol.isStaleRequest(message));
+        if (refusal == null) {
             onOutputQueued();
-            return;
-        }
-        Reason refusal = flow.findRefusal(type, protocol.isStaleRequest(message), orders);
-        if (refusal == Reason.THROTTLED && Messages.isQuery(type)) {
-            // The cluster could refuse it only with 39=8, which is false for a live order.
-            sendBusinessReject(
-                    rejects.encodeRequestReject(message, BusinessRejectReason.THROTTLED, clock.getEpochNs()));
         } else if (flow.addRequest(message, refusal, socket.getArrivalNs(), protocol)) {
             scheduler.scheduleTransmit(this);
         }
@@ -389,7 +378,6 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
 
     @Override
     public void resendMessages(long beginSeqNum, long endSeqNum) {
-        admission.onSessionReply(clock.getNowNs());
         resender.addRange(beginSeqNum, endSeqNum, outbound.appendWatermark(), clock.getNowNs());
         scheduler.scheduleWork(this);
     }
@@ -509,10 +497,5 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
         if (admission.isFlooding()) {
             protocol.logOut("Flooding: too much garbled or invalid input", DisconnectReason.FLOODING);
         }
-    }
-
-    private void sendBusinessReject(int length) {
-        outbound.sendLocalMessage(rejects.getBuffer(), length);
-        onOutputQueued();
     }
 }

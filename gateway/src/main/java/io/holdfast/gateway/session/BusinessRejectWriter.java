@@ -107,6 +107,8 @@ final class BusinessRejectWriter {
     private static String getMsgType(RequestType type) {
         return switch (type) {
             case NEW_ORDER -> "D";
+            case CANCEL -> "F";
+            case MASS_CANCEL -> "q";
             case REPLACE -> "G";
             case STATUS -> "H";
             case MASS_STATUS -> "AF";

@@ -8,6 +8,11 @@ interface FetchOwner {
 
     boolean isConnected();
 
+    /** A load that an operator has asked for does not wait for its firm's share. */
+    default boolean hasCredit() {
+        return true;
+    }
+
     void onTakenOver();
 
     void onOpenOrdersLoaded();

@@ -7,6 +7,7 @@ import io.holdfast.gateway.cluster.ClusterClient;
 import io.holdfast.gateway.journal.RecordStream;
 import io.holdfast.gateway.metrics.GatewayMetrics;
 import io.holdfast.gateway.order.OrderTracker;
+import io.holdfast.gateway.order.RefusedReplaces;
 import io.holdfast.gateway.order.RequestQueue;
 import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.Messages;
@@ -18,6 +19,7 @@ import io.holdfast.protocol.sbe.OrderRequestDecoder;
 import io.holdfast.protocol.sbe.OrderRequestEncoder;
 import io.holdfast.protocol.sbe.PendingNoticeDecoder;
 import io.holdfast.protocol.sbe.Reason;
+import io.holdfast.protocol.sbe.ReportDecoder;
 import io.holdfast.protocol.sbe.RequestType;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
@@ -72,11 +74,13 @@ final class LateResponder {
         RequestQueue queue = flow.getQueue();
         for (int count = 0; count < MAX_RESPONSES_PER_STEP && flow.isResponseDue() && !records.isFull(); count++) {
             wrapHead(queue, orders);
-            if (flow.isHeadCommitted() && client.getLeaderLink() != null && !isReportOverdue(output)) {
+            if (hasUnstoredAnswer()) {
+                removeSkippedHead(flow, outbound);
+            } else if (flow.isHeadCommitted() && client.getLeaderLink() != null && !isReportOverdue(output)) {
                 removeUnreportedHead(flow, orders);
             } else if (request.refusal() == Reason.BUSINESS_REJECTED) {
                 holdRefusedReplace(orders, outbound, isConnected);
-                flow.removeHead(orders);
+                flow.removeHead();
             } else if (canRefuse(queue.getHeadRequestNumber() != 0)) {
                 metrics.unavailableRejects.increment();
                 if (request.requestType() == RequestType.REPLACE) {
@@ -88,7 +92,6 @@ final class LateResponder {
                 }
                 sendResponse(
                         flow,
-                        orders,
                         outbound,
                         rejects.getBuffer(),
                         rejects.encodeUnavailableReject(request, clock.getEpochNs()));
@@ -98,9 +101,40 @@ final class LateResponder {
                 if (isCancel() || !flow.isHeadCommitted()) {
                     holdRequest(queue.getHeadRequestNumber(), noticeLength, outbound, isConnected);
                 }
-                sendResponse(flow, orders, outbound, notice, noticeLength);
+                sendResponse(flow, outbound, notice, noticeLength);
             }
         }
+    }
+
+    /** Ignores an answer that a new leader repeats, or whose request has been refused as late. */
+    void sendUnstoredAnswer(OrderFlow flow, OutboundSequence outbound, ReportDecoder answer) {
+        while (flow.getFirstSeqNum(Long.MAX_VALUE) < answer.inboundSeqNum()) {
+            removeSkippedHead(flow, outbound);
+        }
+        if (flow.getFirstSeqNum(Long.MAX_VALUE) == answer.inboundSeqNum()) {
+            request.wrapAndApplyHeader(
+                    flow.getQueue().getBuffer(), flow.getQueue().getHeadOffset(), headerDecoder);
+            // The matchers saw another ClOrdID if the request named a refused replace.
+            byte[] clOrdId = new byte[request.clOrdIdLength()];
+            request.getClOrdId(clOrdId, 0, clOrdId.length);
+            requestBytes.wrap(
+                    answer.buffer(), answer.offset() - HEADER_LENGTH, HEADER_LENGTH + answer.sbeDecodedLength());
+            flow.removeHead();
+            outbound.sendUnstoredMessage(
+                    RefusedReplaces.replaceText(requestBytes, HEADER_LENGTH + answer.encodedLength(), clOrdId));
+        }
+    }
+
+    /** Removes a request that gets no report. One whose unstored answer was lost has changed nothing, and is refused. */
+    void removeSkippedHead(OrderFlow flow, OutboundSequence outbound) {
+        RequestQueue queue = flow.getQueue();
+        request.wrapAndApplyHeader(queue.getBuffer(), queue.getHeadOffset(), headerDecoder);
+        if (hasUnstoredAnswer()) {
+            metrics.unavailableRejects.increment();
+            rejects.encodeUnavailableReject(request, clock.getEpochNs());
+            outbound.sendUnstoredMessage(rejects.getBuffer());
+        }
+        flow.removeHead();
     }
 
     /** Drops committed requests. For a session whose connection is gone, since no report will answer them here. */
@@ -116,7 +150,7 @@ final class LateResponder {
         if (request.possDup() != Flag.TRUE) {
             orderTracker.trackUnreportedRequest(orders.getCache(), request, clock.getNowNs());
         }
-        flow.removeHead(orders);
+        flow.removeHead();
     }
 
     private void wrapHead(RequestQueue queue, ReportedOrders orders) {
@@ -140,6 +174,10 @@ final class LateResponder {
         boolean isQuery = Messages.isQuery(request.requestType());
         boolean mayHaveBeenSeen = isTransmitted || request.possDup() == Flag.TRUE || request.possResend() == Flag.TRUE;
         return isQuery || !(isCancel() || mayHaveBeenSeen);
+    }
+
+    private boolean hasUnstoredAnswer() {
+        return Messages.hasUnstoredAnswer(request.requestType(), request.refusal());
     }
 
     private boolean isCancel() {
@@ -211,9 +249,8 @@ final class LateResponder {
     }
 
     /** The request leaves the queue first, so that the response's record counts its inbound number as settled. */
-    private void sendResponse(
-            OrderFlow flow, ReportedOrders orders, OutboundSequence outbound, DirectBuffer response, int length) {
-        flow.removeHead(orders);
+    private void sendResponse(OrderFlow flow, OutboundSequence outbound, DirectBuffer response, int length) {
+        flow.removeHead();
         if (length > 0) {
             outbound.sendLocalMessage(response, length);
             records.skipCommitWait();

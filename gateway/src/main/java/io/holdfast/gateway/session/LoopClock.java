@@ -23,6 +23,11 @@ public final class LoopClock {
         return nowNs;
     }
 
+    /** Reads the clock again, to measure a part of the iteration. */
+    public long readNanoTime() {
+        return clock.getNanoTime();
+    }
+
     public long getEpochNs() {
         refreshTime();
         return epochNs;

@@ -1,6 +1,7 @@
 package io.holdfast.gateway.session;
 
 import io.holdfast.fix.codec.FixMessage;
+import io.holdfast.fix.codec.MsgTypes;
 import io.holdfast.fix.codec.Tags;
 import io.holdfast.fix.session.FixSession;
 import io.holdfast.fix.venue.RequestTranslator;
@@ -43,6 +44,11 @@ final class OrderFlow {
     /** The numbers in the Logon's gap, counted from its start, whose held copies were answered. */
     private final BitSet answeredGapIndexes;
 
+    /** The inbound number of the last new order or replace. */
+    private long lastOrderSeqNum;
+
+    private long lastAnsweredSeqNum;
+
     OrderFlow(
             LoopClock clock,
             ClusterClient client,
@@ -73,15 +79,18 @@ final class OrderFlow {
         return queue.isEmpty();
     }
 
+    /** Tells whether a new order or replace has had no report yet, even if it has left the queue. */
+    boolean hasUnreportedOrders() {
+        return lastOrderSeqNum > lastAnsweredSeqNum;
+    }
+
     boolean hasUntransmitted() {
         return queue.hasUntransmitted();
     }
 
-    /** Tells whether the next message must stay unread, for lack of memory or because of the session's recent work. */
+    /** Tells whether the next message must stay unread, for lack of memory. */
     boolean isFull() {
-        return queue.getSizeBytes() >= bufferBudget.limitSize(totalQueued.limitSize(MAX_QUEUED_BYTES))
-                || !admission.canReadMessage(
-                        client.getSessionWorkRate(), queue.getRequestCount(), queue.getCancelCount(), clock.getNowNs());
+        return queue.getSizeBytes() >= bufferBudget.limitSize(totalQueued.limitSize(MAX_QUEUED_BYTES));
     }
 
     /** Returns the inbound number of the oldest request without a response, or {@code defaultSeqNum}. */
@@ -107,7 +116,12 @@ final class OrderFlow {
                         offset + Messages.HEADER_LENGTH + OrderRequestEncoder.receiptEncodingOffset(),
                         Receipt.packReceipt(clock.getEpochNs() - (clock.getNowNs() - arrivalNs), client.getClientId()));
         int sizeBefore = queue.getSizeBytes();
-        queue.addRequest(length, message.getLong(Tags.MSG_SEQ_NUM), arrivalNs);
+        long seqNum = message.getLong(Tags.MSG_SEQ_NUM);
+        if (message.getMsgType() == MsgTypes.NEW_ORDER_SINGLE
+                || message.getMsgType() == MsgTypes.ORDER_CANCEL_REPLACE_REQUEST) {
+            lastOrderSeqNum = seqNum;
+        }
+        queue.addRequest(length, seqNum, arrivalNs);
         accountQueuedBytes(sizeBefore);
         metrics.requests.increment();
         return true;
@@ -119,8 +133,8 @@ final class OrderFlow {
         }
     }
 
-    /** Removes the requests that a newly numbered report answers. */
-    void onReport(long reportIndex, ReportDecoder report) {
+    /** Removes the request that a report answers. {@code removeSkippedHead} must remove each earlier one. */
+    void onReport(long reportIndex, ReportDecoder report, Runnable removeSkippedHead) {
         // A drop copy's mass status is answered with the orders of other sessions.
         if (report.sessionId() != entry.getSessionId() && report.requestType() != RequestType.MASS_STATUS) {
             return;
@@ -135,9 +149,14 @@ final class OrderFlow {
         }
         admission.onReport(report, clock.getNowNs());
         long answeredSeqNum = report.inboundSeqNum();
+        lastAnsweredSeqNum = Math.max(lastAnsweredSeqNum, answeredSeqNum);
         while (!queue.isEmpty() && queue.getHeadSeqNum() <= answeredSeqNum && queue.getHeadRequestNumber() != 0) {
             metrics.recordResponse(clock.getNowNs() - queue.getHeadArrivalNs());
-            dropHead();
+            if (queue.getHeadSeqNum() == answeredSeqNum) {
+                removeHead();
+            } else {
+                removeSkippedHead.run();
+            }
         }
     }
 
@@ -159,9 +178,9 @@ final class OrderFlow {
     }
 
     /** Drops every request. For a fenced epoch, whose requests the cluster ignores. */
-    void removeAll(ReportedOrders orders) {
+    void removeAll() {
         while (!queue.isEmpty()) {
-            removeHead(orders);
+            removeHead();
         }
     }
 
@@ -174,21 +193,6 @@ final class OrderFlow {
         queue.shrink();
     }
 
-    /** Charges the request to the session's limits, and returns the gateway's own reason to refuse it, or NONE. */
-    Reason findRefusal(RequestType type, boolean isStale, ReportedOrders orders) {
-        Reason refusal =
-                admission.admitRequest(type, isStale, entry.getDefinition().limits(), clock.getNowNs());
-        if (refusal == Reason.THROTTLED) {
-            metrics.throttledRequests.increment();
-        } else if (refusal == Reason.NONE
-                && type == RequestType.NEW_ORDER
-                && !admission.admitOrder(orders.getCache().hasCapacity(), orders.isComplete())) {
-            metrics.budgetRefusals.increment();
-            return Reason.CAPACITY_EXHAUSTED;
-        }
-        return refusal;
-    }
-
     boolean isHeadCommitted() {
         return queue.getHeadRequestNumber() != 0 && client.isCommitted(queue.getHeadRequestNumber());
     }
@@ -199,18 +203,12 @@ final class OrderFlow {
         return gapIndex >= 0 && answeredGapIndexes.get(gapIndex);
     }
 
-    /** Removes the oldest request without having seen its report. */
-    void removeHead(ReportedOrders orders) {
-        admission.onUnseenAnswer(orders.getCache().getOpenOrderCount(), clock.getNowNs());
-        dropHead();
-    }
-
     private int findGapIndex(long seqNum) {
         long gapIndex = seqNum - grant.nextInboundSeqNum();
         return seqNum < logonSeqNum && gapIndex >= 0 && gapIndex < MAX_GAP_INDEX ? (int) gapIndex : -1;
     }
 
-    private void dropHead() {
+    void removeHead() {
         int sizeBefore = queue.getSizeBytes();
         queue.removeHead();
         accountQueuedBytes(sizeBefore);

@@ -44,7 +44,7 @@ public final class Preloader {
         if (client.getActiveVersion() < ClusterVersion.V3
                 || directory.findEntry(sessionId) == null
                 || directory.findActive(sessionId) != null
-                || directory.getRestrictions().isReserveUsedUp(clock.getNowNs())) {
+                || directory.getLimits().isRestricted(sessionId, clock.getNowNs())) {
             return true;
         }
         deadlinesNs.put(sessionId, clock.getNowNs() + TIMEOUT_NS);

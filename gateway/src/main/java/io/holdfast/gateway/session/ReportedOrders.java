@@ -102,6 +102,14 @@ final class ReportedOrders implements Fetch {
         return !hasAllOpenOrders(sentReportIndex) || cursor != 0 || orderTracker.hasEvictedTodaysOrders(cache);
     }
 
+    boolean isRefusedReplace(long key) {
+        return refusedReplaces != null && refusedReplaces.resolveKey(key) != key;
+    }
+
+    boolean mayLeadToOpenOrder(long key) {
+        return orderTracker.isOrderOpen(cache, refusedReplaces == null ? key : refusedReplaces.resolveKey(key));
+    }
+
     OrderCache getCache() {
         return cache;
     }
@@ -144,6 +152,11 @@ final class ReportedOrders implements Fetch {
     /** Takes note of one of the session's own reports, which has just been numbered. */
     void trackReport(ReportDecoder report, boolean precedesLogon) {
         orderTracker.trackReport(cache, report, precedesLogon, clock.getNowNs());
+    }
+
+    @Override
+    public boolean hasCredit() {
+        return session.hasCredit();
     }
 
     @Override

@@ -119,6 +119,11 @@ final class Resender implements Fetch {
     }
 
     @Override
+    public boolean hasCredit() {
+        return session.hasCredit();
+    }
+
+    @Override
     public boolean isNeeded() {
         return session.isConnected();
     }

@@ -1,7 +1,10 @@
 package io.holdfast.gateway.session;
 
 import io.holdfast.config.SessionDefinition;
-import io.holdfast.gateway.admission.StorageRestrictions;
+import io.holdfast.gateway.admission.FirmAccount;
+import io.holdfast.gateway.admission.VenueLimits;
+import io.holdfast.protocol.sbe.FirmSpreadDecoder;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Map;
 import org.agrona.collections.Int2ObjectHashMap;
@@ -11,11 +14,19 @@ import org.jspecify.annotations.Nullable;
 public final class SessionDirectory {
     private final Int2ObjectHashMap<SessionEntry> entriesById = new Int2ObjectHashMap<>();
     private final Map<String, SessionEntry> entriesByCompId = new HashMap<>();
-    private final StorageRestrictions restrictions = new StorageRestrictions();
+    private final Map<String, FirmEntry> firmsByName = new HashMap<>();
+    private final VenueLimits limits = new VenueLimits();
     private long version;
 
-    public StorageRestrictions getRestrictions() {
-        return restrictions;
+    public VenueLimits getLimits() {
+        return limits;
+    }
+
+    public void onFirmSpread(FirmSpreadDecoder spread, long nowNs) {
+        SessionEntry entry = entriesById.get(spread.sessionId());
+        if (entry != null) {
+            entry.getFirm().account().onSpread(spread.spreadPercent(), nowNs);
+        }
     }
 
     public int getSessionCount() {
@@ -45,9 +56,11 @@ public final class SessionDirectory {
             return;
         }
         version = definitionVersion;
+        FirmEntry firm = firmsByName.computeIfAbsent(
+                definition.firm(), _ -> new FirmEntry(new FirmAccount(limits), new ArrayList<>(), firmsByName::size));
         SessionEntry entry =
-                entriesById.computeIfAbsent(sessionId, (int id) -> new SessionEntry(id, definition, restrictions));
-        entry.setDefinition(definition);
+                entriesById.computeIfAbsent(sessionId, (int id) -> new SessionEntry(id, definition, firm, limits));
+        entry.setDefinition(definition, firm);
         entriesByCompId.put(definition.senderCompId(), entry);
         ActiveSession active = entry.getActive();
         if (active != null && !definition.enabled()) {

@@ -3,7 +3,7 @@ package io.holdfast.gateway.session;
 import io.holdfast.config.SessionDefinition;
 import io.holdfast.fix.session.SessionIdentity;
 import io.holdfast.gateway.admission.SessionAdmission;
-import io.holdfast.gateway.admission.StorageRestrictions;
+import io.holdfast.gateway.admission.VenueLimits;
 import org.jspecify.annotations.Nullable;
 
 /** A configured FIX session, and what outlives its connections at this gateway. */
@@ -11,13 +11,16 @@ public final class SessionEntry {
     private final int sessionId;
     private final SessionAdmission admission;
     private SessionDefinition definition;
+    private FirmEntry firm;
     private @Nullable ActiveSession active;
     private int lastOwnedEpoch;
 
-    SessionEntry(int sessionId, SessionDefinition definition, StorageRestrictions restrictions) {
+    SessionEntry(int sessionId, SessionDefinition definition, FirmEntry firm, VenueLimits limits) {
         this.sessionId = sessionId;
         this.definition = definition;
-        admission = new SessionAdmission(sessionId, restrictions);
+        this.firm = firm;
+        admission = new SessionAdmission(sessionId, firm.account(), limits);
+        joinFirm();
     }
 
     public int getSessionId() {
@@ -41,8 +44,22 @@ public final class SessionEntry {
         return active;
     }
 
-    void setDefinition(SessionDefinition definition) {
-        this.definition = definition;
+    FirmEntry getFirm() {
+        return firm;
+    }
+
+    void setDefinition(SessionDefinition newDefinition, FirmEntry newFirm) {
+        firm.sessions().remove(this);
+        firm.account().addSessions(-1, definition.dropCopy());
+        definition = newDefinition;
+        firm = newFirm;
+        joinFirm();
+    }
+
+    private void joinFirm() {
+        firm.sessions().add(this);
+        firm.account().addSessions(1, definition.dropCopy());
+        admission.setFirm(firm.account());
     }
 
     void setActive(@Nullable ActiveSession active) {

@@ -85,7 +85,7 @@ public final class SessionFactory {
     }
 
     ActiveSession createSession(SessionScheduler scheduler, AcceptedLogon logon) {
-        return new ActiveSession(logon, this, scheduler, clock, client, lateResponder, rejects, metrics);
+        return new ActiveSession(logon, this, scheduler, clock, client, lateResponder, metrics);
     }
 
     FixSession createProtocol(SessionHost host, SessionIdentity identity, AcceptedLogon logon) {
@@ -95,6 +95,10 @@ public final class SessionFactory {
 
     OrderFlow createOrderFlow(AcceptedLogon logon) {
         return new OrderFlow(clock, client, translator, totalQueued, metrics, logon);
+    }
+
+    RequestGate createGate(SessionEntry entry, ReportedOrders orders, OrderFlow flow, OutboundSequence outbound) {
+        return new RequestGate(clock, client, rejects, metrics, orderTable, entry, orders, flow, outbound);
     }
 
     /** Returns the session's preloaded orders, or starts to load them. */

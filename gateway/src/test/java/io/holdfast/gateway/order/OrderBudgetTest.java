@@ -1,7 +1,6 @@
 package io.holdfast.gateway.order;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.within;
 
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
@@ -28,21 +27,6 @@ class OrderBudgetTest {
 
         assertThat(table.getSizeBytes()).isEqualTo(reservedBytes);
         assertThat(lightCache.containsOrder(key)).isTrue();
-    }
-
-    @Test
-    void stopsTheHeaviestSessionAtTwoThirdsAndAdmitsItAgainAfterACancel() {
-        long orderCount = 0;
-        while (heavyCache.hasCapacity()) {
-            putOrder(heavyCache, orderCount++, false);
-        }
-
-        assertThat(orderCount).isCloseTo(table.getMaxOpenOrderCount() * 2 / 3, within(1L));
-        assertThat(heavyCache.hasDroppedOrders()).isFalse();
-        assertThat(lightCache.hasCapacity()).isTrue();
-
-        putOrder(heavyCache, 0, true);
-        assertThat(heavyCache.hasCapacity()).isTrue();
     }
 
     @Test

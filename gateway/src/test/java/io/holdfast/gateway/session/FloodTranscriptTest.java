@@ -10,6 +10,7 @@ import io.holdfast.protocol.sbe.BudgetStateEncoder;
 import io.holdfast.protocol.sbe.Flag;
 import io.holdfast.protocol.sbe.MatcherStatusEncoder;
 import io.holdfast.protocol.sbe.OrderRequestDecoder;
+import io.holdfast.protocol.sbe.Reason;
 import io.holdfast.protocol.sbe.RequestType;
 import io.holdfast.protocol.sbe.SequenceRecordDecoder;
 import java.util.List;
@@ -27,62 +28,111 @@ class FloodTranscriptTest {
             .toList());
 
     @Test
-    void stopsSubmittingTheOrdersOfARestrictedSessionThatKeepsSending() {
-        BrokerConnection broker = fixture.logOn(0);
-        fixture.getLeader().sendMessage(new BudgetStateEncoder(), state -> state.exhausted(Flag.TRUE));
-        fixture.runFor(5);
+    void storesOnlyAReserveOfRefusalsForARestrictedSession() {
+        BrokerConnection broker = logOnWithOrder();
+        restrictSession(Flag.FALSE, SESSION_COUNT);
 
-        for (int batch = 0; batch < 110; batch++) {
-            IntStream.range(0, 100).forEach(_ -> broker.sendOrder("X"));
-            fixture.runFor(2);
-        }
+        broker.sendOrder("X");
+        assertThat(fixture.waitForOrder(1).refusal()).isEqualTo(Reason.STORAGE_BUDGET);
+        broker.sendOrder("Y");
+        broker.expectMessage("35=j|34=3|45=4|379=Y|380=0");
 
-        assertThat(fixture.getGateway().getMetrics().requests.getValue()).isBetween(9_990L, 10_100L);
+        assertThat(fixture.log.listRequests(OrderRequestDecoder::new)).hasSize(2);
+        assertThat(fixture.log.listRequests(SequenceRecordDecoder::new))
+                .filteredOn(record -> record.seqNum() == 3)
+                .extracting(SequenceRecordDecoder::bodyLength)
+                .containsExactly(0);
     }
 
     @Test
-    void storesNoRefusalOnceTheReserveIsUsedUpAndStillPassesACancel() {
-        int sessionCount = 400;
-        GatewayFixture venue = new GatewayFixture(IntStream.range(0, sessionCount + 1)
-                .mapToObj(GatewayFixture::createSession)
-                .toList());
-        BrokerConnection broker = venue.logOn(0);
-        List<BrokerConnection> others =
-                IntStream.rangeClosed(1, sessionCount).mapToObj(venue::logOn).toList();
-        venue.getLeader().sendMessage(new BudgetStateEncoder(), state -> state.exhausted(Flag.TRUE));
-        venue.runFor(5);
-        IntStream.range(0, 250).forEach(index -> others.forEach(other -> other.sendOrder("X" + index)));
-        venue.waitUntil(() -> venue.getGateway().getMetrics().requests.getValue() == 100_000);
+    void passesWithoutStorageOnlyTheCancelsOfLiveOrdersAndPossibleRepeats() {
+        BrokerConnection broker = logOnWithOrder();
+        restrictSession(Flag.TRUE, 0);
 
-        broker.sendOrder("X");
-        broker.expectMessage("35=j|34=2|45=2|379=X|380=0");
-        broker.sendCancel("C", "W");
-        venue.runFor(50);
-        assertThat(venue.log.listRequests(OrderRequestDecoder::new))
-                .filteredOn(request -> request.sessionId() == 0)
-                .extracting(OrderRequestDecoder::requestType)
-                .containsExactly(RequestType.CANCEL);
-        assertThat(venue.log.listRequests(SequenceRecordDecoder::new))
-                .filteredOn(record -> record.sessionId() == 0 && record.seqNum() == 2)
-                .extracting(SequenceRecordDecoder::bodyLength)
-                .containsExactly(0);
-
-        venue.getLeader().sendMessage(new MatcherStatusEncoder(), status -> status.activeVersion(ClusterVersion.V3));
-        venue.getLeader().sendMessage(new BudgetStateEncoder(), state -> state.exhausted(Flag.TRUE));
-        venue.runFor(200);
-        broker.sendReplace("Y", "V");
+        broker.sendCancel("C1", "UNKNOWN");
+        broker.expectMessage("35=j|372=F|379=C1|380=0");
+        broker.sendReplace("Y", "LIVE");
         broker.expectMessage("35=j|379=Y|380=0");
-        venue.runFor(50);
-        assertThat(venue.log.listRequests(OrderRequestDecoder::new))
-                .filteredOn(request -> request.requestType() == RequestType.REPLACE)
-                .extracting(request -> request.refusal().name())
-                .containsExactly("BUSINESS_REJECTED");
+
+        broker.sendCancel("C2", "Y");
+        OrderRequestDecoder cancel = fixture.waitForOrder(1);
+        assertThat(List.of(cancel.refusal().name(), cancel.clOrdId(), cancel.origClOrdId()))
+                .containsExactly("NONE", "C2", "LIVE");
+        broker.sendMessage("D", "97=Y|11=LIVE|55=SYM0|54=1|38=100|40=2|44=10");
+        assertThat(fixture.waitForOrder(2).possResend()).isEqualTo(Flag.TRUE);
+    }
+
+    @Test
+    void sendsAnUnstoredStatusAnswerOnceAndRefusesARequestWhoseAnswerWasLost() {
+        BrokerConnection broker = logOnWithOrder();
+        fixture.getLeader().sendMessage(new MatcherStatusEncoder(), status -> status.activeVersion(ClusterVersion.V3));
+        restrictSession(Flag.TRUE, 0);
+        fixture.runFor(200);
+
+        broker.sendMessage("H", "11=LIVE|55=SYM0|54=1");
+        broker.sendReplace("Y", "LIVE");
+        broker.expectMessage("35=j|379=Y|380=0");
+        broker.sendMessage("H", "11=Y|55=SYM0|54=1");
+        assertThat(fixture.waitForOrder(2).clOrdId()).isEqualTo("LIVE");
+        assertThat(fixture.waitForOrder(2).refusal()).isEqualTo(Reason.STORAGE_BUDGET);
+        for (int count = 0; count < 2; count++) {
+            fixture.getLeader()
+                    .sendReport(
+                            -2,
+                            "LIVE",
+                            report -> report.requestType(RequestType.STATUS)
+                                    .execType((byte) 'I')
+                                    .execId(7)
+                                    .inboundSeqNum(5));
+        }
+
+        broker.expectMessage("35=j|45=3|380=4");
+        broker.expectMessage("35=8|11=Y|150=I|39=0|151=100");
+        broker.expectSilence(2000);
+    }
+
+    @Test
+    void readsTheCancelOfALiveOrderButNoOtherMessageWithoutCredit() {
+        BrokerConnection broker = logOnWithOrder();
+        fixture.getLeader().setFirmWorkRate(1);
+        fixture.runFor(200);
+        IntStream.range(0, 513).forEach(_ -> broker.sendMessage("0", "112=A"));
+
+        broker.sendCancel("C1", "LIVE");
+        broker.sendCancel("C2", "UNKNOWN");
+        fixture.runFor(500);
+
+        assertThat(fixture.log.listRequests(OrderRequestDecoder::new))
+                .extracting(request -> request.clOrdId())
+                .containsExactly("LIVE", "C1");
+        assertThat(fixture.waitForOrder(2).clOrdId()).isEqualTo("C2");
+    }
+
+    private BrokerConnection logOnWithOrder() {
+        BrokerConnection broker = fixture.logOn(0);
+        broker.sendOrder("LIVE");
+        fixture.waitForOrder(0);
+        fixture.getLeader().sendReport(1, "LIVE", report -> report.inboundSeqNum(2));
+        broker.expectMessage("150=0");
+        return broker;
+    }
+
+    private void restrictSession(Flag exhausted, int reservedAnswerCount) {
+        fixture.getLeader()
+                .sendMessage(
+                        new BudgetStateEncoder(),
+                        state -> state.exhausted(exhausted)
+                                .reservedAnswerCount(reservedAnswerCount)
+                                .putRestrictedSessions(new byte[] {1}, 0, 1));
+        fixture.runFor(5);
     }
 
     /** The last message waits in the socket for longer than the tolerance of SendingTime. */
     @Test
     void answersEveryTestRequestOfAFloodAtTheAllowedRate() {
-        int requestCount = 23_000;
+        int requestCount = 13_500;
+        fixture.getLeader().setFirmWorkRate(100);
+        fixture.runFor(200);
         BrokerConnection broker = fixture.logOn(0);
         long startNs = fixture.simulator.getNowNs();
 

@@ -45,8 +45,20 @@ public final class FloodBroker implements Agent {
      *
      * @param symbol one that no other broker trades
      * @param bookDepth the resting orders of a deep book, at most {@link Flood#MAX_BOOK_DEPTH}
+     * @param sessionCount how many sessions of the firm send, each with a part of that book
      */
-    public record Plan(Flood flood, BrokerEntry broker, String symbol, int bookDepth) {}
+    public record Plan(
+            Flood flood,
+            BrokerEntry broker,
+            boolean isDropCopy,
+            String symbol,
+            int bookDepth,
+            int sessionCount,
+            long seed) {
+        List<Step> listSteps() {
+            return isDropCopy ? List.of(Step.WAIT_FOR_EVER) : flood.listSteps(bookDepth, sessionCount, seed);
+        }
+    }
 
     private enum Stage {
         PREPARING,
@@ -59,7 +71,8 @@ public final class FloodBroker implements Agent {
         this.plan = plan;
         this.network = network;
         this.clock = clock;
-        steps = List.of(Step.placeOrders(plan.flood().getRestingOrderCount(plan.bookDepth())));
+        steps = List.of(Step.placeOrders(
+                plan.isDropCopy() ? 0 : plan.flood().getRestingOrderCount(plan.bookDepth(), plan.sessionCount())));
         nextConnectNs = clock.getNanoTime();
         nextHeartbeatNs = nextConnectNs + HEARTBEAT_INTERVAL_NS;
     }
@@ -89,6 +102,10 @@ public final class FloodBroker implements Agent {
         return answerCounts.get(answer.ordinal());
     }
 
+    public String describeSteps() {
+        return plan.listSteps().toString();
+    }
+
     /** Returns the Text of the last Logout that had one, or "". */
     public String getLogoutText() {
         return logoutText;
@@ -100,7 +117,11 @@ public final class FloodBroker implements Agent {
             isLoggedOn = false;
             if (stage != Stage.STOPPED && nowNs - nextConnectNs >= 0) {
                 nextConnectNs = nowNs + FAILED_LOGON_DELAY_NS;
-                connection = new FloodConnection(network, plan.broker(), clock.getEpochNanos(), this::onMessage);
+                Step step = steps.get(stepIndex);
+                long gapLength = step.request() == Request.RESENT_SELL ? step.requestCount() - stepRequestCount : 0;
+                long firstSeqNum = connection == null || gapLength == 0 ? 1 : connection.getNextSeqNum();
+                connection = new FloodConnection(
+                        network, plan.broker(), firstSeqNum, gapLength, clock.getEpochNanos(), this::onMessage);
             }
             return 0;
         }
@@ -127,14 +148,16 @@ public final class FloodBroker implements Agent {
         Step step = steps.get(stepIndex);
         long epochNs = clock.getEpochNanos();
         int workCount = 0;
-        for (; stepRequestCount < step.requestCount() && target.hasOutputCapacity(); stepRequestCount++) {
+        for (; stepRequestCount < step.requestCount() && isLoggedOn && target.hasOutputCapacity(); stepRequestCount++) {
             Request request = step.request();
             request.writeBody(
                     target.beginMessage(request.msgType, epochNs),
                     requestCount.incrementAndGet(),
+                    step.requestCount(),
                     plan.symbol(),
                     epochNs);
             target.finishMessage();
+            isLoggedOn = request != Request.LOGOUT;
             workCount++;
         }
         if (stepRequestCount == step.requestCount()
@@ -152,7 +175,7 @@ public final class FloodBroker implements Agent {
             Arrays.fill(roundAnswerCounts, 0);
         }
         if (stage == Stage.PREPARING) {
-            steps = plan.flood().listSteps(plan.bookDepth());
+            steps = plan.listSteps();
             stage = Stage.PREPARED;
         }
     }

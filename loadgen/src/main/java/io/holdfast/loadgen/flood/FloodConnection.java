@@ -15,7 +15,7 @@ import java.net.InetSocketAddress;
 import java.util.function.Consumer;
 import org.agrona.concurrent.UnsafeBuffer;
 
-/** One FIX 4.4 connection that starts with a sequence reset, reads all that arrives, and never waits to write. */
+/** One FIX 4.4 connection that reads all that arrives, and never waits to write. */
 final class FloodConnection implements ConnectionHandler {
     private static final int INPUT_LENGTH = 256 * 1024;
     private static final int BATCH_LENGTH = 32 * 1024;
@@ -32,22 +32,35 @@ final class FloodConnection implements ConnectionHandler {
     private int inputLimit;
     private int outputOffset;
     private int outputLimit;
-    private long nextSeqNum = 1;
+    private final long logonSeqNum;
+    private long nextSeqNum;
     private boolean isWritable;
     private boolean isClosed;
 
-    /** Connects to the primary address of {@code broker}, and queues the Logon. */
-    FloodConnection(Network network, BrokerEntry broker, long epochNs, Consumer<FixMessage> listener) {
+    /** Connects to the primary address of {@code broker}, and queues a Logon {@code gapLength} above {@code firstSeqNum}. */
+    FloodConnection(
+            Network network,
+            BrokerEntry broker,
+            long firstSeqNum,
+            long gapLength,
+            long epochNs,
+            Consumer<FixMessage> listener) {
+        logonSeqNum = firstSeqNum + gapLength;
+        nextSeqNum = firstSeqNum;
         this.listener = listener;
         header = new SessionHeader(FixVersion.FIX_4_4, broker.senderCompId(), broker.targetCompId());
         connection = network.connect(InetSocketAddress.createUnresolved(broker.host(), broker.port()), this);
-        beginMessage(MsgTypes.LOGON, epochNs);
-        writer.putFlag(Tags.RESET_SEQ_NUM_FLAG, true);
+        writer.begin(output, 0, header, MsgTypes.LOGON, logonSeqNum, epochNs);
+        writer.putFlag(Tags.RESET_SEQ_NUM_FLAG, firstSeqNum == 1);
         writer.putLong(Tags.ENCRYPT_METHOD, 0);
         writer.putLong(Tags.HEART_BT_INT, HEARTBEAT_SECONDS);
         writer.putText(Tags.USERNAME, broker.username());
         writer.putText(Tags.PASSWORD, broker.password().text());
         finishMessage();
+    }
+
+    long getNextSeqNum() {
+        return nextSeqNum;
     }
 
     boolean isClosed() {
@@ -59,6 +72,7 @@ final class FloodConnection implements ConnectionHandler {
     }
 
     FixWriter beginMessage(int msgType, long epochNs) {
+        nextSeqNum += nextSeqNum == logonSeqNum ? 1 : 0;
         writer.begin(output, outputLimit, header, msgType, nextSeqNum++, epochNs);
         return writer;
     }

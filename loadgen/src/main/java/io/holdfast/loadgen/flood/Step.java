@@ -4,6 +4,11 @@ package io.holdfast.loadgen.flood;
 record Step(Request request, long requestCount, Answer answer, long answerCount) {
     static final Step WAIT_FOR_EVER = waitForAnswers(Answer.OTHER, Long.MAX_VALUE);
 
+    @Override
+    public String toString() {
+        return requestCount + " " + request;
+    }
+
     static Step sendRequests(Request request, long requestCount) {
         return new Step(request, requestCount, Answer.OTHER, 0);
     }

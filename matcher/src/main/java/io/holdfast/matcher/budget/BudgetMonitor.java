@@ -1,19 +1,22 @@
 package io.holdfast.matcher.budget;
 
 import io.holdfast.config.ClusterConfig;
+import io.holdfast.config.FairShare;
 import io.holdfast.config.HostShare;
 import io.holdfast.config.Metrics;
 import io.holdfast.consensus.raft.RaftConfig;
 import io.holdfast.engine.Engine;
 import io.holdfast.engine.EngineCounters;
 import io.holdfast.engine.MessageConsumer;
-import io.holdfast.engine.budget.StorageQuota;
+import io.holdfast.engine.SessionQueries;
 import io.holdfast.matcher.replica.Proposer;
 import io.holdfast.matcher.replica.Replica;
 import io.holdfast.platform.Environment;
 import io.holdfast.platform.link.LinkHandler;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntToLongFunction;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -47,7 +50,6 @@ public final class BudgetMonitor {
 
     private StorageSize usage = new StorageSize(0, 0);
     private long nextSampleNs = Long.MIN_VALUE;
-    private boolean isQuotaSet;
 
     /** {@code gateways} sends a message to every linked gateway. */
     public BudgetMonitor(
@@ -86,7 +88,7 @@ public final class BudgetMonitor {
             return;
         }
         diskProbe.pollTimer(nowNs);
-        if (!replica.isServing() || sampleUsage(nowNs)) {
+        if (!replica.isServing() || sampleUsage()) {
             nextSampleNs = nowNs + SAMPLE_INTERVAL_NS;
         }
     }
@@ -94,7 +96,7 @@ public final class BudgetMonitor {
     /** Describes this matcher's own budget while it is nearly used up. */
     public @Nullable String findNote() {
         StorageSize budget = members.getOwnBudget();
-        if (usage.computeFractionOf(budget) < QuotaPolicy.FIRST_RESTRICTION_FRACTION) {
+        if (usage.computeFractionOf(budget) < FairShare.FIRST_RESTRICTION_FRACTION) {
             return null;
         }
         return "near its storage budget: memory %d of %d MiB, disk %d of %d MiB, restricted sessions %d"
@@ -107,7 +109,7 @@ public final class BudgetMonitor {
     }
 
     /** Returns false if it must be repeated at once. */
-    private boolean sampleUsage(long nowNs) {
+    private boolean sampleUsage() {
         EngineCounters counters = engine.getVenue().getCounters();
         long excessBytes = Math.max(0, counters.stateBytes() - maxAllocatedBytes);
         usage = StorageSize.estimateUsage(
@@ -116,30 +118,50 @@ public final class BudgetMonitor {
                         engine.getVenue().estimateImageBytes(),
                         logSizes)
                 .addDiskBytes(archiveBytes.getAsLong());
-        double usedFraction = members.computeUsedFraction(usage);
-        updateRestrictedSessions(usedFraction);
+        StorageSize budget = members.findMajorityBudget(usage);
+        updateRestrictedSessions(budget);
         metrics.setValues(usage, members.getOwnBudget(), restrictedSessions.cardinality());
         if (!replica.isLeader() || !engine.isVersionServed()) {
             return true;
         }
-        publisher.broadcastRestrictions(restrictedSessions, usedFraction, nowNs);
-        return publisher.proposeQuota(usedFraction);
+        boolean isExhausted = usage.computeFractionOf(budget) >= FairShare.EXHAUSTED_FRACTION;
+        publisher.broadcastRestrictions(restrictedSessions, isExhausted, usage.countReservedAnswers(budget));
+        return publisher.proposeQuota(isExhausted);
     }
 
-    private void updateRestrictedSessions(double usedFraction) {
-        StorageQuota quota = engine.getVenue().getStorageQuota();
-        boolean wasQuotaSet = isQuotaSet;
-        isQuotaSet = quota.getMaxReportCount() != StorageQuota.UNLIMITED;
-        if (isQuotaSet && !wasQuotaSet) {
-            LOG.warn(
-                    "{}% of the majority's storage budget is used: new orders of the heaviest sessions will be refused",
-                    Math.round(100 * Math.min(1, usedFraction)));
-        } else if (wasQuotaSet && !isQuotaSet) {
-            LOG.info("the storage budget restricts no session any more");
-        }
+    private void updateRestrictedSessions(StorageSize budget) {
+        boolean wasEmpty = restrictedSessions.isEmpty();
         restrictedSessions.clear();
-        for (int sessionId = 0; isQuotaSet && sessionId < engine.getSessions().getSessionCount(); sessionId++) {
-            restrictedSessions.set(sessionId, quota.isRestricted(sessionId));
+        SessionQueries sessions = engine.getSessions();
+        restrictFirms(usage.computeMemoryFractionOf(budget), sessions::estimateMemoryBytes);
+        // The disk holds two images of the memory.
+        restrictFirms(
+                usage.computeDiskFractionOf(budget),
+                id -> sessions.estimateStoreBytes(id) + 2 * sessions.estimateMemoryBytes(id));
+        if (wasEmpty && !restrictedSessions.isEmpty()) {
+            LOG.warn("the majority's storage budget is nearly used up: new orders of the heaviest firms are refused");
+        } else if (!wasEmpty && restrictedSessions.isEmpty()) {
+            LOG.info("the storage budget restricts no firm any more");
+        }
+    }
+
+    /** Divides {@code usedFraction} of one resource among the firms, in proportion to their sessions' bytes. */
+    private void restrictFirms(double usedFraction, IntToLongFunction sessionBytes) {
+        if (usedFraction < FairShare.FIRST_RESTRICTION_FRACTION) {
+            return;
+        }
+        SessionQueries sessions = engine.getSessions();
+        long[] firmBytes = new long[sessions.getFirmCount()];
+        for (int sessionId = 0; sessionId < sessions.getSessionCount(); sessionId++) {
+            firmBytes[sessions.getFirmId(sessionId)] += sessionBytes.applyAsLong(sessionId);
+        }
+        double fractionPerByte =
+                usedFraction / Math.max(1, Arrays.stream(firmBytes).sum());
+        for (int sessionId = 0; sessionId < sessions.getSessionCount(); sessionId++) {
+            double firmFraction = firmBytes[sessions.getFirmId(sessionId)] * fractionPerByte;
+            if (FairShare.isExceeded(firmFraction, usedFraction, firmBytes.length)) {
+                restrictedSessions.set(sessionId);
+            }
         }
     }
 }

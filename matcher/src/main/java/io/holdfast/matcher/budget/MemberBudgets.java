@@ -55,22 +55,22 @@ final class MemberBudgets implements LinkHandler {
     }
 
     /**
-     * Returns the fraction that {@code usage} takes of the smallest budget in the majority with the largest ones, so a
-     * minority restricts nobody. A matcher that is down belongs to no majority.
+     * Returns the budget of which {@code usage} takes most, in the majority with the largest ones, so a minority restricts
+     * nobody. A matcher that is down belongs to no majority.
      */
-    double computeUsedFraction(StorageSize usage) {
+    StorageSize findMajorityBudget(StorageSize usage) {
         List<Integer> linkedMembers = IntStream.range(0, budgets.length)
                 .filter(index -> index == selfIndex || links[index] != null)
                 .boxed()
                 .sorted(Comparator.comparingDouble(index -> usage.computeFractionOf(budgets[index])))
                 .toList();
-        double fraction = 0;
+        StorageSize budget = StorageSize.UNLIMITED;
         int memberSet = 0;
         for (int rank = 0; rank < linkedMembers.size() && !membership.isQuorum(memberSet); rank++) {
             memberSet |= Membership.toSet(linkedMembers.get(rank));
-            fraction = usage.computeFractionOf(budgets[linkedMembers.get(rank)]);
+            budget = budgets[linkedMembers.get(rank)];
         }
-        return fraction;
+        return budget;
     }
 
     @Override

@@ -44,8 +44,9 @@ final class CatchUpSender {
         if (!gateway.hasCapacityForBulk()) {
             return false;
         }
-        if (!gateway.catchUpLimiter.hasCredit(nowNs)) {
-            environment.requestWakeUp(gateway.catchUpLimiter.getNextCreditNs());
+        gateway.catchUpNs = nowNs;
+        if (gateway.catchUpLimiter.isOverdrawn(nowNs)) {
+            environment.requestWakeUp(gateway.catchUpLimiter.getEmptyNs());
             return false;
         }
         return true;
@@ -130,7 +131,7 @@ final class CatchUpSender {
             Subscription subscription, long reportIndex, DirectBuffer buffer, int offset, int length) {
         boolean isSent = subscriptions.sendReport(subscription, reportIndex, buffer, offset, length);
         if (isSent) {
-            subscription.gateway.catchUpLimiter.consumeCredit(length);
+            subscription.gateway.catchUpLimiter.takeTokens(length, subscription.gateway.catchUpNs);
         }
         return isSent;
     }

@@ -58,8 +58,8 @@ final class FetchServer {
     int startFetches(GatewayLink gateway, int budgetBytes, long nowNs) {
         int usedBytes = 0;
         while (usedBytes < budgetBytes && !gateway.pendingFetches.isEmpty() && gateway.hasCapacityForBulk()) {
-            if (!gateway.fetchLimiter.hasCredit(nowNs)) {
-                environment.requestWakeUp(gateway.fetchLimiter.getNextCreditNs());
+            if (gateway.fetchLimiter.isOverdrawn(nowNs)) {
+                environment.requestWakeUp(gateway.fetchLimiter.getEmptyNs());
                 break;
             }
             int queuedBytes = gateway.link.getQueuedBytes();
@@ -128,8 +128,8 @@ final class FetchServer {
         sendResponse(gateway, response, 0, Messages.HEADER_LENGTH + bodyLength);
     }
 
-    private static void sendResponse(GatewayLink gateway, DirectBuffer buffer, int offset, int length) {
-        gateway.fetchLimiter.consumeCredit(length);
+    private void sendResponse(GatewayLink gateway, DirectBuffer buffer, int offset, int length) {
+        gateway.fetchLimiter.takeTokens(length, environment.getClock().getNanoTime());
         gateway.sendOrClose(buffer, offset, length);
     }
 

@@ -1,5 +1,6 @@
 package io.holdfast.matcher.delivery;
 
+import io.holdfast.platform.TokenBucket;
 import io.holdfast.platform.link.Link;
 import io.holdfast.protocol.sbe.MatcherStatusEncoder;
 import java.util.ArrayDeque;
@@ -11,6 +12,8 @@ import org.agrona.collections.IntArrayQueue;
 
 /** What a matcher keeps for one link to a gateway. All of it ends with the link. */
 final class GatewayLink {
+    private static final long BULK_BURST_NS = 5_000_000L;
+
     /** The gateway has not yet said which session definitions it holds, so it needs none. */
     private static final long UNKNOWN_DIRECTORY_VERSION = Long.MAX_VALUE;
 
@@ -27,11 +30,15 @@ final class GatewayLink {
     /** The lagging subscriptions that wait for a reader of the report store, in place of a turn. */
     final Queue<Subscription> storedReadQueue = new ArrayDeque<>();
 
-    final ByteRateLimiter catchUpLimiter;
+    final TokenBucket catchUpLimiter;
+
+    /** The time of the last catch-up turn, which saves reading the clock for each report. */
+    long catchUpNs;
+
     int storedReadCount;
 
     final Queue<DirectBuffer> pendingFetches = new ArrayDeque<>();
-    final ByteRateLimiter fetchLimiter;
+    final TokenBucket fetchLimiter;
     int activeResendCount;
 
     boolean isStatusDue = true;
@@ -50,8 +57,9 @@ final class GatewayLink {
         this.isGatewayReachable = isGatewayReachable;
         this.limits = limits;
         clientId = link.getPeer().index();
-        catchUpLimiter = new ByteRateLimiter(limits.bulkBytesPerSecond(), nowNs);
-        fetchLimiter = new ByteRateLimiter(limits.bulkBytesPerSecond(), nowNs);
+        catchUpNs = nowNs;
+        catchUpLimiter = new TokenBucket(limits.bulkBytesPerSecond(), BULK_BURST_NS);
+        fetchLimiter = new TokenBucket(limits.bulkBytesPerSecond(), BULK_BURST_NS);
     }
 
     boolean hasCapacityForReport() {

@@ -1,16 +1,21 @@
 package io.holdfast.matcher.delivery;
 
 import io.holdfast.engine.Engine;
+import io.holdfast.engine.SessionQueries;
 import io.holdfast.matcher.replica.Replica;
 import io.holdfast.platform.Agent;
 import io.holdfast.platform.Environment;
 import io.holdfast.platform.link.Link;
+import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.Messages;
+import io.holdfast.protocol.sbe.FirmSpreadEncoder;
+import io.holdfast.protocol.sbe.MessageHeaderEncoder;
 import io.holdfast.protocol.sbe.NodeState;
 import io.holdfast.protocol.sbe.ReportDecoder;
 import java.util.Arrays;
 import java.util.function.IntPredicate;
 import org.agrona.DirectBuffer;
+import org.agrona.ExpandableArrayBuffer;
 import org.jspecify.annotations.Nullable;
 
 /** Everything that goes to the gateways. Each link gets one write per loop iteration. */
@@ -25,6 +30,8 @@ public final class GatewayOutput implements Agent {
     private final FetchServer fetchServer;
     private final FairRateController fairRate;
     private final StateSender stateSender;
+    private final FirmSpreadEncoder spread =
+            new FirmSpreadEncoder().wrapAndApplyHeader(new ExpandableArrayBuffer(), 0, new MessageHeaderEncoder());
     private int firstBulkClientId;
 
     public GatewayOutput(
@@ -37,7 +44,9 @@ public final class GatewayOutput implements Agent {
         subscriptions = new Subscriptions(engine, replica);
         catchUpSender = new CatchUpSender(environment, engine, subscriptions);
         fetchServer = new FetchServer(environment, engine, replica);
-        fairRate = new FairRateController(environment.getClock().getNanoTime());
+        SessionQueries sessions = engine.getSessions();
+        FirmLoads loads = new FirmLoads(sessions::getFirmId, sessions::findConnectedClientId, this::broadcastSpread);
+        fairRate = new FairRateController(loads, environment.getClock().getNanoTime());
         stateSender = new StateSender(engine, replica, fairRate, limits.getWindowBytes(gatewayCount));
     }
 
@@ -91,13 +100,22 @@ public final class GatewayOutput implements Agent {
                 subscriptions.subscribeAtHead(owner, sessionId, reportIndex);
             }
         }
-        // A drop copy costs little, and is no flow of its own.
+        // A drop copy is no request. The gateways charge it to its firm.
         if (buffer.getInt(offset + Messages.HEADER_LENGTH + ReportDecoder.sessionIdEncodingOffset()) == sessionId) {
             long inboundSeqNum =
                     buffer.getLong(offset + Messages.HEADER_LENGTH + ReportDecoder.inboundSeqNumEncodingOffset());
             fairRate.countReport(sessionId, inboundSeqNum != 0);
         }
         subscriptions.onReportAppended(sessionId, reportIndex, buffer, offset, length);
+    }
+
+    public void onUnstoredAnswer(int sessionId, DirectBuffer buffer, int offset, int length) {
+        subscriptions.onUnstoredAnswer(sessionId, buffer, offset, length);
+    }
+
+    /** Counts a request whose answer is no stored report. */
+    public void onLocalMessage(int sessionId) {
+        fairRate.countRequest(sessionId);
     }
 
     public void prefetchSubscriptions(int[] sessionIds, int sessionCount) {
@@ -176,6 +194,13 @@ public final class GatewayOutput implements Agent {
 
     FetchServer getFetchServer() {
         return fetchServer;
+    }
+
+    private void broadcastSpread(int sessionId, int spreadPercent) {
+        if (replica.isLeader() && engine.getActiveVersion() >= ClusterVersion.V3) {
+            spread.sessionId(sessionId).spreadPercent(spreadPercent);
+            broadcastMessage(spread.buffer(), 0, spread.limit());
+        }
     }
 
     private void requestSessionState(int sessionId, int clientId) {

@@ -52,7 +52,7 @@ final class StateSender {
                 .incarnation(engine.getSessions().getClientIncarnation(gateway.clientId))
                 .lastRequestNumber(engine.getSessions().getLastRequestNumber(gateway.clientId))
                 .windowBytes(engine.getVenue().isVenueDefined() && engine.isVersionServed() ? windowBytes : 0)
-                .sessionWorkRate(fairRate.getSessionWorkRate())
+                .firmWorkRate(fairRate.getFirmWorkRate())
                 .directoryVersion(engine.getSessions().getDirectoryVersion())
                 .sequenceLease(engine.getVenue().getSequenceLease())
                 .dayStartNs(engine.getVenue().getDayCloser().getLastCloseTimeNs())

@@ -88,12 +88,21 @@ final class Subscriptions {
         for (Subscription subscription = getFirst(sessionId); subscription != null; subscription = subscription.next) {
             if (subscription.isScheduled) {
                 // This report would have been live traffic, so the rate limit applies only to the older backlog.
-                subscription.gateway.catchUpLimiter.addCredit(length);
+                subscription.gateway.catchUpLimiter.takeTokens(-length, subscription.gateway.catchUpNs);
             }
             if (subscription.isLive
                     && reportIndex >= subscription.nextReportIndex
                     && !sendReport(subscription, reportIndex, buffer, offset, length)) {
                 scheduleCatchUp(subscription);
+            }
+        }
+    }
+
+    /** A subscription that is not live misses the answer, and its gateway then refuses the request. */
+    void onUnstoredAnswer(int sessionId, DirectBuffer buffer, int offset, int length) {
+        for (Subscription subscription = getFirst(sessionId); subscription != null; subscription = subscription.next) {
+            if (subscription.isLive) {
+                offerDelivery(subscription, -subscription.nextReportIndex, buffer, offset, length);
             }
         }
     }
@@ -118,18 +127,22 @@ final class Subscriptions {
 
     /** Sends the report if it is the subscription's next and the link has room. */
     boolean sendReport(Subscription subscription, long reportIndex, DirectBuffer buffer, int offset, int length) {
-        GatewayLink gateway = subscription.gateway;
-        if (reportIndex != subscription.nextReportIndex || !gateway.hasCapacityForReport()) {
-            return false;
-        }
-        delivery.sessionId(subscription.sessionId).reportIndex(reportIndex);
-        deliveryHeader.putInt(PAYLOAD_LENGTH_OFFSET, length, ByteOrder.LITTLE_ENDIAN);
-        if (!gateway.announcer.announceCommit()
-                || !gateway.link.offer(deliveryHeader, 0, deliveryHeader.capacity(), buffer, offset, length)) {
+        if (reportIndex != subscription.nextReportIndex
+                || !offerDelivery(subscription, reportIndex, buffer, offset, length)) {
             return false;
         }
         subscription.nextReportIndex++;
         return true;
+    }
+
+    private boolean offerDelivery(
+            Subscription subscription, long reportIndex, DirectBuffer buffer, int offset, int length) {
+        GatewayLink gateway = subscription.gateway;
+        delivery.sessionId(subscription.sessionId).reportIndex(reportIndex);
+        deliveryHeader.putInt(PAYLOAD_LENGTH_OFFSET, length, ByteOrder.LITTLE_ENDIAN);
+        return gateway.hasCapacityForReport()
+                && gateway.announcer.announceCommit()
+                && gateway.link.offer(deliveryHeader, 0, deliveryHeader.capacity(), buffer, offset, length);
     }
 
     /** Makes the subscription live, schedules its catch-up, ends it, or leaves it waiting for its epoch. */

@@ -57,7 +57,7 @@ public final class Attributes {
         Arrays.fill(field, getFieldLength(), getFieldLength() + AttributePool.DATA_SIZE, (byte) 0);
     }
 
-    int getFieldLength() {
+    public int getFieldLength() {
         return LENGTH_SIZE + length;
     }
 }

@@ -151,7 +151,7 @@ public final class TextPool extends RecordTable {
                 : 0;
     }
 
-    private int getLength(int handle) {
+    public int getLength(int handle) {
         return getInt(handle, SESSION_AND_LENGTH) & LENGTH_MASK;
     }
 

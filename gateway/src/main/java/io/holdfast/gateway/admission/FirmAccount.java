@@ -1,0 +1,88 @@
+package io.holdfast.gateway.admission;
+
+import io.holdfast.platform.TokenBucket;
+
+/**
+ * The work that one firm causes at this gateway. Each charge returns the time until which the session that caused it must wait,
+ * so the firm's sessions take turns. See journal/cost-model.md.
+ */
+public final class FirmAccount {
+    // A firm may read ahead by the larger of these. The second covers the interval at which a waiting session is
+    // polled.
+    private static final long BURST_REPORT_COUNT = 512;
+    private static final long BURST_NS = 4_000_000L;
+
+    /** An order with more fills than this is a sweep. */
+    private static final int MAX_ORDINARY_FILL_COUNT = 256;
+
+    /** Work that is known only from its reports overdraws by at most this many. It covers the fills of a failover's backlog. */
+    private static final long MAX_OVERDRAFT_REPORT_COUNT = 4096;
+
+    /** Fills beyond either limit stall all firms. They cost this much, as does every report of their firm until they are paid. */
+    private static final long SWEEP_REPORT_NS = 250_000;
+
+    private static final long SECOND_NS = 1_000_000_000L;
+    private static final long MAX_SWEEP_OVERDRAFT_NS = 60 * SECOND_NS;
+    private static final long SPREAD_VALIDITY_NS = SECOND_NS;
+
+    /** A firm's resends and Logons may take a quarter of the gateway's time. */
+    private static final int GATEWAY_TIME_WEIGHT = 4;
+
+    private final VenueLimits limits;
+    private final TokenBucket work = new TokenBucket(BURST_NS);
+    private final TokenBucket sweepReports = new TokenBucket(SECOND_NS);
+    private int sessionCount;
+    private int dropCopyCount;
+    private int spreadPercent;
+    private long spreadExpiryNs = Long.MIN_VALUE;
+
+    public FirmAccount(VenueLimits limits) {
+        this.limits = limits;
+    }
+
+    /** A negative {@code count} removes sessions. */
+    public void addSessions(int count, boolean areDropCopies) {
+        sessionCount += count;
+        dropCopyCount += areDropCopies ? count : 0;
+    }
+
+    /** Returns how many refusals each session may have stored while the firm is restricted. */
+    int getSessionReserve() {
+        return limits.reservedAnswerCount / sessionCount;
+    }
+
+    /** A lower spread takes effect only after a quarter of the last one's validity, so that a short pause gains nothing. */
+    public void onSpread(int percent, long nowNs) {
+        if (percent >= getSpreadPercent(nowNs + SPREAD_VALIDITY_NS * 3 / 4)) {
+            spreadPercent = percent;
+            spreadExpiryNs = nowNs + SPREAD_VALIDITY_NS;
+        }
+    }
+
+    /** {@code fillNumber} counts an order's fills from 1, and is 0 for other work. Each drop copy adds half to the cost. */
+    long chargeReports(int reportCount, int fillNumber, long nowNs) {
+        if (limits.firmWorkRate == 0) {
+            return nowNs;
+        }
+        long weightPercent = (long) reportCount * (2 + dropCopyCount) * getSpreadPercent(nowNs) / 2;
+        long reportNs = SECOND_NS / limits.firmWorkRate;
+        work.setCapacityNs(Math.max(BURST_NS, BURST_REPORT_COUNT * reportNs));
+        work.takeTime((sweepReports.isOverdrawn(nowNs) ? SWEEP_REPORT_NS : reportNs) * weightPercent / 100, nowNs);
+        boolean isBeyondOverdraft = work.limitOverdraft(MAX_OVERDRAFT_REPORT_COUNT * reportNs, nowNs);
+        if (fillNumber > (isBeyondOverdraft ? 0 : MAX_ORDINARY_FILL_COUNT)) {
+            sweepReports.takeTime(SWEEP_REPORT_NS * weightPercent / 100, nowNs);
+            sweepReports.limitOverdraft(MAX_SWEEP_OVERDRAFT_NS, nowNs);
+        }
+        return work.getEmptyNs();
+    }
+
+    long chargeGatewayTime(long durationNs, long nowNs) {
+        // Anything longer was a pause of the process.
+        work.takeTime(GATEWAY_TIME_WEIGHT * Math.min(BURST_NS, durationNs), nowNs);
+        return work.getEmptyNs();
+    }
+
+    private int getSpreadPercent(long nowNs) {
+        return nowNs < spreadExpiryNs ? spreadPercent : 100;
+    }
+}

@@ -1,0 +1,43 @@
+package io.holdfast.gateway.admission;
+
+import io.holdfast.protocol.sbe.BudgetStateDecoder;
+import io.holdfast.protocol.sbe.Flag;
+import java.util.BitSet;
+
+/** What the leader last announced about the matchers' capacity and storage. */
+public final class VenueLimits {
+    static final int MAX_RESERVED_ANSWER_COUNT = 10_000;
+
+    /** The leader repeats a BudgetState for as long as it holds, and sends nothing to end it. */
+    private static final long VALIDITY_NS = 1_000_000_000L;
+
+    /** The reports per second that one firm may cause, or 0 for no limit. */
+    int firmWorkRate;
+
+    // These two apply only to a restricted session.
+    boolean isExhausted;
+    int reservedAnswerCount;
+
+    private BitSet restrictedSessions = new BitSet();
+    private long expiryNs = Long.MIN_VALUE;
+
+    /** The last rate outlasts an election, so that a flood adds nothing to its backlog. In an outage there is no limit. */
+    public void setFirmWorkRate(int rate, long leaderlessNs) {
+        firmWorkRate = rate == 0 && leaderlessNs < VALIDITY_NS ? firmWorkRate : rate;
+    }
+
+    public void onBudgetState(BudgetStateDecoder state, long nowNs) {
+        expiryNs = nowNs + VALIDITY_NS;
+        isExhausted = state.exhausted() == Flag.TRUE;
+        // An older leader's absent field is negative.
+        reservedAnswerCount =
+                (int) Math.min(MAX_RESERVED_ANSWER_COUNT, Integer.toUnsignedLong(state.reservedAnswerCount()));
+        byte[] bitmap = new byte[state.restrictedSessionsLength()];
+        state.getRestrictedSessions(bitmap, 0, bitmap.length);
+        restrictedSessions = BitSet.valueOf(bitmap);
+    }
+
+    public boolean isRestricted(int sessionId, long nowNs) {
+        return nowNs < expiryNs && restrictedSessions.get(sessionId);
+    }
+}

@@ -1,0 +1,399 @@
+/* Generated SBE (Simple Binary Encoding) message codec. */
+package io.holdfast.consensus.sbe;
+
+import org.agrona.DirectBuffer;
+
+@SuppressWarnings("all")
+public final class ChunkDecoder
+{
+    public static final int BLOCK_LENGTH = 24;
+    public static final int TEMPLATE_ID = 12;
+    public static final int SCHEMA_ID = 2;
+    public static final int SCHEMA_VERSION = 3;
+    public static final String SEMANTIC_VERSION = "";
+    public static final java.nio.ByteOrder BYTE_ORDER = java.nio.ByteOrder.LITTLE_ENDIAN;
+
+    private final ChunkDecoder parentMessage = this;
+    private DirectBuffer buffer;
+    private int offset;
+    private int limit;
+    int actingBlockLength;
+    int actingVersion;
+
+    public int sbeBlockLength()
+    {
+        return BLOCK_LENGTH;
+    }
+
+    public int sbeTemplateId()
+    {
+        return TEMPLATE_ID;
+    }
+
+    public int sbeSchemaId()
+    {
+        return SCHEMA_ID;
+    }
+
+    public int sbeSchemaVersion()
+    {
+        return SCHEMA_VERSION;
+    }
+
+    public String sbeSemanticType()
+    {
+        return "";
+    }
+
+    public DirectBuffer buffer()
+    {
+        return buffer;
+    }
+
+    public int offset()
+    {
+        return offset;
+    }
+
+    public ChunkDecoder wrap(
+        final DirectBuffer buffer,
+        final int offset,
+        final int actingBlockLength,
+        final int actingVersion)
+    {
+        if (buffer != this.buffer)
+        {
+            this.buffer = buffer;
+        }
+        this.offset = offset;
+        this.actingBlockLength = actingBlockLength;
+        this.actingVersion = actingVersion;
+        limit(offset + actingBlockLength);
+
+        return this;
+    }
+
+    public ChunkDecoder wrapAndApplyHeader(
+        final DirectBuffer buffer,
+        final int offset,
+        final MessageHeaderDecoder headerDecoder)
+    {
+        headerDecoder.wrap(buffer, offset);
+
+        final int templateId = headerDecoder.templateId();
+        if (TEMPLATE_ID != templateId)
+        {
+            throw new IllegalStateException("Invalid TEMPLATE_ID: " + templateId);
+        }
+
+        return wrap(
+            buffer,
+            offset + MessageHeaderDecoder.ENCODED_LENGTH,
+            headerDecoder.blockLength(),
+            headerDecoder.version());
+    }
+
+    public ChunkDecoder sbeRewind()
+    {
+        return wrap(buffer, offset, actingBlockLength, actingVersion);
+    }
+
+    public int sbeDecodedLength()
+    {
+        final int currentLimit = limit();
+        sbeSkip();
+        final int decodedLength = encodedLength();
+        limit(currentLimit);
+
+        return decodedLength;
+    }
+
+    public int actingVersion()
+    {
+        return actingVersion;
+    }
+
+    public int encodedLength()
+    {
+        return limit - offset;
+    }
+
+    public int limit()
+    {
+        return limit;
+    }
+
+    public void limit(final int limit)
+    {
+        this.limit = limit;
+    }
+
+    public static int transferIdId()
+    {
+        return 1;
+    }
+
+    public static int transferIdSinceVersion()
+    {
+        return 0;
+    }
+
+    public static int transferIdEncodingOffset()
+    {
+        return 0;
+    }
+
+    public static int transferIdEncodingLength()
+    {
+        return 8;
+    }
+
+    public static String transferIdMetaAttribute(final MetaAttribute metaAttribute)
+    {
+        if (MetaAttribute.PRESENCE == metaAttribute)
+        {
+            return "required";
+        }
+
+        return "";
+    }
+
+    public static long transferIdNullValue()
+    {
+        return -9223372036854775808L;
+    }
+
+    public static long transferIdMinValue()
+    {
+        return -9223372036854775807L;
+    }
+
+    public static long transferIdMaxValue()
+    {
+        return 9223372036854775807L;
+    }
+
+    public long transferId()
+    {
+        return buffer.getLong(offset + 0, BYTE_ORDER);
+    }
+
+
+    public static int positionId()
+    {
+        return 2;
+    }
+
+    public static int positionSinceVersion()
+    {
+        return 0;
+    }
+
+    public static int positionEncodingOffset()
+    {
+        return 8;
+    }
+
+    public static int positionEncodingLength()
+    {
+        return 8;
+    }
+
+    public static String positionMetaAttribute(final MetaAttribute metaAttribute)
+    {
+        if (MetaAttribute.PRESENCE == metaAttribute)
+        {
+            return "required";
+        }
+
+        return "";
+    }
+
+    public static long positionNullValue()
+    {
+        return -9223372036854775808L;
+    }
+
+    public static long positionMinValue()
+    {
+        return -9223372036854775807L;
+    }
+
+    public static long positionMaxValue()
+    {
+        return 9223372036854775807L;
+    }
+
+    public long position()
+    {
+        return buffer.getLong(offset + 8, BYTE_ORDER);
+    }
+
+
+    public static int extentIndexId()
+    {
+        return 3;
+    }
+
+    public static int extentIndexSinceVersion()
+    {
+        return 0;
+    }
+
+    public static int extentIndexEncodingOffset()
+    {
+        return 16;
+    }
+
+    public static int extentIndexEncodingLength()
+    {
+        return 4;
+    }
+
+    public static String extentIndexMetaAttribute(final MetaAttribute metaAttribute)
+    {
+        if (MetaAttribute.PRESENCE == metaAttribute)
+        {
+            return "required";
+        }
+
+        return "";
+    }
+
+    public static int extentIndexNullValue()
+    {
+        return -2147483648;
+    }
+
+    public static int extentIndexMinValue()
+    {
+        return -2147483647;
+    }
+
+    public static int extentIndexMaxValue()
+    {
+        return 2147483647;
+    }
+
+    public int extentIndex()
+    {
+        return buffer.getInt(offset + 16, BYTE_ORDER);
+    }
+
+
+    public static int checksumId()
+    {
+        return 4;
+    }
+
+    public static int checksumSinceVersion()
+    {
+        return 0;
+    }
+
+    public static int checksumEncodingOffset()
+    {
+        return 20;
+    }
+
+    public static int checksumEncodingLength()
+    {
+        return 4;
+    }
+
+    public static String checksumMetaAttribute(final MetaAttribute metaAttribute)
+    {
+        if (MetaAttribute.PRESENCE == metaAttribute)
+        {
+            return "required";
+        }
+
+        return "";
+    }
+
+    public static int checksumNullValue()
+    {
+        return -2147483648;
+    }
+
+    public static int checksumMinValue()
+    {
+        return -2147483647;
+    }
+
+    public static int checksumMaxValue()
+    {
+        return 2147483647;
+    }
+
+    public int checksum()
+    {
+        return buffer.getInt(offset + 20, BYTE_ORDER);
+    }
+
+
+    public String toString()
+    {
+        if (null == buffer)
+        {
+            return "";
+        }
+
+        final ChunkDecoder decoder = new ChunkDecoder();
+        decoder.wrap(buffer, offset, actingBlockLength, actingVersion);
+
+        return decoder.appendTo(new StringBuilder()).toString();
+    }
+
+    public StringBuilder appendTo(final StringBuilder builder)
+    {
+        if (null == buffer)
+        {
+            return builder;
+        }
+
+        final int originalLimit = limit();
+        limit(offset + actingBlockLength);
+        builder.append("[Chunk](sbeTemplateId=");
+        builder.append(TEMPLATE_ID);
+        builder.append("|sbeSchemaId=");
+        builder.append(SCHEMA_ID);
+        builder.append("|sbeSchemaVersion=");
+        if (parentMessage.actingVersion != SCHEMA_VERSION)
+        {
+            builder.append(parentMessage.actingVersion);
+            builder.append('/');
+        }
+        builder.append(SCHEMA_VERSION);
+        builder.append("|sbeBlockLength=");
+        if (actingBlockLength != BLOCK_LENGTH)
+        {
+            builder.append(actingBlockLength);
+            builder.append('/');
+        }
+        builder.append(BLOCK_LENGTH);
+        builder.append("):");
+        builder.append("transferId=");
+        builder.append(this.transferId());
+        builder.append('|');
+        builder.append("position=");
+        builder.append(this.position());
+        builder.append('|');
+        builder.append("extentIndex=");
+        builder.append(this.extentIndex());
+        builder.append('|');
+        builder.append("checksum=");
+        builder.append(this.checksum());
+
+        limit(originalLimit);
+
+        return builder;
+    }
+    
+    public ChunkDecoder sbeSkip()
+    {
+        sbeRewind();
+
+        return this;
+    }
+}

@@ -1,0 +1,345 @@
+/* Generated SBE (Simple Binary Encoding) message codec. */
+package io.holdfast.consensus.sbe;
+
+import org.agrona.DirectBuffer;
+
+@SuppressWarnings("all")
+public final class RepairResponseDecoder
+{
+    public static final int BLOCK_LENGTH = 17;
+    public static final int TEMPLATE_ID = 16;
+    public static final int SCHEMA_ID = 2;
+    public static final int SCHEMA_VERSION = 3;
+    public static final String SEMANTIC_VERSION = "";
+    public static final java.nio.ByteOrder BYTE_ORDER = java.nio.ByteOrder.LITTLE_ENDIAN;
+
+    private final RepairResponseDecoder parentMessage = this;
+    private DirectBuffer buffer;
+    private int offset;
+    private int limit;
+    int actingBlockLength;
+    int actingVersion;
+
+    public int sbeBlockLength()
+    {
+        return BLOCK_LENGTH;
+    }
+
+    public int sbeTemplateId()
+    {
+        return TEMPLATE_ID;
+    }
+
+    public int sbeSchemaId()
+    {
+        return SCHEMA_ID;
+    }
+
+    public int sbeSchemaVersion()
+    {
+        return SCHEMA_VERSION;
+    }
+
+    public String sbeSemanticType()
+    {
+        return "";
+    }
+
+    public DirectBuffer buffer()
+    {
+        return buffer;
+    }
+
+    public int offset()
+    {
+        return offset;
+    }
+
+    public RepairResponseDecoder wrap(
+        final DirectBuffer buffer,
+        final int offset,
+        final int actingBlockLength,
+        final int actingVersion)
+    {
+        if (buffer != this.buffer)
+        {
+            this.buffer = buffer;
+        }
+        this.offset = offset;
+        this.actingBlockLength = actingBlockLength;
+        this.actingVersion = actingVersion;
+        limit(offset + actingBlockLength);
+
+        return this;
+    }
+
+    public RepairResponseDecoder wrapAndApplyHeader(
+        final DirectBuffer buffer,
+        final int offset,
+        final MessageHeaderDecoder headerDecoder)
+    {
+        headerDecoder.wrap(buffer, offset);
+
+        final int templateId = headerDecoder.templateId();
+        if (TEMPLATE_ID != templateId)
+        {
+            throw new IllegalStateException("Invalid TEMPLATE_ID: " + templateId);
+        }
+
+        return wrap(
+            buffer,
+            offset + MessageHeaderDecoder.ENCODED_LENGTH,
+            headerDecoder.blockLength(),
+            headerDecoder.version());
+    }
+
+    public RepairResponseDecoder sbeRewind()
+    {
+        return wrap(buffer, offset, actingBlockLength, actingVersion);
+    }
+
+    public int sbeDecodedLength()
+    {
+        final int currentLimit = limit();
+        sbeSkip();
+        final int decodedLength = encodedLength();
+        limit(currentLimit);
+
+        return decodedLength;
+    }
+
+    public int actingVersion()
+    {
+        return actingVersion;
+    }
+
+    public int encodedLength()
+    {
+        return limit - offset;
+    }
+
+    public int limit()
+    {
+        return limit;
+    }
+
+    public void limit(final int limit)
+    {
+        this.limit = limit;
+    }
+
+    public static int requestIdId()
+    {
+        return 1;
+    }
+
+    public static int requestIdSinceVersion()
+    {
+        return 0;
+    }
+
+    public static int requestIdEncodingOffset()
+    {
+        return 0;
+    }
+
+    public static int requestIdEncodingLength()
+    {
+        return 8;
+    }
+
+    public static String requestIdMetaAttribute(final MetaAttribute metaAttribute)
+    {
+        if (MetaAttribute.PRESENCE == metaAttribute)
+        {
+            return "required";
+        }
+
+        return "";
+    }
+
+    public static long requestIdNullValue()
+    {
+        return -9223372036854775808L;
+    }
+
+    public static long requestIdMinValue()
+    {
+        return -9223372036854775807L;
+    }
+
+    public static long requestIdMaxValue()
+    {
+        return 9223372036854775807L;
+    }
+
+    public long requestId()
+    {
+        return buffer.getLong(offset + 0, BYTE_ORDER);
+    }
+
+
+    public static int previousTermId()
+    {
+        return 2;
+    }
+
+    public static int previousTermSinceVersion()
+    {
+        return 0;
+    }
+
+    public static int previousTermEncodingOffset()
+    {
+        return 8;
+    }
+
+    public static int previousTermEncodingLength()
+    {
+        return 8;
+    }
+
+    public static String previousTermMetaAttribute(final MetaAttribute metaAttribute)
+    {
+        if (MetaAttribute.PRESENCE == metaAttribute)
+        {
+            return "required";
+        }
+
+        return "";
+    }
+
+    public static long previousTermNullValue()
+    {
+        return -9223372036854775808L;
+    }
+
+    public static long previousTermMinValue()
+    {
+        return -9223372036854775807L;
+    }
+
+    public static long previousTermMaxValue()
+    {
+        return 9223372036854775807L;
+    }
+
+    public long previousTerm()
+    {
+        return buffer.getLong(offset + 8, BYTE_ORDER);
+    }
+
+
+    public static int resultId()
+    {
+        return 3;
+    }
+
+    public static int resultSinceVersion()
+    {
+        return 0;
+    }
+
+    public static int resultEncodingOffset()
+    {
+        return 16;
+    }
+
+    public static int resultEncodingLength()
+    {
+        return 1;
+    }
+
+    public static String resultMetaAttribute(final MetaAttribute metaAttribute)
+    {
+        if (MetaAttribute.PRESENCE == metaAttribute)
+        {
+            return "required";
+        }
+
+        return "";
+    }
+
+    public static short resultNullValue()
+    {
+        return (short)255;
+    }
+
+    public static short resultMinValue()
+    {
+        return (short)0;
+    }
+
+    public static short resultMaxValue()
+    {
+        return (short)254;
+    }
+
+    public short result()
+    {
+        return ((short)(buffer.getByte(offset + 16) & 0xFF));
+    }
+
+
+    public String toString()
+    {
+        if (null == buffer)
+        {
+            return "";
+        }
+
+        final RepairResponseDecoder decoder = new RepairResponseDecoder();
+        decoder.wrap(buffer, offset, actingBlockLength, actingVersion);
+
+        return decoder.appendTo(new StringBuilder()).toString();
+    }
+
+    public StringBuilder appendTo(final StringBuilder builder)
+    {
+        if (null == buffer)
+        {
+            return builder;
+        }
+
+        final int originalLimit = limit();
+        limit(offset + actingBlockLength);
+        builder.append("[RepairResponse](sbeTemplateId=");
+        builder.append(TEMPLATE_ID);
+        builder.append("|sbeSchemaId=");
+        builder.append(SCHEMA_ID);
+        builder.append("|sbeSchemaVersion=");
+        if (parentMessage.actingVersion != SCHEMA_VERSION)
+        {
+            builder.append(parentMessage.actingVersion);
+            builder.append('/');
+        }
+        builder.append(SCHEMA_VERSION);
+        builder.append("|sbeBlockLength=");
+        if (actingBlockLength != BLOCK_LENGTH)
+        {
+            builder.append(actingBlockLength);
+            builder.append('/');
+        }
+        builder.append(BLOCK_LENGTH);
+        builder.append("):");
+        builder.append("requestId=");
+        builder.append(this.requestId());
+        builder.append('|');
+        builder.append("previousTerm=");
+        builder.append(this.previousTerm());
+        builder.append('|');
+        builder.append("result=");
+        builder.append(this.result());
+
+        limit(originalLimit);
+
+        return builder;
+    }
+    
+    public RepairResponseDecoder sbeSkip()
+    {
+        sbeRewind();
+
+        return this;
+    }
+}
