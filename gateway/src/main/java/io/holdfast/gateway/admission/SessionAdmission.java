@@ -12,6 +12,7 @@ public final class SessionAdmission {
     /** How many cancels may be read without credit before one of them has succeeded. */
     private static final int MAX_UNCONFIRMED_CANCEL_COUNT = 256;
 
+    private static final int BYTES_PER_REPORT = 256;
     private static final long SECOND_NS = 1_000_000_000L;
 
     /** The wait after an answer that must be stored although the session's reserve is used up. */
@@ -87,8 +88,8 @@ public final class SessionAdmission {
     }
 
     /** Charges any message from the broker, which covers its first response. */
-    public void onMessage(long nowNs) {
-        creditNs = firm.chargeReports(1, 0, nowNs);
+    public void onMessage(int length, long nowNs) {
+        creditNs = firm.chargeReports(1 + length / BYTES_PER_REPORT, 0, nowNs);
     }
 
     /** Counts garbled input, or a message that gets a session-level Reject. */

@@ -311,7 +311,7 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
     @Override
     public void onMessage(FixMessage message, int offset, int length) {
         delivery.onBrokerMessage();
-        admission.onMessage(clock.getNowNs());
+        admission.onMessage(length, clock.getNowNs());
         protocol.onMessage(message, offset, length, clock.getNowNs(), clock.getEpochNs());
         logOutIfFlooding();
         if (!protocol.canAcceptMessage() || client.getLeaderLink() == null) {

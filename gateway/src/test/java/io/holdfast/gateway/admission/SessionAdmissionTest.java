@@ -195,7 +195,7 @@ class SessionAdmissionTest {
     private int readMessages(SessionAdmission session) {
         int messageCount = 0;
         for (; session.hasCredit(nowNs) && messageCount < MAX_ATTEMPT_COUNT; messageCount++) {
-            session.onMessage(nowNs);
+            session.onMessage(200, nowNs);
         }
         return messageCount;
     }

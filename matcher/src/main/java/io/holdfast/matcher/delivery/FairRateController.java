@@ -9,6 +9,12 @@ final class FairRateController {
     /** The part of the measured capacity that one firm may fill. The rest absorbs the other firms' bursts. */
     private static final double USABLE_SHARE = 0.75;
 
+    // The log and the gateways saturate before a fast engine, which shows as a stall between two answers. So the usable
+    // rate has a ceiling, which a stall resets to the venue's peak flow with its bursts, and which otherwise grows.
+    private static final long STALL_NS = 2_000_000L;
+    private static final double MIN_CEILING = 240_000;
+    private static final double CEILING_GROWTH = 1.02;
+
     static final int MIN_RATE = 10_000;
 
     /** A firm may always have this part of the flow, so that many together can exceed {@link #USABLE_SHARE}. */
@@ -26,6 +32,8 @@ final class FairRateController {
 
     private final FirmLoads loads;
     private final CapacityEstimator capacity = new CapacityEstimator();
+    private double ceiling = MIN_CEILING;
+    private long lastAnswerNs;
     private int rate;
     private long intervalStartNs;
     private long iterationStartNs;
@@ -68,6 +76,8 @@ final class FairRateController {
     /** Ends the iteration that began at {@code nowNs}. An unfinished entry may wait for the disk without a report. */
     void finishIteration(boolean isEntryUnfinished, long nowNs) {
         capacity.addIteration(previousAnswerCount, nowNs - iterationStartNs);
+        ceiling = nowNs - lastAnswerNs > STALL_NS ? MIN_CEILING : ceiling;
+        lastAnswerNs = answerCount > 0 ? nowNs : lastAnswerNs;
         busyNs += wasBusy ? nowNs - iterationStartNs : 0;
         if (nowNs - intervalStartNs >= INTERVAL_NS) {
             updateRate(nowNs - intervalStartNs);
@@ -81,7 +91,7 @@ final class FairRateController {
     }
 
     private int computeUsableRate() {
-        return (int) (capacity.getRequestsPerSecond() * USABLE_SHARE);
+        return (int) Math.min(ceiling, capacity.getRequestsPerSecond() * USABLE_SHARE);
     }
 
     private void startInterval(long nowNs) {
@@ -92,6 +102,7 @@ final class FairRateController {
     }
 
     private void updateRate(long intervalNs) {
+        ceiling = Math.max(MIN_CEILING, computeUsableRate() * CEILING_GROWTH);
         double totalRate = totalCount * 1e9 / intervalNs;
         double otherRate = (totalCount - loads.finishInterval()) * 1e9 / intervalNs;
         double targetRate = Math.max(computeUsableRate() - otherRate, totalRate * FAIR_SHARE);

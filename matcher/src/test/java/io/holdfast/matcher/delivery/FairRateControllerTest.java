@@ -67,6 +67,16 @@ class FairRateControllerTest {
     }
 
     @Test
+    void leavesAFastEngineUnusedWhileOtherStagesStall() {
+        for (int count = 0; count < 30; count++) {
+            runLoad(2_000_000, 150_000, 1, 50);
+            nowNs += 3 * STEP_NS;
+        }
+
+        assertThat(controller.getFirmWorkRate()).isBetween(90_000, 110_000);
+    }
+
+    @Test
     void publishesTheSpreadOfAFirmOverGatewaysAndNotOverSessions() {
         Map.of(0, 100, 1000, 100, 2000, 200, 4000, 100, 1, 100, 1001, 100)
                 .forEach((sessionId, count) ->
