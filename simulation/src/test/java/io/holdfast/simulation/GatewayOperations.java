@@ -45,7 +45,11 @@ final class GatewayOperations {
     }
 
     boolean isUsed() {
-        return simulation.seed >= FIRST_SEED && simulation.seed < ControlsSchedule.FIRST_SEED;
+        return isUsedBy(simulation.seed);
+    }
+
+    static boolean isUsedBy(long seed) {
+        return seed >= FIRST_SEED && seed < ControlsSchedule.FIRST_SEED;
     }
 
     /** Without one gateway, the activation of a version no longer follows from the upgrade of every machine. */

@@ -164,7 +164,7 @@ final class SeedPlanner {
                 index,
                 random.nextInt(4) > 0 ? FixVersion.FIX_4_4 : FixVersion.FIX_5_0_SP2,
                 /* dropCopy= */ index > 0 && random.nextInt(6) == 0,
-                /* cancelOnDisconnect= */ random.nextInt(3) == 0 && seed < GatewayOperations.FIRST_SEED,
+                /* cancelOnDisconnect= */ random.nextInt(3) == 0 && !GatewayOperations.isUsedBy(seed),
                 /* resetAtEndOfDay= */ false,
                 random.nextInt(4) > 0
                         ? SelfTradePolicy.ALLOW

@@ -180,8 +180,12 @@ final class Instruments {
         records.putLong(index, MAX_PRICE, definition.maxPrice());
         records.putLong(index, MAX_QUANTITY, definition.maxQuantity());
         records.putInt(index, HALTED, definition.halted() == Flag.TRUE ? 1 : 0);
-        boolean hasBand = hasBand(definition);
-        bands.defineBand(index, hasBand ? definition.bandBasisPoints() : 0, hasBand ? definition.referencePrice() : 0);
+        if (hasBand(definition)) {
+            bands.defineBand(index, definition.bandBasisPoints(), definition.referencePrice());
+        } else if (definition.actingVersion() >= DefineInstrumentDecoder.bandBasisPointsSinceVersion()) {
+            // A halt by the command of an earlier release says nothing about the band.
+            bands.defineBand(index, 0, 0);
+        }
         loadInstrument(index);
     }
 

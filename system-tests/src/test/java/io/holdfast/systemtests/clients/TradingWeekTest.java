@@ -41,6 +41,8 @@ class TradingWeekTest {
     private static final LocalTime CLOSE_TIME = LocalTime.of(16, 30);
     private static final Duration LEAD_TIME = Duration.ofMillis(300);
     private static final String SYMBOL = "SYM0000";
+    private static final List<String> EXPORT_COLUMNS = List.of(
+            "exec_id", "order_id", "cl_ord_id", "symbol", "side", "last_price", "last_quantity", "regulatory_fields");
 
     private final List<StockEngine> brokers = new ArrayList<>();
     private final Map<LocalDate, List<String>> fillsByDate = new TreeMap<>();
@@ -153,23 +155,9 @@ class TradingWeekTest {
     }
 
     private List<String> exportFills(LocalDate date) {
-        List<List<String>> rows = runCommand(cluster, "export", "trades", "--date", date.toString())
-                .assertExitCode(0)
-                .lines()
-                .map(line -> List.of(line.split(",", -1)))
-                .toList();
-        return rows.stream()
-                .skip(1)
-                .map(row -> Stream.of(
-                                "exec_id",
-                                "order_id",
-                                "cl_ord_id",
-                                "symbol",
-                                "side",
-                                "last_price",
-                                "last_quantity",
-                                "regulatory_fields")
-                        .map(column -> row.get(rows.getFirst().indexOf(column)))
+        return runCommand(cluster, "export", "trades", "--format=jsonl", "--date=" + date).parseJsonLines().stream()
+                .map(row -> EXPORT_COLUMNS.stream()
+                        .map(column -> row.get(column).asText())
                         .collect(Collectors.joining(" ")))
                 .toList();
     }

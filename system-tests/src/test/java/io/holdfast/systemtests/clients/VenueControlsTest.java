@@ -175,6 +175,7 @@ class VenueControlsTest {
             try {
                 broker.expectResponse(
                         formatCancel("C", "?", symbol).replace("41=?", orderId), "150=6|151=7|" + orderId);
+                broker.expectResponse("35=g|335=Q|263=0", "35=j|372=g|379=Q|380=4");
             } finally {
                 cluster.startAllNodes();
             }

@@ -57,6 +57,13 @@ class BenchTest {
     }
 
     @Test
+    void measuresWithTheControlsOn(@TempDir Path directory) {
+        CommandRun run = SmallVenue.runCommand("bench steady --controls --duration 1 --warm-up 1", directory);
+
+        assertThat(run.assertExitCode(0)).contains("steady.violations 0");
+    }
+
+    @Test
     void drivesMatchersWithoutGateways(@TempDir Path directory) {
         CommandRun run = SmallVenue.runCommand("bench matcher-rate --duration 0.1 --warm-up 0.1", directory);
 
