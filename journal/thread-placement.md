@@ -1,0 +1,64 @@
+# Cores for the threads that an order waits for
+
+## Problem
+
+On one machine a failover took 20 ms, and equally long windows without a fault 17. So the protocol could gain little until the
+ordinary tail was explained. All figures are at 150,000 requests/s on one 32-vCPU virtual machine, and in ms.
+
+`perf record -e sched:sched_switch,sched:sched_waking` ran for 3 s, while 8.5 cores were idle:
+
+| threads | waits for a core of over 1 ms | longest | mostly behind |
+| --- | --- | --- | --- |
+| The 12 gateway loops, which blocked | 172 | 17 | The generator's spinning threads, and each other |
+| The 5 log writers | 83 | 8.8 | The thread that touches new pages, and the loops |
+| The 7 matcher loops, which spun | 1 | 4.2 | |
+
+A spinning thread is never woken, so it is never queued behind another. The first touch of a huge page stops its virtual core
+for milliseconds while the host backs it, and this kernel does not preempt a page fault.
+
+## Options
+
+A script changed the threads' affinity and policy every 1.25 s within one run, five times for each option. The figure is the
+median over periods of 10 ms of the period's worst wait.
+
+| option | first run | second run |
+| --- | --- | --- |
+| Nothing | 7.9 | 8.7 |
+| Slices of 0.1 ms and nice -15 for gateways and log writers | 7.4 | |
+| Short slices for all threads | 7.3 | |
+| SCHED_FIFO for gateways and log writers; it starves the generator | 37 | |
+| Background threads on four cores of their own | 6.4 | |
+| A set of cores for each kind of thread | 4.5 | |
+| One fixed core for each gateway and generator thread | 3.0 | 3.3 |
+| The same, with the generator free | | 4.7 |
+| Gateways spin | | 6.2 |
+| **Gateways spin; sets for loops, log writers and the rest; the generator free** | | 3.3 |
+| Gateways spin on fixed cores | | 3.4 |
+
+Sets need no agreement between processes. Two clusters or containers on one machine choose the same sets, and the kernel
+spreads their threads, whereas two spinning threads on one fixed core would each lose half of the time.
+
+Spinning needs 12 cores for the gateways instead of 7. So a gateway stops when its loop waits in a run queue for a tenth of
+2 s. The first version counted idle nodes too and waited only 1 s, and the compilers of a starting cluster then switched it off for 20 s.
+
+## The follower's shared thread
+
+Timestamps inside the nodes showed that a follower stopped spinning after 1 ms of the leader's silence. It woke the threads
+of consensus and I/O just before the election, and one candidate's status reached the gateways 4.2 ms after it was queued. The
+shared thread now spins through 30 ms of silence, and returns a loop only once that loop's own thread runs.
+
+## Result
+
+Three alternating runs of `holdfast bench steady failover --share-cluster --fault-kinds pause --faults 8`. The new code also has a
+minimum timeout of 3 ms instead of 5, and a generator with five threads instead of eight. The first pair had steal time.
+
+| | a292225 | 4c6d3ad |
+| --- | --- | --- |
+| p99 | 21, 13, 8.8 | 17, 3.0, 4.6 |
+| Median window without a fault | 18, 16, 14 | 5.4, 4.1, 4.9 |
+| Median pause | 25, 21, 18 | 16, 13, 12 |
+
+## What is left
+
+A block trace showed the one disk busy for 85% of the time. About 38 requests a second took 1 to 5 ms, of every kind in
+proportion to its share, so the host probably did not run the device's thread then. One discard in eight took over 1 ms.
