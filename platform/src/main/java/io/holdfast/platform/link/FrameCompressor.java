@@ -4,26 +4,27 @@ import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdCompressCtx;
 import com.github.luben.zstd.ZstdDecompressCtx;
 import com.github.luben.zstd.ZstdException;
+import java.lang.ref.Cleaner;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
 
 /**
- * Converts between whole {@link Frames} and the Zstandard data of a block. Blocks are independent, so the links of a thread
- * share one instance. Each result is in {@link #getOutput} until the next call. See journal/link-compression.md.
+ * Converts between whole {@link Frames} and the Zstandard data of a block. Blocks are independent, so the links of an event
+ * loop share one instance. Each result is in {@link #getOutput} until the next call. See journal/link-compression.md.
  */
 final class FrameCompressor {
     private static final int COMPRESSION_LEVEL = 1;
-    private static final ThreadLocal<FrameCompressor> INSTANCES = ThreadLocal.withInitial(FrameCompressor::new);
+    private static final Cleaner CLEANER = Cleaner.create();
 
     private final ZstdCompressCtx compressor = new ZstdCompressCtx().setLevel(COMPRESSION_LEVEL);
     private final ZstdDecompressCtx decompressor = new ZstdDecompressCtx();
     private final ExpandableArrayBuffer input = new ExpandableArrayBuffer();
     private final ExpandableArrayBuffer output = new ExpandableArrayBuffer();
 
-    private FrameCompressor() {}
-
-    static FrameCompressor getInstance() {
-        return INSTANCES.get();
+    /** A simulated node crashes without closing anything, so the collector frees the native memory. */
+    FrameCompressor() {
+        CLEANER.register(this, compressor::close);
+        CLEANER.register(this, decompressor::close);
     }
 
     DirectBuffer getOutput() {

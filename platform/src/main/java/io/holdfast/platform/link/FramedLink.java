@@ -9,6 +9,7 @@ import io.holdfast.platform.Connection;
 import io.holdfast.platform.ConnectionHandler;
 import io.holdfast.platform.Environment;
 import io.holdfast.platform.NodeId;
+import java.util.function.Supplier;
 import java.util.zip.CRC32C;
 import org.agrona.BitUtil;
 import org.agrona.DirectBuffer;
@@ -38,6 +39,7 @@ final class FramedLink implements Link, ConnectionHandler {
     private final SendQueue sendQueue;
     private final UnsafeBuffer input;
     private final CRC32C crc = new CRC32C();
+    private final Supplier<FrameCompressor> compressorSource;
     private final boolean isCompressed;
 
     /** The length of the frames at the end of the send queue that the next block will hold. */
@@ -60,13 +62,17 @@ final class FramedLink implements Link, ConnectionHandler {
             Connection connection,
             PeerHello peer,
             LinkHandler handler,
-            LinkTransport.Options options) {
+            LinkTransport.Options options,
+            Supplier<FrameCompressor> compressorSource) {
+        this.compressorSource = compressorSource;
         this.environment = environment;
         this.connection = connection;
         this.peer = peer;
         this.handler = handler;
         this.livenessTimeoutNs = options.livenessTimeoutNs();
-        this.isCompressed = options.isCompressed() && peer.maxVersion() >= Frames.FIRST_VERSION_WITH_BLOCKS;
+        this.isCompressed = options.isCompressed()
+                && peer.nodeId().kind() != NodeId.Kind.OPERATOR
+                && peer.maxVersion() >= Frames.FIRST_VERSION_WITH_BLOCKS;
         this.sendQueue = new SendQueue(options.initialBufferBytes(), options.maxSendBufferBytes());
         this.input = new UnsafeBuffer(new byte[options.initialBufferBytes()]);
         this.lastReceiveNs = environment.getClock().getNanoTime();
@@ -241,14 +247,14 @@ final class FramedLink implements Link, ConnectionHandler {
 
     private void finishBlock() {
         if (openBlockLength >= MIN_COMPRESSED_LENGTH) {
-            FrameCompressor.getInstance().compressTail(sendQueue, openBlockLength);
+            compressorSource.get().compressTail(sendQueue, openBlockLength);
         }
         openBlockLength = 0;
     }
 
     /** Replaces the block at the start of the input by its frames. */
     private void expandBlock(int dataLength) {
-        FrameCompressor compressor = FrameCompressor.getInstance();
+        FrameCompressor compressor = compressorSource.get();
         int framesLength = compressor.expandBlock(input.byteArray(), inputStart + PREFIX_LENGTH, dataLength);
         if (framesLength == Frames.DAMAGED) {
             closeDamaged("compressed form");

@@ -19,6 +19,7 @@ public final class LinkGroup implements Agent {
     private final LinkTransport.Options options;
     private final List<FramedLink> links = new ArrayList<>();
     private final Consumer<NodeId> closeListener;
+    private @Nullable FrameCompressor compressor;
     private long nextTimerNs = Long.MIN_VALUE;
 
     LinkGroup(Environment environment, LinkTransport.Options options, Consumer<NodeId> closeListener) {
@@ -64,7 +65,7 @@ public final class LinkGroup implements Agent {
             olderLink.reportIfClosed();
             closeListener.accept(peer);
         }
-        FramedLink link = new FramedLink(environment, connection, hello, handler, options);
+        FramedLink link = new FramedLink(environment, connection, hello, handler, options, this::getCompressor);
         links.add(link);
         handler.onLinkOpened(link);
         return link;
@@ -76,6 +77,14 @@ public final class LinkGroup implements Agent {
 
     void closeLinks(Predicate<Link> isSelected, String reason) {
         links.stream().filter(isSelected).forEach(link -> link.close(reason));
+    }
+
+    /** A process that meets no block never loads the native library. */
+    private FrameCompressor getCompressor() {
+        if (compressor == null) {
+            compressor = new FrameCompressor();
+        }
+        return compressor;
     }
 
     private @Nullable FramedLink findLink(NodeId peer) {
