@@ -55,7 +55,7 @@ class StoppedClusterTest {
     void explainsInvalidArgumentsInOneLine() {
         runCommand("init", "--dir", directory.resolve("new"), "--matchers", 2)
                 .assertFailure(INVALID_INPUT, "1, 3, 5 or 7");
-        runCommand("status").assertFailure(INVALID_INPUT, "--config");
+        runCommand("status").assertFailure(INVALID_INPUT, "cluster.toml");
         runCommand("local").assertFailure(INVALID_INPUT, "holdfast local --help");
         runCommand("status", "--config", directory.resolve("absent")).assertFailure(INVALID_INPUT, "no such file");
         runCommand("local", "start", "--dir", directory, "matcher-3").assertFailure(INVALID_INPUT, "'matcher-3'");
