@@ -47,6 +47,19 @@ Timestamps inside the nodes showed that a follower stopped spinning after 1 ms o
 of consensus and I/O just before the election, and one candidate's status reached the gateways 4.2 ms after it was queued. The
 shared thread now spins through 30 ms of silence, and returns a loop only once that loop's own thread runs.
 
+That left the new leader on one thread while it applied the inherited entries, at 5 to 7 µs an order with their socket writes.
+So the successor now keeps three threads, which costs two more cores. The setting alternated over 23 pauses of one run:
+
+| the successor | median pause | median first commit | worst wait of the next 100 ms |
+| --- | --- | --- | --- |
+| Shares one thread | 15.3 | 3.4 | 23 |
+| **Has three threads** | 12.4 | 1.7 | 10 |
+
+A watchdog in that run printed the stack of every loop that stalled for 2.5 ms. Safepoints took under 0.6 ms, which had been the
+first guess. The generator's threads stalled for up to 16 ms whenever Linux put one on a log writers' core, so `holdfast bench`
+keeps them on the loop cores. The matchers' stalls were at random instructions, mostly on cores that had just been idle, and
+are probably the host's.
+
 ## Result
 
 Three alternating runs of `holdfast bench steady failover --share-cluster --fault-kinds pause --faults 8`. The new code also has a

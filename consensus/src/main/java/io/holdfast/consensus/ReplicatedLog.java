@@ -93,6 +93,11 @@ public interface ReplicatedLog extends Agent, LinkHandler {
         return 0;
     }
 
+    /** Tells whether the latest leader has designated this member to follow it. */
+    default boolean isSuccessor() {
+        return false;
+    }
+
     /** Replaces the gateways that the recovery gate waits for by those below {@code idCount} that are not retired. */
     default void setClients(int idCount, BitSet retiredIds) {}
 

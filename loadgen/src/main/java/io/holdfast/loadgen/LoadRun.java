@@ -24,6 +24,8 @@ import org.jspecify.annotations.Nullable;
 
 /** One load run against a live venue. One thread controls it; {@link #markFault} may be called from any thread. */
 public final class LoadRun implements AutoCloseable {
+    public static final String THREAD_NAME_PREFIX = "brokers-";
+
     private static final double REQUESTS_PER_SECOND_PER_THREAD = 30_000;
     private static final double TLS_REQUESTS_PER_SECOND_PER_THREAD = 22_000;
     private static final int MAX_AUTOMATIC_THREAD_COUNT = 10;
@@ -180,7 +182,8 @@ public final class LoadRun implements AutoCloseable {
         };
         loops.add(loop);
         loopExits.add(CompletableFuture.runAsync(
-                        task, Thread.ofPlatform().name("brokers-" + index).daemon()::start)
+                        task,
+                        Thread.ofPlatform().name(THREAD_NAME_PREFIX + index).daemon()::start)
                 .exceptionally(cause -> {
                     failure.compareAndSet(null, cause);
                     return null;

@@ -207,6 +207,10 @@ final class EngineAgent implements Agent {
         return appendedReportCount;
     }
 
+    boolean isSuccessor() {
+        return log.getStatus().isSuccessor();
+    }
+
     /** Returns the handler through which the I/O loop passes the links of gateways and operators. */
     LinkForwarder getClientForwarder() {
         return clientBridge.getForwarder();

@@ -149,6 +149,7 @@ public final class MatcherNode implements Agent {
         for (int i = 0; i < localAgents.size(); i++) {
             workCount += localAgents.get(i).doWork(nowNs);
         }
+        spinController.setSuccessor(engine.isSuccessor());
         spinController.updateOrderFlow(engine.getAppendedReportCount(), nowNs);
         return workCount;
     }

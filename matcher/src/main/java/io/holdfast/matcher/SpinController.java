@@ -6,6 +6,7 @@ import io.holdfast.protocol.sbe.NodeState;
 /**
  * Decides on the engine loop which of a matcher's loops may spin. None does while no orders flow, although the sessions'
  * heartbeats keep the log busy. No order waits for a follower's engine or I/O, so they block or share one thread with consensus.
+ * The successor does not share, because it would then drain a failover's backlog on that one thread.
  */
 final class SpinController {
     /** Longer than any election. */
@@ -16,6 +17,7 @@ final class SpinController {
     private final Environment ioLoop;
     private final boolean sharesFollowerThread;
     private boolean isLeaderOrCandidate;
+    private boolean isSuccessor;
     private boolean hasOrderFlow;
     private long lastReportCount;
     private long lastReportNs;
@@ -33,6 +35,13 @@ final class SpinController {
         configureLoops();
     }
 
+    void setSuccessor(boolean isDesignated) {
+        if (isSuccessor != isDesignated) {
+            isSuccessor = isDesignated;
+            configureLoops();
+        }
+    }
+
     void updateOrderFlow(long reportCount, long nowNs) {
         boolean hasNewReports = reportCount != lastReportCount;
         lastReportCount = reportCount;
@@ -44,7 +53,8 @@ final class SpinController {
     }
 
     private void configureLoops() {
-        boolean needsOwnThreads = isLeaderOrCandidate || engineLoop.equals(consensusLoop);
+        boolean needsOwnThreads =
+                isLeaderOrCandidate || (isSuccessor && sharesFollowerThread) || engineLoop.equals(consensusLoop);
         boolean maySpin = hasOrderFlow;
         engineLoop.setThreadShared(sharesFollowerThread && !needsOwnThreads);
         engineLoop.setSpinEnabled(maySpin && (sharesFollowerThread || needsOwnThreads));

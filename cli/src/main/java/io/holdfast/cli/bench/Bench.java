@@ -2,8 +2,11 @@ package io.holdfast.cli.bench;
 
 import io.holdfast.cli.CommandException;
 import io.holdfast.cli.chaos.FaultFiles;
+import io.holdfast.cli.node.ThreadPlacement;
 import io.holdfast.cli.testbed.ActiveLoad;
 import io.holdfast.cli.testbed.TemporaryCluster;
+import io.holdfast.loadgen.LoadRun;
+import io.holdfast.loadgen.broker.Phase;
 import io.holdfast.loadgen.check.Counter;
 import io.holdfast.loadgen.options.LoadOptions;
 import io.holdfast.loadgen.options.SessionSettings;
@@ -137,6 +140,9 @@ final class Bench implements AutoCloseable {
             Figures figures, LoadOptions.Builder plan, Consumer<Steps> steps, Consumer<LoadResult> validator) {
         LoadOptions loadOptions = plan.build();
         try (ActiveLoad load = new ActiveLoad(loadOptions)) {
+            load.waitUntilPhase(Phase.WARM_UP);
+            // On a core of the log writers or background threads, a generator thread stalls for milliseconds.
+            ThreadPlacement.placeBesideLoops(getCluster().getNodes().getConfig(), LoadRun.THREAD_NAME_PREFIX);
             load.waitUntilTimed();
             hasRestingOrders |= loadOptions.restingOrderCount() > 0;
             long startTerm = getTerm();

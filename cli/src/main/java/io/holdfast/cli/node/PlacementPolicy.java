@@ -12,6 +12,9 @@ final class PlacementPolicy {
     /** A restart or the recovery from an outage oversubscribes the machine for a shorter time. */
     private static final int MAX_DELAYED_SAMPLE_COUNT = 8;
 
+    /** Each change moves threads between cores, so a short pause causes none. */
+    private static final int MAX_IDLE_SAMPLE_COUNT = 20;
+
     private static final int MIN_BACKOFF_SAMPLE_COUNT = 8;
     private static final int MAX_BACKOFF_SAMPLE_COUNT = 1200;
 
@@ -23,6 +26,7 @@ final class PlacementPolicy {
         CONTENDED
     }
 
+    private int remainingDedicatedCount;
     private int delayedSampleCount;
     private int remainingBackoffCount;
     private int nextBackoffCount = MIN_BACKOFF_SAMPLE_COUNT;
@@ -43,6 +47,7 @@ final class PlacementPolicy {
             return State.CONTENDED;
         }
         nextBackoffCount = Math.max(MIN_BACKOFF_SAMPLE_COUNT, nextBackoffCount - 1);
-        return isBusy ? State.DEDICATED : State.IDLE;
+        remainingDedicatedCount = isBusy ? MAX_IDLE_SAMPLE_COUNT : Math.max(0, remainingDedicatedCount - 1);
+        return remainingDedicatedCount > 0 ? State.DEDICATED : State.IDLE;
     }
 }

@@ -24,7 +24,7 @@ import org.slf4j.LoggerFactory;
  * Keeps a busy node's threads on their {@link CoreSets}. Otherwise Linux often queues a woken thread behind a running one
  * for milliseconds, even while other cores are idle. See journal/thread-placement.md.
  */
-final class ThreadPlacement {
+public final class ThreadPlacement {
     private static final Logger LOG = LoggerFactory.getLogger(ThreadPlacement.class);
     private static final File THREAD_DIRECTORY = new File("/proc/self/task");
 
@@ -49,6 +49,20 @@ final class ThreadPlacement {
                     .start(() -> placement.placeForEver(matcherCount, gatewayCount));
         } catch (IOException e) {
             logFailure(e);
+        }
+    }
+
+    /** Moves this process's threads whose names start with {@code namePrefix} to the loop cores of a cluster on this host. */
+    public static void placeBesideLoops(ClusterConfig config, String namePrefix) {
+        List<String> threadIds = listThreadIds().stream()
+                .filter(threadId -> readName(threadId).startsWith(namePrefix))
+                .toList();
+        for (String threadId : threadIds) {
+            CoreSets.divideCores(
+                            CpuAffinity.getCores(0),
+                            config.matchers().size(),
+                            config.gateways().size())
+                    .ifPresent(sets -> CpuAffinity.setCores(Integer.parseInt(threadId), sets.loopCores()));
         }
     }
 

@@ -24,9 +24,9 @@ class ThreadPlacementTest {
 
     @Test
     void dividesNoCoresUnlessEveryLoopGetsOne() {
-        assertThat(CoreSets.divideCores(listCores(23), 5, 12)).isEmpty();
-        assertThat(CoreSets.divideCores(listCores(24), 5, 12).orElseThrow().loopCores())
-                .hasSize(20);
+        assertThat(CoreSets.divideCores(listCores(25), 5, 12)).isEmpty();
+        assertThat(CoreSets.divideCores(listCores(26), 5, 12).orElseThrow().loopCores())
+                .hasSize(22);
     }
 
     @Test
@@ -49,6 +49,7 @@ class ThreadPlacementTest {
     void dedicatesCoresOnlyWhileTheLoopIsBusy() {
         assertThat(addSamples(1, 0.05, 0)).containsOnly(State.IDLE);
         assertThat(addSamples(1, 0.99, 0.01)).containsOnly(State.DEDICATED);
+        assertThat(addSamples(19, 0.05, 0)).containsOnly(State.DEDICATED);
         assertThat(addSamples(1, 0.05, 0)).containsOnly(State.IDLE);
     }
 

@@ -271,6 +271,11 @@ public final class RaftLog implements ReplicatedLog {
     }
 
     @Override
+    public boolean isSuccessor() {
+        return replica.successorIndex == config.selfIndex();
+    }
+
+    @Override
     public void setClients(int idCount, BitSet retiredIds) {
         witnesses.setClients(idCount, retiredIds);
     }

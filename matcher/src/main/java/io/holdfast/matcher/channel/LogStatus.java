@@ -18,11 +18,12 @@ public record LogStatus(
         long agreedTimeNs,
         long clockSkewNs,
         int healthySet,
+        boolean isSuccessor,
         @Nullable String damage,
         @Nullable String waitReason,
         @Nullable String stallReason) {
-    static final LogStatus INITIAL =
-            new LogStatus(0, ReplicatedLog.NO_NODE, 0, 0, 0, ReplicatedLog.NO_TIME, 0, 0, null, null, null);
+    static final LogStatus INITIAL = new LogStatus(
+            0, ReplicatedLog.NO_NODE, 0, 0, 0, ReplicatedLog.NO_TIME, 0, 0, /* isSuccessor= */ false, null, null, null);
 
     public static LogStatus sampleLog(ReplicatedLog log, @Nullable String stallReason, long nowNs) {
         return new LogStatus(
@@ -34,6 +35,7 @@ public record LogStatus(
                 log.getAgreedTimeNs(),
                 log.getClockSkewNs(),
                 log.getHealthySet(),
+                log.isSuccessor(),
                 log.getDamage(),
                 log.findWaitReason(),
                 stallReason);
