@@ -57,7 +57,7 @@ final class MultiSymbolLog {
         }
         entries.add(TestMessages.encodeItems(TestMessages.encodeMessage(buffer -> new DefineFirmEncoder()
                 .wrapAndApplyHeader(buffer, 0, new MessageHeaderEncoder())
-                .maxOpenNotional(10_000)
+                .maxOpenNotional(3_000)
                 .firm("F0")
                 .limit())));
 
@@ -152,7 +152,7 @@ final class MultiSymbolLog {
     private Order drawNewOrder() {
         return new Order(
                 "",
-                isRare() ? SYMBOL_COUNT : random.nextInt(SYMBOL_COUNT),
+                random.nextInt(random.nextBoolean() ? SYMBOL_COUNT : SYMBOL_COUNT + 1),
                 random.nextBoolean() ? '1' : '2',
                 TIMES_IN_FORCE.get(random.nextInt(TIMES_IN_FORCE.size())));
     }

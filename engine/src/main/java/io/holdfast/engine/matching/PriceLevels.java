@@ -52,12 +52,7 @@ final class PriceLevels {
                 new Counters(memory)::getSkippedOrderIdCount);
     }
 
-    /** For levels that have no {@link LevelRuns}. */
-    PriceLevels(BiFunction<String, Integer, RecordPool> poolFactory) {
-        this(poolFactory, () -> 0);
-    }
-
-    private PriceLevels(BiFunction<String, Integer, RecordPool> poolFactory, LongSupplier skippedOrderIdCount) {
+    PriceLevels(BiFunction<String, Integer, RecordPool> poolFactory, LongSupplier skippedOrderIdCount) {
         levels = poolFactory.apply("matching.levels", LEVEL_SIZE);
         nodes = poolFactory.apply("matching.levelNodes", NODE_SIZE);
         this.skippedOrderIdCount = skippedOrderIdCount;

@@ -16,6 +16,7 @@ final class ShardRecorder implements ReportSink {
     // Copies, because the match thread keeps writing to the cache line of the counters.
     private int day;
     private long endOfDayBarrier;
+    private long skippedOrderIdCount;
 
     /** Which shard gets which record depends on their timing. No report depends on a level's or a node's handle. */
     private static final class LockedPool extends RecordPool {
@@ -47,7 +48,8 @@ final class ShardRecorder implements ReportSink {
         state = new MatchingState(
                 shared,
                 memory.getCacheMemory(),
-                new PriceLevels((name, recordSize) -> new LockedPool(memory, name, recordSize)),
+                new PriceLevels(
+                        (name, recordSize) -> new LockedPool(memory, name, recordSize), () -> skippedOrderIdCount),
                 createCounters(memory),
                 createSessionOrders(memory, shared),
                 createFirms(memory, shared),
@@ -59,6 +61,7 @@ final class ShardRecorder implements ReportSink {
         output.clear();
         day = sharedCounters.getDay();
         endOfDayBarrier = sharedCounters.getEndOfDayBarrier();
+        skippedOrderIdCount = sharedCounters.getSkippedOrderIdCount();
     }
 
     /** Sets the ClOrdID that the match thread has stored for the next amendment. */
