@@ -63,6 +63,9 @@ final class BenchOptions {
     @Option(names = "--failure-timeout", paramLabel = "MS", description = "Sets [replication] min_failure_timeout_ms.")
     private @Nullable Integer failureTimeoutMs;
 
+    @Option(names = "--snapshot-threshold", paramLabel = "MIB", description = "Sets [replication] snapshot_threshold_mib.")
+    private @Nullable Integer snapshotThresholdMib;
+
     @Option(
             names = "--fault-time",
             paramLabel = "TIME",
@@ -125,6 +128,7 @@ final class BenchOptions {
         if (failureTimeoutMs != null) {
             checkPositive("--failure-timeout", failureTimeoutMs);
         }
+        if (snapshotThresholdMib != null) { checkPositive("--snapshot-threshold", snapshotThresholdMib); }
         checkPositive("--day-reports", dayReportCount);
         checkPositive("--mass-orders", massOrderCount);
         checkPositive("--flood-time in milliseconds", floodTime.toMillis());
@@ -138,7 +142,9 @@ final class BenchOptions {
     /** Returns the tables to append to cluster.toml. */
     String formatSettings(@Nullable Long defaultMemoryBudgetMib) {
         Long memoryMib = memoryBudgetMib == null ? defaultMemoryBudgetMib : memoryBudgetMib;
-        return (failureTimeoutMs == null ? "" : "\n[replication]\nmin_failure_timeout_ms = " + failureTimeoutMs + "\n")
+        return (failureTimeoutMs == null && snapshotThresholdMib == null ? "" : "\n[replication]\n")
+                + (failureTimeoutMs == null ? "" : "min_failure_timeout_ms = " + failureTimeoutMs + "\n")
+                + (snapshotThresholdMib == null ? "" : "snapshot_threshold_mib = " + snapshotThresholdMib + "\n")
                 + (memoryMib == null && diskBudgetMib == null ? "" : "\n[storage]\n")
                 + (memoryMib == null ? "" : "memory_budget_mib = " + memoryMib + "\n")
                 + (diskBudgetMib == null ? "" : "disk_budget_mib = " + diskBudgetMib + "\n");

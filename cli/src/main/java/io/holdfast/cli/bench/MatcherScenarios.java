@@ -22,7 +22,7 @@ final class MatcherScenarios {
     private static final String TRANSFER = "transfer";
     private static final String TERMINATE = "sigterm";
     private static final String SNAPSHOT = "snapshot";
-    private static final Pattern SNAPSHOT_LINE = Pattern.compile("Snapshot at entry \\d+ has");
+    private static final Pattern SNAPSHOT_LINE = Pattern.compile("Snapshot at entry \\d+ has .* starts after entry (\\d+)");
     private static final int FOLLOWER_FAULT_KIND_COUNT = 3;
     private static final Duration HANDOVER_WINDOW = LeaderFault.KILL.getWindow();
     private static final Target HANDOVER_MS = Target.atMost(5);
@@ -70,7 +70,7 @@ final class MatcherScenarios {
                         steps.runStep("wipe", () -> cluster.getNodes().wipeNode(follower));
                         steps.recoverMatcher(REPLACE, follower);
                     }
-                    default -> steps.runStep(SNAPSHOT, () -> takeSnapshots(cluster));
+                    default -> steps.runStep(SNAPSHOT, () -> takeSnapshots(cluster, cluster.listMatchers()));
                 }
             }
         });
@@ -90,10 +90,10 @@ final class MatcherScenarios {
         return follower;
     }
 
-    static void takeSnapshots(TemporaryCluster cluster) {
+    static void takeSnapshots(TemporaryCluster cluster, List<NodeId> matchers) {
         Map<NodeId, Long> initialCounts = new HashMap<>();
-        for (NodeId matcher : cluster.listMatchers()) {
-            initialCounts.put(matcher, countSnapshots(cluster, matcher));
+        for (NodeId matcher : matchers) {
+ initialCounts.put(matcher, countSnapshots(cluster, matcher));
             cluster.getNodes().getClient().sendCommand(matcher, Requests.createTakeSnapshot(), "the snapshot");
         }
         initialCounts.forEach((matcher, count) -> {
@@ -101,6 +101,11 @@ final class MatcherScenarios {
                 throw new CommandException(matcher + " has not finished its snapshot");
             }
         });
+    }
+
+    /** Returns the last entry that {@code matcher} has dropped from its log. */
+    static long readBaseIndex(TemporaryCluster cluster, NodeId matcher) {
+        return SNAPSHOT_LINE.matcher(cluster.readLog(matcher)).results().mapToLong(line -> Long.parseLong(line.group(1))).max().orElse(0);
     }
 
     private static long countSnapshots(TemporaryCluster cluster, NodeId matcher) {

@@ -1,5 +1,6 @@
 package io.holdfast.cli.bench;
 
+import io.holdfast.cli.chaos.MachineFaults;
 import io.holdfast.cli.CommandException;
 import io.holdfast.cli.Polling;
 import io.holdfast.cli.local.LocalCluster;
@@ -31,6 +32,7 @@ final class RestartScenarios {
     private static final int FAULT_TIME_COUNT = 12;
     private static final int MAX_KILL_COUNT = 3;
     private static final double LONG_DAY_FACTOR = 10.0 / 3;
+    private static final double LAGGING_BUDGET_FRACTION = 0.85;
     private static final Target P99_RATIO = Target.atMost(1.5);
 
     /** The seconds from a matcher's start until its log, and until its engine, had caught up. */
@@ -41,9 +43,7 @@ final class RestartScenarios {
     /** At the peak rate, in turn: followers restart, one starts empty, and all matchers take a snapshot. */
     static void runRestarts(Bench bench, Figures figures) {
         TemporaryCluster cluster = bench.getCluster();
-        LoadOptions.Builder plan = bench.planLoadForFaults(FAULT_TIME_COUNT)
-                .setWarmUp(bench.options.getLoadTime(bench.options.dayReportCount));
-        bench.measureLoad(figures, plan, steps -> {
+        bench.measureLoad(figures, planFullDay(bench), steps -> {
             List<Recovery> restarts = new ArrayList<>();
             while (restarts.size() < Math.min(MAX_KILL_COUNT, bench.options.faultCount)) {
                 restarts.add(recoverMatcher(cluster, steps, MatcherScenarios.killFollower(cluster, steps)));
@@ -51,7 +51,7 @@ final class RestartScenarios {
             NodeId emptyMatcher = MatcherScenarios.killFollower(cluster, steps);
             steps.runStep("wipe", () -> cluster.getNodes().wipeNode(emptyMatcher));
             Recovery replacement = recoverMatcher(cluster, steps, emptyMatcher);
-            LatencyWindow snapshots = steps.timeWindow(() -> MatcherScenarios.takeSnapshots(cluster));
+            LatencyWindow snapshots = steps.timeWindow(() -> MatcherScenarios.takeSnapshots(cluster, cluster.listMatchers()));
             LatencyWindow steady = steps.timeWindow(() -> Polling.sleepFor(STEADY_DURATION));
             steps.addAnalysis((recording, _) -> {
                 double steadyMs = steady.summarizeLatency(recording.sessions()).p99Us() / 1e3;
@@ -95,14 +95,40 @@ final class RestartScenarios {
             figures.markInvalid(refusalCount + " refused orders");
         }
         figures.addMaximum("lead_s", measurement.getDurationsS(RESTART), null);
-        ResourceUsage usage = new ResourceUsage(bench.getCluster());
-        usage.addStateFigures(figures);
-        Map<String, Double> metrics =
-                usage.readMetrics(bench.getCluster().getNodes().getClient().findLeader());
+        new ResourceUsage(bench.getCluster()).addStateFigures(figures);
         for (String name : List.of("budget", "budget_used")) {
-            double bytes = Objects.requireNonNull(metrics.get("holdfast_" + name + "_bytes{resource=\"disk\"}"));
-            figures.addDiagnostic("disk_" + name + "_mb", Math.rint(bytes / 1e6));
+            figures.addDiagnostic("disk_" + name + "_mb", Math.rint(readDiskMetric(bench.getCluster(), name) / 1e6));
         }
+    }
+
+    /** A follower misses so much that it needs a peer's snapshot, and returns on a disk that the state has nearly outgrown. */
+    static void runLaggingMatcher(Bench bench, Figures figures) {
+        TemporaryCluster cluster = bench.getCluster();
+        bench.measureLoad(figures, planFullDay(bench), steps -> {
+            NodeId laggingMatcher = MatcherScenarios.killFollower(cluster, steps);
+            ClusterStatus status = cluster.getNodes().getClient().queryMatchers();
+            long missedIndex = status.nodes().stream().mapToLong(NodeStatus::commitIndex).max().orElseThrow();
+            List<NodeId> peers = new ArrayList<>(cluster.listMatchers());
+            peers.remove(laggingMatcher);
+            while (!peers.isEmpty()) {
+                steps.runStep("snapshot", () -> MatcherScenarios.takeSnapshots(cluster, peers));
+                peers.removeIf(peer -> MatcherScenarios.readBaseIndex(cluster, peer) > missedIndex);
+            }
+            long capacityBytes = (long) (readDiskMetric(cluster, "budget_used") / LAGGING_BUDGET_FRACTION);
+            figures.addFigure("disk_capacity_mb", Math.rint(capacityBytes / 1e6));
+            bench.getFaultFiles().replaceFaults(List.of(laggingMatcher), MachineFaults.NONE.withDiskCapacity(capacityBytes));
+            figures.addFigure("lead_s", recoverMatcher(cluster, steps, laggingMatcher).leadS());
+            bench.getFaultFiles().replaceFaults(List.of(laggingMatcher), MachineFaults.NONE);
+        });
+    }
+
+    private static LoadOptions.Builder planFullDay(Bench bench) {
+        return bench.planLoadForFaults(FAULT_TIME_COUNT).setWarmUp(bench.options.getLoadTime(bench.options.dayReportCount));
+    }
+
+    private static double readDiskMetric(TemporaryCluster cluster, String name) {
+        NodeId leader = cluster.getNodes().getClient().findLeader();
+        return new ResourceUsage(cluster).readMetric(leader, "holdfast_" + name + "_bytes{resource=\"disk\"}");
     }
 
     private static Recovery recoverMatcher(TemporaryCluster cluster, Steps steps, NodeId matcher) {

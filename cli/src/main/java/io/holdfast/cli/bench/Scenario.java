@@ -40,6 +40,7 @@ enum Scenario {
     GATEWAY_DRAIN(DrainScenario::runDrains),
     CLUSTER_RESTART(GatewayScenarios::runClusterRestart),
     RESTARTS(RestartScenarios::runRestarts),
+    LAGGING_MATCHER(RestartScenarios::runLaggingMatcher),
     LONG_DAY(RestartScenarios::runLongDay),
     MASS_OPERATIONS(PathScenarios::runMassOperations),
     PATHS(PathScenarios::runPaths),
@@ -100,7 +101,7 @@ enum Scenario {
     }
 
     boolean needsFaultFiles() {
-        return !faultKinds.isEmpty() || this == QUIET_FAILOVER;
+        return !faultKinds.isEmpty() || this == QUIET_FAILOVER || this == LAGGING_MATCHER;
     }
 
     void runScenario(Bench bench, Figures figures) {

@@ -66,12 +66,17 @@ final class FaultyDisk implements Disk {
 
     @Override
     public long getUsableBytes() {
-        return target.getUsableBytes();
+        return Math.min(target.getUsableBytes(), measureFreeCapacity());
     }
 
     @Override
     public void dropPageCache() {
         target.dropPageCache();
+    }
+
+    private long measureFreeCapacity() {
+        long capacityBytes = faults.get().diskCapacityBytes();
+        return capacityBytes == Long.MAX_VALUE ? capacityBytes : Math.max(0, capacityBytes - target.getUsedBytes());
     }
 
     private void interceptSync(String path) {
@@ -114,6 +119,11 @@ final class FaultyDisk implements Disk {
         @Override
         public void write(ByteBuffer source, long position) {
             interceptOperation(path, DeviceState.FAILING_WRITES);
+            boolean isLimited = faults.get().diskCapacityBytes() != Long.MAX_VALUE;
+            long growthBytes = isLimited ? position + source.remaining() - file.getSize() : 0;
+            if (growthBytes > 0 && growthBytes > measureFreeCapacity()) {
+                throw new UncheckedIOException(new IOException(path + ": No space left on device (injected)"));
+            }
             file.write(source, position);
         }
 

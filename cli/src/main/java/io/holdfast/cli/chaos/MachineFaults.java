@@ -16,17 +16,17 @@ import java.util.stream.Stream;
  *
  * @param maxClusterVersion the release that the node stands for; it is read only at the start
  * @param syncDelayNs added to each fsync
+ * @param diskCapacityBytes the size of the data directory beyond which a file cannot grow
  * @param startEpochNs when these faults replace the node's previous ones, so that several nodes can change at once
  */
 public record MachineFaults(
         DeviceState deviceState,
         long clockOffsetNs,
         int maxClusterVersion,
-        long syncDelayNs,
-        NetworkFaults network,
+        long syncDelayNs, long diskCapacityBytes, NetworkFaults network,
         long startEpochNs) {
     public static final MachineFaults NONE =
-            new MachineFaults(DeviceState.HEALTHY, 0, ClusterVersion.LATEST, 0, NetworkFaults.NONE, 0);
+            new MachineFaults(DeviceState.HEALTHY, 0, ClusterVersion.LATEST, 0, Long.MAX_VALUE, NetworkFaults.NONE, 0);
 
     /** What the disk does with an operation. */
     public enum DeviceState {
@@ -39,11 +39,15 @@ public record MachineFaults(
     }
 
     public MachineFaults withSyncDelay(Duration delay) {
-        return new MachineFaults(deviceState, clockOffsetNs, maxClusterVersion, delay.toNanos(), network, startEpochNs);
+        return new MachineFaults(deviceState, clockOffsetNs, maxClusterVersion, delay.toNanos(), diskCapacityBytes, network, startEpochNs);
+    }
+
+    public MachineFaults withDiskCapacity(long byteCount) {
+        return new MachineFaults(deviceState, clockOffsetNs, maxClusterVersion, syncDelayNs, byteCount, network, startEpochNs);
     }
 
     public MachineFaults withNetwork(NetworkFaults faults) {
-        return new MachineFaults(deviceState, clockOffsetNs, maxClusterVersion, syncDelayNs, faults, startEpochNs);
+        return new MachineFaults(deviceState, clockOffsetNs, maxClusterVersion, syncDelayNs, diskCapacityBytes, faults, startEpochNs);
     }
 
     static MachineFaults readFile(Path path) {
@@ -53,14 +57,14 @@ public record MachineFaults(
                     DeviceState.valueOf(fields[0]),
                     Long.parseLong(fields[1]),
                     Integer.parseInt(fields[2]),
-                    Long.parseLong(fields[3]),
+                    Long.parseLong(fields[3]), Long.parseLong(fields[4]),
                     new NetworkFaults(
-                            Integer.parseInt(fields[4]),
-                            Boolean.parseBoolean(fields[5]),
+                            Integer.parseInt(fields[5]),
                             Boolean.parseBoolean(fields[6]),
-                            Long.parseLong(fields[7]),
-                            Long.parseLong(fields[8])),
-                    Long.parseLong(fields[9]));
+                            Boolean.parseBoolean(fields[7]),
+                            Long.parseLong(fields[8]),
+                            Long.parseLong(fields[9])),
+                    Long.parseLong(fields[10]));
         } catch (IOException e) {
             throw new UncheckedIOException("cannot read " + path + ": " + e, e);
         }
@@ -73,7 +77,7 @@ public record MachineFaults(
                         deviceState,
                         clockOffsetNs,
                         maxClusterVersion,
-                        syncDelayNs,
+                        syncDelayNs, diskCapacityBytes,
                         network.dialedPort(),
                         network.blocksSending(),
                         network.blocksReceiving(),
@@ -91,18 +95,18 @@ public record MachineFaults(
     }
 
     public MachineFaults withDeviceState(DeviceState state) {
-        return new MachineFaults(state, clockOffsetNs, maxClusterVersion, syncDelayNs, network, startEpochNs);
+        return new MachineFaults(state, clockOffsetNs, maxClusterVersion, syncDelayNs, diskCapacityBytes, network, startEpochNs);
     }
 
     public MachineFaults withClockOffset(Duration offset) {
-        return new MachineFaults(deviceState, offset.toNanos(), maxClusterVersion, syncDelayNs, network, startEpochNs);
+        return new MachineFaults(deviceState, offset.toNanos(), maxClusterVersion, syncDelayNs, diskCapacityBytes, network, startEpochNs);
     }
 
     MachineFaults withMaxClusterVersion(int version) {
-        return new MachineFaults(deviceState, clockOffsetNs, version, syncDelayNs, network, startEpochNs);
+        return new MachineFaults(deviceState, clockOffsetNs, version, syncDelayNs, diskCapacityBytes, network, startEpochNs);
     }
 
     MachineFaults withStartEpochNs(long epochNs) {
-        return new MachineFaults(deviceState, clockOffsetNs, maxClusterVersion, syncDelayNs, network, epochNs);
+        return new MachineFaults(deviceState, clockOffsetNs, maxClusterVersion, syncDelayNs, diskCapacityBytes, network, epochNs);
     }
 }

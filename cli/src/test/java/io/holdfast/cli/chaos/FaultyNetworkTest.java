@@ -119,7 +119,7 @@ class FaultyNetworkTest {
     @Test
     void readsTheFaultsThatWereWritten(@TempDir Path directory) {
         MachineFaults expected =
-                new MachineFaults(MachineFaults.DeviceState.HUNG, 1, 2, 3, new NetworkFaults(4, true, false, 5, 6), 7);
+                new MachineFaults(MachineFaults.DeviceState.HUNG, 1, 2, 3, 8, new NetworkFaults(4, true, false, 5, 6), 7);
         expected.writeFile(directory.resolve("faults"));
         assertThat(MachineFaults.readFile(directory.resolve("faults"))).isEqualTo(expected);
     }

@@ -1,5 +1,7 @@
 package io.holdfast.systemtests.faults;
 
+import java.nio.file.Files;
+import java.io.IOException;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.holdfast.systemtests.fixture.CommandRun;
@@ -61,6 +63,19 @@ class BenchTest {
         CommandRun run = SmallVenue.runCommand("bench steady --controls --duration 1 --warm-up 1", directory);
 
         assertThat(run.assertExitCode(0)).contains("steady.violations 0");
+    }
+
+    @Test
+    void returnsALaggingMatcherOnANearlyFullDisk(@TempDir Path directory, @TempDir Path outputDirectory) throws IOException {
+        CommandRun run = SmallVenue.runCommand(
+                "bench lagging-matcher --day-reports 1000 --snapshot-threshold 1", directory, "--output", outputDirectory.toString());
+
+        assertThat(run.output()).contains("lagging-matcher.violations 0", "lagging-matcher.lead_s ");
+        StringBuilder logs = new StringBuilder();
+        for (int index = 0; index < 3; index++) {
+            logs.append(Files.readString(outputDirectory.resolve("lagging-matcher/matcher-" + index + ".log")));
+        }
+        assertThat(logs).contains("Downloading the snapshot");
     }
 
     @Test
