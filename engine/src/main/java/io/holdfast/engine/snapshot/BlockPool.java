@@ -12,7 +12,10 @@ import java.util.List;
  * a virtual machine can stall while its host takes back much memory at once.
  */
 public final class BlockPool {
-    private static final long TRIM_INTERVAL_NS = 50_000_000;
+    /** Longer than the time between two snapshots at peak flow, each of which would otherwise fault the surplus in again. */
+ private static final long TRIM_DELAY_NS = 120_000_000_000L;
+
+ private static final long TRIM_INTERVAL_NS = 50_000_000;
     private static final int RETAINED_BACKLOG_DIVISOR = 8;
 
     private final ChunkAllocator allocator;
@@ -21,7 +24,8 @@ public final class BlockPool {
     private final List<Chunk> chunks = new ArrayList<>();
     private final Deque<SnapshotBlock> freeBlocks = new ArrayDeque<>();
     private int usedChunkCount;
-    private long nextTrimNs = Long.MIN_VALUE;
+    private long nextTrimNs;
+ private boolean wasUsed;
 
     public BlockPool(ChunkAllocator allocator, SnapshotConfig config) {
         this.allocator = allocator;
@@ -31,7 +35,7 @@ public final class BlockPool {
 
     /** Frees at most one surplus chunk. */
     public void trimPool(long nowNs) {
-        if (chunks.size() > Math.max(retainedChunkCount, usedChunkCount) && nowNs >= nextTrimNs) {
+        if (wasUsed) { wasUsed = false; nextTrimNs = nowNs + TRIM_DELAY_NS; } else if (chunks.size() > Math.max(retainedChunkCount, usedChunkCount) && nowNs >= nextTrimNs) {
             nextTrimNs = nowNs + TRIM_INTERVAL_NS;
             allocator.freeChunk(chunks.removeLast());
         }
@@ -67,5 +71,6 @@ public final class BlockPool {
     void releaseAllBlocks() {
         freeBlocks.clear();
         usedChunkCount = 0;
+ wasUsed = true;
     }
 }

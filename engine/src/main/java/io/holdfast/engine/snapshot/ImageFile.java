@@ -1,5 +1,6 @@
 package io.holdfast.engine.snapshot;
 
+import org.agrona.BufferUtil;
 import io.holdfast.platform.Disk;
 import io.holdfast.platform.DiskFile;
 import io.holdfast.platform.FileExtent;
@@ -20,7 +21,7 @@ public final class ImageFile {
     static final int GROUP_BLOCK_COUNT = 33;
 
     /** With one, the latency of a busy disk limits the read-back. */
-    private static final int BLOCKS_PER_READ = 4;
+    static final int BLOCKS_PER_READ = 4;
 
     private static final Logger LOG = LoggerFactory.getLogger(ImageFile.class);
 
@@ -28,6 +29,7 @@ public final class ImageFile {
     private final int blockSize;
     private final SnapshotBlock scratchBlock;
     private final SnapshotBlock rebuiltBlock;
+ private final ByteBuffer readBytes;
     private String name = "";
     private String path = "";
     private long logIndex;
@@ -40,6 +42,7 @@ public final class ImageFile {
         this.blockSize = config.blockSize();
         this.scratchBlock = SnapshotBlock.allocateBlock(blockSize);
         this.rebuiltBlock = SnapshotBlock.allocateBlock(blockSize);
+ this.readBytes = BufferUtil.allocateDirectAligned(BLOCKS_PER_READ * blockSize, DiskFile.BLOCK_SIZE);
     }
 
     /**
@@ -69,18 +72,20 @@ public final class ImageFile {
     /** Checks every block of {@code image} on the device, and overwrites the damaged ones. */
     public void repairImage(FileExtent image, String filePath) throws IOException {
         selectImage(image, filePath);
-        try (DiskFile file = openFile();
-                Arena arena = Arena.ofConfined()) {
-            ByteBuffer bytes = arena.allocate((long) BLOCKS_PER_READ * blockSize, DiskFile.BLOCK_SIZE)
-                    .asByteBuffer();
-            for (int first = 0; first < blockCount; first += BLOCKS_PER_READ) {
-                int count = Math.min(BLOCKS_PER_READ, blockCount - first);
-                boolean isRead = tryRead(file, bytes.slice(0, count * blockSize), first);
-                for (int index = 0; index < count; index++) {
-                    if (!isRead
-                            || !isIntact(new SnapshotBlock(bytes.slice(index * blockSize, blockSize)), first + index)) {
-                        repairBlock(file, first + index);
-                    }
+        for (int firstBlockNumber = 0; firstBlockNumber < blockCount; firstBlockNumber += BLOCKS_PER_READ) {
+            repairBlocks(firstBlockNumber);
+        }
+    }
+
+    /** Does the same for the blocks of one read of the selected image. */
+    void repairBlocks(int firstBlockNumber) throws IOException {
+        try (DiskFile file = openFile()) {
+            int count = Math.min(BLOCKS_PER_READ, blockCount - firstBlockNumber);
+            boolean isRead = tryRead(file, readBytes.slice(0, count * blockSize), firstBlockNumber);
+            for (int index = 0; index < count; index++) {
+                SnapshotBlock block = new SnapshotBlock(readBytes.slice(index * blockSize, blockSize));
+                if (!isRead || !isIntact(block, firstBlockNumber + index)) {
+                    repairBlock(file, firstBlockNumber + index);
                 }
             }
         }

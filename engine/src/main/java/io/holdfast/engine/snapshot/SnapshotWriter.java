@@ -54,11 +54,12 @@ public final class SnapshotWriter implements Agent {
     private boolean isWriting;
     private boolean hasLastBatch;
     private boolean isAborted;
+ private @Nullable ImageReadBack readBack;
 
     // Only the worker thread changes these.
     private final BlockWriter blockWriter;
     private final @Nullable FrameWriter frameWriter;
-    private @Nullable String damage;
+    
 
     /** Captures {@code memory} as it is now. {@code onDamaged} is called if the device does not return what was written. */
     public SnapshotWriter(
@@ -116,7 +117,8 @@ public final class SnapshotWriter implements Agent {
 
     @Override
     public int doWork(long nowNs) {
-        int pageCount = 0;
+        if (readBack != null) { readBack.startReadIfDue(nowNs); return 0; }
+ int pageCount = 0;
         while (pageCount < MAX_SCANNED_PAGES_PER_STEP && fullBlocks.size() < blocksPerBatch && !capture.isComplete()) {
             capture.scanPage();
             pageCount++;
@@ -141,6 +143,7 @@ public final class SnapshotWriter implements Agent {
     public void abort() {
         isAborted = true;
         capture.abort();
+ if (readBack != null) { readBack.abort(); }
     }
 
     /** Runs on the worker thread. */
@@ -148,15 +151,7 @@ public final class SnapshotWriter implements Agent {
         blockWriter.closeFile();
     }
 
-    /** The previous snapshot and the log are deleted next, and no peer has these bytes. */
-    private void verifyImage() {
-        try {
-            new ImageFile(environment.getDisk(), config)
-                    .repairImage(getImage(), getImage().path());
-        } catch (IOException e) {
-            damage = e.getMessage();
-        }
-    }
+
 
     private FileExtent getImage() {
         return new FileExtent(SnapshotFiles.getPath(logIndex), blockWriter.getWrittenSize());
@@ -195,7 +190,7 @@ public final class SnapshotWriter implements Agent {
         if (batch.isLast) {
             environment.getDisk().syncDirectory(SegmentFormat.DIRECTORY);
             environment.getDisk().syncDirectory("");
-            verifyImage();
+            
         }
     }
 
@@ -208,11 +203,7 @@ public final class SnapshotWriter implements Agent {
         pool.releaseBlocks(batch.blocks);
         if (batch.isLast && !isAborted) {
             pool.releaseAllBlocks();
-            if (damage == null) {
-                onDurable.accept(getImage());
-            } else {
-                onDamaged.accept(damage);
-            }
+            readBack = new ImageReadBack(environment, workers.writer, config, getImage(), onDurable, onDamaged);
         }
     }
 
