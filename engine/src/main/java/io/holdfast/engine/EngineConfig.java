@@ -75,6 +75,19 @@ public record EngineConfig(
                 newPipeline);
     }
 
+    /** For a caller that runs {@link EngineWarmUp#startWarmUp} instead. */
+    public EngineConfig withoutWarmUp() {
+        return new EngineConfig(
+                allocatorFactory,
+                store,
+                snapshot,
+                operationsPerStep,
+                maxMessagesPerRead,
+                /* runsWarmUp= */ false,
+                maxClusterVersion,
+                pipeline);
+    }
+
     public EngineConfig withThreadCount(int threadCount) {
         return withPipeline(pipeline.withThreadCount(threadCount));
     }

@@ -3,6 +3,7 @@ package io.holdfast.engine;
 import static io.holdfast.protocol.Messages.LENGTH_PREFIX_SIZE;
 
 import io.holdfast.engine.memory.ChunkAllocator;
+import io.holdfast.engine.memory.SmallPageAllocator;
 import io.holdfast.platform.Environment;
 import io.holdfast.platform.FileExtent;
 import io.holdfast.platform.Worker;
@@ -24,6 +25,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -32,7 +34,7 @@ import org.agrona.concurrent.UnsafeBuffer;
  * Closes some days and takes a snapshot on throwaway state, without I/O. Both are rare, so their first run would spend
  * milliseconds of one event-loop step on loading classes, linking lambdas and interpreting.
  */
-final class EngineWarmUp {
+public final class EngineWarmUp {
     private static final int SESSION_COUNT = 8;
     private static final int ORDERS_PER_DAY = 8;
 
@@ -59,6 +61,12 @@ final class EngineWarmUp {
         generator = new WarmUpRequestGenerator(List.of(NAME), SESSION_COUNT, environment.getRandom());
         lifecycle = new StateLifecycle(environment, config, new EngineListener() {}, allocator, _ -> skippedTasks::add);
         nowNs = environment.getClock().getNanoTime();
+    }
+
+    /** Runs beside the rest of a node's start. The loop of {@code environment} must not run before the result is complete. */
+    public static CompletableFuture<Void> startWarmUp(Environment environment) {
+        return CompletableFuture.runAsync(
+                () -> new EngineWarmUp(environment, EngineConfig.forWarmUp(), new SmallPageAllocator()).run());
     }
 
     void run() {

@@ -114,7 +114,7 @@ final class SnapshotLoader {
         void runStep() throws IOException;
     }
 
-    /** One load: the image's first group, then its parts in parallel, then the owners of the state. */
+    /** One load: the image's region names, then its parts in parallel, then the owners of the state. */
     private final class Load {
         private final List<FileExtent> snapshot;
         private final StateMemory memory;
@@ -139,10 +139,10 @@ final class SnapshotLoader {
             };
             IntConsumer startPart = index ->
                     submitStep(partWorkers.get(index), () -> reader.readPart(index, partWorkers.size()), onPartLoaded);
-            Step readFirstGroup = () -> layouts = reader.readFirstGroup();
+            Step readRegionNames = () -> layouts = reader.readRegionNames();
             submitStep(
                     mainWorker,
-                    readFirstGroup,
+                    readRegionNames,
                     () -> IntStream.range(0, partWorkers.size()).forEach(startPart));
         }
 

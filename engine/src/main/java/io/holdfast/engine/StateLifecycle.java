@@ -7,6 +7,7 @@ import io.holdfast.engine.snapshot.BlockPool;
 import io.holdfast.engine.snapshot.SnapshotFiles;
 import io.holdfast.engine.snapshot.SnapshotReader;
 import io.holdfast.engine.snapshot.SnapshotWriter;
+import io.holdfast.engine.snapshot.SpareImage;
 import io.holdfast.engine.store.DownloadPlanner;
 import io.holdfast.engine.store.RecordSource;
 import io.holdfast.engine.store.ReportStore;
@@ -29,6 +30,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -206,7 +208,7 @@ final class StateLifecycle implements Agent {
     /** Deletes after the running reads, so that they still find their segments. */
     void retainSnapshot(List<FileExtent> snapshot) {
         List<FileExtent> extents = List.copyOf(snapshot);
-        submitAfterTasks(readWorkers, () -> SnapshotFiles.deleteOlderFiles(disk, extents), () -> {});
+        submitAfterTasks(readWorkers, () -> SnapshotFiles.deleteOlderFiles(disk, config.snapshot(), extents), () -> {});
     }
 
     /** Switches to an empty state at once, and frees the old one after each worker has finished with it. */
@@ -246,7 +248,9 @@ final class StateLifecycle implements Agent {
     /** The caller starts no other discard or load before {@code onLoaded}. */
     void loadSnapshot(List<FileExtent> snapshot, Consumer<SnapshotCheck> onLoaded) {
         List<FileExtent> extents = List.copyOf(snapshot);
-        discardState(() -> loader.startLoad(extents, snapshotWorker, readWorkers, result -> {
+        List<Worker> partWorkers =
+                Stream.concat(readWorkers.stream(), compressionWorkers.stream()).toList();
+        discardState(() -> loader.startLoad(extents, snapshotWorker, partWorkers, result -> {
             EngineState restored = result.state();
             if (restored != null) {
                 freeState(state);
@@ -263,6 +267,7 @@ final class StateLifecycle implements Agent {
     }
 
     void prepareDownload(List<FileExtent> snapshot, Consumer<List<FileExtent>> onPrepared) {
+        submitTask(snapshotWorker, () -> SpareImage.deleteFile(disk, snapshot), () -> {});
         Set<FileExtent> scrubbedFiles = Set.copyOf(state.store.getWrittenExtents());
         computeInBackground(
                 () -> new DownloadPlanner(disk, config.store()).planDownload(snapshot, scrubbedFiles), onPrepared);

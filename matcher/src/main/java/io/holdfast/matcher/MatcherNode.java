@@ -9,6 +9,7 @@ import io.holdfast.consensus.ReplicatedLog;
 import io.holdfast.consensus.raft.RaftConfig;
 import io.holdfast.consensus.raft.RaftLog;
 import io.holdfast.consensus.storage.LogDirectory;
+import io.holdfast.engine.EngineWarmUp;
 import io.holdfast.matcher.channel.CommandChannel;
 import io.holdfast.matcher.log.ConsensusAgent;
 import io.holdfast.matcher.replica.KnownGateways;
@@ -26,6 +27,7 @@ import io.holdfast.platform.link.LinkTransport;
 import io.holdfast.protocol.sbe.NodeState;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * One matcher. It wires three agents, each on an event loop of its own unless the machine is small: the gateways' I/O,
@@ -127,11 +129,14 @@ public final class MatcherNode implements Agent {
 
     /** Creates a matcher on the Raft log, sized for this machine. It opens the data directory and binds its port. */
     public static MatcherNode createForProduction(ClusterConfig config, int index, Environment environment) {
+        CompletableFuture<Void> warmUp = EngineWarmUp.startWarmUp(environment);
         MatcherOptions options = MatcherOptions.createForMachine(config, index, environment.getDisk());
         boolean sharesFollowerThread = !MachineProfile.detectProfile(config.matchers(), config.gateways())
                 .hasCorePerThread();
-        return new MatcherNode(
+        MatcherNode node = new MatcherNode(
                 config, index, environment, options, RaftLog::new, HostShare.detectMemoryBytes(), sharesFollowerThread);
+        warmUp.join();
+        return node;
     }
 
     public Metrics getMetrics() {

@@ -64,7 +64,9 @@ public record MatcherOptions(
         int helperCount = MachineProfile.detectProfile(config.matchers(), config.gateways())
                 .getEngineHelperCount(share.matcherCount());
         return new MatcherOptions(
-                options.engineConfig.withThreadCount(Math.min(1 + helperCount, PipelineConfig.MAX_USEFUL_THREAD_COUNT)),
+                options.engineConfig
+                        .withoutWarmUp()
+                        .withThreadCount(Math.min(1 + helperCount, PipelineConfig.MAX_USEFUL_THREAD_COUNT)),
                 options.logSizes,
                 options.linkOptions,
                 options.deliveryLimits,

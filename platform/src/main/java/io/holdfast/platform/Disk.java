@@ -42,6 +42,11 @@ public interface Disk {
     /** Makes later reads come from the device. After a failed fsync, the page cache holds data that the device lacks. */
     void dropPageCache();
 
+    /** Tells whether the content of {@code path} also has another name, such as a backup's hard link. */
+    default boolean isShared(String path) {
+        return false;
+    }
+
     /** Throws if {@code path} is missing. */
     default void requireFile(String path) {
         if (!hasFile(path)) {

@@ -92,6 +92,15 @@ public final class FileDisk implements Disk, AutoCloseable {
     }
 
     @Override
+    public boolean isShared(String path) {
+        try {
+            return FileReclaimer.isShared(resolvePath(path));
+        } catch (IOException e) {
+            throw describeFailure("stat", resolvePath(path), e);
+        }
+    }
+
+    @Override
     public List<String> listFiles(String directory) {
         Path path = resolvePath(directory);
         if (!FileStatus.isPresent(path)) {

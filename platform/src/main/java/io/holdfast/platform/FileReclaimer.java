@@ -40,7 +40,7 @@ final class FileReclaimer implements AutoCloseable {
 
     /** Deletes {@code file} if it exists. A reader that still has it open sees it shrink. */
     void deleteFile(Path file) throws IOException {
-        if (!isLargeAndUnshared(file) || !permits.tryAcquire()) {
+        if (isShared(file) || Files.size(file) <= STEP_BYTES || !permits.tryAcquire()) {
             Files.deleteIfExists(file);
             return;
         }
@@ -64,10 +64,9 @@ final class FileReclaimer implements AutoCloseable {
     }
 
     /** Another hard link, such as a backup's, and the target of a symbolic link must keep their content. */
-    private static boolean isLargeAndUnshared(Path file) throws IOException {
-        return FileStatus.isRegularFile(file, NOFOLLOW_LINKS)
-                && Files.size(file) > STEP_BYTES
-                && Files.getAttribute(file, "unix:nlink").equals(1);
+    static boolean isShared(Path file) throws IOException {
+        return !FileStatus.isRegularFile(file, NOFOLLOW_LINKS)
+                || !Files.getAttribute(file, "unix:nlink").equals(1);
     }
 
     /** Each sync commits the freed blocks, which would otherwise gather until the file system's next commit. */

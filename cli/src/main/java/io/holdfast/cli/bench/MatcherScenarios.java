@@ -22,7 +22,8 @@ final class MatcherScenarios {
     private static final String TRANSFER = "transfer";
     private static final String TERMINATE = "sigterm";
     private static final String SNAPSHOT = "snapshot";
-    private static final Pattern SNAPSHOT_LINE = Pattern.compile("Snapshot at entry \\d+ has .* starts after entry (\\d+)");
+    private static final Pattern SNAPSHOT_LINE =
+            Pattern.compile("Snapshot at entry \\d+ has .* starts after entry (\\d+)");
     private static final int FOLLOWER_FAULT_KIND_COUNT = 3;
     private static final Duration HANDOVER_WINDOW = LeaderFault.KILL.getWindow();
     private static final Target HANDOVER_MS = Target.atMost(5);
@@ -93,7 +94,7 @@ final class MatcherScenarios {
     static void takeSnapshots(TemporaryCluster cluster, List<NodeId> matchers) {
         Map<NodeId, Long> initialCounts = new HashMap<>();
         for (NodeId matcher : matchers) {
- initialCounts.put(matcher, countSnapshots(cluster, matcher));
+            initialCounts.put(matcher, countSnapshots(cluster, matcher));
             cluster.getNodes().getClient().sendCommand(matcher, Requests.createTakeSnapshot(), "the snapshot");
         }
         initialCounts.forEach((matcher, count) -> {
@@ -105,7 +106,12 @@ final class MatcherScenarios {
 
     /** Returns the last entry that {@code matcher} has dropped from its log. */
     static long readBaseIndex(TemporaryCluster cluster, NodeId matcher) {
-        return SNAPSHOT_LINE.matcher(cluster.readLog(matcher)).results().mapToLong(line -> Long.parseLong(line.group(1))).max().orElse(0);
+        return SNAPSHOT_LINE
+                .matcher(cluster.readLog(matcher))
+                .results()
+                .mapToLong(line -> Long.parseLong(line.group(1)))
+                .max()
+                .orElse(0);
     }
 
     private static long countSnapshots(TemporaryCluster cluster, NodeId matcher) {

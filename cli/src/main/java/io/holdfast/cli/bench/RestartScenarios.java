@@ -1,8 +1,8 @@
 package io.holdfast.cli.bench;
 
-import io.holdfast.cli.chaos.MachineFaults;
 import io.holdfast.cli.CommandException;
 import io.holdfast.cli.Polling;
+import io.holdfast.cli.chaos.MachineFaults;
 import io.holdfast.cli.local.LocalCluster;
 import io.holdfast.cli.operator.ClusterStatus;
 import io.holdfast.cli.operator.NodeStatus;
@@ -16,8 +16,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -51,7 +49,8 @@ final class RestartScenarios {
             NodeId emptyMatcher = MatcherScenarios.killFollower(cluster, steps);
             steps.runStep("wipe", () -> cluster.getNodes().wipeNode(emptyMatcher));
             Recovery replacement = recoverMatcher(cluster, steps, emptyMatcher);
-            LatencyWindow snapshots = steps.timeWindow(() -> MatcherScenarios.takeSnapshots(cluster, cluster.listMatchers()));
+            LatencyWindow snapshots =
+                    steps.timeWindow(() -> MatcherScenarios.takeSnapshots(cluster, cluster.listMatchers()));
             LatencyWindow steady = steps.timeWindow(() -> Polling.sleepFor(STEADY_DURATION));
             steps.addAnalysis((recording, _) -> {
                 double steadyMs = steady.summarizeLatency(recording.sessions()).p99Us() / 1e3;
@@ -107,7 +106,10 @@ final class RestartScenarios {
         bench.measureLoad(figures, planFullDay(bench), steps -> {
             NodeId laggingMatcher = MatcherScenarios.killFollower(cluster, steps);
             ClusterStatus status = cluster.getNodes().getClient().queryMatchers();
-            long missedIndex = status.nodes().stream().mapToLong(NodeStatus::commitIndex).max().orElseThrow();
+            long missedIndex = status.nodes().stream()
+                    .mapToLong(NodeStatus::commitIndex)
+                    .max()
+                    .orElseThrow();
             List<NodeId> peers = new ArrayList<>(cluster.listMatchers());
             peers.remove(laggingMatcher);
             while (!peers.isEmpty()) {
@@ -116,14 +118,17 @@ final class RestartScenarios {
             }
             long capacityBytes = (long) (readDiskMetric(cluster, "budget_used") / LAGGING_BUDGET_FRACTION);
             figures.addFigure("disk_capacity_mb", Math.rint(capacityBytes / 1e6));
-            bench.getFaultFiles().replaceFaults(List.of(laggingMatcher), MachineFaults.NONE.withDiskCapacity(capacityBytes));
-            figures.addFigure("lead_s", recoverMatcher(cluster, steps, laggingMatcher).leadS());
+            bench.getFaultFiles()
+                    .replaceFaults(List.of(laggingMatcher), MachineFaults.NONE.withDiskCapacity(capacityBytes));
+            figures.addFigure(
+                    "lead_s", recoverMatcher(cluster, steps, laggingMatcher).leadS());
             bench.getFaultFiles().replaceFaults(List.of(laggingMatcher), MachineFaults.NONE);
         });
     }
 
     private static LoadOptions.Builder planFullDay(Bench bench) {
-        return bench.planLoadForFaults(FAULT_TIME_COUNT).setWarmUp(bench.options.getLoadTime(bench.options.dayReportCount));
+        return bench.planLoadForFaults(FAULT_TIME_COUNT)
+                .setWarmUp(bench.options.getLoadTime(bench.options.dayReportCount));
     }
 
     private static double readDiskMetric(TemporaryCluster cluster, String name) {

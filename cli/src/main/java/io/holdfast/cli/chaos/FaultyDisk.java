@@ -37,6 +37,11 @@ final class FaultyDisk implements Disk {
     }
 
     @Override
+    public boolean isShared(String path) {
+        return target.isShared(path);
+    }
+
+    @Override
     public List<String> listFiles(String directory) {
         return target.listFiles(directory);
     }

@@ -23,7 +23,9 @@ public record MachineFaults(
         DeviceState deviceState,
         long clockOffsetNs,
         int maxClusterVersion,
-        long syncDelayNs, long diskCapacityBytes, NetworkFaults network,
+        long syncDelayNs,
+        long diskCapacityBytes,
+        NetworkFaults network,
         long startEpochNs) {
     public static final MachineFaults NONE =
             new MachineFaults(DeviceState.HEALTHY, 0, ClusterVersion.LATEST, 0, Long.MAX_VALUE, NetworkFaults.NONE, 0);
@@ -39,15 +41,24 @@ public record MachineFaults(
     }
 
     public MachineFaults withSyncDelay(Duration delay) {
-        return new MachineFaults(deviceState, clockOffsetNs, maxClusterVersion, delay.toNanos(), diskCapacityBytes, network, startEpochNs);
+        return new MachineFaults(
+                deviceState,
+                clockOffsetNs,
+                maxClusterVersion,
+                delay.toNanos(),
+                diskCapacityBytes,
+                network,
+                startEpochNs);
     }
 
     public MachineFaults withDiskCapacity(long byteCount) {
-        return new MachineFaults(deviceState, clockOffsetNs, maxClusterVersion, syncDelayNs, byteCount, network, startEpochNs);
+        return new MachineFaults(
+                deviceState, clockOffsetNs, maxClusterVersion, syncDelayNs, byteCount, network, startEpochNs);
     }
 
     public MachineFaults withNetwork(NetworkFaults faults) {
-        return new MachineFaults(deviceState, clockOffsetNs, maxClusterVersion, syncDelayNs, diskCapacityBytes, faults, startEpochNs);
+        return new MachineFaults(
+                deviceState, clockOffsetNs, maxClusterVersion, syncDelayNs, diskCapacityBytes, faults, startEpochNs);
     }
 
     static MachineFaults readFile(Path path) {
@@ -57,7 +68,8 @@ public record MachineFaults(
                     DeviceState.valueOf(fields[0]),
                     Long.parseLong(fields[1]),
                     Integer.parseInt(fields[2]),
-                    Long.parseLong(fields[3]), Long.parseLong(fields[4]),
+                    Long.parseLong(fields[3]),
+                    Long.parseLong(fields[4]),
                     new NetworkFaults(
                             Integer.parseInt(fields[5]),
                             Boolean.parseBoolean(fields[6]),
@@ -77,7 +89,8 @@ public record MachineFaults(
                         deviceState,
                         clockOffsetNs,
                         maxClusterVersion,
-                        syncDelayNs, diskCapacityBytes,
+                        syncDelayNs,
+                        diskCapacityBytes,
                         network.dialedPort(),
                         network.blocksSending(),
                         network.blocksReceiving(),
@@ -95,18 +108,28 @@ public record MachineFaults(
     }
 
     public MachineFaults withDeviceState(DeviceState state) {
-        return new MachineFaults(state, clockOffsetNs, maxClusterVersion, syncDelayNs, diskCapacityBytes, network, startEpochNs);
+        return new MachineFaults(
+                state, clockOffsetNs, maxClusterVersion, syncDelayNs, diskCapacityBytes, network, startEpochNs);
     }
 
     public MachineFaults withClockOffset(Duration offset) {
-        return new MachineFaults(deviceState, offset.toNanos(), maxClusterVersion, syncDelayNs, diskCapacityBytes, network, startEpochNs);
+        return new MachineFaults(
+                deviceState,
+                offset.toNanos(),
+                maxClusterVersion,
+                syncDelayNs,
+                diskCapacityBytes,
+                network,
+                startEpochNs);
     }
 
     MachineFaults withMaxClusterVersion(int version) {
-        return new MachineFaults(deviceState, clockOffsetNs, version, syncDelayNs, diskCapacityBytes, network, startEpochNs);
+        return new MachineFaults(
+                deviceState, clockOffsetNs, version, syncDelayNs, diskCapacityBytes, network, startEpochNs);
     }
 
     MachineFaults withStartEpochNs(long epochNs) {
-        return new MachineFaults(deviceState, clockOffsetNs, maxClusterVersion, syncDelayNs, diskCapacityBytes, network, epochNs);
+        return new MachineFaults(
+                deviceState, clockOffsetNs, maxClusterVersion, syncDelayNs, diskCapacityBytes, network, epochNs);
     }
 }

@@ -78,11 +78,18 @@ final class SnapshotTurns {
         for (Peer peer : replica.peers) {
             if (peer.isHeard(nowNs)
                     && !peer.isDiskStalled
-                    && (peer.isWritingSnapshot || (peer.isSnapshotDue && precedesThisReplica(peer)))) {
+                    && (peer.isWritingSnapshot
+                            || isDownloadPreferred(peer)
+                            || (peer.isSnapshotDue && precedesThisReplica(peer)))) {
                 return true;
             }
         }
         return false;
+    }
+
+    /** A download takes a turn too, because it slows its source. It may need a requested snapshot, which does not wait. */
+    private boolean isDownloadPreferred(Peer peer) {
+        return peer.isGated && peer.last.getIndex() < replica.log.getBaseIndex() && !snapshots.isSnapshotRequested();
     }
 
     /** The leader is last, so that its successor has none due. */

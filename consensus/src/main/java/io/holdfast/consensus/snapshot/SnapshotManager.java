@@ -190,6 +190,10 @@ public final class SnapshotManager {
         this.isRecovering = isRecovering;
     }
 
+    public boolean isSnapshotRequested() {
+        return isSnapshotRequested;
+    }
+
     public boolean isWritingSnapshot() {
         return phase == Phase.WRITING_SNAPSHOT;
     }

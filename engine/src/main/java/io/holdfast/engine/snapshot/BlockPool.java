@@ -13,9 +13,9 @@ import java.util.List;
  */
 public final class BlockPool {
     /** Longer than the time between two snapshots at peak flow, each of which would otherwise fault the surplus in again. */
- private static final long TRIM_DELAY_NS = 120_000_000_000L;
+    private static final long TRIM_DELAY_NS = 120_000_000_000L;
 
- private static final long TRIM_INTERVAL_NS = 50_000_000;
+    private static final long TRIM_INTERVAL_NS = 50_000_000;
     private static final int RETAINED_BACKLOG_DIVISOR = 8;
 
     private final ChunkAllocator allocator;
@@ -25,7 +25,7 @@ public final class BlockPool {
     private final Deque<SnapshotBlock> freeBlocks = new ArrayDeque<>();
     private int usedChunkCount;
     private long nextTrimNs;
- private boolean wasUsed;
+    private boolean wasUsed;
 
     public BlockPool(ChunkAllocator allocator, SnapshotConfig config) {
         this.allocator = allocator;
@@ -35,7 +35,10 @@ public final class BlockPool {
 
     /** Frees at most one surplus chunk. */
     public void trimPool(long nowNs) {
-        if (wasUsed) { wasUsed = false; nextTrimNs = nowNs + TRIM_DELAY_NS; } else if (chunks.size() > Math.max(retainedChunkCount, usedChunkCount) && nowNs >= nextTrimNs) {
+        if (wasUsed) {
+            wasUsed = false;
+            nextTrimNs = nowNs + TRIM_DELAY_NS;
+        } else if (chunks.size() > Math.max(retainedChunkCount, usedChunkCount) && nowNs >= nextTrimNs) {
             nextTrimNs = nowNs + TRIM_INTERVAL_NS;
             allocator.freeChunk(chunks.removeLast());
         }
@@ -71,6 +74,6 @@ public final class BlockPool {
     void releaseAllBlocks() {
         freeBlocks.clear();
         usedChunkCount = 0;
- wasUsed = true;
+        wasUsed = true;
     }
 }

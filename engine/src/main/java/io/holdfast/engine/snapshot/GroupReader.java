@@ -53,9 +53,13 @@ final class GroupReader {
     /** Verifies the data blocks of a group, and joins their payloads at the start of the buffer. */
     private ByteBuffer readPayload(int firstBlockNumber) throws IOException {
         int blockCount = Math.min(ImageFile.GROUP_BLOCK_COUNT, imageFile.getBlockCount() - firstBlockNumber);
-        boolean isRead;
+        boolean isRead = true;
         try (DiskFile file = imageFile.openFile()) {
-            isRead = imageFile.tryRead(file, groupBytes.slice(0, blockCount * blockSize), firstBlockNumber);
+            for (int index = 0; index < blockCount; index += ImageFile.BLOCKS_PER_READ) {
+                int length = Math.min(ImageFile.BLOCKS_PER_READ, blockCount - index) * blockSize;
+                isRead &=
+                        imageFile.tryRead(file, groupBytes.slice(index * blockSize, length), firstBlockNumber + index);
+            }
         }
         ByteBuffer payload = groupBytes.duplicate().order(ByteOrder.LITTLE_ENDIAN);
         for (int index = 0; index < blockCount; index++) {

@@ -1,14 +1,13 @@
 package io.holdfast.engine.snapshot;
 
-import org.agrona.BufferUtil;
 import io.holdfast.platform.Disk;
 import io.holdfast.platform.DiskFile;
 import io.holdfast.platform.FileExtent;
 import io.holdfast.platform.UnsupportedVersionException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
+import org.agrona.BufferUtil;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -20,7 +19,7 @@ public final class ImageFile {
     /** From version 2 on, the last block of each group of this many, and of the file, is the XOR of the others. */
     static final int GROUP_BLOCK_COUNT = 33;
 
-    /** With one, the latency of a busy disk limits the read-back. */
+    /** With one, the latency of a busy disk limits the rate. More would delay a log's fsync. */
     static final int BLOCKS_PER_READ = 4;
 
     private static final Logger LOG = LoggerFactory.getLogger(ImageFile.class);
@@ -29,7 +28,7 @@ public final class ImageFile {
     private final int blockSize;
     private final SnapshotBlock scratchBlock;
     private final SnapshotBlock rebuiltBlock;
- private final ByteBuffer readBytes;
+    private final ByteBuffer readBytes;
     private String name = "";
     private String path = "";
     private long logIndex;
@@ -42,7 +41,7 @@ public final class ImageFile {
         this.blockSize = config.blockSize();
         this.scratchBlock = SnapshotBlock.allocateBlock(blockSize);
         this.rebuiltBlock = SnapshotBlock.allocateBlock(blockSize);
- this.readBytes = BufferUtil.allocateDirectAligned(BLOCKS_PER_READ * blockSize, DiskFile.BLOCK_SIZE);
+        this.readBytes = BufferUtil.allocateDirectAligned(BLOCKS_PER_READ * blockSize, DiskFile.BLOCK_SIZE);
     }
 
     /**

@@ -28,8 +28,13 @@ final class ImageReadBack implements Worker.Task {
     private @Nullable ImageFile imageFile;
     private @Nullable String damage;
 
-    ImageReadBack(Environment environment, Worker worker, SnapshotConfig config, FileExtent image,
-            Consumer<FileExtent> onIntact, Consumer<String> onDamaged) {
+    ImageReadBack(
+            Environment environment,
+            Worker worker,
+            SnapshotConfig config,
+            FileExtent image,
+            Consumer<FileExtent> onIntact,
+            Consumer<String> onDamaged) {
         this.environment = environment;
         this.worker = worker;
         this.config = config;

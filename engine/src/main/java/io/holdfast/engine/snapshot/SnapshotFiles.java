@@ -41,16 +41,18 @@ public final class SnapshotFiles {
         deleteFiles(
                 disk,
                 snapshot,
-                path -> !path.startsWith(SegmentFormat.PATH_PREFIX)
-                        || hasSuccessor(path, SegmentFormat.PATH_PREFIX, snapshot));
+                path -> path.startsWith(SegmentFormat.PATH_PREFIX)
+                        ? hasSuccessor(path, SegmentFormat.PATH_PREFIX, snapshot)
+                        : !path.equals(SpareImage.PATH));
     }
 
-    /** Deletes the images and segments that precede those of {@code snapshot} and are not part of it. */
-    public static void deleteOlderFiles(Disk disk, List<FileExtent> snapshot) {
+    /** Deletes the images and segments that precede those of {@code snapshot} and are not part of it, except a {@link SpareImage}. */
+    public static void deleteOlderFiles(Disk disk, SnapshotConfig config, List<FileExtent> snapshot) {
         deleteFiles(
                 disk,
                 snapshot,
-                path -> hasSuccessor(path, PATH_PREFIX, snapshot)
+                path -> (hasSuccessor(path, PATH_PREFIX, snapshot)
+                                && !SpareImage.tryKeepFile(disk, config, path, snapshot.getFirst()))
                         || hasSuccessor(path, SegmentFormat.PATH_PREFIX, snapshot)
                         || wasCompactedBefore(path, snapshot));
     }

@@ -15,7 +15,7 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * Loads a snapshot image into an empty state memory, and changes no file. {@link #readFirstGroup} comes first, and the parts
+ * Loads a snapshot image into an empty state memory, and changes no file. {@link #readRegionNames} comes first, and the parts
  * may then run on different threads. Methods block, and throw as {@link ImageFile} does.
  */
 public final class SnapshotReader {
@@ -46,7 +46,7 @@ public final class SnapshotReader {
     }
 
     /** Returns the layout version of each region by name. The names come first, in the order of their region indexes. */
-    public Map<String, Integer> readFirstGroup() throws IOException {
+    public Map<String, Integer> readRegionNames() throws IOException {
         Map<String, Integer> layoutVersions = new LinkedHashMap<>();
         try (Arena arena = Arena.ofConfined()) {
             GroupReader reader = new GroupReader(disk, config, image, arena);
@@ -56,15 +56,13 @@ public final class SnapshotReader {
                     String name = buffer.getStringWithoutLengthUtf8(offset, length);
                     layoutVersions.put(name, (int) -address);
                     regions.add(memory.getRegion(name));
-                } else {
-                    regions.get(regionIndex).putBytes(address, buffer, offset, length);
                 }
             });
         }
         return layoutVersions;
     }
 
-    /** Loads every {@code partCount}th of the other groups. */
+    /** Loads every {@code partCount}th group. The first ones hold scattered pages, and so take most of the page faults. */
     public void readPart(int partIndex, int partCount) throws IOException {
         RegionLoader[] loaders = regions.stream().map(RegionLoader::new).toArray(RegionLoader[]::new);
         try (Arena arena = Arena.ofConfined()) {
@@ -72,11 +70,12 @@ public final class SnapshotReader {
             if (reader.getWriteId() != writeId) {
                 throw new IOException(image.path() + " holds blocks of two writes");
             }
-            for (int groupIndex = 1 + partIndex; groupIndex < reader.getGroupCount(); groupIndex += partCount) {
-                reader.readGroup(
-                        groupIndex,
-                        (regionIndex, address, buffer, offset, _) ->
-                                loaders[regionIndex].putPage(address, buffer, offset));
+            for (int groupIndex = partIndex; groupIndex < reader.getGroupCount(); groupIndex += partCount) {
+                reader.readGroup(groupIndex, (regionIndex, address, buffer, offset, _) -> {
+                    if (address >= 0) {
+                        loaders[regionIndex].putPage(address, buffer, offset);
+                    }
+                });
             }
         }
     }

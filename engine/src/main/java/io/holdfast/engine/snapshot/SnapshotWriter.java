@@ -13,7 +13,6 @@ import io.holdfast.platform.FileExtent;
 import io.holdfast.platform.IoPacer;
 import io.holdfast.platform.Worker;
 import io.holdfast.protocol.ClusterVersion;
-import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -54,12 +53,11 @@ public final class SnapshotWriter implements Agent {
     private boolean isWriting;
     private boolean hasLastBatch;
     private boolean isAborted;
- private @Nullable ImageReadBack readBack;
+    private @Nullable ImageReadBack readBack;
 
     // Only the worker thread changes these.
     private final BlockWriter blockWriter;
     private final @Nullable FrameWriter frameWriter;
-    
 
     /** Captures {@code memory} as it is now. {@code onDamaged} is called if the device does not return what was written. */
     public SnapshotWriter(
@@ -86,7 +84,10 @@ public final class SnapshotWriter implements Agent {
         // Until then a matcher that reads no compressed image may download this one.
         boolean isCompressed = clusterVersion >= ClusterVersion.V3;
         this.blockWriter = new BlockWriter(
-                () -> allocator.openFile(environment.getDisk(), SnapshotFiles.getPath(logIndex)),
+                () -> {
+                    SpareImage.takeFile(environment.getDisk(), SnapshotFiles.getPath(logIndex));
+                    return allocator.openFile(environment.getDisk(), SnapshotFiles.getPath(logIndex));
+                },
                 pool.takeBlock(),
                 isCompressed ? SnapshotBlock.COMPRESSED_VERSION : SnapshotBlock.PARITY_VERSION,
                 logIndex,
@@ -117,8 +118,11 @@ public final class SnapshotWriter implements Agent {
 
     @Override
     public int doWork(long nowNs) {
-        if (readBack != null) { readBack.startReadIfDue(nowNs); return 0; }
- int pageCount = 0;
+        if (readBack != null) {
+            readBack.startReadIfDue(nowNs);
+            return 0;
+        }
+        int pageCount = 0;
         while (pageCount < MAX_SCANNED_PAGES_PER_STEP && fullBlocks.size() < blocksPerBatch && !capture.isComplete()) {
             capture.scanPage();
             pageCount++;
@@ -143,15 +147,15 @@ public final class SnapshotWriter implements Agent {
     public void abort() {
         isAborted = true;
         capture.abort();
- if (readBack != null) { readBack.abort(); }
+        if (readBack != null) {
+            readBack.abort();
+        }
     }
 
     /** Runs on the worker thread. */
     public void closeFile() {
         blockWriter.closeFile();
     }
-
-
 
     private FileExtent getImage() {
         return new FileExtent(SnapshotFiles.getPath(logIndex), blockWriter.getWrittenSize());
@@ -190,7 +194,6 @@ public final class SnapshotWriter implements Agent {
         if (batch.isLast) {
             environment.getDisk().syncDirectory(SegmentFormat.DIRECTORY);
             environment.getDisk().syncDirectory("");
-            
         }
     }
 

@@ -12,6 +12,9 @@ import org.agrona.concurrent.UnsafeBuffer;
 
 /** The newest bytes of the store. It keeps every unwritten byte, even when that takes it past its target size. */
 final class MemoryTail {
+    /** Under a backlog the tail grows to only this fraction of its target, because page faults would limit a replay. */
+    private static final int BACKLOG_SIZE_DIVISOR = 4;
+
     private final ChunkAllocator allocator;
     private final int chunkSize;
     private final int targetChunkCount;
@@ -23,6 +26,7 @@ final class MemoryTail {
     private long startPosition;
     private long endPosition;
     private long writtenPosition;
+    private boolean hasBacklog;
 
     /** {@code startPosition} is block-aligned, and all that precedes it is on disk. */
     MemoryTail(ChunkAllocator allocator, int targetSize, long startPosition, Consumer<Chunk> onChunkAdded) {
@@ -55,6 +59,10 @@ final class MemoryTail {
                     "writtenPosition " + position + " is outside " + writtenPosition + " to " + endPosition);
         }
         writtenPosition = position;
+    }
+
+    void setBacklog(boolean hasBacklog) {
+        this.hasBacklog = hasBacklog;
     }
 
     Chunk getChunk(long position) {
@@ -121,7 +129,8 @@ final class MemoryTail {
         while (canEvictChunk(targetChunkCount + 1)) {
             allocator.freeChunk(evictChunk());
         }
-        Chunk chunk = canEvictChunk(targetChunkCount) ? evictChunk() : allocator.allocateChunk();
+        int maxChunkCount = hasBacklog ? targetChunkCount / BACKLOG_SIZE_DIVISOR : targetChunkCount;
+        Chunk chunk = canEvictChunk(maxChunkCount) ? evictChunk() : allocator.allocateChunk();
         chunks.add(chunk);
         lastChunk.wrap(chunk.getBuffer());
         lastChunkEndPosition = firstChunkPosition + (long) chunks.size() * chunkSize;

@@ -138,6 +138,7 @@ public final class ReportStore {
 
     /** With a backlog, the writer gets larger tasks, because waking it costs as much as 30 orders. */
     public void doWork(boolean hasBacklog) {
+        tail.setBacklog(hasBacklog);
         if (isBackPressured()) {
             flushChecksums();
         }

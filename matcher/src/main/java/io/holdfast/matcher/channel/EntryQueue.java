@@ -15,6 +15,9 @@ final class EntryQueue {
     private static final int MAX_ENTRIES_PER_STEP = 64;
     private static final long MAX_STEP_NS = 200_000;
 
+    /** Between the shorter steps, polling takes a fifth of a replay's time. */
+    private static final long MAX_REPLAY_STEP_NS = 1_000_000;
+
     private record PendingSnapshot(long index, long entryCount, Consumer<List<FileExtent>> onDurable) {}
 
     private final MessageQueue entries = new MessageQueue();
@@ -28,6 +31,7 @@ final class EntryQueue {
     private long finishedCount;
     private long nextPreviewCount;
     private int minPreviewBytes;
+    private long maxStepNs = MAX_REPLAY_STEP_NS;
 
     EntryQueue(LogChannel channel, StateMachine stateMachine, Clock clock, int ringBytes) {
         this.ringBytes = ringBytes;
@@ -47,6 +51,7 @@ final class EntryQueue {
             case FOLLOWER -> ringBytes;
             case CANDIDATE, LEADER -> ringBytes / 4;
         };
+        maxStepNs = role == Role.RECOVERING ? MAX_REPLAY_STEP_NS : MAX_STEP_NS;
         stateMachine.onRoleChanged(role, term);
     }
 
@@ -72,7 +77,7 @@ final class EntryQueue {
             applyFirstEntry();
         } while (++stepCount < MAX_ENTRIES_PER_STEP
                 && !entries.isEmpty()
-                && clock.getNanoTime() - startNs <= MAX_STEP_NS);
+                && clock.getNanoTime() - startNs <= maxStepNs);
         return stepCount;
     }
 
