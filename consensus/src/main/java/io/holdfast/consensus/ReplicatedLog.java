@@ -129,6 +129,11 @@ public interface ReplicatedLog extends Agent, LinkHandler {
     /** Makes a snapshot due now instead of at the next size threshold. */
     void requestSnapshot();
 
+    /** Tells whether this member restores a snapshot, and knows of no member that has recovered. */
+    default boolean isClusterRestarting() {
+        return false;
+    }
+
     /**
      * Returns the current snapshot if it reaches {@code minIndex}, and otherwise requests one. While the calls repeat, its
      * files stay as they do for a member's download.

@@ -229,7 +229,8 @@ final class StateLifecycle implements Agent {
         snapshotWriter = null;
         lastSnapshot = List.of();
         scrubber.abortPass();
-        setState(createState(new StateMemory(allocator)));
+        // A load replaces this state, so it takes no huge page for each region.
+        setState(createState(StateMemory.onHeap(allocator.getChunkSize())));
         Runnable releaseOldState = () -> {
             if (oldWriter != null) {
                 oldWriter.closeFile();

@@ -46,6 +46,7 @@ public final class MatcherNode implements Agent {
     private final EngineAgent engine;
     private final ClusterBinding binding;
     private final LinkTransport transport;
+    private final ReplicatedLog log;
     private final ConsensusAgent consensus;
 
     /** Creates a matcher that takes nothing from the real machine's size. */
@@ -97,7 +98,7 @@ public final class MatcherNode implements Agent {
                 consensusLoop,
                 ringBytes,
                 options.deliveryLimits().totalWindowBytes() + (long) gatewayCount * MAX_BYTES_BEYOND_WINDOW);
-        ReplicatedLog log = logFactory.createLog(
+        log = logFactory.createLog(
                 createLogConfig(config, nodeId, origin, options), consensusLoop, transport, engine.getProxy());
         log.setLeaderChangeListener(engine::recordLeaderChange);
         consensus = new ConsensusAgent(
@@ -141,6 +142,12 @@ public final class MatcherNode implements Agent {
 
     public Metrics getMetrics() {
         return metrics;
+    }
+
+    /** See {@link ReplicatedLog#isClusterRestarting}. It blocks, so no event loop may call it. */
+    public boolean isClusterRestarting() {
+        return CompletableFuture.supplyAsync(log::isClusterRestarting, consensusLoop::execute)
+                .join();
     }
 
     /** Calls {@code onDone} on the engine loop, once the process may exit. */

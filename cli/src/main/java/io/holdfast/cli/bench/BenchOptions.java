@@ -63,7 +63,10 @@ final class BenchOptions {
     @Option(names = "--failure-timeout", paramLabel = "MS", description = "Sets [replication] min_failure_timeout_ms.")
     private @Nullable Integer failureTimeoutMs;
 
-    @Option(names = "--snapshot-threshold", paramLabel = "MIB", description = "Sets [replication] snapshot_threshold_mib.")
+    @Option(
+            names = "--snapshot-threshold",
+            paramLabel = "MIB",
+            description = "Sets [replication] snapshot_threshold_mib.")
     private @Nullable Integer snapshotThresholdMib;
 
     @Option(
@@ -128,7 +131,9 @@ final class BenchOptions {
         if (failureTimeoutMs != null) {
             checkPositive("--failure-timeout", failureTimeoutMs);
         }
-        if (snapshotThresholdMib != null) { checkPositive("--snapshot-threshold", snapshotThresholdMib); }
+        if (snapshotThresholdMib != null) {
+            checkPositive("--snapshot-threshold", snapshotThresholdMib);
+        }
         checkPositive("--day-reports", dayReportCount);
         checkPositive("--mass-orders", massOrderCount);
         checkPositive("--flood-time in milliseconds", floodTime.toMillis());

@@ -119,7 +119,7 @@ public final class NodeCommands {
             return NodeRunner.runNode(config, nodeId, options.dataDirectory, environment -> {
                 MatcherNode node =
                         MatcherNode.createForProduction(config, index, faults.decorateEnvironment(environment));
-                WarmUpThread.startForMatcher(config);
+                WarmUpThread.startForMatcher(config, node::isClusterRestarting);
                 return new NodeRunner.Node(faults.decorateAgent(node), node.getMetrics(), node::requestShutdown);
             });
         }

@@ -1,5 +1,6 @@
 package io.holdfast.cli.warmup;
 
+import io.holdfast.cli.Polling;
 import io.holdfast.config.ClusterConfig;
 import io.holdfast.config.MachineProfile;
 import io.holdfast.gateway.GatewayNode;
@@ -7,7 +8,6 @@ import io.holdfast.platform.Environment;
 import java.time.Duration;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -15,8 +15,14 @@ import org.slf4j.LoggerFactory;
 /** Runs a node's warm-up in the background, if the machine has the cores for it. */
 public final class WarmUpThread {
     private static final Logger LOG = LoggerFactory.getLogger(WarmUpThread.class);
-    /** Brokers that wait for a restarted gateway log on within this time, and then need the compiler themselves. */
+    /** Brokers that wait for a restarted gateway send a Logon within this time, and then need the compiler themselves. */
     private static final Duration GATEWAY_START_DELAY = Duration.ofSeconds(1);
+
+    /** A matcher hears from a running peer within this time. */
+    private static final Duration PEER_TIMEOUT = Duration.ofSeconds(1);
+
+    /** After the restart of a whole cluster, the Logons and resends need the cores for this long. */
+    private static final Duration RECONNECT_DURATION = Duration.ofSeconds(10);
 
     static final int GATEWAY_LEADER_CHANGE_COUNT = 6;
     static final int MATCHER_LEADER_CHANGE_COUNT = 30;
@@ -24,9 +30,13 @@ public final class WarmUpThread {
     private WarmUpThread() {}
 
     /** On shared cores the failure timeout is so long that cold code adds little, and the warm-up would slow the start. */
-    public static void startForMatcher(ClusterConfig config) {
+    public static void startForMatcher(ClusterConfig config, BooleanSupplier isClusterRestarting) {
         if (detectProfile(config).hasCorePerNode()) {
-            startThread(Duration.ZERO, MATCHER_LEADER_CHANGE_COUNT, () -> false, () -> {});
+            startThread(
+                    () -> waitForClusterRestart(isClusterRestarting),
+                    MATCHER_LEADER_CHANGE_COUNT,
+                    () -> false,
+                    () -> {});
         }
     }
 
@@ -35,11 +45,21 @@ public final class WarmUpThread {
         if (detectProfile(config).hasCorePerNode()) {
             gateway.onWarmUpStarted();
             startThread(
-                    GATEWAY_START_DELAY,
+                    () -> Polling.sleepFor(GATEWAY_START_DELAY),
                     GATEWAY_LEADER_CHANGE_COUNT,
-                    () -> gateway.getMetrics().loggedOnSessions.getValue() > 0,
+                    () -> gateway.getMetrics().logonAttempts.getValue() > 0,
                     () -> loop.execute(
                             () -> gateway.onWarmUpEnded(config.gateways().size())));
+        }
+    }
+
+    /** While no matcher serves, brokers wait for the replay, which needs the compiler and the cores. */
+    private static void waitForClusterRestart(BooleanSupplier isClusterRestarting) {
+        if (!Polling.waitUntil(() -> !isClusterRestarting.getAsBoolean(), PEER_TIMEOUT)) {
+            while (isClusterRestarting.getAsBoolean()) {
+                Polling.sleepFor(PEER_TIMEOUT);
+            }
+            Polling.sleepFor(RECONNECT_DURATION);
         }
     }
 
@@ -48,9 +68,9 @@ public final class WarmUpThread {
     }
 
     private static void startThread(
-            Duration delay, int leaderChangeCount, BooleanSupplier isCancelled, Runnable onEnded) {
+            Runnable waitForStart, int leaderChangeCount, BooleanSupplier isCancelled, Runnable onEnded) {
         Thread.ofPlatform().name("warm-up").daemon().start(() -> {
-            LockSupport.parkNanos(delay.toNanos());
+            waitForStart.run();
             long startNs = System.nanoTime();
             try {
                 SocketWarmUp.runWarmUp(isCancelled);
@@ -62,7 +82,7 @@ public final class WarmUpThread {
                         TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNs),
                         result);
             } catch (CancellationException e) {
-                LOG.info("the warm-up ended early, because a session has logged on");
+                LOG.info("the warm-up ended early, because a broker has sent a Logon");
             } catch (RuntimeException | Error e) {
                 LOG.warn("the warm-up failed, so this node's first load and failover will be slower", e);
             }

@@ -3,7 +3,7 @@ package io.holdfast.consensus.raft;
 /**
  * Limits the committed entries that a lagging follower gets in one round trip. No order waits for them, and at full
  * speed they would queue in the leader's network ahead of everything that orders do wait for. Such a queue lengthens the
- * round trip, and the window then shrinks.
+ * round trip and the commits, and the window then shrinks. A follower that is only slow, as after its start, delays no commit.
  */
 final class CatchUpWindow {
     private static final int MIN_WINDOW_BYTES = 8 * 1024;
@@ -16,6 +16,8 @@ final class CatchUpWindow {
     private long creditBytes = MIN_WINDOW_BYTES;
     private long minRoundTripNs = Long.MAX_VALUE;
     private long roundStartNs;
+    private long minCommitDurationNs = Long.MAX_VALUE;
+    private boolean isLastCommitOnTime;
 
     /** The entry whose acknowledgement ends the current round trip, or 0 if none has begun. */
     private long awaitedIndex;
@@ -28,6 +30,11 @@ final class CatchUpWindow {
     /** New entries come on top, so that a distant follower catches up at any load. */
     void onEntryAppended(int length) {
         creditBytes += awaitedIndex == 0 ? 0 : length;
+    }
+
+    void onEntryCommitted(long durationNs) {
+        minCommitDurationNs = Math.min(minCommitDurationNs, durationNs);
+        isLastCommitOnTime = durationNs - minCommitDurationNs <= MAX_QUEUEING_DELAY_NS / 2;
     }
 
     void onEntriesSent(long lastIndex, int length, long nowNs) {
@@ -44,7 +51,7 @@ final class CatchUpWindow {
         }
         long roundTripNs = nowNs - roundStartNs;
         minRoundTripNs = Math.min(minRoundTripNs, roundTripNs);
-        if (roundTripNs - minRoundTripNs <= MAX_QUEUEING_DELAY_NS) {
+        if (isLastCommitOnTime || roundTripNs - minRoundTripNs <= MAX_QUEUEING_DELAY_NS) {
             windowBytes = creditBytes > 0 ? windowBytes : Math.min(windowBytes + windowBytes / 4, MAX_WINDOW_BYTES);
         } else if (windowBytes > MIN_WINDOW_BYTES) {
             windowBytes = Math.max(windowBytes / 2, MIN_WINDOW_BYTES);
@@ -56,6 +63,7 @@ final class CatchUpWindow {
     }
 
     void reset() {
+        isLastCommitOnTime = false;
         creditBytes = windowBytes;
         awaitedIndex = 0;
     }

@@ -11,6 +11,7 @@ import io.holdfast.consensus.storage.LogStore;
 import io.holdfast.platform.Clock;
 import io.holdfast.platform.DurationSampler;
 import java.util.Arrays;
+import java.util.function.LongConsumer;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
@@ -51,8 +52,8 @@ final class Leader {
             Clock clock,
             LogClock logClock,
             int maxMessageBytes,
-            DurationSampler replicationSampler) {
-        this.replicationSampler = replicationSampler;
+            LongConsumer replicationTimer) {
+        this.replicationSampler = new DurationSampler(replicationTimer.andThen(this::onEntryCommitted));
         this.replica = replica;
         this.applier = applier;
         this.clock = clock;
@@ -184,6 +185,12 @@ final class Leader {
         if (index >= termStartIndex && index > log.getCommitIndex()) {
             log.advanceCommitIndex(index);
             replicationSampler.onCompletedThrough(index, clock.getNanoTime());
+        }
+    }
+
+    private void onEntryCommitted(long durationNs) {
+        for (ReplicationStream stream : streams) {
+            stream.catchUpWindow.onEntryCommitted(durationNs);
         }
     }
 

@@ -17,7 +17,6 @@ import io.holdfast.consensus.storage.Snapshot;
 import io.holdfast.consensus.storage.StorageLimits;
 import io.holdfast.consensus.wire.Outbox;
 import io.holdfast.platform.Clock;
-import io.holdfast.platform.DurationSampler;
 import io.holdfast.platform.Environment;
 import io.holdfast.platform.NodeId;
 import io.holdfast.platform.ScrubCounters;
@@ -116,7 +115,7 @@ public final class RaftLog implements ReplicatedLog {
                 clock,
                 logClock,
                 limits.getChunkBytes(),
-                new DurationSampler(durationNs -> timers.replication().accept(durationNs)));
+                durationNs -> timers.replication().accept(durationNs));
         follower = new Follower(replica, gate, installer, environment::stopNode);
         election = new Election(replica, gate, leader, handoverPolicy, environment.getRandom(), nowNs);
         broadcaster = new StatusBroadcaster(replica, gate, election, applier, snapshots, logClock);
@@ -326,6 +325,17 @@ public final class RaftLog implements ReplicatedLog {
     @Override
     public void requestSnapshot() {
         snapshots.requestSnapshot();
+    }
+
+    @Override
+    public boolean isClusterRestarting() {
+        long nowNs = clock.getNanoTime();
+        for (Peer peer : replica.peers) {
+            if (peer.isHeard(nowNs) && !peer.isGated) {
+                return false;
+            }
+        }
+        return gate.isClosed() && getSnapshotIndex() > 0;
     }
 
     @Override

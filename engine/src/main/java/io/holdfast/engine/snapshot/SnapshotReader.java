@@ -62,7 +62,10 @@ public final class SnapshotReader {
         return layoutVersions;
     }
 
-    /** Loads every {@code partCount}th group. The first ones hold scattered pages, and so take most of the page faults. */
+    /**
+     * Loads every {@code partCount}th group, from the end. The first groups hold scattered copy-on-write pages, so all threads
+     * would otherwise wait for the same page faults.
+     */
     public void readPart(int partIndex, int partCount) throws IOException {
         RegionLoader[] loaders = regions.stream().map(RegionLoader::new).toArray(RegionLoader[]::new);
         try (Arena arena = Arena.ofConfined()) {
@@ -70,7 +73,7 @@ public final class SnapshotReader {
             if (reader.getWriteId() != writeId) {
                 throw new IOException(image.path() + " holds blocks of two writes");
             }
-            for (int groupIndex = partIndex; groupIndex < reader.getGroupCount(); groupIndex += partCount) {
+            for (int groupIndex = reader.getGroupCount() - 1 - partIndex; groupIndex >= 0; groupIndex -= partCount) {
                 reader.readGroup(groupIndex, (regionIndex, address, buffer, offset, _) -> {
                     if (address >= 0) {
                         loaders[regionIndex].putPage(address, buffer, offset);

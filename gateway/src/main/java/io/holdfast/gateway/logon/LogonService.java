@@ -217,6 +217,7 @@ public final class LogonService {
     }
 
     void onLogonReceived(PendingLogon pending, byte[] logon) {
+        metrics.logonAttempts.increment();
         startCommitWait(pending);
         pending.unverifiedLogon = logon;
         continueLogon(pending, pending.receivedNs);

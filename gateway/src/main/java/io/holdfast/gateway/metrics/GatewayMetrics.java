@@ -35,6 +35,8 @@ public final class GatewayMetrics {
             registry.addGauge("gateway_open_order_budget", "The open orders that fit in this gateway's heap.");
     public final Metrics.Counter requests = registry.addCounter("gateway_requests", "Order requests received.");
     public final Metrics.Counter reports = registry.addCounter("gateway_reports", "Reports sent, without resends.");
+    public final Metrics.Counter logonAttempts =
+            registry.addCounter("gateway_logon_attempts", "Logons received, whether accepted or not.");
     public final Metrics.Counter preloadedLogons = registry.addCounter(
             "gateway_preloaded_logons", "Logons whose orders were loaded before the session moved here.");
     public final Metrics.Counter resentMessages = registry.addCounter("gateway_resent_messages", "Messages resent.");

@@ -1,10 +1,10 @@
 package io.holdfast.systemtests.faults;
 
-import java.nio.file.Files;
-import java.io.IOException;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.holdfast.systemtests.fixture.CommandRun;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -66,9 +66,13 @@ class BenchTest {
     }
 
     @Test
-    void returnsALaggingMatcherOnANearlyFullDisk(@TempDir Path directory, @TempDir Path outputDirectory) throws IOException {
+    void returnsALaggingMatcherOnANearlyFullDisk(@TempDir Path directory, @TempDir Path outputDirectory)
+            throws IOException {
         CommandRun run = SmallVenue.runCommand(
-                "bench lagging-matcher --day-reports 1000 --snapshot-threshold 1", directory, "--output", outputDirectory.toString());
+                "bench lagging-matcher --day-reports 1000 --snapshot-threshold 1",
+                directory,
+                "--output",
+                outputDirectory.toString());
 
         assertThat(run.output()).contains("lagging-matcher.violations 0", "lagging-matcher.lead_s ");
         StringBuilder logs = new StringBuilder();
