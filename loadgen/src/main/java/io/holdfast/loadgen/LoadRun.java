@@ -28,13 +28,13 @@ public final class LoadRun implements AutoCloseable {
 
     private static final double REQUESTS_PER_SECOND_PER_THREAD = 30_000;
     private static final double TLS_REQUESTS_PER_SECOND_PER_THREAD = 22_000;
-    private static final int MAX_AUTOMATIC_THREAD_COUNT = 10;
+
+    /** More would starve a venue that shares 32 cores with them. See journal/gateway-speed.md. */
+    private static final int MAX_AUTOMATIC_THREAD_COUNT = 7;
+
     private static final int CORES_PER_THREAD = 3;
     private static final double MAX_RECORD_MEMORY_SHARE = 0.7;
     private static final Duration POLL_INTERVAL = Duration.ofMillis(2);
-
-    /** More spinning threads would take the cores of a venue on the same machine, so they sleep between their polls. */
-    private static final int MAX_SPINNING_THREAD_COUNT = 6;
 
     /** Spinning for the selector's whole granularity makes the sends punctual. It needs a core per thread. */
     private static final EventLoop.Options PUNCTUAL = new EventLoop.Options(1_000_000, 0);
@@ -57,8 +57,7 @@ public final class LoadRun implements AutoCloseable {
         BrokerFleet fleet = new BrokerFleet(options, new SecureRandom().nextLong(), threadCount);
         checkMemory(fleet.estimateRecordBytes());
         LoadRun run = new LoadRun(options, fleet);
-        boolean hasSpareCores = !EventLoop.Options.createDefault().equals(EventLoop.Options.BLOCKING)
-                && threadCount <= MAX_SPINNING_THREAD_COUNT;
+        boolean hasSpareCores = !EventLoop.Options.createDefault().equals(EventLoop.Options.BLOCKING);
         for (int index = 0; index < threadCount; index++) {
             run.startThread(index, hasSpareCores ? PUNCTUAL : EventLoop.Options.BLOCKING);
         }
@@ -174,7 +173,6 @@ public final class LoadRun implements AutoCloseable {
 
     private void startThread(int index, EventLoop.Options loopOptions) {
         EventLoop loop = new EventLoop(loopOptions);
-        loop.enablePollPacing();
         Runnable task = () -> {
             try (loop) {
                 loop.run(fleet.createOffHeapGroup(index, loop, arena));
