@@ -27,6 +27,7 @@ public record HostShare(int matcherCount, int gatewayCount, StorageSettings sett
                         .filter(matcher -> matcher.host().equals(host))
                         .count(),
                 (int) config.gateways().stream()
+                        .filter(gateway -> !gateway.isRetired())
                         .filter(gateway -> gateway.host().equals(host))
                         .count(),
                 config.matcherSettings().storage());

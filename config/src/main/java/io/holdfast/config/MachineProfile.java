@@ -31,7 +31,9 @@ public record MachineProfile(int coreCount, int nodesPerHost) {
     public static MachineProfile detectProfile(List<MatcherConfig> matchers, List<GatewayConfig> gateways) {
         long nodesPerHost = Collections.max(Stream.concat(
                         matchers.stream().map(MatcherConfig::host),
-                        gateways.stream().map(GatewayConfig::host))
+                        gateways.stream()
+                                .filter(gateway -> !gateway.isRetired())
+                                .map(GatewayConfig::host))
                 .collect(Collectors.groupingBy(Function.identity(), Collectors.counting()))
                 .values());
         return new MachineProfile(Runtime.getRuntime().availableProcessors(), (int) nodesPerHost);

@@ -4,11 +4,13 @@ import static io.holdfast.simulation.Durations.MILLISECOND_NS;
 import static io.holdfast.simulation.Durations.SECOND_NS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.holdfast.config.GatewaySettings;
 import io.holdfast.config.MatcherSettings;
 import io.holdfast.config.SessionLimits;
 import io.holdfast.loadgen.check.Counter;
 import io.holdfast.loadgen.history.EventType;
 import io.holdfast.loadgen.history.SessionHistory;
+import io.holdfast.platform.simulation.Simulator;
 import io.holdfast.protocol.sbe.FixVersion;
 import io.holdfast.protocol.sbe.SelfTradePolicy;
 import java.time.Duration;
@@ -91,6 +93,43 @@ class DrainScenarioTest {
 
         assertThat(simulation.report.getFailures()).isEmpty();
         assertThat(getCount(simulation, Counter.PENDING_NOTICES)).isGreaterThan(100);
+    }
+
+    @Test
+    void knowsReplaceThatWasRefusedDuringThePreload() {
+        ClusterPlan plan =
+                Scenarios.createPlan(ClusterPlan.createConfig(3, 2, MatcherSettings.DEFAULT, GatewaySettings.DEFAULT)
+                        .withDefinitions(List.of(ClusterPlan.createSession(0)), ClusterPlan.createInstruments(1)));
+        Simulator simulator = new Simulator(1, plan.machines());
+        SimulatedCluster cluster = new SimulatedCluster(plan, simulator, new RunReport(simulator, false));
+        ScriptedBroker broker = new ScriptedBroker(simulator, plan.createBroker(0));
+        cluster.repairAll();
+        cluster.waitUntilLive();
+        broker.logOn(true);
+        broker.sendMessage("D", "11=A|55=SYM0|54=1|38=10|40=2|44=5");
+        simulator.runFor(SECOND_NS);
+        SimulatedOperator.preloadSession(simulator, cluster.gateways.getLast(), 0);
+        simulator.runFor(SECOND_NS);
+        cluster.matchers.forEach(matcher -> matcher.node.pause());
+        simulator.runFor(SECOND_NS);
+        broker.sendMessage("G", "11=B|41=A|55=SYM0|54=1|38=20|40=2|44=5");
+        cluster.waitUntil("the refusal", () -> !broker.listMessages("380=4").isEmpty());
+        cluster.repairAll();
+        cluster.waitUntilLive();
+
+        SimulatedOperator.setDraining(simulator, cluster.gateways.getFirst(), true, 90);
+        cluster.waitUntil("the Logout", () -> !broker.listMessages("35=5").isEmpty());
+        broker.logOnAtBackup(false);
+        cluster.waitUntil("the Logon", () -> !broker.listMessages("35=A").isEmpty());
+        cluster.matchers.forEach(matcher -> matcher.node.pause());
+        broker.sendMessage("F", "11=C|41=B|55=SYM0|54=1");
+        simulator.runFor(2 * SECOND_NS);
+
+        assertThat(broker.listMessages("150=6"))
+                .singleElement()
+                .asString()
+                .contains("|151=10|")
+                .doesNotContain("|37=NONE|");
     }
 
     @Test

@@ -99,7 +99,7 @@ final class SimulatedOperator implements Agent, LinkHandler {
     }
 
     /** The first step of a drain or a move, at the gateway to which the session is expected to go. */
-    private static void preloadSession(Simulator simulator, GatewayMember gateway, int sessionId) {
+    static void preloadSession(Simulator simulator, GatewayMember gateway, int sessionId) {
         PreloadSessionEncoder command = new PreloadSessionEncoder()
                 .wrapAndApplyHeader(new ExpandableArrayBuffer(), 0, new MessageHeaderEncoder())
                 .sessionId(sessionId);

@@ -1,5 +1,6 @@
 package io.holdfast.cli.node;
 
+import io.holdfast.admin.History;
 import io.holdfast.cli.ConfigOption;
 import io.holdfast.cli.NodeNames;
 import io.holdfast.cli.chaos.FaultFileOption;
@@ -86,7 +87,8 @@ public final class NodeCommands {
             ClusterFile file = options.configOption.readFile();
             ClusterConfig config = faults.decorateConfig(file.config().withKeySource(createKeySource(file)));
             NodeId nodeId = NodeNames.parseNode(config, NodeId.Kind.GATEWAY, "gateway-" + index);
-            ClassPreloader.loadModules(List.of(Environment.class, Messages.class, FixMessage.class, GatewayNode.class));
+            ClassPreloader.loadModules(
+                    List.of(Environment.class, Messages.class, History.class, FixMessage.class, GatewayNode.class));
             return NodeRunner.runNode(config, nodeId, options.dataDirectory, environment -> {
                 GatewayNode node = new GatewayNode(config, index, faults.decorateEnvironment(environment));
                 SoftHeapLimit.startAdjusting();
@@ -114,8 +116,8 @@ public final class NodeCommands {
             ClusterFile file = options.configOption.readFile();
             ClusterConfig config = faults.decorateConfig(file.readDefinitions().withKeySource(createKeySource(file)));
             NodeId nodeId = NodeNames.parseNode(config, NodeId.Kind.MATCHER, "matcher-" + index);
-            ClassPreloader.loadModules(
-                    List.of(Environment.class, Messages.class, RaftLog.class, Engine.class, MatcherNode.class));
+            ClassPreloader.loadModules(List.of(
+                    Environment.class, Messages.class, History.class, RaftLog.class, Engine.class, MatcherNode.class));
             return NodeRunner.runNode(config, nodeId, options.dataDirectory, environment -> {
                 MatcherNode node =
                         MatcherNode.createForProduction(config, index, faults.decorateEnvironment(environment));

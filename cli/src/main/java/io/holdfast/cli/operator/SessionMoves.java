@@ -77,7 +77,12 @@ public record SessionMoves(OperatorClient client, ClusterConfig config, int reco
         return primaries;
     }
 
+    /** Does nothing during an upgrade, because a gateway of an earlier release would close the link. */
     private void preloadSessions(List<Move> moves) {
+        if (client.queryMatchers().nodes().stream()
+                .noneMatch(matcher -> matcher.activeVersion() >= ClusterVersion.V3)) {
+            return;
+        }
         List<Move> pendingMoves = new ArrayList<>(moves);
         Polling.waitUntil(
                 () -> {

@@ -15,9 +15,7 @@ public final class Preloader {
     /** Counts from the operator's last request, and covers a long drain and the broker's reconnection. */
     private static final long TIMEOUT_NS = 180_000_000_000L;
 
-    private static final long POLL_INTERVAL_NS = 20_000_000L;
-    /** A new leader streams to a session's owner unasked only if nobody else has subscribed, so the owner goes first. */
-    private static final long FAILOVER_DELAY_NS = 200_000_000L;
+    private static final long POLL_INTERVAL_NS = 10_000_000L;
 
     private final Map<Integer, Long> deadlinesNs = new LinkedHashMap<>();
     private final Int2ObjectHashMap<Preload> preloads = new Int2ObjectHashMap<>();
@@ -83,9 +81,7 @@ public final class Preloader {
                 discardPreload(sessionId);
             }
         });
-        if (nowNs - client.getRecipient().getChangedNs() >= FAILOVER_DELAY_NS) {
-            preloads.values().forEach(Preload::continueLoading);
-        }
+        preloads.values().forEach(Preload::continueLoading);
     }
 
     /** Ends the preload of a session that has logged on here. Returns its orders, or null if they must be loaded anew. */

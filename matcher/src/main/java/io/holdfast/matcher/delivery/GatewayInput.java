@@ -98,8 +98,7 @@ public final class GatewayInput implements LinkHandler {
         if (nextReportIndex != Subscription.ENDED) {
             MessageChecker.requireInRange("sessionEpoch", subscribe.sessionEpoch(), 1, Integer.MAX_VALUE);
         }
-        output.getSubscriptions()
-                .subscribe(gateway, requireSessionId(subscribe.sessionId()), subscribe.sessionEpoch(), nextReportIndex);
+        output.subscribe(gateway, requireSessionId(subscribe.sessionId()), subscribe.sessionEpoch(), nextReportIndex);
     }
 
     private boolean isGatewayReachable(int clientId) {

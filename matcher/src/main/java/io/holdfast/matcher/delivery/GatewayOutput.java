@@ -93,13 +93,7 @@ public final class GatewayOutput implements Agent {
     }
 
     public void onReportAppended(int sessionId, long reportIndex, DirectBuffer buffer, int offset, int length) {
-        if (replica.isLeaderOrCandidate() && !subscriptions.hasSubscription(sessionId)) {
-            // A new leader does not wait for thousands of Subscribes. The owner sends one if it has missed a report.
-            GatewayLink owner = findGateway(engine.getSessions().findConnectedClientId(sessionId));
-            if (owner != null) {
-                subscriptions.subscribeAtHead(owner, sessionId, reportIndex);
-            }
-        }
+        subscribeOwnerIfFirst(sessionId, reportIndex);
         // A drop copy is no request. The gateways charge it to its firm.
         if (buffer.getInt(offset + Messages.HEADER_LENGTH + ReportDecoder.sessionIdEncodingOffset()) == sessionId) {
             long inboundSeqNum =
@@ -188,8 +182,13 @@ public final class GatewayOutput implements Agent {
         return clientId >= 0 && clientId < gateways.length ? gateways[clientId] : null;
     }
 
-    Subscriptions getSubscriptions() {
-        return subscriptions;
+    void subscribe(GatewayLink gateway, int sessionId, int sessionEpoch, long nextReportIndex) {
+        // The subscription of a gateway that preloads the session must not hide that the owner has none.
+        if (engine.getSessions().getSessionEpoch(sessionId) > 0
+                && engine.getSessions().findConnectedClientId(sessionId) != gateway.clientId) {
+            subscribeOwnerIfFirst(sessionId, engine.getReports().getLastReportIndex(sessionId) + 1);
+        }
+        subscriptions.subscribe(gateway, sessionId, sessionEpoch, nextReportIndex);
     }
 
     FetchServer getFetchServer() {
@@ -200,6 +199,16 @@ public final class GatewayOutput implements Agent {
         if (replica.isLeader() && engine.getActiveVersion() >= ClusterVersion.V3) {
             spread.sessionId(sessionId).spreadPercent(spreadPercent);
             broadcastMessage(spread.buffer(), 0, spread.limit());
+        }
+    }
+
+    /** A new leader does not wait for thousands of Subscribes. The owner sends one if it has missed a report. */
+    private void subscribeOwnerIfFirst(int sessionId, long reportIndex) {
+        if (replica.isLeaderOrCandidate() && !subscriptions.hasSubscription(sessionId)) {
+            GatewayLink owner = findGateway(engine.getSessions().findConnectedClientId(sessionId));
+            if (owner != null) {
+                subscriptions.subscribeAtHead(owner, sessionId, reportIndex);
+            }
         }
     }
 

@@ -8,7 +8,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.holdfast.platform.simulation.ScriptedPeer;
 import io.holdfast.platform.tls.TestCertificates;
+import io.holdfast.platform.tls.TlsNetwork;
+import java.net.InetSocketAddress;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
 import org.junit.jupiter.api.Test;
@@ -59,6 +64,41 @@ final class LinkTlsTest {
         fixture.waitUntil(() -> peers.stream().allMatch(ScriptedPeer::hasReachedEnd), SECOND_NS);
     }
 
+    @Test
+    void refusesHandshakeThatPassesThroughTwoTlsConnections() {
+        SSLContext context = TestCertificates.createTrustedContext("TLSv1.3");
+        fixture.matcherCredentials = createCredentials(context);
+        fixture.gatewayCredentials = fixture.matcherCredentials;
+        InetSocketAddress proxyAddress = InetSocketAddress.createUnresolved("proxy", 9001);
+        ScriptedPeer gatewaySide = new ScriptedPeer();
+        ScriptedPeer matcherSide = new ScriptedPeer();
+        Map<ScriptedPeer, Integer> forwardedCounts = new HashMap<>();
+        fixture.simulator
+                .addNode("proxy", environment -> {
+                    TlsNetwork network = new TlsNetwork(environment, context, true);
+                    network.listen(proxyAddress, inbound -> {
+                        matcherSide.attachConnection(network.connect(ADDRESS, matcherSide));
+                        return gatewaySide.attachConnection(inbound);
+                    });
+                    return _ -> forwardBytes(gatewaySide, matcherSide, forwardedCounts)
+                            + forwardBytes(matcherSide, gatewaySide, forwardedCounts);
+                })
+                .start();
+        fixture.gatewayNode.start();
+        fixture.gatewayNode.execute(() -> fixture.gateway.transport.changeAddress(MATCHER, proxyAddress));
+        fixture.matcherNode.start();
+
+        fixture.waitUntil(
+                () -> fixture.gateway
+                        .transport
+                        .getDialFailure(MATCHER)
+                        .orElse("")
+                        .startsWith("authentication failed"),
+                4 * SECOND_NS);
+
+        assertThat(fixture.matcher.events).isEmpty();
+    }
+
     private static ClusterCredentials createCredentials(SSLContext context) {
         return new ClusterCredentials(CREDENTIALS.clusterId(), CREDENTIALS.keyring(), 0, 1, 1, context);
     }
@@ -69,5 +109,14 @@ final class LinkTlsTest {
         fixture.waitUntil(
                 () -> fixture.gateway.transport.getDialFailure(MATCHER).isPresent(), 4 * SECOND_NS);
         assertThat(fixture.matcher.events).isEmpty();
+    }
+
+    private static int forwardBytes(
+            ScriptedPeer source, ScriptedPeer target, Map<ScriptedPeer, Integer> forwardedCounts) {
+        byte[] bytes = Arrays.copyOfRange(
+                source.getReceivedBytes(), forwardedCounts.getOrDefault(source, 0), source.getReceivedByteCount());
+        forwardedCounts.put(source, source.getReceivedByteCount());
+        target.sendBytes(bytes);
+        return bytes.length;
     }
 }

@@ -2,7 +2,7 @@ package io.holdfast.systemtests.operations;
 
 import static io.holdfast.cli.CommandException.REFUSED;
 import static io.holdfast.cli.CommandException.UNAVAILABLE;
-import static io.holdfast.systemtests.fixture.CommandRun.runCommand;
+import static io.holdfast.systemtests.fixture.CommandRun.runInProcess;
 import static io.holdfast.systemtests.fixture.TestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -37,7 +37,7 @@ class CredentialsTest {
             checkRoles();
             replaceKeys();
 
-            assertThat(runCommand(cluster, "history", "commands", "--operator=monitor")
+            assertThat(runInProcess(cluster, "history", "commands", "--operator=monitor")
                             .assertExitCode(0))
                     .containsPattern("shared-secret +cluster +OK +DefineSession .*'" + traffic.sessionName + "'")
                     .containsPattern("alice +cluster +OK +DefineInstrument .*'NEW'")
@@ -55,14 +55,14 @@ class CredentialsTest {
     }
 
     private void migrateToCredentials() throws IOException {
-        runCommand(cluster, "credentials", "check").assertExitCode(CommandException.FAILED);
-        runCommand(cluster, "credentials", "init").assertExitCode(0);
+        runInProcess(cluster, "credentials", "check").assertExitCode(CommandException.FAILED);
+        runInProcess(cluster, "credentials", "init").assertExitCode(0);
         waitUntilLoaded();
         copyFile("cluster.toml", "cluster.toml");
         Files.move(cluster.getDirectory().resolve("cluster.secret"), otherDirectory.resolve("cluster.secret"));
         waitUntil(
                 "the removal of the secret",
-                () -> !runCommand(cluster, "credentials", "check", "--json")
+                () -> !runInProcess(cluster, "credentials", "check", "--json")
                         .output()
                         .contains("\"shared_secret\":true"));
 
@@ -70,17 +70,18 @@ class CredentialsTest {
     }
 
     private void checkRoles() throws IOException {
-        runCommand(cluster, "credentials", "add", "alice", "--role=operator").assertExitCode(0);
-        runCommand(cluster, "credentials", "add", "monitor", "--role=read-only").assertExitCode(0);
+        runInProcess(cluster, "credentials", "add", "alice", "--role=operator").assertExitCode(0);
+        runInProcess(cluster, "credentials", "add", "monitor", "--role=read-only")
+                .assertExitCode(0);
         waitUntilLoaded();
 
-        runCommand(cluster, "instruments", "add", "NEW", "--tick-size=1", "--lot-size=1", "--operator=alice")
+        runInProcess(cluster, "instruments", "add", "NEW", "--tick-size=1", "--lot-size=1", "--operator=alice")
                 .assertExitCode(0);
-        runCommand(cluster, "snapshot", "matcher-1", "--operator=alice").assertExitCode(0);
-        runCommand(cluster, "sessions", "list", "--operator=monitor").assertExitCode(0);
-        assertThat(runCommand(cluster, "close-day", "--operator=monitor").assertExitCode(REFUSED))
+        runInProcess(cluster, "snapshot", "matcher-1", "--operator=alice").assertExitCode(0);
+        runInProcess(cluster, "sessions", "list", "--operator=monitor").assertExitCode(0);
+        assertThat(runInProcess(cluster, "close-day", "--operator=monitor").assertExitCode(REFUSED))
                 .contains("read-only");
-        assertThat(runCommand(cluster, "drain-gateway", "gateway-0", "--operator=monitor")
+        assertThat(runInProcess(cluster, "drain-gateway", "gateway-0", "--operator=monitor")
                         .assertExitCode(REFUSED))
                 .contains("read-only");
 
@@ -101,9 +102,9 @@ class CredentialsTest {
         cluster.getNodes().reopenClient();
         List<String> names = List.of(cluster.findLeader().toString(), "gateway-0", "alice");
 
-        names.forEach(name -> runCommand(cluster, "credentials", "add", name).assertExitCode(0));
+        names.forEach(name -> runInProcess(cluster, "credentials", "add", name).assertExitCode(0));
         waitUntilLoaded();
-        names.forEach(name -> runCommand(cluster, "credentials", "revoke", name, "--keep-newest")
+        names.forEach(name -> runInProcess(cluster, "credentials", "revoke", name, "--keep-newest")
                 .assertExitCode(0));
         waitUntilLoaded();
 
@@ -113,7 +114,7 @@ class CredentialsTest {
     private void waitUntilLoaded() {
         waitUntil(
                 "the reload on every node",
-                () -> runCommand(cluster, "credentials", "check").exitCode() == 0);
+                () -> runInProcess(cluster, "credentials", "check").exitCode() == 0);
     }
 
     private void copyFile(String sourceName, String targetName) throws IOException {

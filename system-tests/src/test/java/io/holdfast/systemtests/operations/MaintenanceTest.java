@@ -1,7 +1,7 @@
 package io.holdfast.systemtests.operations;
 
 import static io.holdfast.cli.CommandException.REFUSED;
-import static io.holdfast.systemtests.fixture.CommandRun.runCommand;
+import static io.holdfast.systemtests.fixture.CommandRun.runInProcess;
 import static io.holdfast.systemtests.fixture.TestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -62,19 +62,20 @@ class MaintenanceTest {
     void patchesGatewayAndMovesItsSessionsBack() throws Exception {
         try (VenueTraffic traffic = new VenueTraffic(cluster);
                 FixClient absentBroker = cluster.logOnNewSession(0)) {
-            runCommand(cluster, "can-stop", "gateway-0").assertExitCode(0);
-            runCommand(cluster, "drain-gateway", "gateway-0").assertExitCode(0);
-            assertThat(runCommand(cluster, "can-stop", "gateway-1").assertExitCode(REFUSED))
+            runInProcess(cluster, "can-stop", "gateway-0").assertExitCode(0);
+            runInProcess(cluster, "drain-gateway", "gateway-0").assertExitCode(0);
+            assertThat(runInProcess(cluster, "can-stop", "gateway-1").assertExitCode(REFUSED))
                     .contains("gateway-0, the other address");
             nodes.stopNode(NodeId.ofGateway(0));
             traffic.broker.waitUntilLoggedOn(2);
             cluster.startAllNodes();
+            assertThat(cluster.readMetrics(NodeId.ofGateway(1))).containsPattern("preloaded_logons_total [1-9]");
             assertThat(cluster.readMetrics(cluster.findLeader())).contains("holdfast_absent_sessions 1.0");
-            assertThat(runCommand(cluster, "status").output())
+            assertThat(runInProcess(cluster, "status").output())
                     .contains("since a drain or move (1): "
                             + absentBroker.getSession().senderCompId());
 
-            assertThat(runCommand(cluster, "sessions", "rebalance").assertExitCode(0))
+            assertThat(runInProcess(cluster, "sessions", "rebalance").assertExitCode(0))
                     .contains(traffic.sessionName);
 
             waitForSessionCounts(SESSION_COUNT / 2 + 1, SESSION_COUNT / 2);
@@ -93,14 +94,14 @@ class MaintenanceTest {
                     .getFirst();
             try (VenueTraffic traffic =
                     new VenueTraffic(cluster, addresses.getFixAddress(), cluster.getFixAddress(0))) {
-                assertThat(runCommand(
+                assertThat(runInProcess(
                                         cluster,
                                         "add-gateway",
                                         "--host=127.0.0.1",
                                         "--fix-port=" + cluster.getFixAddress(0).getPort())
                                 .assertExitCode(CommandException.INVALID_INPUT))
                         .containsPattern("cluster.toml:\\d+: the address .* is already on line");
-                runCommand(
+                runInProcess(
                                 cluster,
                                 "add-gateway",
                                 "--host=127.0.0.1",
@@ -110,13 +111,13 @@ class MaintenanceTest {
                         .assertExitCode(0);
                 runAddedGateway(traffic);
 
-                assertThat(runCommand(cluster, "retire-gateway", "gateway-2").assertExitCode(0))
+                assertThat(runInProcess(cluster, "retire-gateway", "gateway-2").assertExitCode(0))
                         .contains(traffic.sessionName);
 
                 traffic.assertUndisturbed(3);
             }
         }
-        assertThat(runCommand(cluster, "status").output()).doesNotContain("gateway-2");
+        assertThat(runInProcess(cluster, "status").output()).doesNotContain("gateway-2");
         assertThat(nodes.getClusterFile().getBrokersPath()).content().doesNotContain("gateway-2");
         nodes.killNode(NodeId.ofMatcher(0));
         nodes.killNode(NodeId.ofMatcher(1));
@@ -130,26 +131,26 @@ class MaintenanceTest {
     void knowsWhatIsSafeAndReplacesMatcherBesideDeadGateway() throws Exception {
         NodeId matcher = NodeId.ofMatcher(2);
         try (VenueTraffic traffic = new VenueTraffic(cluster)) {
-            runCommand(cluster, "drain-gateway", "gateway-0").assertExitCode(0);
+            runInProcess(cluster, "drain-gateway", "gateway-0").assertExitCode(0);
             nodes.stopNode(NodeId.ofGateway(0));
-            runCommand(cluster, "can-stop", "matcher-2").assertExitCode(0);
+            runInProcess(cluster, "can-stop", "matcher-2").assertExitCode(0);
             waitUntil(
                     "one tolerated failure",
                     () -> cluster.readMetrics(cluster.findLeader()).contains("holdfast_tolerated_failures 1.0"));
             nodes.stopNode(matcher);
             nodes.wipeNode(matcher);
 
-            assertThat(runCommand(cluster, "can-stop", "matcher-0").assertExitCode(REFUSED))
+            assertThat(runInProcess(cluster, "can-stop", "matcher-0").assertExitCode(REFUSED))
                     .contains("no majority without matcher-2");
             assertThat(cluster.readMetrics(cluster.findLeader())).contains("holdfast_tolerated_failures 0.0");
-            assertThat(runCommand(cluster, "replace-matcher", "matcher-2", "--host", "localhost")
+            assertThat(runInProcess(cluster, "replace-matcher", "matcher-2", "--host", "localhost")
                             .assertExitCode(0))
                     .contains("once they answer: gateway-0");
             nodes.startNode(matcher);
 
             waitUntil(
                     "a safe stop",
-                    () -> runCommand(cluster, "can-stop", "matcher-0").exitCode() == 0);
+                    () -> runInProcess(cluster, "can-stop", "matcher-0").exitCode() == 0);
             traffic.assertUndisturbed(2);
         }
     }
@@ -185,14 +186,15 @@ class MaintenanceTest {
     void keepsOutagesAndFailoversAcrossRestart() throws Exception {
         List<NodeId> matchers = nodes.getConfig().listNodes(NodeId.Kind.MATCHER);
         try (VenueTraffic traffic = new VenueTraffic(cluster)) {
-            runCommand(cluster, "transfer-leader").assertExitCode(0);
+            runInProcess(cluster, "transfer-leader").assertExitCode(0);
             matchers.forEach(nodes::pauseNode);
             Polling.sleepFor(Duration.ofSeconds(2));
             matchers.forEach(nodes::resumeNode);
             Pattern outage = Pattern.compile("Z +\\d{4,}\\.\\d+ +[\\d.]+ +[1-9]\\d* .*matcher-. was paused");
             waitUntil(
                     "the outage with its phases",
-                    () -> outage.matcher(runCommand(cluster, "status").output()).find());
+                    () -> outage.matcher(runInProcess(cluster, "status").output())
+                            .find());
             assertThat(traffic.load.finish().check().examples()).isEmpty();
         }
 
@@ -200,13 +202,14 @@ class MaintenanceTest {
         Polling.sleepFor(Duration.ofSeconds(1));
         cluster.startAllNodes();
 
-        List<String> outages = runCommand(cluster, "history", "outages")
+        List<String> outages = runInProcess(cluster, "history", "outages")
                 .assertExitCode(0)
                 .lines()
                 .toList();
         assertThat(outages).anyMatch(line -> line.contains("was paused") && line.contains("the leader matcher-"));
         assertThat(outages.getLast()).contains("was down");
-        assertThat(runCommand(cluster, "history", "failovers", "--limit=10000").assertExitCode(0))
+        assertThat(runInProcess(cluster, "history", "failovers", "--limit=10000")
+                        .assertExitCode(0))
                 .containsPattern("( +[\\d.]+){6} +matcher-. +the leader handed over: it was asked to");
     }
 
@@ -235,12 +238,12 @@ class MaintenanceTest {
                 }
             }
 
-            runCommand(cluster, "snapshot", matcher.toString()).assertExitCode(0);
+            runInProcess(cluster, "snapshot", matcher.toString()).assertExitCode(0);
             try (FixClient broker = cluster.logOnNewSession(0)) {
                 broker.expectNoOtherMessage();
             }
 
-            assertThat(runCommand(cluster, "history", "commands").assertExitCode(0))
+            assertThat(runInProcess(cluster, "history", "commands").assertExitCode(0))
                     .containsPattern("matcher-1 .*TakeSnapshot")
                     .doesNotContain("incomplete");
             traffic.assertUndisturbed(1);
@@ -257,13 +260,13 @@ class MaintenanceTest {
         try (LocalCluster extended = new LocalCluster(cluster.getDirectory())) {
             extended.startNode(gateway);
             waitUntil("the added gateway", () -> extended.getStatus().canAcceptOrders());
-            runCommand(cluster, "sessions", "move", traffic.sessionName, "gateway-2")
+            runInProcess(cluster, "sessions", "move", traffic.sessionName, "gateway-2")
                     .assertExitCode(0);
             traffic.broker.waitUntilLoggedOn(2);
             assertThat(extended.getStatus().getNode(gateway).sessionCount()).isEqualTo(1);
-            assertThat(runCommand(cluster, "retire-gateway", "gateway-2").assertExitCode(REFUSED))
+            assertThat(runInProcess(cluster, "retire-gateway", "gateway-2").assertExitCode(REFUSED))
                     .contains("still running");
-            runCommand(cluster, "drain-gateway", "gateway-2").assertExitCode(0);
+            runInProcess(cluster, "drain-gateway", "gateway-2").assertExitCode(0);
         } finally {
             cluster.getNodes().wipeNode(gateway);
         }

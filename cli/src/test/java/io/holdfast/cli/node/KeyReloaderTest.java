@@ -1,0 +1,36 @@
+package io.holdfast.cli.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.holdfast.config.file.KeyFiles;
+import io.holdfast.platform.NodeId;
+import io.holdfast.platform.link.Credential;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class KeyReloaderTest {
+    @Test
+    void loadsOnlyValidContentThatTwoPollsSee(@TempDir Path directory) throws IOException {
+        KeyFiles files = new KeyFiles(directory.resolve("credentials.csv"), directory.resolve("cluster.secret"), null);
+        files.generateCredentials(List.of(NodeId.ofMatcher(0)));
+        KeyReloader reloader = new KeyReloader(files, NodeId.ofMatcher(0));
+        List<Credential> credentials = files.readCredentials();
+
+        files.writeCredentials(credentials.subList(0, 1));
+        reloader.pollFiles();
+        Files.writeString(files.credentialsPath(), "invalid");
+        reloader.pollFiles();
+        reloader.pollFiles();
+        assertThat(reloader.get().listCredentials()).isEqualTo(credentials);
+
+        files.writeCredentials(credentials);
+        files.addCredential("alice", "operator");
+        reloader.pollFiles();
+        reloader.pollFiles();
+        assertThat(reloader.get().listCredentials()).hasSize(3);
+    }
+}
