@@ -36,11 +36,11 @@ public final class Applier {
         reader = log.createReader(CHUNKS_PER_LOAD);
     }
 
-    /** Returns 0 while the state machine holds no usable state. */
     public DirectBuffer createDataLossEntry() {
         return stateMachine.createDataLossEntry(log.getLastTimestampNs());
     }
 
+    /** Returns 0 while the state machine holds no usable state. */
     public long getAppliedIndex() {
         return isRunning ? acceptedIndex - stateMachine.countQueuedEntries() : 0;
     }
