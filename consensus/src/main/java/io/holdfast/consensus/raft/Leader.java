@@ -23,7 +23,7 @@ final class Leader {
     private static final Logger LOG = LoggerFactory.getLogger(Leader.class);
     private static final DirectBuffer EMPTY_PAYLOAD = new UnsafeBuffer(new byte[0]);
     private static final long STEP_DOWN_DELAY_NS = 200_000_000;
-    private static final long REVIEW_INTERVAL_NS = 50_000_000;
+    static final long REVIEW_INTERVAL_NS = 50_000_000;
 
     private final Replica replica;
     private final RaftConfig config;
@@ -44,6 +44,7 @@ final class Leader {
     private @Nullable ReplicationStream successor;
     private long handoverDeadlineNs;
     private boolean isHandoverSent;
+    private boolean isSnapshotImminent;
 
     Leader(
             Replica replica,
@@ -75,6 +76,11 @@ final class Leader {
 
     boolean isHandingOver() {
         return replica.isLeading() && successor != null;
+    }
+
+    /** While it is set, the successor is a member that will not have to hand over again soon. */
+    void setSnapshotImminent(boolean isImminent) {
+        isSnapshotImminent = isImminent;
     }
 
     /** Appends the term's first entry and starts to lead, unless the log has no room yet. */
@@ -145,9 +151,7 @@ final class Leader {
         if (successor != null) {
             return targetIndex == ReplicatedLog.NO_NODE || targetIndex == successor.peer.index;
         }
-        ReplicationStream target = reason == HandoverReason.SNAPSHOT
-                ? selector.findLatestSnapshotWriter(nowNs)
-                : selector.findSuccessor(targetIndex, nowNs);
+        ReplicationStream target = selector.findSuccessor(targetIndex, nowNs);
         if (target != null) {
             startHandover(target, reason, nowNs);
         }
@@ -226,7 +230,9 @@ final class Leader {
                 LeaderLoad.classifyRate((double) (entryCount * idleIntervalNs) / (double) (nowNs - reviewedNs)));
         reviewedNs = nowNs;
         reviewedIndex = log.getLastIndex();
-        ReplicationStream best = selector.findSuccessor(ReplicatedLog.NO_NODE, nowNs);
+        ReplicationStream best = isSnapshotImminent
+                ? selector.findLatestSnapshotWriter(nowNs)
+                : selector.findSuccessor(ReplicatedLog.NO_NODE, nowNs);
         replica.successorIndex = best == null ? ReplicatedLog.NO_NODE : best.peer.index;
     }
 

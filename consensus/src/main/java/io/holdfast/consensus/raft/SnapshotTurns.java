@@ -1,7 +1,6 @@
 package io.holdfast.consensus.raft;
 
 import io.holdfast.consensus.HandoverReason;
-import io.holdfast.consensus.ReplicatedLog;
 import io.holdfast.consensus.snapshot.SnapshotManager;
 
 /**
@@ -14,6 +13,9 @@ final class SnapshotTurns {
     /** Bounds the log's growth behind a member whose snapshot does not end. */
     private static final long MAX_WAIT_NS = 60_000_000_000L;
 
+    /** Lets the leader designate a successor, and that one start its threads. */
+    private static final long HANDOVER_DELAY_NS = 3 * Leader.REVIEW_INTERVAL_NS;
+
     private final Replica replica;
     private final SnapshotManager snapshots;
     private final Leader leader;
@@ -23,6 +25,7 @@ final class SnapshotTurns {
     /** The longest since this replica wrote its own. */
     private long peerSnapshotDurationNs;
 
+    private long handoverNs = NEVER;
     private boolean hasRequestedHandover;
 
     SnapshotTurns(Replica replica, SnapshotManager snapshots, Leader leader) {
@@ -36,7 +39,9 @@ final class SnapshotTurns {
         timePeerSnapshots(nowNs);
         if (!snapshots.isSnapshotDue()) {
             dueSinceNs = NEVER;
+            handoverNs = NEVER;
             hasRequestedHandover = false;
+            leader.setSnapshotImminent(false);
             return false;
         }
         if (dueSinceNs == NEVER) {
@@ -68,8 +73,13 @@ final class SnapshotTurns {
                 && replica.detector.isLeaderBusy()
                 && !hasRequestedHandover
                 && peerSnapshotDurationNs > replica.config.timing().getStallTimeoutNs()) {
+            handoverNs = handoverNs == NEVER ? nowNs + HANDOVER_DELAY_NS : handoverNs;
+            leader.setSnapshotImminent(true);
+            if (nowNs < handoverNs) {
+                return true;
+            }
             hasRequestedHandover = true;
-            leader.requestHandover(ReplicatedLog.NO_NODE, HandoverReason.SNAPSHOT, nowNs);
+            leader.requestHandover(replica.successorIndex, HandoverReason.SNAPSHOT, nowNs);
         }
         return leader.isHandingOver();
     }
