@@ -30,7 +30,7 @@ public final class LoadRun implements AutoCloseable {
     private static final double TLS_REQUESTS_PER_SECOND_PER_THREAD = 22_000;
 
     /** More would starve a venue that shares 32 cores with them. See journal/gateway-speed.md. */
-    private static final int MAX_AUTOMATIC_THREAD_COUNT = 7;
+    private static final int MAX_AUTOMATIC_THREAD_COUNT = 6;
 
     private static final int CORES_PER_THREAD = 3;
     private static final double MAX_RECORD_MEMORY_SHARE = 0.7;
