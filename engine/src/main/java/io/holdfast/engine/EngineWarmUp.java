@@ -137,7 +137,6 @@ public final class EngineWarmUp {
         applyCommand(new CloseDayEncoder()
                 .wrapAndApplyHeader(entry, LENGTH_PREFIX_SIZE, header)
                 .limit());
-        generator.onDayClosed();
         for (int count = 0; count < MAX_STEP_COUNT && lifecycle.getState().hasBackgroundWork(); count++) {
             applyCommand(new TickEncoder()
                     .wrapAndApplyHeader(entry, LENGTH_PREFIX_SIZE, header)

@@ -10,7 +10,6 @@ import io.holdfast.config.PasswordHash;
 import io.holdfast.config.Secret;
 import io.holdfast.config.SessionDefinition;
 import io.holdfast.consensus.raft.RaftLog;
-import io.holdfast.engine.WarmUpRequestGenerator;
 import io.holdfast.matcher.DataDirectories;
 import io.holdfast.matcher.MatcherNode;
 import io.holdfast.matcher.MatcherOptions;
@@ -20,6 +19,7 @@ import io.holdfast.platform.FormatIds;
 import io.holdfast.platform.NodeId;
 import io.holdfast.platform.simulation.SimulatedNode;
 import io.holdfast.platform.simulation.Simulator;
+import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.NodeState;
 import java.time.Duration;
 import java.util.List;
@@ -38,6 +38,7 @@ final class WarmUpCluster {
     private static final int MATCHER_COUNT = 3;
     private static final int SESSION_COUNT = 48;
     private static final int SYMBOL_COUNT = 16;
+    private static final long TICK_SIZE = Messages.PRICE_SCALE / 100;
     private static final long STEP_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(30);
     private static final Simulator.Options SIMULATOR_OPTIONS = new Simulator.Options(
             new Simulator.Delay(20_000, 50_000),
@@ -130,7 +131,7 @@ final class WarmUpCluster {
         String host = ClusterConfig.LOOPBACK_HOST;
         PasswordHash passwordHash = PasswordHash.hashPassword(SECRET.text(), simulator.getRandom());
         List<InstrumentDefinition> instruments = IntStream.range(0, SYMBOL_COUNT)
-                .mapToObj(index -> new InstrumentDefinition("SYMBOL" + index, WarmUpRequestGenerator.TICK_SIZE, 1))
+                .mapToObj(index -> new InstrumentDefinition("SYMBOL" + index, TICK_SIZE, 1))
                 .toList();
         return new ClusterConfig(
                 "warm-up",
