@@ -46,12 +46,15 @@ public final class ReplayBenchmark implements Agent {
     public static void main(String[] arguments) throws IOException {
         Path directory = Path.of(arguments[0]);
         int threadCount = Integer.parseInt(arguments[1]);
-        int shardCount = Integer.parseInt(arguments[2]); EngineConfig config = EngineConfig.forProduction().withThreadCount(threadCount); Path dataDirectory = Files.createTempDirectory(directory, "data");
+        int shardCount = Integer.parseInt(arguments[2]);
+        EngineConfig config = EngineConfig.forProduction().withThreadCount(threadCount);
+        Path dataDirectory = Files.createTempDirectory(directory, "data");
         try (EventLoop loop = new EventLoop(dataDirectory, EventLoop.Options.createDefault())) {
-            ReplayBenchmark benchmark =
-                    new ReplayBenchmark(loop, config.withPipeline(config.pipeline().withShardCount(shardCount)), directory);
+            ReplayBenchmark benchmark = new ReplayBenchmark(
+                    loop, config.withPipeline(config.pipeline().withShardCount(shardCount)), directory);
             loop.run(benchmark);
-            benchmark.printResult(threadCount, shardCount, Long.parseLong(Files.readString(directory.resolve("checksum"))));
+            benchmark.printResult(
+                    threadCount, shardCount, Long.parseLong(Files.readString(directory.resolve("checksum"))));
         } finally {
             IoUtil.delete(dataDirectory.toFile(), false);
         }
@@ -107,7 +110,9 @@ public final class ReplayBenchmark implements Agent {
         }
         long requestCount = engine.getVenue().getCounters().orderRequestCount() - startRequestCount;
         System.out.printf(
-                "holdfast threads=%d shards=%d million_per_second=%.3f cpu_ns_per_request=%d match_thread_ns=%d resting_orders=%d checksum=%x%n", threadCount, shardCount,
+                "holdfast threads=%d shards=%d million_per_second=%.3f cpu_ns_per_request=%d match_thread_ns=%d resting_orders=%d checksum=%x%n",
+                threadCount,
+                shardCount,
                 requestCount * 1e3 / elapsedNs,
                 (getProcessCpuNs() - startCpuNs) / requestCount,
                 (getThreadCpuNs() - startMatchCpuNs) / requestCount,
