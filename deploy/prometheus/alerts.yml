@@ -44,6 +44,15 @@ groups:
         for: 2m
         labels: {severity: warning}
         annotations: {summary: "The p99 from request to first report is above 10 ms."}
+      - alert: HoldfastDayNotArchived
+        expr: min(holdfast_unarchived_days) > 0
+        for: 30m
+        labels: {severity: warning}
+        annotations: {summary: "No majority has archived a closed day, so its reports cannot be reclaimed."}
+      - alert: HoldfastTradingSuspended
+        expr: holdfast_trading_suspended == 1 and holdfast_leader == 1
+        labels: {severity: critical}
+        annotations: {summary: "New orders are refused since a forced recovery. Reconcile with the brokers, then run holdfast resume."}
       - alert: HoldfastStorageUnrepaired
         expr: holdfast_storage_unrepaired > 0
         for: 1m

@@ -1,6 +1,7 @@
 package io.holdfast.cli.admin;
 
 import io.holdfast.cli.Output.Row;
+import io.holdfast.cli.Polling;
 import io.holdfast.cli.operator.OperatorClient;
 import io.holdfast.cli.operator.Requests;
 import io.holdfast.cli.records.ClusterArchive;
@@ -10,9 +11,12 @@ import io.holdfast.engine.archive.ArchiveFile;
 import io.holdfast.platform.DataDirectory;
 import io.holdfast.platform.FileDisk;
 import io.holdfast.platform.FileStatus;
+import io.holdfast.protocol.sbe.CommandOutcome;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.LocalDate;
 import java.util.List;
+import org.agrona.DirectBuffer;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -77,9 +81,14 @@ public final class ArchiveCommand {
                     DirectoryArchive.copyDays(archive, files, disk, ArchiveFile::getName, _ -> {});
                     disk.syncDirectory("");
                 }
-                client.commitCommand(
-                        Requests.encodeRemoveArchivedDays(files.getLast().day().dayNumber() + 1),
-                        "the removal, which needs a majority to have archived every day,");
+                DirectBuffer command =
+                        Requests.encodeRemoveArchivedDays(files.getLast().day().dayNumber() + 1);
+                // A day that has just closed has one file a moment before a majority has it.
+                CommandOutcome outcome = Polling.pollUntil(
+                        () -> client.commitCommands(List.of(command)).getFirst(),
+                        CommandOutcome.OK::equals,
+                        Duration.ofSeconds(5));
+                OperatorClient.checkOutcome(outcome, "the removal, which needs a majority to have archived every day,");
             }
             output.printResult(
                     "Moved " + files.size() + " days to " + directory + ".",

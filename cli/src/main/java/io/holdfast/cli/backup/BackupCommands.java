@@ -60,7 +60,7 @@ public final class BackupCommands {
         private Path directory = Path.of("");
 
         @Option(names = "--rate-mib", paramLabel = "N", description = "The limit in MiB/s.")
-        private int rateMib = 64;
+        private int rateMib = 32;
 
         @Mixin
         private final ClientOptions clientOptions = new ClientOptions();

@@ -21,6 +21,7 @@ import io.holdfast.platform.NodeId;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,7 +30,9 @@ import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.HdrHistogram.Histogram;
 
 /** The brokers' latency during a backup, the writing of an archive and a venue-wide drop copy, against that without. */
@@ -37,6 +40,8 @@ final class RecordScenarios {
     private static final Target P99_RATIO = Target.atMost(1.5);
     private static final Duration ARCHIVE_POLL_INTERVAL = Duration.ofMillis(200);
     private static final NodeId COPY_GATEWAY = NodeId.ofGateway(0);
+
+    private record Windows(LatencyWindow before, LatencyWindow step, LatencyWindow after) {}
 
     private RecordScenarios() {}
 
@@ -49,14 +54,13 @@ final class RecordScenarios {
                 cluster.getNodes().getClusterFile().path().toString(),
                 "--to",
                 cluster.getDirectory().resolve("backup-" + UUID.randomUUID()).toString());
-        bench.measureLoad(figures, planLoad(bench), steps -> {
-            LatencyWindow usual = timeUsualLoad(bench, steps);
-            LatencyWindow window = steps.timeWindow(() -> runCommand(arguments));
-            steps.addAnalysis((recording, _) -> compareWindows(figures, usual, window, recording.sessions()));
-        });
+        bench.measureLoad(
+                figures,
+                planLoad(bench),
+                steps -> measureStep(bench, figures, steps, () -> steps.timeWindow(() -> runCommand(arguments))));
     }
 
-    /** The window starts at the seal, after the close's expiries, which {@code mass-operations} measures. */
+    /** The load is suspended during the close's expiries, which {@code mass-operations} measures. */
     static void runArchive(Bench bench, Figures figures) {
         TemporaryCluster cluster = bench.getCluster();
         OperatorClient client = cluster.getNodes().getClient();
@@ -66,18 +70,17 @@ final class RecordScenarios {
                 planLoad(bench)
                         .setCheck(new CheckOptions(
                                 CheckOptions.DEFAULT.responseTimeout(), false, /* allowDayClose= */ true)),
-                steps -> {
+                steps -> measureStep(bench, figures, steps, () -> {
+                    steps.getLoad().getRun().setLoadSuspended(true);
                     client.commitCommand(Requests.encodeCloseDay(), "the close of the day");
                     waitForLastDay(archive, day -> day.file().day().sealTimeNs() != 0);
-                    LatencyWindow window = steps.timeWindow(() -> waitForLastDay(
+                    steps.getLoad().getRun().setLoadSuspended(false);
+                    return steps.timeWindow(() -> waitForLastDay(
                             archive,
                             day -> day.holders().size()
                                     == cluster.listMatchers().size()));
-                    LatencyWindow usual = timeUsualLoad(bench, steps);
-                    figures.addDiagnostic(
-                            "file_mb", archive.listDays().getLast().file().size() / 1e6);
-                    steps.addAnalysis((recording, _) -> compareWindows(figures, usual, window, recording.sessions()));
-                });
+                }));
+        figures.addDiagnostic("file_mb", archive.listDays().getLast().file().size() / 1e6);
     }
 
     /** The drop copy shares a gateway with brokers, whose figures are also given by themselves. */
@@ -89,38 +92,50 @@ final class RecordScenarios {
                 .collect(Collectors.toSet());
         Histogram delaysMs = new Histogram(2);
         bench.measureLoad(figures, planLoad(bench), steps -> {
-            LatencyWindow usual = timeUsualLoad(bench, steps);
-            try (ProbeSession dropCopy = new ProbeSession(cluster, COPY_GATEWAY, RecordScenarios::toVenueDropCopy)) {
-                dropCopy.logOn();
-                readCopies(dropCopy, bench.options.warmUp, new Histogram(2));
-                LatencyWindow window = steps.timeWindow(() -> readCopies(dropCopy, bench.options.duration, delaysMs));
-                steps.addAnalysis((recording, _) -> {
-                    compareWindows(figures, usual, window, recording.sessions());
-                    List<SessionHistory> neighbors = recording.sessions().stream()
-                            .filter(session ->
-                                    neighborNames.contains(session.getProfile().name()))
-                            .toList();
-                    compareWindows(figures.createGroup("same_gateway"), usual, window, neighbors);
-                    figures.addFigure("copies_per_s", Math.rint(delaysMs.getTotalCount() / getDurationS(window)));
-                    figures.addFigure("copy_delay_p99_ms", (double) delaysMs.getValueAtPercentile(99));
-                });
-            }
+            Windows windows = measureStep(bench, figures, steps, () -> {
+                try (ProbeSession dropCopy =
+                        new ProbeSession(cluster, COPY_GATEWAY, RecordScenarios::toVenueDropCopy)) {
+                    dropCopy.logOn();
+                    readCopies(dropCopy, bench.options.warmUp, new Histogram(2));
+                    return steps.timeWindow(() -> readCopies(dropCopy, bench.options.duration, delaysMs));
+                }
+            });
+            steps.addAnalysis((recording, _) -> {
+                List<SessionHistory> neighbors = recording.sessions().stream()
+                        .filter(session ->
+                                neighborNames.contains(session.getProfile().name()))
+                        .toList();
+                compareWindows(figures.createGroup("same_gateway"), windows, neighbors);
+                figures.addFigure("copies_per_s", Math.rint(delaysMs.getTotalCount() / getDurationS(windows.step)));
+                figures.addFigure("copy_delay_p99_ms", (double) delaysMs.getValueAtPercentile(99));
+            });
         });
     }
 
     private static LoadOptions.Builder planLoad(Bench bench) {
-        return bench.planLoad(bench.options.duration.multipliedBy(2).plus(bench.options.faultTime.multipliedBy(3)));
+        return bench.planLoad(bench.options.duration.multipliedBy(3).plus(bench.options.faultTime.multipliedBy(10)));
+    }
+
+    private static Windows measureStep(Bench bench, Figures figures, Steps steps, Supplier<LatencyWindow> step) {
+        Windows windows = new Windows(timeUsualLoad(bench, steps), step.get(), timeUsualLoad(bench, steps));
+        steps.addAnalysis((recording, _) -> {
+            figures.addFigure("duration_s", getDurationS(windows.step));
+            compareWindows(figures, windows, recording.sessions());
+        });
+        return windows;
     }
 
     private static LatencyWindow timeUsualLoad(Bench bench, Steps steps) {
         return steps.timeWindow(() -> Polling.sleepFor(bench.options.duration));
     }
 
-    private static void compareWindows(
-            Figures figures, LatencyWindow usualWindow, LatencyWindow window, List<SessionHistory> sessions) {
-        LatencySummary usual = usualWindow.summarizeLatency(sessions);
-        LatencySummary latency = window.summarizeLatency(sessions);
-        figures.addFigure("duration_s", getDurationS(window));
+    /** The better of the two other windows counts as usual, so that a stall in one cannot hide the step's cost. */
+    private static void compareWindows(Figures figures, Windows windows, List<SessionHistory> sessions) {
+        LatencySummary usual = Stream.of(windows.before, windows.after)
+                .map(window -> window.summarizeLatency(sessions))
+                .min(Comparator.comparingLong(LatencySummary::p99Us))
+                .orElseThrow();
+        LatencySummary latency = windows.step.summarizeLatency(sessions);
         addLatency(figures.createGroup("usual"), usual);
         addLatency(figures, latency);
         figures.addFigure("p99_ratio", (double) latency.p99Us() / Math.max(1, usual.p99Us()), P99_RATIO);

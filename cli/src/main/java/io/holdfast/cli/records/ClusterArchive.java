@@ -29,8 +29,8 @@ import org.agrona.DirectBuffer;
 
 /** Reads each block from any matcher that has an intact copy, from a follower if possible. It needs no leader. */
 public final class ClusterArchive implements Archive {
-    /** Ten times the venue's usual day takes about seven minutes to archive. */
-    private static final Duration ARCHIVE_TIMEOUT = Duration.ofMinutes(15);
+    /** Ten times the venue's usual day takes about half an hour to archive. */
+    private static final Duration ARCHIVE_TIMEOUT = Duration.ofHours(1);
 
     private static final Duration LEADER_TIMEOUT = Duration.ofSeconds(10);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(200);

@@ -53,7 +53,7 @@ final class ArchiveDirectory {
         return files;
     }
 
-    /** Returns the cause if the last operation other than a read has failed. */
+    /** Returns the cause of a failed operation other than a read, until the next file is complete. */
     @Nullable
     String getFailure() {
         return failure;
@@ -73,7 +73,7 @@ final class ArchiveDirectory {
                 disk.syncDirectory(ArchiveFile.DIRECTORY);
             }
         };
-        submitTask(list, () -> found.forEach(file -> files.put(file.day(), file)), completion);
+        submitTask(list, () -> addFiles(found), completion);
     }
 
     void readBlock(BlockAddress address, Consumer<Optional<ArchiveBlock>> onRead) {
@@ -118,7 +118,7 @@ final class ArchiveDirectory {
                 disk.syncDirectory(ArchiveFile.DIRECTORY);
             }
         };
-        submitTask(write, block.isLast() ? () -> files.put(file.day(), file.withSize(size)) : () -> {}, completion);
+        submitTask(write, block.isLast() ? () -> addFiles(List.of(file.withSize(size))) : () -> {}, completion);
     }
 
     /** A failed deletion is repeated after the next start. */
@@ -129,6 +129,11 @@ final class ArchiveDirectory {
             disk.deleteFile(file.getPath() + TEMPORARY_SUFFIX);
         };
         submitTask(delete, () -> LOG.info("Deleted {}, which an operator has moved", file.getPath()), _ -> {});
+    }
+
+    private void addFiles(List<ArchiveFile> completeFiles) {
+        completeFiles.forEach(file -> files.put(file.day(), file));
+        failure = null;
     }
 
     private ArchiveFile readSize(ArchiveFile file) {
@@ -156,7 +161,7 @@ final class ArchiveDirectory {
             } else if (failure == null) {
                 LOG.warn("The archive cannot be updated: {}", error.getMessage());
             }
-            failure = error == null ? null : error.getMessage();
+            failure = error == null ? failure : error.getMessage();
             completion.onComplete(error == null);
         }));
     }

@@ -20,8 +20,8 @@ import org.slf4j.LoggerFactory;
 final class ArchiveWriter {
     private static final Logger LOG = LoggerFactory.getLogger(ArchiveWriter.class);
 
-    /** A block holds one slice of the report store, so in production this reads 32 MiB/s and writes a quarter of that. */
-    private static final long BLOCKS_PER_SECOND = 250;
+    /** Of compressed blocks, for which about five times as much is read. See journal/archive.md. */
+    private static final long BYTES_PER_SECOND = 1536 * 1024;
 
     private static final long MISSING_BLOCK_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(500);
     private static final long FAILED_WRITE_DELAY_NS = TimeUnit.SECONDS.toNanos(2);
@@ -42,7 +42,7 @@ final class ArchiveWriter {
         this.directory = directory;
         this.source = source;
         this.counters = counters;
-        this.pacer = new IoPacer(environment, BLOCKS_PER_SECOND);
+        this.pacer = new IoPacer(environment, BYTES_PER_SECOND);
     }
 
     /** {@code file} has its expected size. A file that is being written already is ignored. */
@@ -73,7 +73,6 @@ final class ArchiveWriter {
         if (isBusy || jobs.isEmpty() || !pacer.isDue(nowNs)) {
             return;
         }
-        pacer.onTransferred(1, nowNs);
         for (Job job : jobs.values()) {
             if (nowNs >= job.retryNs) {
                 job.startStep();
@@ -123,6 +122,7 @@ final class ArchiveWriter {
         }
 
         private void writeBlock(ArchiveBlock block) {
+            pacer.onTransferred(block.getPaddedLength(), clock.getNanoTime());
             directory.writeBlock(file, address, block, isWritten -> {
                 // After a failed fsync, any earlier block may be lost.
                 address = isWritten ? address.skipBlock(block) : BlockAddress.ofFirstBlock(file.day());
