@@ -435,6 +435,16 @@
     <data name="firm" id="2" type="Text"/>
   </sbe:message>
 
+  <!-- Frees the status answers and refusals that a firm, whose sessions must all be disabled, has received on the open day. -->
+  <sbe:message name="PurgeFirmReports" id="58" sinceVersion="3">
+    <data name="firm" id="1" type="Text"/>
+  </sbe:message>
+
+  <!-- Stands in an archive for a report that a PurgeFirmReports has freed. -->
+  <sbe:message name="PurgedReport" id="59" sinceVersion="3">
+    <field name="sessionId" id="1" type="int32" description="The session that received it"/>
+  </sbe:message>
+
   <!-- ===== Stored messages: all that is needed to encode a FIX application message. ===== -->
 
   <!-- A report computed by every replica. Prices are in units of 1e-8. -->
@@ -697,7 +707,7 @@
            description="Bit n%8 of byte n/8 stands for session n"/>
   </sbe:message>
 
-  <!-- Sent by the leader every 25 ms for each firm that is busy at several gateways. -->
+  <!-- Sent by the leader at least every 25 ms for each firm that is busy at several gateways. -->
   <sbe:message name="FirmSpread" id="89" sinceVersion="3">
     <field name="sessionId" id="1" type="int32" description="Any session of the firm"/>
     <field name="spreadPercent" id="2" type="int32"

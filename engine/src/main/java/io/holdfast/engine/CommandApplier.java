@@ -17,6 +17,7 @@ import io.holdfast.protocol.sbe.DefineVenueDecoder;
 import io.holdfast.protocol.sbe.Flag;
 import io.holdfast.protocol.sbe.MessageHeaderDecoder;
 import io.holdfast.protocol.sbe.OperatorCommandDecoder;
+import io.holdfast.protocol.sbe.PurgeFirmReportsDecoder;
 import io.holdfast.protocol.sbe.RecordDataLossDecoder;
 import io.holdfast.protocol.sbe.RegisterClientDecoder;
 import io.holdfast.protocol.sbe.RemoveArchivedDaysDecoder;
@@ -138,6 +139,8 @@ final class CommandApplier {
                         .dayCount());
             case CancelFirmOrdersDecoder.TEMPLATE_ID ->
                 cancelFirmOrders(new CancelFirmOrdersDecoder().wrapAndApplyHeader(buffer, offset, header));
+            case PurgeFirmReportsDecoder.TEMPLATE_ID ->
+                purgeFirmReports(new PurgeFirmReportsDecoder().wrapAndApplyHeader(buffer, offset, header));
             case SetFirmBlockedDecoder.TEMPLATE_ID ->
                 setFirmBlocked(new SetFirmBlockedDecoder().wrapAndApplyHeader(buffer, offset, header));
             case SetGatewayMembershipDecoder.TEMPLATE_ID ->
@@ -160,10 +163,16 @@ final class CommandApplier {
             budget.chargeOperations(OPERATIONS_PER_SCAN);
             state.matching.runBackgroundStep(timestampNs);
         }
+        if (state.purger.isRunning()) {
+            budget.chargeOperations(OPERATIONS_PER_SCAN);
+            if (state.purger.runStep()) {
+                listener.onReportsFreed();
+            }
+        }
         if (mayReclaim && state.reclaimer.isRunning()) {
             budget.chargeOperations(OPERATIONS_PER_SCAN);
             if (state.reclaimer.runStep()) {
-                listener.onDayReclaimed();
+                listener.onReportsFreed();
             }
         }
     }
@@ -254,6 +263,19 @@ final class CommandApplier {
         return applyToFirm(
                 command.firm(),
                 firmId -> state.matching.getControls().setFirmBlocked(firmId, command.blocked() == Flag.TRUE));
+    }
+
+    /** A sealed day's archive must be the same on every matcher, so a purge starts behind it. */
+    private CommandOutcome purgeFirmReports(PurgeFirmReportsDecoder command) {
+        int dayCount = state.closedDays.getClosedCount();
+        if (state.closedDays.getSealedCount() < dayCount) {
+            return CommandOutcome.CONFLICT;
+        }
+        budget.chargeOperations(OPERATIONS_PER_SCAN);
+        long startPosition = dayCount == 0
+                ? 0
+                : state.closedDays.getSealedDay(dayCount - 1).range().end();
+        return state.purger.startPurge(command.firm(), startPosition);
     }
 
     private CommandOutcome applyToFirm(String firm, IntConsumer action) {

@@ -34,6 +34,6 @@ public interface EngineListener extends SessionListener {
     /** The snapshot image is damaged, so a new snapshot must replace it. */
     default void onSnapshotDamaged() {}
 
-    /** The closed day's files are obsolete, and are deleted once a later snapshot is retained. */
-    default void onDayReclaimed() {}
+    /** Files of a closed day or with purged reports are obsolete, and are deleted once a later snapshot is retained. */
+    default void onReportsFreed() {}
 }

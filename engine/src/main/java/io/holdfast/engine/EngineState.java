@@ -8,6 +8,7 @@ import io.holdfast.engine.pipeline.PipelineConfig;
 import io.holdfast.engine.session.DayReclaimer;
 import io.holdfast.engine.session.HeldRequestTable;
 import io.holdfast.engine.session.MovingSessions;
+import io.holdfast.engine.session.ReportPurger;
 import io.holdfast.engine.session.ReportStreams;
 import io.holdfast.engine.session.RunRecorder;
 import io.holdfast.engine.session.SequenceRuns;
@@ -38,6 +39,7 @@ final class EngineState {
     final HeldRequestTable heldRequests;
     final SessionNumbering numbering;
     final DayReclaimer reclaimer;
+    final ReportPurger purger;
     final ArchivedSessions archivedSessions;
     final ClosedDays closedDays;
     final FailoverDelays failoverDelays;
@@ -76,6 +78,8 @@ final class EngineState {
         this.movingSessions = new MovingSessions(memory, directory, matching::cancelOnDisconnect);
         this.numbering =
                 new SessionNumbering(directory, sessions, streams, runs, store, heldRequests, movingSessions, listener);
+        this.purger = new ReportPurger(memory, directory, sessions, streams, store.getSegments());
+        store.setPurgedRecords(purger);
         this.reclaimer = new DayReclaimer(memory, directory, sessions, streams, runs, store.getSegments());
         this.archivedSessions = new ArchivedSessions(memory, directory);
         this.closedDays = new ClosedDays(
@@ -94,7 +98,7 @@ final class EngineState {
     }
 
     boolean hasBackgroundWork() {
-        return matching.hasBackgroundWork() || reclaimer.isRunning();
+        return matching.hasBackgroundWork() || reclaimer.isRunning() || purger.isRunning();
     }
 
     /** Runs once, at the activation of cluster version 3. */
@@ -105,6 +109,7 @@ final class EngineState {
 
     private void closeDay(long closeTimeNs, long timestampNs) {
         closedDays.closeDay(closeTimeNs, timestampNs);
+        purger.stopPurge();
         reclaimer.startPass(timestampNs, closedDays.getArchivedPosition());
         matching.closeDay();
         heldRequests.onDayClosed();

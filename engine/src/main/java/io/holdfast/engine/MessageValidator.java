@@ -24,6 +24,7 @@ import io.holdfast.protocol.sbe.MessageHeaderDecoder;
 import io.holdfast.protocol.sbe.NoOperationDecoder;
 import io.holdfast.protocol.sbe.OperatorCommandDecoder;
 import io.holdfast.protocol.sbe.OrderRequestDecoder;
+import io.holdfast.protocol.sbe.PurgeFirmReportsDecoder;
 import io.holdfast.protocol.sbe.RecordDataLossDecoder;
 import io.holdfast.protocol.sbe.RegisterClientDecoder;
 import io.holdfast.protocol.sbe.RemoveArchivedDaysDecoder;
@@ -95,7 +96,8 @@ public final class MessageValidator {
                 CommitDefinitionsDecoder.class,
                 DefineFirmDecoder.class,
                 DefineCalendarDecoder.class,
-                SetFirmBlockedDecoder.class);
+                SetFirmBlockedDecoder.class,
+                PurgeFirmReportsDecoder.class);
     }
 
     private MessageValidator() {}

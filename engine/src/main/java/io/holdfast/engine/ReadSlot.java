@@ -79,12 +79,15 @@ final class ReadSlot implements Worker.Task {
         if (state.directory.hasSession(sessionId) && fromIndex >= state.streams.getFirstReportIndex(sessionId)) {
             long count = Math.min(seqNums.length, state.streams.getLastReportIndex(sessionId) - fromIndex + 1);
             for (int i = 0; i < count; i++) {
-                messages.addMessage(state.store, state.streams.getLocator(sessionId, fromIndex + i));
+                if (!state.streams.isPurged(sessionId, fromIndex + i)) {
+                    reportIndexes[messages.getMessageCount()] = fromIndex + i;
+                    messages.addMessage(state.store, state.streams.getLocator(sessionId, fromIndex + i));
+                }
             }
         }
         onLoaded = () -> {
             if (!deferIfDamaged(state, onDone)) {
-                deliverReports(sessionId, fromIndex, consumer);
+                deliverReports(sessionId, consumer);
                 onLoaded = null;
                 onDone.run();
             }
@@ -191,11 +194,11 @@ final class ReadSlot implements Worker.Task {
         };
     }
 
-    private void deliverReports(int sessionId, long fromIndex, ReportConsumer consumer) {
+    private void deliverReports(int sessionId, ReportConsumer consumer) {
         boolean isConsuming = true;
         for (int i = 0; i < messages.getMessageCount() && isConsuming; i++) {
             isConsuming = consumer.onReport(
-                    sessionId, fromIndex + i, messages.getBuffer(), messages.getOffset(i), messages.getLength(i));
+                    sessionId, reportIndexes[i], messages.getBuffer(), messages.getOffset(i), messages.getLength(i));
         }
     }
 

@@ -9,6 +9,8 @@ import org.agrona.MutableDirectBuffer;
 
 /** Reads the sessions' reports and open orders. See {@link Engine} for the rules of all queries. */
 public final class ReportQueries {
+    private static final int MAX_SKIPPED_REPORT_COUNT = 16_384;
+
     private final Supplier<EngineState> stateSource;
     private final ReportReader reader;
     private final Clock clock;
@@ -32,6 +34,16 @@ public final class ReportQueries {
     /** Returns the lowest report index that is not reclaimed. */
     public long getFirstReportIndex(int sessionId) {
         return getState().directory.hasSession(sessionId) ? getState().streams.getFirstReportIndex(sessionId) : 1;
+    }
+
+    /** Passes a bounded number of purged reports from a retained index on. Reads leave purged reports out. */
+    public long skipPurgedReports(int sessionId, long fromIndex) {
+        long endIndex = Math.min(getLastReportIndex(sessionId) + 1, fromIndex + MAX_SKIPPED_REPORT_COUNT);
+        long reportIndex = fromIndex;
+        while (reportIndex < endIndex && getState().streams.isPurged(sessionId, reportIndex)) {
+            reportIndex++;
+        }
+        return reportIndex;
     }
 
     public long getLastReportIndex(int sessionId) {

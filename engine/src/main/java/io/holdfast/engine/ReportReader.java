@@ -88,6 +88,9 @@ final class ReportReader {
         long endIndex = Math.min(fromIndex + maxCount, state.streams.getLastReportIndex(sessionId) + 1);
         long reportIndex = fromIndex;
         for (; reportIndex < endIndex; reportIndex++) {
+            if (state.streams.isPurged(sessionId, reportIndex)) {
+                continue;
+            }
             long locator = state.streams.getLocator(sessionId, reportIndex);
             state.store.copyMessage(locator, report, 0);
             if (!consumer.onReport(sessionId, reportIndex, report, 0, Locator.getMessageLength(locator))) {

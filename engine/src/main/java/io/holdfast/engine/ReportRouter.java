@@ -15,6 +15,9 @@ import org.agrona.collections.IntArrayList;
 /** Stores each report once, and appends it to its session's stream and to those of the firm's and the venue's drop copies. */
 final class ReportRouter implements ReportSink {
 
+    private static final byte EXEC_TYPE_REJECTED = '8';
+    private static final byte EXEC_TYPE_ORDER_STATUS = 'I';
+
     private final ReportStore store;
     private final ReportStreams streams;
     private final RunRecorder runRecorder;
@@ -48,9 +51,14 @@ final class ReportRouter implements ReportSink {
         }
         long locator = store.appendMessage(buffer, offset, length, sessionId);
         venue.recordReport();
-        listener.onReportAppended(sessionId, streams.appendReport(sessionId, locator), buffer, offset, length);
         boolean hasVenueDropCopy = directory.hasVenueDropCopy();
-        if ((mayHaveDropCopy || hasVenueDropCopy) && !isDropCopy && isOrderEvent(buffer, offset)) {
+        boolean isCopied = (mayHaveDropCopy || hasVenueDropCopy) && !isDropCopy && isOrderEvent(buffer, offset);
+        byte execType = buffer.getByte(offset + Messages.HEADER_LENGTH + ReportDecoder.execTypeEncodingOffset());
+        long reportIndex = (execType == EXEC_TYPE_REJECTED || execType == EXEC_TYPE_ORDER_STATUS) && !isCopied
+                ? streams.appendPurgeableReport(sessionId, locator)
+                : streams.appendReport(sessionId, locator);
+        listener.onReportAppended(sessionId, reportIndex, buffer, offset, length);
+        if (isCopied) {
             if (mayHaveDropCopy) {
                 copyReport(
                         directory.getDropCopySessions(sessionId), SessionDirectory.NOT_FOUND, locator, buffer, offset);

@@ -165,6 +165,8 @@ final class StateLifecycle implements Agent {
         ReportStore store = state.store;
         List<FileExtent> extents = new ArrayList<>(store.getExtents());
         long usedStateBytes = state.memory.getUsedBytes();
+        SegmentCompactor newCompactor =
+                new SegmentCompactor(disk, snapshotWorker, config.store(), store, createScanFactory(state), index);
         Runnable finishSnapshot = () -> {
             state.lastImageSize = new ImageSize(extents.getFirst().length(), usedStateBytes);
             snapshotWriter = null;
@@ -173,9 +175,10 @@ final class StateLifecycle implements Agent {
             lastSnapshotIndex = index;
             scrubber.setImage(lastSnapshot.getFirst());
             onDurable.accept(lastSnapshot);
+            if (newCompactor.needsNextSnapshot()) {
+                listener.onReportsFreed();
+            }
         };
-        SegmentCompactor newCompactor =
-                new SegmentCompactor(disk, snapshotWorker, config.store(), store, createScanFactory(state), index);
         compactor = newCompactor;
         Consumer<FileExtent> onImageDurable = image -> {
             extents.addFirst(image);

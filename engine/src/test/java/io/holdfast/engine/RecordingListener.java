@@ -63,7 +63,7 @@ final class RecordingListener implements EngineListener {
     }
 
     @Override
-    public void onDayReclaimed() {
+    public void onReportsFreed() {
         events.add("reclaimed");
     }
 }

@@ -5,6 +5,8 @@ import static io.holdfast.engine.TestMessages.encodeCloseDay;
 import static io.holdfast.engine.TestMessages.encodeTick;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.holdfast.engine.archive.ArchiveBlock;
+import io.holdfast.engine.archive.BlockAddress;
 import io.holdfast.engine.store.MissingRecord;
 import io.holdfast.engine.store.RecordSource;
 import io.holdfast.engine.store.SegmentFormat;
@@ -13,11 +15,18 @@ import io.holdfast.platform.DiskFile;
 import io.holdfast.platform.FileExtent;
 import io.holdfast.platform.SnapshotCheck;
 import io.holdfast.platform.simulation.SimulatedDisk;
+import io.holdfast.protocol.sbe.CommandOutcome;
+import io.holdfast.protocol.sbe.Flag;
+import io.holdfast.protocol.sbe.MessageHeaderEncoder;
+import io.holdfast.protocol.sbe.PurgeFirmReportsEncoder;
+import io.holdfast.protocol.sbe.RequestType;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -149,6 +158,49 @@ class ReportRepairTest {
     }
 
     @Test
+    void purgeFreesOnlyTheDeliveredStatusAnswersAndRefusalsOfADisabledFirm() {
+        TestSession flooder = damaged.addFlood();
+        List<String> otherMessages = damaged.busy.resendAll();
+        long storeBytes = damaged.fixture.engine.getVenue().getCounters().storeBytes();
+        assertThat(damaged.fixture.applyOperatorCommand(encodePurge("H"))).isEqualTo(CommandOutcome.CONFLICT);
+        assertThat(damaged.fixture.applyOperatorCommand(encodePurge("X"))).isEqualTo(CommandOutcome.NOT_FOUND);
+
+        damaged.purgeFlood(flooder);
+
+        assertThat(damaged.fixture.restoreAndScrub(damaged.compactAll())).isTrue();
+        assertThat(damaged.fixture.engine.getVenue().getCounters().storeBytes()).isLessThan(storeBytes * 2 / 3);
+        assertThat(damaged.busy.resendAll()).isEqualTo(otherMessages);
+        assertThat(damaged.busy.readStoredReports()).isEqualTo(damaged.busy.getReports());
+        assertThat(flooder.resendAll()).containsExactly("2=1", "603=602", "1204=1203", "1805=1804", "2405=2404");
+    }
+
+    @ParameterizedTest
+    @MethodSource("getSeeds")
+    void repairsAndArchivesPurgedSegmentsLikeAPeerThatHasNotCompactedThem(long seed) {
+        List.of(damaged, peer).forEach(member -> member.purgeFlood(member.addFlood()));
+        List<FileExtent> snapshot = damaged.compactAll();
+        SplittableRandom random = new SplittableRandom(seed);
+        snapshot.stream()
+                .filter(file -> SegmentFormat.isCompacted(file.path()))
+                .forEach(file -> damaged.damageFile(file, random));
+
+        damaged.restart(snapshot);
+        damaged.fixture.scrubFiles();
+        assertThat(damaged.countUnrepaired()).isPositive();
+        damaged.repairFrom(peer);
+
+        assertThat(damaged.busy.readStoredReports()).isEqualTo(peer.busy.getReports());
+        assertThat(damaged.archiveDay()).isEqualTo(peer.archiveDay());
+    }
+
+    private static byte[] encodePurge(String firm) {
+        return TestMessages.encodeMessage(buffer -> new PurgeFirmReportsEncoder()
+                .wrapAndApplyHeader(buffer, 0, new MessageHeaderEncoder())
+                .firm(firm)
+                .limit());
+    }
+
+    @Test
     void needsNoPeerForReclaimedRecord() {
         FileExtent segment = damaged.fixture.takeSnapshot().get(1);
         damaged.disk.flipBit(segment.path(), 5000, 0);
@@ -269,6 +321,55 @@ class ReportRepairTest {
                         reportCount);
                 busy.sendWatermark(reportCount, reportCount);
             }
+        }
+
+        /** Each round has an order, and 600 status answers and refusals. The last of these is not delivered. */
+        TestSession addFlood() {
+            TestSession flooder = fixture.addSession("H");
+            flooder.logOn(PRIMARY);
+            for (int round = 0; round < 4; round++) {
+                flooder.sendOrders(1);
+                fixture.applyRequests(
+                        PRIMARY,
+                        IntStream.range(0, 600)
+                                .mapToObj(index -> flooder.createRequest(
+                                        index % 2 == 0 ? RequestType.STATUS : RequestType.CANCEL, TestSession.BUY, 1))
+                                .toArray(byte[][]::new));
+                busy.sendOrders(100, TestSession.SELL, 2);
+            }
+            flooder.close(2404, 2403);
+            return flooder;
+        }
+
+        void purgeFlood(TestSession flooder) {
+            fixture.applyCommands(
+                    TestMessages.encodeSession("S" + flooder.sessionId, "H", session -> session.enabled(Flag.FALSE)));
+            assertThat(fixture.applyOperatorCommand(encodePurge("H"))).isEqualTo(CommandOutcome.OK);
+            fixture.finishBackgroundWork();
+        }
+
+        /** One snapshot rewrites only a part of the store. */
+        List<FileExtent> compactAll() {
+            fixture.takeSnapshot();
+            fixture.applyCommands(encodeTick());
+            return fixture.takeSnapshot();
+        }
+
+        /** Returns the content of each block. */
+        List<ByteBuffer> archiveDay() {
+            fixture.applyCommands(encodeCloseDay(0), TestMessages.encodeAdvanceArchive(1, 0));
+            ArchiveQueries archive = fixture.engine.getArchive();
+            List<ByteBuffer> contents = new ArrayList<>();
+            boolean isComplete = BlockAddress.readAllBlocks(
+                    archive.getDays().getDayId(0),
+                    address -> {
+                        CompletableFuture<Optional<ArchiveBlock>> block = new CompletableFuture<>();
+                        archive.encodeBlock(address, block::complete);
+                        return fixture.waitFor(block);
+                    },
+                    block -> contents.add(ByteBuffer.wrap(block.decompressContent())));
+            assertThat(isComplete).isTrue();
+            return contents;
         }
 
         void reclaimDay() {

@@ -367,7 +367,7 @@ final class EngineAgent implements Agent {
         }
 
         @Override
-        public void onDayReclaimed() {
+        public void onReportsFreed() {
             log.executeCommand(ReplicatedLog::requestSnapshot);
         }
     }

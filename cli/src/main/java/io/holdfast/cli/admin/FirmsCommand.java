@@ -12,8 +12,13 @@ import picocli.CommandLine.Parameters;
 /** {@code holdfast firms}. A block is in no file, so that no later {@code apply-config} can lift it by accident. */
 @Command(
         name = "firms",
-        description = "List the firms, or block one with the kill switch.",
-        subcommands = {FirmsCommand.ListFirms.class, FirmsCommand.Block.class, FirmsCommand.Unblock.class})
+        description = "List the firms, block one with the kill switch, or free its disk space.",
+        subcommands = {
+            FirmsCommand.ListFirms.class,
+            FirmsCommand.Block.class,
+            FirmsCommand.Unblock.class,
+            FirmsCommand.Purge.class
+        })
 public final class FirmsCommand {
     private FirmsCommand() {}
 
@@ -62,6 +67,23 @@ public final class FirmsCommand {
         @Override
         void runCommand(ClusterFile file, OperatorClient client) {
             setBlocked(client, true, "Blocked " + getFirm() + ". Its open orders are cancelled.");
+        }
+    }
+
+    @Command(
+            name = "purge",
+            description = "Delete today's status answers and refusals of a firm whose sessions are all disabled.")
+    static final class Purge extends FirmChange {
+        @Override
+        void runCommand(ClusterFile file, OperatorClient client) {
+            client.requireVersion3("a purge");
+            client.commitCommand(
+                    Requests.encodePurgeFirmReports(getFirm()),
+                    "the purge of '" + getFirm()
+                            + "', which needs all of its sessions disabled and no running purge or close,");
+            output.printResult(
+                    "Purging " + getFirm() + ". The disk space is free after each matcher's next snapshots.",
+                    new Row().addValue("firm", getFirm()));
         }
     }
 

@@ -22,6 +22,7 @@ import io.holdfast.protocol.sbe.MessageHeaderEncoder;
 import io.holdfast.protocol.sbe.MoveSessionEncoder;
 import io.holdfast.protocol.sbe.OperatorCommandEncoder;
 import io.holdfast.protocol.sbe.PreloadSessionEncoder;
+import io.holdfast.protocol.sbe.PurgeFirmReportsEncoder;
 import io.holdfast.protocol.sbe.QueryCredentialsEncoder;
 import io.holdfast.protocol.sbe.QueryNodeEncoder;
 import io.holdfast.protocol.sbe.ReadBackupEncoder;
@@ -104,6 +105,13 @@ public final class Requests {
         return encodeMessage((buffer, header) -> new SetFirmBlockedEncoder()
                 .wrapAndApplyHeader(buffer, 0, header)
                 .blocked(Messages.toFlag(isBlocked))
+                .firm(firm)
+                .limit());
+    }
+
+    public static DirectBuffer encodePurgeFirmReports(String firm) {
+        return encodeMessage((buffer, header) -> new PurgeFirmReportsEncoder()
+                .wrapAndApplyHeader(buffer, 0, header)
                 .firm(firm)
                 .limit());
     }

@@ -10,6 +10,7 @@ import io.holdfast.protocol.sbe.Flag;
 import io.holdfast.protocol.sbe.MessageHeaderDecoder;
 import io.holdfast.protocol.sbe.NumberedRunDecoder;
 import io.holdfast.protocol.sbe.PendingNoticeDecoder;
+import io.holdfast.protocol.sbe.PurgedReportDecoder;
 import io.holdfast.protocol.sbe.ReportDecoder;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -113,6 +114,13 @@ final class ArchivedHistory {
                         }
                     }
                 }
+                case PurgedReportDecoder.TEMPLATE_ID ->
+                    reportCount += new PurgedReportDecoder()
+                                            .wrapAndApplyHeader(message, 0, header)
+                                            .sessionId()
+                                    == sessionId
+                            ? 1
+                            : 0;
                 case PendingNoticeDecoder.TEMPLATE_ID, BusinessRejectDecoder.TEMPLATE_ID -> {
                     if (isOfDay && recipientId == sessionId) {
                         consumer.accept(new StoredMessage(run.firstSeqNum(), 0, false, message));

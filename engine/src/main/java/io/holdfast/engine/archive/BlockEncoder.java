@@ -9,6 +9,7 @@ import io.holdfast.platform.ResultTask;
 import io.holdfast.platform.Worker;
 import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.MessageHeaderEncoder;
+import io.holdfast.protocol.sbe.PurgedReportEncoder;
 import io.holdfast.protocol.sbe.RecordLostEncoder;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -93,6 +94,14 @@ public final class BlockEncoder {
                     .wrapAndApplyHeader(new ExpandableArrayBuffer(), 0, new MessageHeaderEncoder())
                     .position(position);
             onMessage(position, loss.buffer(), 0, loss.limit());
+        }
+
+        @Override
+        public void onPurgedReport(long position, int sessionId) {
+            PurgedReportEncoder purged = new PurgedReportEncoder()
+                    .wrapAndApplyHeader(new ExpandableArrayBuffer(), 0, new MessageHeaderEncoder())
+                    .sessionId(sessionId);
+            onMessage(position, purged.buffer(), 0, purged.limit());
         }
 
         @Override

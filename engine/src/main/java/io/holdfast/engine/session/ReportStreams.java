@@ -4,6 +4,8 @@ import io.holdfast.engine.memory.LongListPool;
 import io.holdfast.engine.memory.PrefetchQueue;
 import io.holdfast.engine.memory.StateMemory;
 import io.holdfast.engine.store.Locator;
+import io.holdfast.engine.version.ActiveVersion;
+import io.holdfast.protocol.ClusterVersion;
 
 /** Maps each session's report indexes, from 1, to store locators. Positions rise along a stream. */
 public final class ReportStreams {
@@ -11,9 +13,15 @@ public final class ReportStreams {
     private static final int SAMPLE_COUNT = 8;
     private static final int MIN_SAMPLED_REPORT_COUNT = 10_000;
 
+    // The flags above an element's locator, from cluster version 3.
+    private static final long PURGEABLE_FLAG = 1L << 61;
+    private static final long PURGED_FLAG = 1L << 62;
+
+    private final ActiveVersion version;
     private final LongListPool locators;
 
     public ReportStreams(StateMemory memory) {
+        this.version = new ActiveVersion(memory);
         this.locators = new LongListPool(memory, "report-streams");
     }
 
@@ -39,14 +47,34 @@ public final class ReportStreams {
         long stride = reportCount / SAMPLE_COUNT;
         long sampleBytes = 0;
         for (int index = 0; index < SAMPLE_COUNT; index++) {
-            sampleBytes += Locator.getMessageLength(
-                    getLocator(sessionId, getFirstReportIndex(sessionId) + index * stride + stride / 2));
+            long reportIndex = getFirstReportIndex(sessionId) + index * stride + stride / 2;
+            sampleBytes +=
+                    isPurged(sessionId, reportIndex) ? 0 : Locator.getMessageLength(getLocator(sessionId, reportIndex));
         }
         return sampleBytes * stride;
     }
 
     public long getLocator(int sessionId, long reportIndex) {
-        return locators.getElement(sessionId, reportIndex - 1);
+        return locators.getElement(sessionId, reportIndex - 1) & (PURGEABLE_FLAG - 1);
+    }
+
+    /** Tells whether the report's record may be gone. A purged report keeps its index and its locator. */
+    public boolean isPurged(int sessionId, long reportIndex) {
+        return (locators.getElement(sessionId, reportIndex - 1) & PURGED_FLAG) != 0;
+    }
+
+    /** Like {@link #appendReport}, for a status answer or refusal that no other stream has. */
+    public long appendPurgeableReport(int sessionId, long locator) {
+        return appendReport(sessionId, version.isAtLeast(ClusterVersion.V3) ? locator | PURGEABLE_FLAG : locator);
+    }
+
+    boolean tryPurgeReport(int sessionId, long reportIndex) {
+        long element = locators.getElement(sessionId, reportIndex - 1);
+        if ((element & PURGEABLE_FLAG) == 0) {
+            return false;
+        }
+        locators.setElement(sessionId, reportIndex - 1, element - PURGEABLE_FLAG + PURGED_FLAG);
+        return true;
     }
 
     /** Returns the report's index. */

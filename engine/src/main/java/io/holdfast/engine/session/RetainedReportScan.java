@@ -46,7 +46,10 @@ public final class RetainedReportScan implements RetainedRecords {
                 || Locator.getPosition(streams.getLocator(sessionId, reportIndex)) >= range.end()) {
             return false;
         }
-        passIfInRange(streams.getLocator(sessionId, reportIndex++), consumer);
+        if (!streams.isPurged(sessionId, reportIndex)) {
+            passIfInRange(streams.getLocator(sessionId, reportIndex), consumer);
+        }
+        reportIndex++;
         return true;
     }
 

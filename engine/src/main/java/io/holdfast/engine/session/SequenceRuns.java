@@ -229,6 +229,9 @@ public final class SequenceRuns {
         long target = getField(sessionId, run, TARGET);
         long countAndFlag = getField(sessionId, run, COUNT_AND_FLAG);
         long reportIndex = countAndFlag == 0 ? 0 : target + index;
+        if (reportIndex != 0 && streams.isPurged(sessionId, reportIndex)) {
+            return;
+        }
         handler.onItem(
                 getField(sessionId, run, FIRST_SEQ_NUM) + index,
                 reportIndex,

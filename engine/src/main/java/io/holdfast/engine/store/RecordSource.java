@@ -31,7 +31,7 @@ public final class RecordSource {
     public void readRecords(ReportStore store, PositionRange range, long reclaimPass, Consumer<Response> onRead) {
         // A replica that is behind will still compute the record, and one that is ahead may have reclaimed it.
         boolean mustHaveRecord = range.start() < store.getSegments().getEndPosition()
-                && store.getSegments().getFinishedPass() <= reclaimPass;
+                && store.getSegments().countFreeingPasses() <= reclaimPass;
         RecordSet records = new RecordSet();
         startRead(store, range, records, _ -> scanner.readLocalRecords(range, records), () -> {
             boolean isLost =

@@ -47,6 +47,7 @@ public final class ReportStore {
     // Local to this replica: the files that replace segments, and the last reclaim pass that they reflect.
     private final Map<Long, FileExtent> compactedFiles = new HashMap<>();
     private long compactedPass;
+    private PurgedRecords purgedRecords = (_, _) -> {};
 
     private int segmentBytesLeft;
 
@@ -104,6 +105,14 @@ public final class ReportStore {
     /** Passes {@code tag} to the {@link ChecksumListener} after the checksums of the records so far. */
     public void appendMarker(long tag) {
         checksums.addResult(0, tag);
+    }
+
+    public void setPurgedRecords(PurgedRecords purgedRecords) {
+        this.purgedRecords = purgedRecords;
+    }
+
+    PurgedRecords getPurgedRecords() {
+        return purgedRecords;
     }
 
     public void setChecksumListener(ChecksumListener listener) {
@@ -231,7 +240,9 @@ public final class ReportStore {
     public void recoverFiles(List<FileExtent> extents) throws IOException {
         for (FileExtent extent : extents) {
             long index = SegmentFormat.parseSegmentIndex(extent.path());
-            if (SegmentFormat.isCompacted(extent.path()) && index >= 0 && index < segments.getSweptSegmentCount()) {
+            if (SegmentFormat.isCompacted(extent.path())
+                    && index >= 0
+                    && (index < segments.getSweptSegmentCount() || segments.getPurgedBytes(index) > 0)) {
                 setCompactedFile(index, extent);
             }
         }
@@ -331,7 +342,7 @@ public final class ReportStore {
                 .toList();
     }
 
-    private String getPath(long segmentIndex) {
+    String getPath(long segmentIndex) {
         FileExtent compactedFile = findCompactedFile(segmentIndex);
         return compactedFile == null ? SegmentFormat.getPath(segmentIndex) : compactedFile.path();
     }

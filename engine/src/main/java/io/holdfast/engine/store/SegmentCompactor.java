@@ -11,8 +11,9 @@ import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Compacts the segments that a reclaim pass has kept, as the last stage of one snapshot. The files are local to the
- * replica and take effect with that snapshot, so a crash before it is retained only leaves files to delete.
+ * Compacts the segments that a reclaim pass has kept, and then those with many purged records, as the last stage of one
+ * snapshot. The files are local to the replica and take effect with that snapshot, so a crash before it is retained
+ * only leaves files to delete.
  */
 public final class SegmentCompactor {
     private static final int MESSAGES_PER_READ = 128;
@@ -25,8 +26,10 @@ public final class SegmentCompactor {
     private final long logIndex;
     private final long pass;
     private final NavigableMap<Long, LongArrayList> locatorsBySegment = new TreeMap<>();
+    private final PurgedSegments purgedSegments;
     private Runnable onDone = () -> {};
     private boolean isScanning;
+    private boolean isPurging;
     private boolean isAborted;
     private boolean hasSkippedSegment;
 
@@ -44,6 +47,7 @@ public final class SegmentCompactor {
         this.store = store;
         this.records =
                 scanFactory.createScan(new PositionRange(0, store.getSegments().getReclaimPosition()));
+        this.purgedSegments = new PurgedSegments(disk, config, store);
         this.logIndex = logIndex;
         this.pass = store.getSegments().getFinishedPass();
     }
@@ -59,14 +63,23 @@ public final class SegmentCompactor {
         isAborted = true;
     }
 
+    /** Tells whether segments with purged records are left to the next snapshot, to bound the disk space that this one takes. */
+    public boolean needsNextSnapshot() {
+        return purgedSegments.hasReachedLimit();
+    }
+
     public int doWork() {
+        if (isPurging && !isAborted) {
+            continuePurging();
+            return 1;
+        }
         if (!isScanning || isAborted) {
             return 0;
         }
         // A later pass drops references that the snapshot still has, and is followed by a snapshot of its own.
         if (store.getSegments().getStartedPass() != pass || store.getCompactedPass() == pass) {
             isScanning = false;
-            onDone.run();
+            isPurging = true;
         } else if (records.scanLocators(this::addLocator)) {
             isScanning = false;
             compactNextSegment();
@@ -89,9 +102,35 @@ public final class SegmentCompactor {
             if (!hasSkippedSegment) {
                 store.setCompactedPass(pass);
             }
-            onDone.run();
+            isPurging = true;
         } else {
-            worker.submit(new RewriteTask(entry.getKey(), entry.getValue()));
+            worker.submit(new RewriteTask(entry.getKey(), entry.getValue(), 0, this::compactNextSegment));
+        }
+    }
+
+    private void continuePurging() {
+        if (!purgedSegments.hasSegment()) {
+            isPurging = false;
+            onDone.run();
+            return;
+        }
+        long segmentIndex = purgedSegments.getSegmentIndex();
+        Runnable resume = () -> isPurging = true;
+        Worker.Task listing = purgedSegments.continueListing(
+                locators -> {
+                    if (!isAborted) {
+                        worker.submit(new RewriteTask(segmentIndex, locators, PurgedSegments.SPARE_BYTES, resume));
+                    }
+                },
+                position -> {
+                    if (!isAborted) {
+                        store.markMissingRecord(position);
+                        resume.run();
+                    }
+                });
+        if (listing != null) {
+            isPurging = false;
+            worker.submit(listing);
         }
     }
 
@@ -99,10 +138,14 @@ public final class SegmentCompactor {
         private final long segmentIndex;
         private final LongArrayList locators;
         private final @Nullable FileExtent source;
+        private final int spareBytes;
+        private final Runnable onRewritten;
         private @Nullable FileExtent result;
         private final MessageBatch batch = new MessageBatch(disk, config.segmentSize(), MESSAGES_PER_READ);
 
-        RewriteTask(long segmentIndex, LongArrayList locators) {
+        RewriteTask(long segmentIndex, LongArrayList locators, int spareBytes, Runnable onRewritten) {
+            this.spareBytes = spareBytes;
+            this.onRewritten = onRewritten;
             this.segmentIndex = segmentIndex;
             this.locators = locators;
             this.source = store.findCompactedFile(segmentIndex);
@@ -113,7 +156,7 @@ public final class SegmentCompactor {
             long[] sortedLocators = locators.longStream().sorted().distinct().toArray();
             FileExtent file = new FileExtent(
                     SegmentFormat.getCompactedPath(logIndex, segmentIndex),
-                    CompactedSegmentWriter.computeFileLength(sortedLocators));
+                    CompactedSegmentWriter.computeFileLength(sortedLocators) + spareBytes);
             // The retained records of a closed day only become fewer, so an equal length means equal records.
             if (source != null
                     && (source.length() == file.length() || source.path().equals(file.path()))) {
@@ -167,7 +210,7 @@ public final class SegmentCompactor {
             } else {
                 store.setCompactedFile(segmentIndex, result);
             }
-            compactNextSegment();
+            onRewritten.run();
         }
     }
 }

@@ -19,11 +19,18 @@ public final class SegmentTable {
 
     private final LongTable header;
     private final LongTable markPasses;
+    private final LongTable purgedBytes;
+
+    /** Rises at the start and at the end of each purge. */
+    private final LongTable purgeGeneration;
+
     private final int segmentSize;
 
     SegmentTable(StateMemory memory, int segmentSize) {
         this.header = new LongTable(memory, "store.header", COLUMN_COUNT);
         this.markPasses = new LongTable(memory, "store.mark-passes", 1);
+        this.purgedBytes = new LongTable(memory, "store.purged-bytes", 1);
+        this.purgeGeneration = new LongTable(memory, "store.purge-generation", 1);
         this.segmentSize = segmentSize;
     }
 
@@ -61,6 +68,33 @@ public final class SegmentTable {
     public void finishReclaimPass() {
         header.setValue(0, FINISHED_PASS, header.getValue(0, STARTED_PASS));
         header.setValue(0, SWEPT_SEGMENT_COUNT, getReclaimPosition() / segmentSize);
+    }
+
+    public boolean isPurging() {
+        return getPurgeGeneration() % 2 == 1;
+    }
+
+    public void setPurging(boolean isPurging) {
+        if (isPurging != isPurging()) {
+            purgeGeneration.addValue(0, 0, 1);
+        }
+    }
+
+    public void addPurgedRecord(long locator) {
+        purgedBytes.addValue(Locator.getPosition(locator) / segmentSize, 0, RecordFormat.getSize(locator));
+    }
+
+    long getPurgedBytes(long segmentIndex) {
+        return purgedBytes.getValue(segmentIndex, 0);
+    }
+
+    long getPurgeGeneration() {
+        return purgeGeneration.getValue(0, 0);
+    }
+
+    /** A replica with a higher count may have dropped records that this one still needs. */
+    long countFreeingPasses() {
+        return getFinishedPass() + getPurgeGeneration();
     }
 
     long getStartedPass() {

@@ -1,6 +1,10 @@
 package io.holdfast.engine.store;
 
 import io.holdfast.platform.Disk;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -10,6 +14,9 @@ public final class SliceReader {
     public interface MessageHandler {
         /** One or more records are missing from {@code position} on. */
         void onGap(long position);
+
+        /** Takes the place of a report to {@code sessionId}, whether or not this replica still has it. */
+        void onPurgedReport(long position, int sessionId);
 
         /** The message is valid during the call. */
         void onMessage(long position, DirectBuffer buffer, int offset, int length);
@@ -28,29 +35,34 @@ public final class SliceReader {
         long tailPosition = Math.max(store.getReadablePosition(), range.getFirstRecordPosition());
         long tailEnd = range.end() + SegmentFormat.HEADER_SIZE + RecordFormat.MAX_SIZE;
         byte[] tailBytes = tailPosition < tailEnd ? store.copyTail(tailPosition, tailEnd) : new byte[0];
-        return () -> readRecords(new Scan(range, handler), tailPosition, tailBytes);
+        Scan scan = new Scan(range, handler);
+        store.getPurgedRecords()
+                .forEachRecord(
+                        new PositionRange(range.start(), tailEnd),
+                        (locator, sessionId) -> scan.purgedSessionIds.put(locator, (int) sessionId));
+        long segmentIndex = range.start() / segmentSize;
+        List<String> paths = List.of(store.getPath(segmentIndex), store.getPath(segmentIndex + 1));
+        return () -> readRecords(scan, paths, tailPosition, tailBytes);
     }
 
-    private void readRecords(Scan scan, long tailPosition, byte[] tailBytes) {
+    private void readRecords(Scan scan, List<String> paths, long tailPosition, byte[] tailBytes) {
         PositionRange range = scan.range;
-        readFile(range.start(), Math.min(range.end(), tailPosition), scan);
+        scanner.readRecords(
+                paths.getFirst(), new PositionRange(range.start(), Math.min(range.end(), tailPosition)), scan);
         long nextSegmentPosition = range.end() + SegmentFormat.HEADER_SIZE;
         if (range.end() % segmentSize == 0 && nextSegmentPosition < tailPosition) {
-            readFile(nextSegmentPosition, nextSegmentPosition + 1, scan);
+            scanner.readRecords(paths.getLast(), new PositionRange(nextSegmentPosition, nextSegmentPosition + 1), scan);
         }
         RecordSource.scanBytes(new UnsafeBuffer(tailBytes), tailPosition, scan);
+        scan.passPurgedRecords(Long.MAX_VALUE);
         scan.skipTo(range.end());
-    }
-
-    private void readFile(long startPosition, long endPosition, Scan scan) {
-        long segmentIndex = startPosition / segmentSize;
-        scanner.readRecords(SegmentFormat.getPath(segmentIndex), new PositionRange(startPosition, endPosition), scan);
     }
 
     /** Gets the intact records in and around the range, in rising order. */
     private final class Scan implements RecordHandler {
         final PositionRange range;
         final MessageHandler handler;
+        final NavigableMap<Long, Integer> purgedSessionIds = new TreeMap<>();
         long nextPosition;
 
         Scan(PositionRange range, MessageHandler handler) {
@@ -62,6 +74,27 @@ public final class SliceReader {
 
         @Override
         public void onRecord(long locator, DirectBuffer buffer, int offset) {
+            passPurgedRecords(locator);
+            if (advancePast(locator)) {
+                handler.onMessage(
+                        Locator.getPosition(locator),
+                        buffer,
+                        offset + RecordFormat.HEADER_SIZE,
+                        Locator.getMessageLength(locator));
+            }
+        }
+
+        void passPurgedRecords(long lastLocator) {
+            while (!purgedSessionIds.isEmpty() && purgedSessionIds.firstKey() <= lastLocator) {
+                Map.Entry<Long, Integer> purged = purgedSessionIds.pollFirstEntry();
+                if (advancePast(purged.getKey())) {
+                    handler.onPurgedReport(Locator.getPosition(purged.getKey()), purged.getValue());
+                }
+            }
+        }
+
+        /** Returns whether the record is the next one of the range. */
+        boolean advancePast(long locator) {
             long position = Locator.getPosition(locator);
             // Zeros at the end of a segment are padding only if the next segment's first record did not fit there.
             boolean followsPadding = position % segmentSize == SegmentFormat.HEADER_SIZE
@@ -69,11 +102,9 @@ public final class SliceReader {
             if (!followsPadding) {
                 skipTo(position);
             }
-            if (position == nextPosition && position < range.end()) {
-                handler.onMessage(
-                        position, buffer, offset + RecordFormat.HEADER_SIZE, Locator.getMessageLength(locator));
-            }
+            boolean isNext = position == nextPosition && position < range.end();
             nextPosition = Math.max(nextPosition, RecordFormat.getEndPosition(locator));
+            return isNext;
         }
 
         void skipTo(long position) {

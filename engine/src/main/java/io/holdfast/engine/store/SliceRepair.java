@@ -15,11 +15,12 @@ final class SliceRepair {
     private final ReportStore store;
     private final long reclaimPass;
     private final long firstRecordPosition;
-    /** Every byte of it belongs to a needed record. Around it lie reclaimed records and the segment's padding. */
+    /** Every byte of it belongs to a needed or a purged record. Around it lie reclaimed records and the segment's padding. */
     private final PositionRange denseRange;
 
     private final @Nullable RetainedRecords references;
     private final LongArrayList scannedLocators = new LongArrayList();
+    private final long[] purgedLocators;
     private long[] missingLocators = {};
     private int foundLocatorCount;
 
@@ -29,7 +30,7 @@ final class SliceRepair {
         long segmentEnd = segmentStart + config.segmentSize();
         this.store = store;
         this.slice = slice;
-        this.reclaimPass = segments.getFinishedPass();
+        this.reclaimPass = segments.countFreeingPasses();
         this.compactedFile = store.findCompactedFile(slice / config.segmentSize());
         this.range = compactedFile == null
                 ? new PositionRange(slice, Math.min(slice + config.writeSize(), segments.getEndPosition()))
@@ -39,6 +40,7 @@ final class SliceRepair {
                 Math.max(firstRecordPosition, segments.getReclaimPosition()),
                 Math.min(range.end(), segmentEnd - RecordFormat.MAX_SIZE));
         boolean isDense = range.start() >= segments.getReclaimPosition() && range.end() == denseRange.end();
+        this.purgedLocators = store.getPurgedRecords().listLocators(range);
         this.references = isDense ? null : scanFactory.createScan(range);
     }
 
@@ -66,7 +68,9 @@ final class SliceRepair {
         RecordSet.decodeRecords(encodedRecords, (locator, buffer, offset) -> {
             if (compactedFile == null
                     ? range.overlapsRecord(locator)
-                    : Arrays.binarySearch(missingLocators, locator) >= 0) {
+                    : Arrays.binarySearch(missingLocators, locator) >= 0
+                            || (Locator.getPosition(locator) >= denseRange.start()
+                                    && Arrays.binarySearch(purgedLocators, locator) < 0)) {
                 records.onRecord(locator, buffer, offset);
             }
         });
@@ -80,7 +84,11 @@ final class SliceRepair {
         if (foundLocatorCount < missingLocators.length) {
             return describeRecord(Locator.getPosition(missingLocators[foundLocatorCount]));
         }
-        long gapPosition = records.findGap(denseRange.start());
+        long gapPosition = denseRange.start();
+        for (long previousPosition = -1; previousPosition < gapPosition; ) {
+            previousPosition = gapPosition;
+            gapPosition = PurgedRecords.skipRecords(purgedLocators, records.findGap(gapPosition));
+        }
         return gapPosition < denseRange.end() ? describeRecord(gapPosition) : null;
     }
 

@@ -24,7 +24,7 @@ public final class GatewayMetrics {
     public final Metrics.Gauge journalBypassed =
             registry.addGauge("gateway_journal_bypassed", "1 while the journal's disk is full or failing.");
     public final Metrics.Gauge firmWorkRate =
-            registry.addGauge("gateway_session_work_rate", "Reports per second that the leader grants to one session.");
+            registry.addGauge("gateway_session_work_rate", "Reports per second that the leader grants to one firm.");
     public final Metrics.Gauge bufferBytes =
             registry.addGauge("gateway_buffer_bytes", "Memory of the broker connections' buffers.");
     public final Metrics.Gauge bufferBudgetBytes = registry.addGauge(

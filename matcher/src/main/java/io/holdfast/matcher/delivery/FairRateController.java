@@ -30,6 +30,9 @@ final class FairRateController {
 
     private static final long INTERVAL_NS = 25_000_000L;
 
+    /** A firm that starts at several gateways has its whole rate at each until the interval ends. */
+    private static final int MAX_INTERVAL_REQUEST_COUNT = 5000;
+
     private final FirmLoads loads;
     private final CapacityEstimator capacity = new CapacityEstimator();
     private double ceiling = MIN_CEILING;
@@ -79,7 +82,7 @@ final class FairRateController {
         ceiling = nowNs - lastAnswerNs > STALL_NS ? MIN_CEILING : ceiling;
         lastAnswerNs = answerCount > 0 ? nowNs : lastAnswerNs;
         busyNs += wasBusy ? nowNs - iterationStartNs : 0;
-        if (nowNs - intervalStartNs >= INTERVAL_NS) {
+        if (nowNs - intervalStartNs >= INTERVAL_NS || totalCount >= MAX_INTERVAL_REQUEST_COUNT) {
             updateRate(nowNs - intervalStartNs);
             startInterval(nowNs);
         }

@@ -76,7 +76,9 @@ final class Listings {
         if (refuseSessionRequest(link, commandId, sessionId, cursor)) {
             return true;
         }
-        long firstIndex = Math.max(cursor, engine.getReports().getFirstReportIndex(sessionId));
+        long firstIndex = engine.getReports()
+                .skipPurgedReports(
+                        sessionId, Math.max(cursor, engine.getReports().getFirstReportIndex(sessionId)));
         ReportPage page =
                 new ReportPage(link, commandId, firstIndex, engine.getReports().getLastReportIndex(sessionId) + 1);
         if (firstIndex < page.endIndex) {

@@ -43,6 +43,25 @@ class FloodTest {
     }
 
     @Test
+    void cancelsLiveOrdersBeyondTheRateLimit() {
+        try (FixClient broker = cluster.logOnNewSession(0, "max_cancels_per_second=5000")) {
+            broker.expectResponses(50_000, index -> formatBuy("A" + index, symbol, 1, "5"), "150=0");
+            broker.expectResponses(50_000, index -> formatCancel("C" + index, "A" + index, symbol), "150=4");
+        }
+    }
+
+    @Test
+    void fillsAGapOfAWholeLeaseInSmallParts() {
+        try (FixClient broker = new FixClient(cluster.addSession())) {
+            cluster.setSequenceNumbers(broker.getSession(), 0, 4_200_000);
+            broker.logOn(cluster.getFixAddress(0));
+
+            broker.expectResponses(
+                    16_777, index -> "35=2|7=%d|16=%d".formatted(250 * index + 1, 250 * index + 250), "35=4");
+        }
+    }
+
+    @Test
     void logsOutASessionThatFloodsWithInvalidMessagesAndGivesItNoNewAllowance() {
         try (FixClient broker = cluster.logOnNewSession(1)) {
             IntFunction<String> orders = _ -> "35=D|11=incomplete";

@@ -2,12 +2,16 @@ package io.holdfast.systemtests.storage;
 
 import static io.holdfast.systemtests.fixture.Orders.formatBuy;
 import static io.holdfast.systemtests.fixture.Orders.formatCancel;
+import static io.holdfast.systemtests.fixture.Orders.formatReplace;
+import static io.holdfast.systemtests.fixture.Orders.formatStatus;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.holdfast.cli.CommandException;
 import io.holdfast.systemtests.fixture.CommandRun;
 import io.holdfast.systemtests.fixture.FixClient;
 import io.holdfast.systemtests.fixture.ReceivedMessage;
 import io.holdfast.systemtests.fixture.TestCluster;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class StorageBudgetTest {
@@ -18,7 +22,7 @@ class StorageBudgetTest {
     private static final String ROUTING_FIELDS = "|115=" + "C".repeat(32) + "|116=" + "S".repeat(32);
 
     @Test
-    void heaviestSessionIsRefusedUntilCloseOfDayFreesMemory() {
+    void heaviestFirmIsRefusedUntilCloseOfDayFreesMemory() {
         try (TestCluster cluster = TestCluster.startCluster(1, 1, "[storage]\nmemory_budget_mib = 24\n");
                 FixClient heavy = cluster.logOnNewSession(0);
                 FixClient light = cluster.logOnNewSession(0)) {
@@ -28,6 +32,13 @@ class StorageBudgetTest {
             assertThat(floodUntilRefused(heavy, symbol).getValue(58)).contains("storage");
 
             light.expectResponse(formatBuy("a", symbol, 1, "1"), "150=0");
+            heavy.expectResponses(12_000, index -> formatBuy("R" + index, symbol, 1, "1"), "43=")
+                    .getLast()
+                    .assertFields("35=j|380=0");
+            heavy.expectResponse(formatReplace("refused", "first", symbol, 2, "1"), "35=j|380=0");
+            heavy.expectResponse(formatStatus("refused", symbol), "150=I|11=refused|39=0|38=1");
+            heavy.expectResponse(formatCancel("C", "0-0", symbol), "150=4");
+            heavy.expectResponses(12_000, index -> formatCancel("C" + index, "0-0", symbol), "35=9|102=0");
             heavy.logOut();
             heavy.logOn(cluster.getFixAddress(0));
             heavy.expectResponse(formatCancel("cancel", "first", symbol), "150=4");
@@ -38,12 +49,60 @@ class StorageBudgetTest {
 
             heavy.logOut();
             CommandRun.runCommand(cluster, "close-day").assertExitCode(0);
-            TestCluster.waitUntil(
-                    "the memory is free again",
-                    () -> !CommandRun.runCommand(cluster, "status")
-                            .assertExitCode(0)
-                            .contains("storage budget"));
+            waitUntilBudgetIsFree(cluster);
         }
+    }
+
+    @Test
+    void statusFloodRestrictsOnlyItsFirmAndAPurgeFreesTheDisk() {
+        try (TestCluster cluster = TestCluster.startCluster(1, 1, "[storage]\ndisk_budget_mib = 500\n");
+                FixClient heavy = cluster.logOnNewSession(0, "firm=HEAVY");
+                FixClient sibling = cluster.logOnNewSession(0, "firm=HEAVY");
+                FixClient light = cluster.logOnNewSession(0)) {
+            String symbol = cluster.allocateSymbol();
+            light.expectResponse(formatBuy("before", symbol, 1, "1"), "150=0");
+            heavy.expectResponse(formatBuy("first", symbol, 1, "1"), "150=0");
+            String status = formatStatus("first", symbol).replace("35=H", "35=H|50=" + "S".repeat(200));
+            TestCluster.waitUntil("the restriction", () -> {
+                heavy.expectResponses(20_000, _ -> status, "150=I|39=0");
+                return sibling.expectResponse(formatBuy("A" + heavy.getNextSeqNum(), symbol, 1, "1"), "35=8")
+                        .hasFields("150=8");
+            });
+            heavy.expectResponses(100_000, _ -> status, "150=I|39=0");
+            light.expectResponse(formatBuy("after", symbol, 1, "1"), "150=0");
+            long cancelSeqNum = heavy.expectResponse(formatCancel("last", "first", symbol), "150=4")
+                    .getSeqNum();
+
+            assertThat(CommandRun.runCommand(cluster, "firms", "purge", "HEAVY")
+                            .assertExitCode(CommandException.REFUSED))
+                    .contains("disabled");
+            for (FixClient client : List.of(heavy, sibling)) {
+                client.logOut();
+                CommandRun.runCommand(
+                                cluster,
+                                "sessions",
+                                "disable",
+                                client.getSession().senderCompId())
+                        .assertExitCode(0);
+            }
+            CommandRun.runCommand(cluster, "firms", "purge", "HEAVY").assertExitCode(0);
+
+            waitUntilBudgetIsFree(cluster);
+            light.expectResponse("35=2|7=2|16=2", "43=Y|11=before");
+            assertThat(CommandRun.runCommand(
+                                    cluster, "audit", heavy.getSession().senderCompId())
+                            .assertExitCode(0))
+                    .contains("11=first", "34=" + cancelSeqNum)
+                    .doesNotContain("150=I");
+        }
+    }
+
+    private static void waitUntilBudgetIsFree(TestCluster cluster) {
+        TestCluster.waitUntil(
+                "the budget is free again",
+                () -> !CommandRun.runCommand(cluster, "status")
+                        .assertExitCode(0)
+                        .contains("storage budget"));
     }
 
     /** Returns the first refusal. */
