@@ -42,12 +42,13 @@ simulator's link delays and failed `stat`. Its simulated `hasFile` returns false
 | A drained gateway keeps its port open | `StockEngineTest.quickFixJavaLeavesADrainedGatewayAndReturnsAfterTheUndo` | Fails: QuickFIX/J does not log on again. |
 | Direct I/O with a heap buffer leaks | `DiskTest.leaksNoNativeMemoryForDirectIoWithAHeapBuffer` | Fails: 512 reads of 1 MiB leak 540 MB. |
 | A preloaded class gets a silent logger | `NodeLoggingTest.givesEveryPreloadedClassALogbackLogger` | Fails: classes keep a `SubstituteLogger`. |
+| Valid requests in bulk end in a Logout | `BulkRequestTest` | All three cases fail: two `Flooding:` Logouts, and a closed connection. |
 
 - fbf729a has no `OutageImpact`, which the outage test asserts on. Its copy ran the same scenario with that release's
   request mix, and read the gateway's reject counter every 250 ms instead. It has one gateway and no CPU cost, so the
   target at the venue's size is left to [`bench outage`](outage-recovery.md).
 - `NodeLoggingTest` is skipped unless the modules are jars, so `mvn test` does not run it.
-- The Logouts for flooding were not part of this check.
+- `BulkRequestTest` came later, from the author of the [cost model](cost-model.md).
 
 ## Tests that changed with the fixes
 

@@ -34,7 +34,7 @@ groups:
         expr: holdfast_budget_used_bytes / holdfast_budget_bytes > 0.65
         for: 1m
         labels: {severity: warning}
-        annotations: {summary: "{{ $labels.instance }} has used {{ $value | humanizePercentage }} of its {{ $labels.resource }} budget. From 72%, the heaviest sessions' orders are refused."}
+        annotations: {summary: "{{ $labels.instance }} has used {{ $value | humanizePercentage }} of its {{ $labels.resource }} budget. From 72%, the heaviest firms' orders are refused."}
       - alert: HoldfastSessionsRestricted
         expr: max(holdfast_restricted_sessions) > 0
         labels: {severity: critical}

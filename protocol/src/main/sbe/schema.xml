@@ -701,8 +701,6 @@
   <!-- Sent by the leader every 50 ms while a session is restricted, and valid for 1 s. -->
   <sbe:message name="BudgetState" id="88" sinceVersion="2">
     <field name="exhausted" id="1" type="Flag"/>
-    <field name="reservedAnswerCount" id="3" type="int32" sinceVersion="3"
-           description="How many answers that change no order a restricted firm may have stored"/>
     <data name="restrictedSessions" id="2" type="Payload"
            description="Bit n%8 of byte n/8 stands for session n"/>
   </sbe:message>

@@ -7,6 +7,9 @@ import io.holdfast.platform.TokenBucket;
  * so the firm's sessions take turns. See journal/cost-model.md.
  */
 public final class FirmAccount {
+    /** How many answers that change no order a firm may have stored during one restriction. */
+    static final int RESERVED_ANSWER_COUNT = 10_000;
+
     // A firm may read ahead by the larger of these. The second covers the interval at which a waiting session is
     // polled.
     private static final long BURST_REPORT_COUNT = 512;
@@ -31,7 +34,7 @@ public final class FirmAccount {
     private final VenueLimits limits;
     private final TokenBucket work = new TokenBucket(BURST_NS);
     private final TokenBucket sweepReports = new TokenBucket(SECOND_NS);
-    private int sessionCount;
+    private int reserveUseCount;
     private int dropCopyCount;
     private int spreadPercent;
     private long spreadExpiryNs = Long.MIN_VALUE;
@@ -40,15 +43,18 @@ public final class FirmAccount {
         this.limits = limits;
     }
 
-    /** A negative {@code count} removes sessions. */
-    public void addSessions(int count, boolean areDropCopies) {
-        sessionCount += count;
-        dropCopyCount += areDropCopies ? count : 0;
+    public void addDropCopies(int count) {
+        dropCopyCount += count;
     }
 
-    /** Returns how many refusals each session may have stored while the firm is restricted. */
-    int getSessionReserve() {
-        return limits.reservedAnswerCount / sessionCount;
+    boolean tryReserveAnswer() {
+        boolean hasReserve = reserveUseCount < RESERVED_ANSWER_COUNT && limits.tryReserveAnswer();
+        reserveUseCount += hasReserve ? 1 : 0;
+        return hasReserve;
+    }
+
+    void restoreReserve() {
+        reserveUseCount = 0;
     }
 
     /** A lower spread takes effect only after a quarter of the last one's validity, so that a short pause gains nothing. */

@@ -40,9 +40,6 @@ public final class SessionAdmission {
 
     private int takerFillCount;
 
-    /** The refusals that were stored during the current restriction. */
-    private int reserveUseCount;
-
     /** Cancels that were read without credit or during a restriction, less the cancels that have succeeded since. */
     private int unconfirmedCancelCount;
 
@@ -131,7 +128,7 @@ public final class SessionAdmission {
         if (isRestricted(nowNs)) {
             return Reason.STORAGE_BUDGET;
         }
-        reserveUseCount = 0;
+        firm.restoreReserve();
         return Reason.NONE;
     }
 
@@ -141,17 +138,17 @@ public final class SessionAdmission {
         if (isRestricted || (!hasCredit(nowNs) && canCancelWithoutCredit())) {
             unconfirmedCancelCount++;
         }
-        if (isRestricted && unconfirmedCancelCount > firm.getSessionReserve()) {
+        if (isRestricted) {
             return Reason.STORAGE_BUDGET;
         }
         return isStale || tryAcquire(cancelLimit, limits.maxCancelsPerSecond(), nowNs) ? Reason.NONE : Reason.THROTTLED;
     }
 
     /** Follows a STORAGE_BUDGET from {@link #admitCancel}. Each open order can have one successful cancel. */
-    public void onUnreservedCancel(boolean isStored, long openOrderCount, long nowNs) {
-        if (!isStored) {
+    public void onRestrictedCancel(boolean mayCancelOrder, long openOrderCount, long nowNs) {
+        if (!mayCancelOrder) {
             unconfirmedCancelCount--;
-        } else if (unconfirmedCancelCount > openOrderCount + 2 * VenueLimits.MAX_RESERVED_ANSWER_COUNT) {
+        } else if (unconfirmedCancelCount > openOrderCount + FirmAccount.RESERVED_ANSWER_COUNT) {
             onUnreservedAnswer(nowNs);
         }
     }
@@ -160,12 +157,9 @@ public final class SessionAdmission {
         waitUntil(nowNs + UNRESERVED_ANSWER_NS);
     }
 
-    /** Takes a refusal's storage from the reserve. An exhausted budget keeps that for ClOrdIDs that lead to an order. */
-    public boolean tryReserveAnswer(RequestType type, long nowNs) {
-        int reserve = venue.isExhausted && type != RequestType.REPLACE ? 0 : firm.getSessionReserve();
-        boolean hasReserve = !isRestricted(nowNs) || reserveUseCount < reserve;
-        reserveUseCount += hasReserve ? 1 : 0;
-        return hasReserve;
+    /** Tells whether an answer that changes no order may be stored. */
+    public boolean tryReserveAnswer(long nowNs) {
+        return !isRestricted(nowNs) || firm.tryReserveAnswer();
     }
 
     /** Until a new connection has loaded its open orders, {@code hasCapacity} counts too few, so a refusal stands. */

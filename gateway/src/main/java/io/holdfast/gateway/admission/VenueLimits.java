@@ -6,7 +6,8 @@ import java.util.BitSet;
 
 /** What the leader last announced about the matchers' capacity and storage. */
 public final class VenueLimits {
-    static final int MAX_RESERVED_ANSWER_COUNT = 10_000;
+    /** How many answers that change no order all firms together may have stored once the budget is exhausted. */
+    private static final int RESERVED_ANSWER_COUNT = 100_000;
 
     /** The leader repeats a BudgetState for as long as it holds, and sends nothing to end it. */
     private static final long VALIDITY_NS = 1_000_000_000L;
@@ -14,10 +15,8 @@ public final class VenueLimits {
     /** The reports per second that one firm may cause, or 0 for no limit. */
     int firmWorkRate;
 
-    // These two apply only to a restricted session.
-    boolean isExhausted;
-    int reservedAnswerCount;
-
+    private boolean isExhausted;
+    private int reserveUseCount;
     private BitSet restrictedSessions = new BitSet();
     private long expiryNs = Long.MIN_VALUE;
 
@@ -27,14 +26,17 @@ public final class VenueLimits {
     }
 
     public void onBudgetState(BudgetStateDecoder state, long nowNs) {
+        reserveUseCount = isExhausted && nowNs < expiryNs ? reserveUseCount : 0;
         expiryNs = nowNs + VALIDITY_NS;
         isExhausted = state.exhausted() == Flag.TRUE;
-        // An older leader's absent field is negative.
-        reservedAnswerCount =
-                (int) Math.min(MAX_RESERVED_ANSWER_COUNT, Integer.toUnsignedLong(state.reservedAnswerCount()));
         byte[] bitmap = new byte[state.restrictedSessionsLength()];
         state.getRestrictedSessions(bitmap, 0, bitmap.length);
         restrictedSessions = BitSet.valueOf(bitmap);
+    }
+
+    boolean tryReserveAnswer() {
+        reserveUseCount = Math.min(reserveUseCount + 1, RESERVED_ANSWER_COUNT + 1);
+        return reserveUseCount <= RESERVED_ANSWER_COUNT;
     }
 
     public boolean isRestricted(int sessionId, long nowNs) {

@@ -33,7 +33,7 @@ record RequestGate(
         SessionAdmission admission = entry.getAdmission();
         if (!flow.isRequest(message)) {
             int length = rejects.encodeUnsupportedReject(message, clock.getEpochNs());
-            boolean isStored = admission.tryReserveAnswer(RequestType.NONE, clock.getNowNs());
+            boolean isStored = admission.tryReserveAnswer(clock.getNowNs());
             outbound.sendLocalMessage(rejects.getBuffer(), isStored ? length : 0);
             return null;
         }
@@ -53,9 +53,7 @@ record RequestGate(
             metrics.budgetRefusals.increment();
             return Reason.CAPACITY_EXHAUSTED;
         }
-        return canAnswerUnstored(type) && orders.isRefusedReplace(computeKey(message, Tags.CL_ORD_ID))
-                ? Reason.STORAGE_BUDGET
-                : Reason.NONE;
+        return canAnswerUnstored(type) && namesUnrecordedReplace(message) ? Reason.STORAGE_BUDGET : Reason.NONE;
     }
 
     /** Tells whether a session without credit may send {@code message}, which is null if it is not complete yet. */
@@ -72,14 +70,17 @@ record RequestGate(
 
     private @Nullable Reason refuseCancel(FixMessage message, Reason refusal) {
         boolean mayCancel = mayCancelOrder(message);
-        if (refusal == Reason.STORAGE_BUDGET) {
-            long openOrderCount = orders.isComplete() ? orders.getCache().getOpenOrderCount() : Integer.MAX_VALUE;
-            entry.getAdmission().onUnreservedCancel(mayCancel, openOrderCount, clock.getNowNs());
-            if (!mayCancel && !canAnswerUnstored(RequestTranslator.getRequestType(message.getMsgType()))) {
-                return sendReject(message, refusal, false);
-            }
+        if (refusal != Reason.STORAGE_BUDGET) {
+            return mayCancel ? Reason.NONE : refusal;
         }
-        return mayCancel ? Reason.NONE : refusal;
+        long openOrderCount = orders.isComplete() ? orders.getCache().getOpenOrderCount() : Integer.MAX_VALUE;
+        entry.getAdmission().onRestrictedCancel(mayCancel, openOrderCount, clock.getNowNs());
+        if (mayCancel || entry.getAdmission().tryReserveAnswer(clock.getNowNs())) {
+            return Reason.NONE;
+        }
+        return canAnswerUnstored(RequestTranslator.getRequestType(message.getMsgType()))
+                ? refusal
+                : sendReject(message, refusal, false);
     }
 
     private @Nullable Reason refuseRequest(FixMessage message, RequestType type, Reason refusal) {
@@ -89,13 +90,13 @@ record RequestGate(
         }
         // Only the matchers know whether a request with PossResend was executed before.
         boolean mayBeRepeat = message.getFlag(Tags.POSS_RESEND) && !Messages.isQuery(type);
-        if (refusal == Reason.STORAGE_BUDGET && canAnswerUnstored(type)) {
-            return refusal;
-        }
-        boolean isStored = admission.tryReserveAnswer(type, clock.getNowNs());
+        boolean isStored = admission.tryReserveAnswer(clock.getNowNs());
         if (refusal == Reason.THROTTLED && Messages.isQuery(type)) {
             // The matchers could refuse it only with 39=8, which is false for a live order.
             return sendReject(message, refusal, isStored);
+        }
+        if (canAnswerUnstored(type)) {
+            return isStored && !namesUnrecordedReplace(message) ? Reason.NONE : refusal;
         }
         if (!isStored && mayBeRepeat) {
             admission.onUnreservedAnswer(clock.getNowNs());
@@ -129,6 +130,10 @@ record RequestGate(
     private boolean canAnswerUnstored(RequestType type) {
         return Messages.hasUnstoredAnswer(type, Reason.STORAGE_BUDGET)
                 && client.getActiveVersion() >= ClusterVersion.V3;
+    }
+
+    private boolean namesUnrecordedReplace(FixMessage message) {
+        return orders.isRefusedReplace(computeKey(message, Tags.CL_ORD_ID));
     }
 
     private long computeKey(FixMessage message, int tag) {

@@ -50,7 +50,7 @@ public final class SessionEntry {
 
     void setDefinition(SessionDefinition newDefinition, FirmEntry newFirm) {
         firm.sessions().remove(this);
-        firm.account().addSessions(-1, definition.dropCopy());
+        firm.account().addDropCopies(definition.dropCopy() ? -1 : 0);
         definition = newDefinition;
         firm = newFirm;
         joinFirm();
@@ -58,7 +58,7 @@ public final class SessionEntry {
 
     private void joinFirm() {
         firm.sessions().add(this);
-        firm.account().addSessions(1, definition.dropCopy());
+        firm.account().addDropCopies(definition.dropCopy() ? 1 : 0);
         admission.setFirm(firm.account());
     }
 

@@ -33,7 +33,6 @@ class SessionAdmissionTest {
 
     SessionAdmissionTest() {
         venue.setFirmWorkRate(WORK_RATE, 0);
-        firm.addSessions(2, false);
     }
 
     @Test
@@ -79,7 +78,7 @@ class SessionAdmissionTest {
     @Test
     void chargesDropCopies() {
         readMessages(admission);
-        firm.addSessions(8, true);
+        firm.addDropCopies(8);
         assertThat(readForOneSecond()).isEqualTo(WORK_RATE / 5);
     }
 
@@ -175,14 +174,13 @@ class SessionAdmissionTest {
     }
 
     @Test
-    void keepsTheReserveOfAnExhaustedBudgetForReplaces() {
+    void limitsTheReserveOfEachFirmAndWithoutStorageThatOfAllFirms() {
         restrictSession(true);
-        assertThat(countReservedAnswers(RequestType.NEW_ORDER)).isZero();
-        assertThat(countReservedAnswers(RequestType.REPLACE)).isEqualTo(25);
-    }
+        IntStream reservedCounts = IntStream.range(0, 11)
+                .mapToObj(_ -> new SessionAdmission(0, new FirmAccount(venue), venue))
+                .mapToInt(session -> countWhile(() -> session.tryReserveAnswer(nowNs)));
 
-    private int countReservedAnswers(RequestType type) {
-        return countWhile(() -> admission.tryReserveAnswer(type, nowNs));
+        assertThat(reservedCounts.toArray()).startsWith(10_000).endsWith(10_000, 0);
     }
 
     private int countUntilFlooding(boolean isGarbled) {
@@ -231,9 +229,9 @@ class SessionAdmissionTest {
     }
 
     private void restrictSession(boolean isExhausted) {
-        Consumer<BudgetStateEncoder> setFields = state -> state.exhausted(Messages.toFlag(isExhausted))
-                .reservedAnswerCount(50)
-                .putRestrictedSessions(new byte[] {1}, 0, 1);
+        Consumer<BudgetStateEncoder> setFields =
+                state -> state.exhausted(Messages.toFlag(isExhausted)).putRestrictedSessions(new byte[] {1}, 0, 1);
+
         venue.onBudgetState(
                 new BudgetStateDecoder()
                         .wrapAndApplyHeader(

@@ -30,16 +30,16 @@ class FloodTranscriptTest {
     @Test
     void storesOnlyAReserveOfRefusalsForARestrictedSession() {
         BrokerConnection broker = logOnWithOrder();
-        restrictSession(Flag.FALSE, SESSION_COUNT);
+        restrictSession(broker, 1);
 
         broker.sendOrder("X");
         assertThat(fixture.waitForOrder(1).refusal()).isEqualTo(Reason.STORAGE_BUDGET);
         broker.sendOrder("Y");
-        broker.expectMessage("35=j|34=3|45=4|379=Y|380=0");
+        broker.expectMessage("35=j|34=10002|379=Y|380=0");
 
         assertThat(fixture.log.listRequests(OrderRequestDecoder::new)).hasSize(2);
         assertThat(fixture.log.listRequests(SequenceRecordDecoder::new))
-                .filteredOn(record -> record.seqNum() == 3)
+                .filteredOn(record -> record.seqNum() == 10_002)
                 .extracting(SequenceRecordDecoder::bodyLength)
                 .containsExactly(0);
     }
@@ -47,7 +47,7 @@ class FloodTranscriptTest {
     @Test
     void passesWithoutStorageOnlyTheCancelsOfLiveOrdersAndPossibleRepeats() {
         BrokerConnection broker = logOnWithOrder();
-        restrictSession(Flag.TRUE, 0);
+        restrictSession(broker, 0);
 
         broker.sendCancel("C1", "UNKNOWN");
         broker.expectMessage("35=j|372=F|379=C1|380=0");
@@ -66,7 +66,7 @@ class FloodTranscriptTest {
     void sendsAnUnstoredStatusAnswerOnceAndRefusesARequestWhoseAnswerWasLost() {
         BrokerConnection broker = logOnWithOrder();
         fixture.getLeader().sendMessage(new MatcherStatusEncoder(), status -> status.activeVersion(ClusterVersion.V3));
-        restrictSession(Flag.TRUE, 0);
+        restrictSession(broker, 0);
         fixture.runFor(200);
 
         broker.sendMessage("H", "11=LIVE|55=SYM0|54=1");
@@ -83,10 +83,10 @@ class FloodTranscriptTest {
                             report -> report.requestType(RequestType.STATUS)
                                     .execType((byte) 'I')
                                     .execId(7)
-                                    .inboundSeqNum(5));
+                                    .inboundSeqNum(10_005));
         }
 
-        broker.expectMessage("35=j|45=3|380=4");
+        broker.expectMessage("35=j|45=10003|380=4");
         broker.expectMessage("35=8|11=Y|150=I|39=0|151=100");
         broker.expectSilence(2000);
     }
@@ -117,14 +117,15 @@ class FloodTranscriptTest {
         return broker;
     }
 
-    private void restrictSession(Flag exhausted, int reservedAnswerCount) {
-        fixture.getLeader()
-                .sendMessage(
-                        new BudgetStateEncoder(),
-                        state -> state.exhausted(exhausted)
-                                .reservedAnswerCount(reservedAnswerCount)
-                                .putRestrictedSessions(new byte[] {1}, 0, 1));
-        fixture.runFor(5);
+    /** Uses up all but {@code remainingCount} answers of the reserve. */
+    private void restrictSession(BrokerConnection broker, int remainingCount) {
+        for (int count = remainingCount; count < 10_000; count++) {
+            fixture.getLeader()
+                    .sendMessage(new BudgetStateEncoder(), state -> state.putRestrictedSessions(new byte[] {1}, 0, 1));
+            fixture.runFor(count == remainingCount ? 5 : 0);
+            broker.sendMessage("U1", "58=A");
+            broker.expectMessage("380=3");
+        }
     }
 
     /** The last message waits in the socket for longer than the tolerance of SendingTime. */

@@ -125,7 +125,7 @@ public final class BudgetMonitor {
             return true;
         }
         boolean isExhausted = usage.computeFractionOf(budget) >= FairShare.EXHAUSTED_FRACTION;
-        publisher.broadcastRestrictions(restrictedSessions, isExhausted, usage.countReservedAnswers(budget));
+        publisher.broadcastRestrictions(restrictedSessions, isExhausted);
         return publisher.proposeQuota(isExhausted);
     }
 

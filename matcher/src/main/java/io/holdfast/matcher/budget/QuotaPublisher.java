@@ -46,7 +46,7 @@ final class QuotaPublisher {
         return true;
     }
 
-    void broadcastRestrictions(BitSet restrictedSessions, boolean isExhausted, int reservedAnswerCount) {
+    void broadcastRestrictions(BitSet restrictedSessions, boolean isExhausted) {
         if (restrictedSessions.isEmpty()) {
             return;
         }
@@ -54,7 +54,6 @@ final class QuotaPublisher {
         int length = budgetState
                 .wrapAndApplyHeader(buffer, 0, header)
                 .exhausted(Messages.toFlag(isExhausted))
-                .reservedAnswerCount(reservedAnswerCount)
                 .putRestrictedSessions(bitmap, 0, bitmap.length)
                 .limit();
         gateways.onMessage(buffer, 0, length);

@@ -2,7 +2,6 @@ package io.holdfast.matcher.budget;
 
 import io.holdfast.consensus.raft.RaftConfig;
 import io.holdfast.engine.EngineCounters;
-import io.holdfast.protocol.Messages;
 
 /** An amount of one matcher's memory and disk space: what it has, or what the replicated state needs. */
 record StorageSize(long memoryBytes, long diskBytes) {
@@ -43,12 +42,5 @@ record StorageSize(long memoryBytes, long diskBytes) {
 
     double computeDiskFractionOf(StorageSize budget) {
         return (double) diskBytes / Math.max(1, budget.diskBytes);
-    }
-
-    /** Returns how many refusals fit in an eighth of what this leaves of 98% of {@code budget}. */
-    int countReservedAnswers(StorageSize budget) {
-        double memoryCount = (0.98 * budget.memoryBytes - memoryBytes) / CANCEL_MEMORY_BYTES;
-        double diskCount = (0.98 * budget.diskBytes - diskBytes) / Messages.MAX_REQUEST_LENGTH;
-        return (int) Math.max(0, Math.min(memoryCount, diskCount) / 8);
     }
 }
