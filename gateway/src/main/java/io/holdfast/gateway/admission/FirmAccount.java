@@ -10,8 +10,7 @@ public final class FirmAccount {
     /** How many answers that change no order a firm may have stored during one restriction. */
     static final int RESERVED_ANSWER_COUNT = 10_000;
 
-    // A firm may read ahead by the larger of these. The second covers the interval at which a waiting session is
-    // polled.
+    // A firm may read ahead by the larger of these. The second covers a waiting session's poll interval.
     private static final long BURST_REPORT_COUNT = 512;
     private static final long BURST_NS = 4_000_000L;
 

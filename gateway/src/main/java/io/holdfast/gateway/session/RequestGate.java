@@ -70,7 +70,8 @@ record RequestGate(
 
     private @Nullable Reason refuseCancel(FixMessage message, Reason refusal) {
         boolean mayCancel = mayCancelOrder(message);
-        if (refusal != Reason.STORAGE_BUDGET) {
+        if (refusal == Reason.THROTTLED) {
+            metrics.throttledRequests.increment();
             return mayCancel ? Reason.NONE : refusal;
         }
         long openOrderCount = orders.isComplete() ? orders.getCache().getOpenOrderCount() : Integer.MAX_VALUE;
