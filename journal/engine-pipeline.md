@@ -53,7 +53,7 @@ The single thread did not become cheaper. The stages were not timed apart.
 
 | one change | without, ns on the match thread | with | kept |
 | --- | --- | --- | --- |
-| Groups of 128 instead of 64 | 847, 892, 1,292 | 728, 851, 1,003 | yes |
+| Groups of 128 instead of 64 | 847, 892, 1,292 | 728, 851, 1,003 | at first |
 | Prefetch of the store's tail | 847, 892, 1,292 | 814, 864, 1,681 | yes, as before |
 | A direct-mapped cache from book and price to level | 877, 887, 912 | 890, 806, 928 | no |
 | Copying the instruments to adjacent heap addresses | 886, 854, 905 | 890, 806, 928 | no |
@@ -77,12 +77,56 @@ never revises its inlining, so cancels and fills stayed cold paths. A matcher's 
 does too, which gave 0.56 instead of 0.48 million requests/s on the loaded machine (means of four runs). The tables above
 precede that, for both commits.
 
+## Fewer instructions
+
+The profile was flat, so the guess was that instructions held the match thread back: each field cost a range check, and each
+reference a GC barrier and a null test. The guess was mostly wrong. Single-stepping counted about 10,000 instructions a request on one
+thread (over 140 requests, so roughly) and 7,600 after the first change below (over 527), but the time fell by about a tenth.
+
+For this table, one JVM per build ran the flow with a helper. All took turns of 4 MiB on the same cores of a busy Zen 5 host,
+and a cell compares the medians of the match thread's CPU time per turn.
+
+| change | by itself | kept |
+| --- | --- | --- |
+| State reads clamp their address instead of branching; one copy-on-write test for several fields; one bounds check per message or text; prefetch chains without branches | −9% | yes |
+| Admission reads the decoded request instead of SBE flyweights; shorter reference chains; one bounds check in `MessageLayout` | −4% | yes |
+| Groups of 64 instead of 128, now that a group's fixed cost is lower | −4%, −2% | yes |
+| Groups of 32 | +4% | no |
+| Prefetching by direct reads, without the queue | Its share rose from 23 to 34%, which cancelled the first row. | no |
+| `-XX:-ClipInlining` | +11% | no |
+| Serial GC; the default trap limits; both, on a quieter host | +3%; −5%; −14% | no |
+| An answer takes its request's symbol; a symbol's slot of 32 bytes; a replace keeps an equal account | Not timed apart. The first two removed misses that were 2 and 5% of the profile. | yes |
+
+On an idle Zen 3 machine, with 3 million requests, in three alternating runs:
+
+| engine | million requests/s before (74f54172) | after |
+| --- | --- | --- |
+| One thread | 0.89, 0.94, 0.90 | 0.91, 1.02, 0.97 |
+| Two threads | 1.11, 1.18, 1.13 | 1.06, 1.24, 1.28 |
+| exchange-core, one matching engine | 0.69, 0.97, 0.75 | |
+
 ## What limits it
 
-`MemoryBenchmark` reads a random line in 12 ns when the reads overlap, and in 184 ns when they do not. The match stage needs
-about 12 cold lines a request (counted from the code), so memory allows about 0.15 µs, and it takes 0.78. By instruction, 16% of its samples are the
-prefetch reads and 10% the first use of a prefetched line. The rest is spread over 7,000 instructions with no hot one: each
-field costs a range check, and each reference a GC barrier and a null test.
+The match thread's profile with a helper, on the Zen 5 host:
 
-Symbol shards were not built. OrderIDs, ExecIDs, each session's order list, its open-order limit and its report order all
-follow the log's order across symbols, so shards need a merge stage and a new cluster version.
+| part | share, % |
+| --- | --- |
+| The prefetch reads | 21 |
+| The rest of prefetching: chains, instruments and the store's tail | 16 |
+| Encoding, storing and indexing reports | 16 |
+| Books and fills | 15 |
+| ClOrdIDs and validation | 11 |
+| Loading the request, and admission | 10 |
+
+Counted from the code, a request needs about 12 random cache lines and 9 sequential ones. `MemoryBenchmark` reads a random line
+in 12 ns when the reads overlap, which allows 0.15 µs. On the shared Zen 5 host it took 17 to 31 ns, and a dependent read of only 16 MB took
+170 ns, so its L3 cache holds nothing for us. About a tenth of the samples are the first use of a line that was prefetched. The
+hot code is 150 KB against an instruction cache of 32 KB; without hardware counters, its cost is not known.
+
+[Symbol shards](symbol-shards.md) gained nothing. Not tried, with their estimated shares:
+
+| idea | % |
+| --- | --- |
+| Encoding and storing reports in a later stage on followers | 12 |
+| Comparing an OrigClOrdID's text in the index stage | 5 |
+| ClOrdID chains that link only backwards, so that a cancel does not write its predecessor's link | 2 |

@@ -68,3 +68,35 @@ tests found two consequences: its loss stopped the node, and a node that must ch
 
 Chosen: blank space in writes of 512 KiB at the earlier byte rate, and all pending reports in one write. That is 128 KiB
 until the engine or the disk has a backlog, so a slow disk's log waits no longer for reports than before.
+
+## Three threads and a pipelined engine
+
+One run on a 32-vCPU Zen 5 machine, with each thread's CPU time and the disk's counters sampled every second:
+
+| requests/s | p50 | p99 | log write | replication | wait for the engine | MB/s written |
+| --- | --- | --- | --- | --- | --- | --- |
+| 500,000 | 4.1 | 14.6 | 1.1 | 2.0 | 1.4 | 1,100 |
+| 625,000 | 4.8 | 10.4 | 1.3 | 2.4 | 1.5 | 1,300 |
+| 781,000 | 6.0 | 11.9 | 1.6 | 2.9 | 2.2 | 1,500 |
+| 977,000, under a profiler | overloaded at 735,000 | | 1.2 | 2.0 | 22 | 850 |
+
+- Replication was half of the wait, and a log write took 1.1 to 1.6 ms against 0.3 for small writes.
+- From 500,000/s on, one follower was always writing a snapshot. Its helper may not touch the index then.
+- Twelve cores were idle.
+- The matchers' warm-up lasted into the first trial. The benchmark now waits for it.
+
+Two options followed, with one run each on an idle Zen 3 machine:
+
+| at 500,000/s | log write | replication | p50 | p99 | p99 at 625,000/s | most answers per second |
+| --- | --- | --- | --- | --- | --- | --- |
+| Compressed entries (built) | 0.61 | 1.05 | 2.4 | 6.2 | 39 | 709,000 |
+| The same, and no follower shares a thread with consensus | 0.59 | 1.00 | 2.5 | 13.2 | 11.5 | 780,000 |
+| Only the latter | 0.99 | 1.56 | 7.1 | 13.6 | 68 | 627,000 |
+| Neither, with 11% of steal time, so not comparable | 3.1 | 6.0 | 20 | 49 | overloaded | 512,000 |
+
+A leader now compresses its entries while the last 100 ms held more than 16 full ones, about 400,000 requests/s. That also saves their
+blank space. The snapshot threshold counts stored bytes, so at such a rate snapshots are rarer and a restart replays more requests.
+The benchmark's ClOrdIDs have leading zeros, and may compress better than a broker's.
+
+The leader's engine loop is now the bound: it matches and delivers 0.65 to 0.78 million requests/s, and the bursts are twice the mean.
+500,000/s is not sustained either. Repeated for 4 s, after the overloaded trials, it had two leader changes and was overloaded.

@@ -6,6 +6,8 @@ import io.holdfast.cli.driver.MatcherLoad;
 import io.holdfast.cli.driver.PhaseResult;
 import io.holdfast.cli.local.LocalCluster;
 import io.holdfast.cli.testbed.TemporaryCluster;
+import io.holdfast.cli.warmup.WarmUpThread;
+import io.holdfast.config.ClusterConfig;
 import io.holdfast.platform.NodeId;
 import java.time.Duration;
 import java.util.function.LongSupplier;
@@ -29,8 +31,14 @@ final class MatcherRateScenario {
     static void runSearch(Bench bench, Figures figures) {
         TemporaryCluster cluster = bench.startMatchersAlone();
         LocalCluster nodes = cluster.getNodes();
-        try (MatcherLoad load = new MatcherLoad(
-                nodes.getClusterFile().readDefinitions(), nodes::getDataDirectory, bench.options.testbed.getSeed())) {
+        ClusterConfig config = nodes.getClusterFile().readDefinitions();
+        // Under load the warm-up would last into the trials.
+        Polling.waitUntil(
+                () -> cluster.listMatchers().stream()
+                        .noneMatch(matcher -> WarmUpThread.isMatcherWarmingUp(config, cluster.readLog(matcher))),
+                TemporaryCluster.RECOVERY_TIMEOUT);
+
+        try (MatcherLoad load = new MatcherLoad(config, nodes::getDataDirectory, bench.options.testbed.getSeed())) {
             new MatcherRateScenario(cluster, load, figures).measureRates(bench.options);
         }
     }

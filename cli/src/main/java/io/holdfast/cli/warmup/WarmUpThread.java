@@ -40,6 +40,11 @@ public final class WarmUpThread {
         }
     }
 
+    /** Tells from the {@code log} of a matcher's first start whether its warm-up has yet to end. */
+    public static boolean isMatcherWarmingUp(ClusterConfig config, String log) {
+        return detectProfile(config).hasCorePerNode() && !log.contains(WarmUpThread.class.getSimpleName());
+    }
+
     /** Call it on the thread of {@code loop}, which runs {@code gateway}. */
     public static void startForGateway(ClusterConfig config, GatewayNode gateway, Environment loop) {
         if (detectProfile(config).hasCorePerNode()) {

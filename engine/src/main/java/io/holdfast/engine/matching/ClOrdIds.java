@@ -179,6 +179,10 @@ final class ClOrdIds {
         chains.prefetchNewLinks(count, queue);
     }
 
+    void prefetchSessions(int[] sessionIds, int sessionCount, PrefetchQueue queue) {
+        bytesBySession.prefetchRows(sessionIds, sessionCount, queue);
+    }
+
     void prefetchTexts(int[] clOrdIds, int count, PrefetchQueue queue) {
         for (int position = 0; position < count; position++) {
             texts.prefetchText(clOrdIds[position], queue);

@@ -126,6 +126,7 @@ final class RequestPrefetcher {
         sink.prefetchStreams(group.getSessionIds(), group.size, queue);
         state.positions.prefetchSessions(group.getSessionIds(), group.size, queue);
 
+        state.clOrdIds.prefetchSessions(group.getSessionIds(), group.size, queue);
         state.clOrdIds.prefetchNewTexts(group.size, queue);
         orders.prefetchNewOrders(group.size / 2 + 1, queue);
     }

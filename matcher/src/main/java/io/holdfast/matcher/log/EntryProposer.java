@@ -24,6 +24,12 @@ final class EntryProposer implements EngineProxy.Listener {
     /** In full entries. A failover's backlog is smaller, so only that of an outage or an overload is compressed. */
     private static final int MIN_COMPRESSED_BACKLOG_ENTRY_COUNT = 4;
 
+    /** In full entries per window. At such a flow the log's bytes delay a commit more than compression; see journal/matcher-rate.md. */
+    private static final int MIN_COMPRESSED_FLOW_ENTRY_COUNT = 16;
+
+    /** Long enough that a failover's backlog does not count as such a flow. */
+    private static final long FLOW_WINDOW_NS = 100_000_000;
+
     private static final int MIN_COMPRESSED_LENGTH = 512;
 
     /** An entry costs every member several system calls, and one that follows another closely waits for the same fsync. */
@@ -57,6 +63,9 @@ final class EntryProposer implements EngineProxy.Listener {
     private Role role = Role.RECOVERING;
     private long engineEntryNumber;
     private long unappliedBytes;
+    private long flowWindowIndex;
+    private long flowWindowBytes;
+    private long previousFlowWindowBytes;
     private boolean mayCompress;
     private boolean wasRefused;
     private long nextEntryNs = Long.MIN_VALUE;
@@ -110,6 +119,7 @@ final class EntryProposer implements EngineProxy.Listener {
     /** Returns the count of entries proposed. */
     int proposeEntries(boolean isVersionServed, int activeVersion, long nowNs) {
         mayCompress = activeVersion >= ClusterVersion.V3;
+        advanceFlowWindow(nowNs);
         removeAppliedEntries(nowNs);
         int entryCount = 0;
         if (!engineEntry.isEmpty()
@@ -168,19 +178,31 @@ final class EntryProposer implements EngineProxy.Listener {
         proposalTimesNs.addLong(nowNs);
         nextEntryNs = nowNs + entryInterval.getIntervalNs();
         unappliedBytes += length;
+        flowWindowBytes += length;
         return true;
     }
 
     /** A backlog drains at the bandwidth of one link to a follower. A retry is not compressed, because it may be in vain. */
     private boolean appendToLog(DirectBuffer buffer, int offset, int length) {
-        if (mayCompress
-                && !wasRefused
-                && length >= MIN_COMPRESSED_LENGTH
-                && unappliedBytes > (long) MIN_COMPRESSED_BACKLOG_ENTRY_COUNT * maxEntryLength) {
+        if (mayCompress && !wasRefused && length >= MIN_COMPRESSED_LENGTH && isBandwidthBound()) {
             DirectBuffer entry = codec.compressEntry(buffer, offset, length);
             return log.propose(entry, 0, entry.capacity());
         }
         return log.propose(buffer, offset, length);
+    }
+
+    private boolean isBandwidthBound() {
+        return unappliedBytes > (long) MIN_COMPRESSED_BACKLOG_ENTRY_COUNT * maxEntryLength
+                || previousFlowWindowBytes > (long) MIN_COMPRESSED_FLOW_ENTRY_COUNT * maxEntryLength;
+    }
+
+    private void advanceFlowWindow(long nowNs) {
+        long windowIndex = Math.floorDiv(nowNs, FLOW_WINDOW_NS);
+        if (windowIndex != flowWindowIndex) {
+            previousFlowWindowBytes = windowIndex == flowWindowIndex + 1 ? flowWindowBytes : 0;
+            flowWindowBytes = 0;
+            flowWindowIndex = windowIndex;
+        }
     }
 
     private void removeAppliedEntries(long nowNs) {

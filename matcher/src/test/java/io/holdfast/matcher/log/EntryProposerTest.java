@@ -49,7 +49,7 @@ class EntryProposerTest {
     }
 
     @Test
-    void compressesOnlyTheEntriesBehindABacklog() {
+    void compressesTheEntriesBehindABacklog() {
         activeVersion = ClusterVersion.V3;
         proposer.onRoleChanged(Role.LEADER);
         addCommands(200);
@@ -59,6 +59,19 @@ class EntryProposerTest {
         assertThat(log.entryLengths.subList(0, 5)).containsOnly(10 * ITEM_LENGTH);
         assertThat(log.entryLengths.subList(5, 20)).allMatch(length -> length < ITEM_LENGTH);
         assertThat(releasedBytes).isEqualTo(200 * ITEM_LENGTH);
+    }
+
+    @Test
+    void compressesAHighFlowFromItsSecondWindowUntilItEnds() {
+        activeVersion = ClusterVersion.V3;
+        proposer.onRoleChanged(Role.LEADER);
+
+        proposeFlow(100, 2_000_000);
+        assertThat(log.entryLengths.subList(0, 50)).containsOnly(10 * ITEM_LENGTH);
+        assertThat(log.entryLengths.subList(50, 100)).allMatch(length -> length < ITEM_LENGTH);
+
+        proposeFlow(30, 10_000_000);
+        assertThat(log.entryLengths.subList(110, 130)).containsOnly(10 * ITEM_LENGTH);
     }
 
     @Test
@@ -109,6 +122,17 @@ class EntryProposerTest {
     private void addCommands(int commandCount) {
         for (int i = 0; i < commandCount; i++) {
             proposer.addGatewayCommand(bytes, 0, ITEM_LENGTH - Messages.LENGTH_PREFIX_SIZE);
+        }
+    }
+
+    /** Proposes full entries, each of which is applied before the next. */
+    private void proposeFlow(int entryCount, long intervalNs) {
+        for (int i = 0; i < entryCount; i++) {
+            addCommands(10);
+            proposer.proposeEntries(/* isVersionServed= */ true, activeVersion, nowNs);
+            log.commitIndex = log.entryLengths.size();
+            log.appliedIndex = log.commitIndex;
+            nowNs += intervalNs;
         }
     }
 
