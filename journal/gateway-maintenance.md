@@ -31,7 +31,8 @@ attempts, and their timers. Each row is one run, and none had a refusal or a vio
 
 In the third run 22 of the 24 steps stayed below 161 ms. The other two each held a leader change. A preload then subscribed
 again only after 200 ms, because a new leader streams to the owner unasked only if the session has no subscription. The
-leader now subscribes the owner first, and the preload follows within 10 ms.
+leader now subscribes the owner first, and the preload follows within 10 ms. That this was the cause is inferred from the
+times in the logs, and the run has not been repeated since, so the target of 221 ms is not yet shown to be met.
 
 ## What the seeds do not cover
 
