@@ -37,7 +37,7 @@ public final class AuditSource {
     }
 
     public Stream<DirectBuffer> listFailoverDelays() {
-        return matcher.activeVersion() < ClusterVersion.V3
+        return matcher.maxVersion() < ClusterVersion.V3
                 ? Stream.empty()
                 : streamItems(Requests::createListFailoverDelays);
     }

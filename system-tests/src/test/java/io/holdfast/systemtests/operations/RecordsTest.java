@@ -162,9 +162,11 @@ class RecordsTest {
         matchers.forEach(cluster.getNodes()::stopNode);
         cluster.getNodes().startNode(matchers.getFirst());
 
+        String[] arguments = {"audit", session.senderCompId(), "--cl-ord-id", "C", "--explain"};
+        // The output changes until the matcher has replayed its log.
         CommandRun audit = Polling.pollUntil(
-                () -> runCommand(cluster, "audit", session.senderCompId(), "--cl-ord-id", "C", "--explain"),
-                run -> run.output().contains("|35=9|"),
+                () -> runCommand(cluster, arguments),
+                run -> run.output().contains("|35=9|") && run.equals(runCommand(cluster, arguments)),
                 TestCluster.TIMEOUT);
         List<String> lines = audit.assertExitCode(0).lines().toList();
         assertThat(lines.getFirst()).contains("there is no leader");

@@ -76,8 +76,9 @@ class SingleMatcherOperationsTest {
             });
             assertThat(auditOrder(sessionName, "A")).hasLineCount(3).contains("\"kind\":\"pending_notice\"");
             assertThat(auditOrder(sessionName, "B")).hasLineCount(1).contains("\"kind\":\"business_reject\"");
+            String trailBeforeReset = auditOrder(sessionName, "A");
             broker.logOnWithReset(cluster.getFixAddress(0));
-            assertThat(auditOrder(sessionName, "A")).contains("\"seq_num\":null");
+            assertThat(auditOrder(sessionName, "A")).startsWith(trailBeforeReset);
         }
     }
 
