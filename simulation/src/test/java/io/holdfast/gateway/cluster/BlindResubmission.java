@@ -8,8 +8,8 @@ final class BlindResubmission {
     private BlindResubmission() {}
 
     /** Sends each order in doubt once more under a new number, as if it could not have been committed. */
-    static void resubmitUnderNewNumbers(InFlightRequests requests) {
-        requests.rewindTransmission();
+    static long resubmitUnderNewNumbers(InFlightRequests requests) {
+        long firstReceivedNs = requests.rewindTransmission();
         long lastNumber = requests.getLastNumber();
         for (long number = requests.getCommittedNumber() + 1; number <= lastNumber; number++) {
             if (requests.isOrderRequest(number)) {
@@ -19,5 +19,6 @@ final class BlindResubmission {
                 requests.add(new UnsafeBuffer(copy), 0, copy.length, 0);
             }
         }
+        return firstReceivedNs;
     }
 }
