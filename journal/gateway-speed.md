@@ -68,3 +68,91 @@ both with a lagging generator:
 
 The warm-up runs on simulated sockets, so the code of real ones is probably what remains cold. A gateway's peak resident
 memory was 555 MB after a warm-up and an outage, and 471 MB with neither.
+
+With the [shared warm-up](warm-up.md) and the [core sets](thread-placement.md), one valid run was ready after 10.4 s and had no
+reject. Its first second had a p99 of 36 ms, and the next seven 3.5 to 4.9. All long waits were in the first 300 ms. The threads
+get their cores only after a sample of 250 ms, which is the likely cause and was not tested.
+
+## System calls or wake-ups
+
+A throwaway C program sent 200-byte requests and answers over 333 loopback connections, between two threads and with no other
+work. Each cell is the server's CPU time per request in µs, from one run of 1.5 s on a busy machine. The client's was similar.
+
+| variant | 12,500/s | 37,500/s |
+| --- | --- | --- |
+| Blocking level-triggered `epoll`, `read` and `write`, BBR | 38 | 17.5 |
+| The same with Reno | 30 | 18.9 |
+| Blocking `io_uring`, with multishot receive and batched sends | 36 | 17.9 |
+| One poll every 200 µs: the first row's calls | 23 | 13.6 |
+| The same with Reno | 23 | 12.8 |
+| Also `recv` and `send` | 23 | 12.7 |
+| Also edge-triggered | 20 | 13.1 |
+| `io_uring` every 200 µs | 23 | 12.8 |
+| `epoll` every 500 µs | 16 | 10.3 |
+
+The cost is about 10 µs per request and 25 to 40 µs per sleep. The choice of calls is within the noise, so java.nio stays. A request
+caused 1.9 data segments and 0.3 to 0.5 bare ACKs, most of them the broker's. The gateway already reads a ready socket once,
+and again only if that filled its buffer.
+
+## What each change gained
+
+| change | its own gain | kept |
+| --- | --- | --- |
+| A gateway that may not spin polls every 200 µs (`PollPacer`) | In `busy-host`, switched each second within one run: a p50 of 4 to 9 ms instead of 25 to 28. On an idle host it saved about a twentieth of the gateways' CPU time. | Yes |
+| Five generator threads at 150,000/s instead of eight | 2.5 cores | Yes |
+| Eight generator threads that sleep for 200 µs | 4.4 cores instead of 7.5, but they waited for a core for a tenth of the time | No |
+| At most six generator threads | With ten, spinning, the p99 was 27 ms at 150,000/s. With ten, sleeping, the highest rate was 198,000/s. | Yes |
+| The generator's record on huge pages | Not measured by itself | Yes |
+| Prefetching twelve requests' entries of the order table | Tracking a report fell by 28%, and the prefetch cost three quarters of that. | No |
+| G1, whose heap gets huge pages and has no load barrier | 22% of a gateway's time outside the kernel, or 11% of all. It would stop the loop to copy a growing order table. | No |
+| The parallel collector, with untaken branches left out of the compiled code | 24% of that time | No |
+| No bounds checks | 2 to 3% of that time | No |
+
+The last four rows ran in some gateways of a cluster, beside unchanged ones, and compare their samples with the kernel's.
+
+## The highest rate
+
+`holdfast bench max-rate` used to start a cluster for each trial. It now raises the rate within one load, and takes 50 s. A trial
+ends once 150 ms of requests are unanswered. Without that limit, 572,000/s starved gateways and generator alike, and 9,394 first
+responses were recorded after more than 2 s.
+
+These runs of b50af05 had 4,000 sessions, and alternated with `steady --rate 234375` of fbf729a. Cells are the p99 in ms.
+
+| requests/s | first pair, with over a core of steal time | second | third |
+| --- | --- | --- | --- |
+| 234,375, fbf729a | 52 | 24 | 11 |
+| 150,000 | 18 | 4.9 | 3.1 |
+| 234,375 | 31 | 4.9 | 4.5 |
+| 292,969 | 54 | 5.6 | 6.3 |
+| 366,211 | 37 | 9.3 | 12 |
+| 457,764 | Overloaded | 131 | 203 |
+
+The results were none, 366,000 and 310,000/s. Repeated for 8 s, the second overloaded the cluster and the third had a p99 of 9.5 ms.
+
+### Why 450,000/s is missed
+
+This profile is of 300,000 to 460,000/s, before the gateways spun. They used 8.5 cores, or about 22 µs per request.
+
+| part of a gateway | share, % |
+| --- | --- |
+| `write`, two thirds of it the receiver's TCP input on loopback | 32 |
+| `read`, almost half of it ACKs | 16 |
+| `epoll_wait` | 3 |
+| Handling a report, of which the order table is 7 | 20 |
+| Parsing, validating and queueing a request, and all else | 29 |
+
+No function has over 5% by itself, which suggests cache misses throughout; the machine has no counters to prove it. The generator
+needs about 18 µs. At 450,000/s the two take 18 cores, of which 9 are the kernel's floor from the table above. The matchers' nine
+loops, their engines' helpers (3 cores at that rate), log writers and background threads need the other 14. So this machine's
+roofline is about the target itself, with no core left for a burst. At 366,000/s and above, leaders also handed over because their
+engine lagged.
+
+With 200 sessions, one run of 9daf99f with six generator threads started at 234,000/s and passed no rate. The p99 was 10.4 to 11.3 ms up to 366,000/s, 276
+at 457,000/s and 78 at 571,000/s. The threads that touch the matchers' new pages waited for the three background cores for two
+thirds of their time, and from 457,000/s leaders handed over because their engine lagged.
+
+## A busy host
+
+One run of `busy-host --duration 6` at 9daf99f was invalid: the generator's lag had a p99 of 94 ms, and the waits 152. The
+gateways' loops hardly waited for a core, so they kept spinning and `PollPacer` never ran. The log writers and the generator
+waited instead, 1.5 cores each. A node's own run-queue time therefore does not reveal this kind of contention.

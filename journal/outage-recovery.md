@@ -90,3 +90,25 @@ again a Logout. The check now adds the length of the current period of back pres
 `holdfast bench outage` ran twice at 6e0df75 at the venue's size. Neither run had a violation or a logout. Both are invalid,
 because the generator's lag had a p99 of 44 and 24 ms, at 7.3 and 3.5% of steal time. Their rejects ended 6.9 and 4.3 s after
 the pause of 4 s, with 6 and 4 elections, so the target of 2 s is probably missed on one machine.
+
+## On one machine
+
+A profile showed the machine itself saturated in the recovery: the generator wanted 8 cores, the gateways took 8.5, the matchers'
+compilers up to 5, and journals and copies 3. Each row is one run at the venue's size, with the changes of the rows above it.
+
+| change | generator's lag p99, ms | rejects end, s | elections |
+| --- | --- | --- | --- |
+| None | 23, invalid | 4.7 | 4 |
+| The first three below, and a generator that sleeps | 19, invalid | 3.3 | 2 |
+| Five spinning generator threads instead | 13, invalid | 3.3 | 5 |
+| [No late subclass](warm-up.md#a-late-subclass), and the generator's record on huge pages | Valid | 3.9 | 1 |
+| 9daf99f, with [core sets](thread-placement.md) in effect and cheaper snapshots | Valid | 2.9 | 1 |
+
+| cause | change | its own gain |
+| --- | --- | --- |
+| A session with held output had a turn in every iteration. | It waits in a queue ordered by stream position. | In the outage the gateways' loops took 5.8 cores instead of 8. Serving the same flow takes 6.5. |
+| Each journal made two fsyncs every 10 ms, and each write parsed the mount table. | Every 40 ms, which the copies' 50 ms hide; the file store is looked up once. | The journals took under 0.4 cores instead of 1.1. |
+| A matcher's warm-up had no real outage. | See [warm-up.md](warm-up.md). | Its compilers took 5.5 core-seconds in the recovery instead of 11. |
+
+The limit that remains is the engine. In the second run it spent 45 to 70% of the time on late requests, about 2.3 µs for each, and
+was off its core for another 10 to 40%. In the benchmark a snapshot is also in progress throughout. That makes C about 2 R, where 2 s need 2.6 R.
