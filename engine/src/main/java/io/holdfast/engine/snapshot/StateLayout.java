@@ -38,6 +38,7 @@ public final class StateLayout {
                 matching.foregroundCredits matching.refusedClOrdIds matching.statusCredits retention retention.closed-days
                 """);
         addRegions(new Region(1, ClusterVersion.V3), """
+                matching.clOrdIds.bytes purge.cursor purge.sessions store.purge-generation store.purged-bytes
                 reclaim-cursor.run sequence-runs.delivered sequence-runs.header
                 archive.days archive.header archive.sessions failover-delays matching.dataLossTime sessions.epoch-floor
                 held-requests.closes held-requests.range-applied held-requests.range-applied.free-nodes
