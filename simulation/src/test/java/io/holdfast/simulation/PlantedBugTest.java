@@ -29,7 +29,7 @@ class PlantedBugTest {
                     ClassDesc.of("io.holdfast.gateway.cluster.BlindResubmission"),
                     "resubmitUnderNewNumbers",
                     MethodTypeDesc.of(
-                            ConstantDescs.CD_void, ClassDesc.of("io.holdfast.gateway.cluster.InFlightRequests"))));
+                            ConstantDescs.CD_long, ClassDesc.of("io.holdfast.gateway.cluster.InFlightRequests"))));
 
     /** Drops the receiver, three ints and a long, and answers true. */
     private static final MutatingClassLoader.Mutation NO_INBOUND_NUMBER_CHECK = new MutatingClassLoader.Mutation(
