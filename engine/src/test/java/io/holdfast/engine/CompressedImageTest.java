@@ -42,6 +42,18 @@ class CompressedImageTest {
     }
 
     @Test
+    void expectsLaterOrdersToCompressToo() {
+        long usedBytes = fixture.engine.getVenue().getUsedStateBytes();
+        TestSession session = fixture.addSession("LATER");
+        session.logOn(EngineFixture.PRIMARY);
+        session.sendOrders(12_000);
+        long growthBytes = fixture.engine.getVenue().getUsedStateBytes() - usedBytes;
+
+        assertThat(fixture.engine.getVenue().estimateImageBytes())
+                .isBetween(fixture.takeSnapshot().getFirst().length() * 9 / 10, image.length() + growthBytes * 2 / 3);
+    }
+
+    @Test
     void loadsAndRepairsOneDamagedBlockOfEachGroup() {
         workload.runSteps(50);
         List<Object> expectedState = workload.observeState();

@@ -369,7 +369,7 @@ public final class RaftLog implements ReplicatedLog {
         publishRole();
         broadcaster.doWork(nowNs);
         costMonitor.sendProbesIfDue(handoverPolicy.isComparisonPending(), nowNs);
-        snapshots.setRecovering(gate.isClosed());
+        snapshots.setRecovering(gate.isClosed() || snapshotTurns.isPeerDownloading(nowNs));
         snapshots.doWork(leader.getNeededIndex(nowNs), server.isServing(nowNs), snapshotTurns.checkTurn(nowNs));
         for (Peer peer : replica.peers) {
             if (!peer.isHeard(nowNs) || peer.isDiskStalled) {

@@ -89,7 +89,7 @@ final class SnapshotTurns {
             if (peer.isHeard(nowNs)
                     && !peer.isDiskStalled
                     && (peer.isWritingSnapshot
-                            || isDownloadPreferred(peer)
+                            
                             || (peer.isSnapshotDue && precedesThisReplica(peer)))) {
                 return true;
             }
@@ -97,9 +97,12 @@ final class SnapshotTurns {
         return false;
     }
 
-    /** A download takes a turn too, because it slows its source. It may need a requested snapshot, which does not wait. */
-    private boolean isDownloadPreferred(Peer peer) {
-        return peer.isGated && peer.last.getIndex() < replica.log.getBaseIndex() && !snapshots.isSnapshotRequested();
+    /** Tells whether a restarted member needs entries that this replica has dropped, and so downloads a snapshot. */
+    boolean isPeerDownloading(long nowNs) {
+        for (Peer peer : replica.peers) {
+            if (peer.isGated && peer.isHeard(nowNs) && peer.last.getIndex() < replica.log.getBaseIndex()) { return true; }
+        }
+        return false;
     }
 
     /** The leader is last, so that its successor has none due. */

@@ -29,7 +29,7 @@ public final class SnapshotManager {
 
     private static final long MAX_DOWNLOAD_RETENTION_BYTES = 64 << 20;
 
-    /** A recovering member takes a snapshot only once its log has grown by this many thresholds. */
+    /** During a recovery, a snapshot is due only once the log has grown by this many thresholds. */
     private static final int RECOVERY_CYCLES = 2;
 
     /** The wait after a snapshot that failed its read-back. */
@@ -185,14 +185,12 @@ public final class SnapshotManager {
         return Math.max(cycleBytes, Math.min(downloadBytes, MAX_DOWNLOAD_RETENTION_BYTES));
     }
 
-    /** A snapshot would slow the replay of a member that the cluster is waiting for. */
+    /** A snapshot would slow the replay or the download of a member that the cluster is waiting for. */
     public void setRecovering(boolean isRecovering) {
         this.isRecovering = isRecovering;
     }
 
-    public boolean isSnapshotRequested() {
-        return isSnapshotRequested;
-    }
+
 
     public boolean isWritingSnapshot() {
         return phase == Phase.WRITING_SNAPSHOT;

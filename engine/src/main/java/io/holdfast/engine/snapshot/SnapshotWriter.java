@@ -37,7 +37,7 @@ public final class SnapshotWriter implements Agent {
     private final Workers workers;
     private final BlockPool pool;
     private final SnapshotConfig config;
-    private final long logIndex;
+    private final String path;
 
     private final int blocksPerBatch;
     private final Consumer<FileExtent> onDurable;
@@ -75,7 +75,7 @@ public final class SnapshotWriter implements Agent {
         this.workers = workers;
         this.pool = pool;
         this.config = config;
-        this.logIndex = logIndex;
+        this.path = SnapshotFiles.getPath(logIndex);
         int writeId = Long.hashCode(environment.getClock().getEpochNanos()) & Integer.MAX_VALUE;
         this.onDurable = onDurable;
         this.pacer = new IoPacer(environment, config.bytesPerSecond());
@@ -85,8 +85,8 @@ public final class SnapshotWriter implements Agent {
         boolean isCompressed = clusterVersion >= ClusterVersion.V3;
         this.blockWriter = new BlockWriter(
                 () -> {
-                    SpareImage.takeFile(environment.getDisk(), SnapshotFiles.getPath(logIndex));
-                    return allocator.openFile(environment.getDisk(), SnapshotFiles.getPath(logIndex));
+                    SpareImage.takeFile(environment.getDisk(), path);
+                    return allocator.openFile(environment.getDisk(), path);
                 },
                 pool.takeBlock(),
                 isCompressed ? SnapshotBlock.COMPRESSED_VERSION : SnapshotBlock.PARITY_VERSION,
@@ -158,7 +158,7 @@ public final class SnapshotWriter implements Agent {
     }
 
     private FileExtent getImage() {
-        return new FileExtent(SnapshotFiles.getPath(logIndex), blockWriter.getWrittenSize());
+        return new FileExtent(path, blockWriter.getWrittenSize());
     }
 
     private void startBatch() {

@@ -33,7 +33,7 @@ public final class SpareImage {
         disk.deleteFile(PATH);
     }
 
-    /** Returns false if the file must be deleted instead. No image is truncated, so one longer than its successor is. */
+    /** Returns false if the file must be deleted instead. One longer than {@code successor} is not kept, because no image is truncated. */
     static boolean tryKeepFile(Disk disk, SnapshotConfig config, String obsoletePath, FileExtent successor) {
         long minSize = (long) MIN_BLOCK_COUNT * config.blockSize();
         if (successor.length() < minSize || disk.hasFile(PATH) || disk.isShared(obsoletePath)) {
