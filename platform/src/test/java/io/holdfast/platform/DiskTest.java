@@ -63,7 +63,9 @@ final class DiskTest {
         Path backup = Files.createLink(directory.resolveSibling("backup"), directory.resolve("linked"));
         Path target = Files.copy(backup, directory.resolveSibling("target"));
         Files.createSymbolicLink(directory.resolve("symbolic"), target);
- assertThat(List.of("single", "linked", "symbolic")).filteredOn(disk::isShared).containsExactly("linked", "symbolic");
+        assertThat(List.of("single", "linked", "symbolic"))
+                .filteredOn(disk::isShared)
+                .containsExactly("linked", "symbolic");
         try (DiskFile single = disk.openFile("single")) {
             disk.deleteFile("symbolic");
             disk.deleteFile("linked");

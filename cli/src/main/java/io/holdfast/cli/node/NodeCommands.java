@@ -4,6 +4,7 @@ import io.holdfast.admin.History;
 import io.holdfast.cli.ConfigOption;
 import io.holdfast.cli.NodeNames;
 import io.holdfast.cli.chaos.FaultFileOption;
+import io.holdfast.cli.warmup.ClusterRestart;
 import io.holdfast.cli.warmup.WarmUpThread;
 import io.holdfast.config.ClusterConfig;
 import io.holdfast.config.KeySource;
@@ -93,8 +94,10 @@ public final class NodeCommands {
                 GatewayNode node = new GatewayNode(config, index, faults.decorateEnvironment(environment));
                 SoftHeapLimit.startAdjusting();
                 GatewayMetrics metrics = node.getMetrics();
-                WarmUpThread.startForGateway(config, node, environment);
-                return new NodeRunner.Node(faults.decorateAgent(node), metrics.registry, node::requestShutdown);
+                ClusterRestart restart = ClusterRestart.createForGateway(node.getMetrics());
+                WarmUpThread.startForGateway(config, node, environment, restart);
+                return new NodeRunner.Node(
+                        faults.decorateAgent(node), metrics.registry, node::requestShutdown, restart::isInProgress);
             });
         }
     }
@@ -121,8 +124,10 @@ public final class NodeCommands {
             return NodeRunner.runNode(config, nodeId, options.dataDirectory, environment -> {
                 MatcherNode node =
                         MatcherNode.createForProduction(config, index, faults.decorateEnvironment(environment));
-                WarmUpThread.startForMatcher(config, node::isClusterRestarting);
-                return new NodeRunner.Node(faults.decorateAgent(node), node.getMetrics(), node::requestShutdown);
+                ClusterRestart restart = new ClusterRestart(node::isClusterRestarting);
+                WarmUpThread.startForMatcher(config, restart);
+                return new NodeRunner.Node(
+                        faults.decorateAgent(node), node.getMetrics(), node::requestShutdown, restart::isInProgress);
             });
         }
     }

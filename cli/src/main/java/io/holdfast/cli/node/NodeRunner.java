@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.slf4j.Logger;
@@ -31,7 +32,8 @@ final class NodeRunner {
     private static final double WORKER_SPIN_SHARE = 0.4;
 
     /** {@code shutdownRequest} takes the action to run once the node has handed its work over. */
-    record Node(Agent agent, Metrics metrics, Consumer<Runnable> shutdownRequest) {}
+    record Node(
+            Agent agent, Metrics metrics, Consumer<Runnable> shutdownRequest, BooleanSupplier isPlacementDeferred) {}
 
     private NodeRunner() {}
 
@@ -62,7 +64,7 @@ final class NodeRunner {
             certificates.addMetrics(node.metrics());
             addVersionMetrics(node.metrics(), config);
             server.publishMetrics(node.metrics());
-            placeThreads(config, nodeId, loop, node.metrics());
+            placeThreads(config, nodeId, loop, node);
             Runtime.getRuntime().addShutdownHook(new Thread(() -> shutDown(loop, node, exitCode), "shutdown"));
             exitCode.complete(runLoop(loop, node.agent(), server));
         } catch (UncheckedIOException e) {
@@ -81,7 +83,7 @@ final class NodeRunner {
     }
 
     /** A gateway gives up spinning when other processes need its core. The few matchers keep it. */
-    private static void placeThreads(ClusterConfig config, NodeId nodeId, EventLoop loop, Metrics metrics) {
+    private static void placeThreads(ClusterConfig config, NodeId nodeId, EventLoop loop, Node node) {
         boolean isMatcher = nodeId.kind() == NodeId.Kind.MATCHER;
         if ((isMatcher ? config.matcherSpinTime() : config.gatewaySpinTime()).isZero()) {
             return;
@@ -89,10 +91,12 @@ final class NodeRunner {
         String host = isMatcher
                 ? config.matchers().get(nodeId.index()).host()
                 : config.gateways().get(nodeId.index()).host();
-        Metrics.Gauge gauge = metrics.addGauge("cpu_contended", "1 while the event loop often waits for a core.");
+        Metrics.Gauge gauge =
+                node.metrics().addGauge("cpu_contended", "1 while the event loop often waits for a core.");
         ThreadPlacement.startPlacing(
                 config,
                 host,
+                node.isPlacementDeferred(),
                 state -> loop.execute(() -> {
                     boolean isContended = state == PlacementPolicy.State.CONTENDED;
                     gauge.setValue(isContended ? 1 : 0);

@@ -14,6 +14,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -38,7 +39,7 @@ public final class ThreadPlacement {
     }
 
     /** Call it on the thread of the node's main event loop. {@code listener} gets each new state on another thread. */
-    static void startPlacing(ClusterConfig config, String host, Consumer<State> listener) {
+    static void startPlacing(ClusterConfig config, String host, BooleanSupplier isDeferred, Consumer<State> listener) {
         int matcherCount = countNodes(config.matchers().stream().map(MatcherConfig::host), host);
         int gatewayCount = countNodes(config.gateways().stream().map(GatewayConfig::host), host);
         try {
@@ -46,7 +47,7 @@ public final class ThreadPlacement {
             Thread.ofPlatform()
                     .name("thread-placement")
                     .daemon()
-                    .start(() -> placement.placeForEver(matcherCount, gatewayCount));
+                    .start(() -> placement.placeForEver(matcherCount, gatewayCount, isDeferred));
         } catch (IOException e) {
             logFailure(e);
         }
@@ -74,7 +75,7 @@ public final class ThreadPlacement {
         LOG.info("threads get no cores of their own, because {} is unreadable", cause.getMessage());
     }
 
-    private void placeForEver(int matcherCount, int gatewayCount) {
+    private void placeForEver(int matcherCount, int gatewayCount, BooleanSupplier isDeferred) {
         List<Integer> allCores = CpuAffinity.getCores(0);
         Optional<CoreSets> coreSets = CoreSets.divideCores(allCores, matcherCount, gatewayCount);
         PlacementPolicy policy = new PlacementPolicy();
@@ -84,7 +85,7 @@ public final class ThreadPlacement {
                 Polling.sleepFor(Duration.ofNanos(PlacementPolicy.SAMPLE_INTERVAL_NS));
                 long[] totalsNs = readStatisticsNs();
                 State newState = policy.addSample(totalsNs[0] - previousNs[0], totalsNs[1] - previousNs[1]);
-                if (newState == State.DEDICATED && coreSets.isPresent()) {
+                if (newState == State.DEDICATED && coreSets.isPresent() && !isDeferred.getAsBoolean()) {
                     placeNewThreads(coreSets.get()::selectCores);
                 } else if (!placedThreadIds.isEmpty()) {
                     placedThreadIds = List.of();

@@ -18,25 +18,15 @@ public final class WarmUpThread {
     /** Brokers that wait for a restarted gateway send a Logon within this time, and then need the compiler themselves. */
     private static final Duration GATEWAY_START_DELAY = Duration.ofSeconds(1);
 
-    /** A matcher hears from a running peer within this time. */
-    private static final Duration PEER_TIMEOUT = Duration.ofSeconds(1);
-
-    /** After the restart of a whole cluster, the Logons and resends need the cores for this long. */
-    private static final Duration RECONNECT_DURATION = Duration.ofSeconds(10);
-
     static final int GATEWAY_LEADER_CHANGE_COUNT = 6;
     static final int MATCHER_LEADER_CHANGE_COUNT = 30;
 
     private WarmUpThread() {}
 
     /** On shared cores the failure timeout is so long that cold code adds little, and the warm-up would slow the start. */
-    public static void startForMatcher(ClusterConfig config, BooleanSupplier isClusterRestarting) {
+    public static void startForMatcher(ClusterConfig config, ClusterRestart restart) {
         if (detectProfile(config).hasCorePerNode()) {
-            startThread(
-                    () -> waitForClusterRestart(isClusterRestarting),
-                    MATCHER_LEADER_CHANGE_COUNT,
-                    () -> false,
-                    () -> {});
+            startThread(restart::waitUntilEnded, MATCHER_LEADER_CHANGE_COUNT, () -> false, () -> {});
         }
     }
 
@@ -46,25 +36,19 @@ public final class WarmUpThread {
     }
 
     /** Call it on the thread of {@code loop}, which runs {@code gateway}. */
-    public static void startForGateway(ClusterConfig config, GatewayNode gateway, Environment loop) {
+    public static void startForGateway(
+            ClusterConfig config, GatewayNode gateway, Environment loop, ClusterRestart restart) {
         if (detectProfile(config).hasCorePerNode()) {
             gateway.onWarmUpStarted();
             startThread(
                     () -> Polling.sleepFor(GATEWAY_START_DELAY),
                     GATEWAY_LEADER_CHANGE_COUNT,
                     () -> gateway.getMetrics().logonAttempts.getValue() > 0,
-                    () -> loop.execute(
-                            () -> gateway.onWarmUpEnded(config.gateways().size())));
-        }
-    }
-
-    /** While no matcher serves, brokers wait for the replay, which needs the compiler and the cores. */
-    private static void waitForClusterRestart(BooleanSupplier isClusterRestarting) {
-        if (!Polling.waitUntil(() -> !isClusterRestarting.getAsBoolean(), PEER_TIMEOUT)) {
-            while (isClusterRestarting.getAsBoolean()) {
-                Polling.sleepFor(PEER_TIMEOUT);
-            }
-            Polling.sleepFor(RECONNECT_DURATION);
+                    () -> {
+                        loop.execute(
+                                () -> gateway.onWarmUpEnded(config.gateways().size()));
+                        restart.waitUntilEnded();
+                    });
         }
     }
 

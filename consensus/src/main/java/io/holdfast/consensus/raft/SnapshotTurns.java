@@ -88,9 +88,7 @@ final class SnapshotTurns {
         for (Peer peer : replica.peers) {
             if (peer.isHeard(nowNs)
                     && !peer.isDiskStalled
-                    && (peer.isWritingSnapshot
-                            
-                            || (peer.isSnapshotDue && precedesThisReplica(peer)))) {
+                    && (peer.isWritingSnapshot || (peer.isSnapshotDue && precedesThisReplica(peer)))) {
                 return true;
             }
         }
@@ -100,7 +98,9 @@ final class SnapshotTurns {
     /** Tells whether a restarted member needs entries that this replica has dropped, and so downloads a snapshot. */
     boolean isPeerDownloading(long nowNs) {
         for (Peer peer : replica.peers) {
-            if (peer.isGated && peer.isHeard(nowNs) && peer.last.getIndex() < replica.log.getBaseIndex()) { return true; }
+            if (peer.isGated && peer.isHeard(nowNs) && peer.last.getIndex() < replica.log.getBaseIndex()) {
+                return true;
+            }
         }
         return false;
     }

@@ -190,8 +190,6 @@ public final class SnapshotManager {
         this.isRecovering = isRecovering;
     }
 
-
-
     public boolean isWritingSnapshot() {
         return phase == Phase.WRITING_SNAPSHOT;
     }

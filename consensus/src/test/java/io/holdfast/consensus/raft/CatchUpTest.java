@@ -2,6 +2,7 @@ package io.holdfast.consensus.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.holdfast.consensus.Role;
 import io.holdfast.platform.simulation.SimulatedNode;
 import java.util.stream.IntStream;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -57,6 +58,22 @@ class CatchUpTest {
         long secondIndex = proposeUntilNextSnapshot(single);
 
         assertThat(secondIndex - firstIndex).isGreaterThan(firstIndex * 3 / 2);
+    }
+
+    @Test
+    void tellsARestartOfTheClusterFromOneOfAMember() {
+        cluster.runFor(1000 * MS);
+        node.kill();
+        node.start();
+        cluster.waitUntil("it hears a peer", () -> !cluster.getLog(follower).isClusterRestarting());
+        assertThat(cluster.getLog(follower).getRole()).isEqualTo(Role.RECOVERING);
+
+        IntStream.range(0, 5).forEach(member -> cluster.getNode(member).kill());
+        node.start();
+        cluster.getNode(leader).start();
+        cluster.runFor(1000 * MS);
+
+        assertThat(cluster.getLog(follower).isClusterRestarting()).isTrue();
     }
 
     @Test
