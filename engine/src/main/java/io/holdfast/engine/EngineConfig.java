@@ -75,7 +75,7 @@ public record EngineConfig(
                 newPipeline);
     }
 
-    /** For a caller that runs {@link EngineWarmUp#startWarmUp} instead. */
+    /** For a caller that runs {@link EngineWarmUp#runWarmUp} instead. */
     public EngineConfig withoutWarmUp() {
         return new EngineConfig(
                 allocatorFactory,

@@ -25,7 +25,6 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -63,10 +62,9 @@ public final class EngineWarmUp {
         nowNs = environment.getClock().getNanoTime();
     }
 
-    /** Runs beside the rest of a node's start. The loop of {@code environment} must not run before the result is complete. */
-    public static CompletableFuture<Void> startWarmUp(Environment environment) {
-        return CompletableFuture.runAsync(
-                () -> new EngineWarmUp(environment, EngineConfig.forWarmUp(), new SmallPageAllocator()).run());
+    /** Another thread may call it beside the rest of a node's start, but not once the loop of {@code environment} runs. */
+    public static void runWarmUp(Environment environment) {
+        new EngineWarmUp(environment, EngineConfig.forWarmUp(), new SmallPageAllocator()).run();
     }
 
     void run() {

@@ -27,7 +27,7 @@ import io.holdfast.platform.link.LinkTransport;
 import io.holdfast.protocol.sbe.NodeState;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 
 /**
  * One matcher. It wires three agents, each on an event loop of its own unless the machine is small: the gateways' I/O,
@@ -128,26 +128,25 @@ public final class MatcherNode implements Agent {
         }
     }
 
-    /** Creates a matcher on the Raft log, sized for this machine. It opens the data directory and binds its port. */
+    /**
+     * Creates a matcher on the Raft log, sized for this machine. It opens the data directory and binds its port.
+     * The caller runs {@link EngineWarmUp#runWarmUp}.
+     */
     public static MatcherNode createForProduction(ClusterConfig config, int index, Environment environment) {
-        CompletableFuture<Void> warmUp = EngineWarmUp.startWarmUp(environment);
         MatcherOptions options = MatcherOptions.createForMachine(config, index, environment.getDisk());
         boolean sharesFollowerThread = !MachineProfile.detectProfile(config.matchers(), config.gateways())
                 .hasCorePerThread();
-        MatcherNode node = new MatcherNode(
+        return new MatcherNode(
                 config, index, environment, options, RaftLog::new, HostShare.detectMemoryBytes(), sharesFollowerThread);
-        warmUp.join();
-        return node;
     }
 
     public Metrics getMetrics() {
         return metrics;
     }
 
-    /** See {@link ReplicatedLog#isClusterRestarting}. It blocks, so no event loop may call it. */
-    public boolean isClusterRestarting() {
-        return CompletableFuture.supplyAsync(log::isClusterRestarting, consensusLoop::execute)
-                .join();
+    /** Passes {@link ReplicatedLog#isClusterRestarting} to {@code onResult} on the consensus loop. */
+    public void queryClusterRestart(Consumer<Boolean> onResult) {
+        consensusLoop.execute(() -> onResult.accept(log.isClusterRestarting()));
     }
 
     /** Calls {@code onDone} on the engine loop, once the process may exit. */

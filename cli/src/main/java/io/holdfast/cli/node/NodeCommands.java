@@ -11,6 +11,7 @@ import io.holdfast.config.KeySource;
 import io.holdfast.config.file.ClusterFile;
 import io.holdfast.consensus.raft.RaftLog;
 import io.holdfast.engine.Engine;
+import io.holdfast.engine.EngineWarmUp;
 import io.holdfast.fix.codec.FixMessage;
 import io.holdfast.gateway.GatewayNode;
 import io.holdfast.gateway.metrics.GatewayMetrics;
@@ -25,6 +26,7 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -122,9 +124,12 @@ public final class NodeCommands {
             ClassPreloader.loadModules(List.of(
                     Environment.class, Messages.class, History.class, RaftLog.class, Engine.class, MatcherNode.class));
             return NodeRunner.runNode(config, nodeId, options.dataDirectory, environment -> {
+                CompletableFuture<Void> engineWarmUp =
+                        CompletableFuture.runAsync(() -> EngineWarmUp.runWarmUp(environment));
                 MatcherNode node =
                         MatcherNode.createForProduction(config, index, faults.decorateEnvironment(environment));
-                ClusterRestart restart = new ClusterRestart(node::isClusterRestarting);
+                engineWarmUp.join();
+                ClusterRestart restart = ClusterRestart.createForMatcher(node);
                 WarmUpThread.startForMatcher(config, restart);
                 return new NodeRunner.Node(
                         faults.decorateAgent(node), node.getMetrics(), node::requestShutdown, restart::isInProgress);

@@ -2,7 +2,9 @@ package io.holdfast.cli.warmup;
 
 import io.holdfast.cli.Polling;
 import io.holdfast.gateway.metrics.GatewayMetrics;
+import io.holdfast.matcher.MatcherNode;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 
 /**
@@ -19,8 +21,16 @@ public final class ClusterRestart {
     private final BooleanSupplier isClusterAwaited;
     private volatile boolean isInProgress;
 
-    public ClusterRestart(BooleanSupplier isClusterAwaited) {
+    private ClusterRestart(BooleanSupplier isClusterAwaited) {
         this.isClusterAwaited = isClusterAwaited;
+    }
+
+    public static ClusterRestart createForMatcher(MatcherNode node) {
+        return new ClusterRestart(() -> {
+            CompletableFuture<Boolean> result = new CompletableFuture<>();
+            node.queryClusterRestart(result::complete);
+            return result.join();
+        });
     }
 
     public static ClusterRestart createForGateway(GatewayMetrics metrics) {
