@@ -11,7 +11,7 @@ public final class FirmAccount {
     static final int RESERVED_ANSWER_COUNT = 10_000;
 
     // A firm may read ahead by the larger of these. The second covers a waiting session's poll interval.
-    private static final long BURST_REPORT_COUNT = 512;
+    private static final long BURST_REPORT_COUNT = 256;
     private static final long BURST_NS = 4_000_000L;
 
     /** An order with more fills than this is a sweep. */

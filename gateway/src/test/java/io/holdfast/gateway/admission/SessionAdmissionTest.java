@@ -37,16 +37,16 @@ class SessionAdmissionTest {
 
     @Test
     void readsOneBurstAndThenAtTheGrantedRate() {
-        assertThat(readMessages(admission)).isEqualTo(513);
+        assertThat(readMessages(admission)).isEqualTo(401);
         assertThat(readForOneSecond()).isEqualTo(WORK_RATE);
         nowNs += 60 * SECOND_NS;
-        assertThat(readMessages(admission)).isEqualTo(513);
+        assertThat(readMessages(admission)).isEqualTo(401);
     }
 
     @Test
     void keepsTheRateThroughAnElectionButNotThroughAnOutage() {
         venue.setFirmWorkRate(0, SECOND_NS / 2);
-        assertThat(readMessages(admission)).isEqualTo(513);
+        assertThat(readMessages(admission)).isEqualTo(401);
         nowNs += SECOND_NS;
         venue.setFirmWorkRate(0, SECOND_NS);
         assertThat(readMessages(admission)).isEqualTo(MAX_ATTEMPT_COUNT);
@@ -93,7 +93,7 @@ class SessionAdmissionTest {
         receiveFills(2, 2000);
         assertThat(measureWaitMs()).isZero();
         receiveFills(1, 2000);
-        assertThat(measureWaitMs()).isEqualTo(40 - 5);
+        assertThat(measureWaitMs()).isEqualTo(40 - 4);
         assertThat(readForOneSecond()).isGreaterThanOrEqualTo(WORK_RATE);
     }
 

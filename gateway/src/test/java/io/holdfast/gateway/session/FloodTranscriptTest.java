@@ -96,7 +96,7 @@ class FloodTranscriptTest {
         BrokerConnection broker = logOnWithOrder();
         fixture.getLeader().setFirmWorkRate(1);
         fixture.runFor(200);
-        IntStream.range(0, 513).forEach(_ -> broker.sendMessage("0", "112=A"));
+        IntStream.range(0, 257).forEach(_ -> broker.sendMessage("0", "112=A"));
 
         broker.sendCancel("C1", "LIVE");
         broker.sendCancel("C2", "UNKNOWN");
@@ -131,7 +131,7 @@ class FloodTranscriptTest {
     /** The last message waits in the socket for longer than the tolerance of SendingTime. */
     @Test
     void answersEveryTestRequestOfAFloodAtTheAllowedRate() {
-        int requestCount = 13_500;
+        int requestCount = 13_250;
         fixture.getLeader().setFirmWorkRate(100);
         fixture.runFor(200);
         BrokerConnection broker = fixture.logOn(0);
