@@ -53,7 +53,9 @@ that does so for the limit on open orders.
 ## Regulatory fields
 
 They follow the routing fields in `attributes`, so an order without them has no further byte. A report's locator has 9 bits for
-its length, which leaves 240 bytes: about six parties with a 20-character ID each. More needs a new store format.
+its length, which leaves 240 bytes: seven parties with a 20-character ID each. More needs a new store format.
+At first a longer order got a Reject, but earlier releases accepted it, and the interface promises that. It is now accepted
+with the fields that fit, and its records are marked as truncated.
 
 Replacing all attributes with those of the latest request, as for routing fields, would lose the Parties at a replace that
 repeats only SecondaryClOrdID. So the engine merges by tag, and Parties are one entry.

@@ -115,7 +115,6 @@
       <validValue name="UNFILLED_IN_PRICE_BAND" sinceVersion="3">42</validValue>
       <validValue name="FIRM_BLOCKED" sinceVersion="3">43</validValue>
       <validValue name="FIRM_NOTIONAL_LIMIT" sinceVersion="3">44</validValue>
-      <validValue name="ATTRIBUTES_TOO_LONG" sinceVersion="3">45</validValue>
       <validValue name="SIDE_NOT_BUY_OR_SELL" sinceVersion="3" description="UNSUPPORTED_SIDE, with a text that includes short sales">46</validValue>
     </enum>
     <!-- Why a gateway refused a message by itself. -->

@@ -13,5 +13,11 @@ public final class AttributeFormat {
     /** The tag of the separator, whose value is empty. */
     public static final int SEPARATOR_TAG = 0;
 
+    /** The tag of an empty last entry, which records that regulatory fields were omitted. It is that of CheckSum. */
+    public static final int TRUNCATION_TAG = 10;
+
+    /** Regulatory fields end by this offset, which leaves room for the entry with {@link #TRUNCATION_TAG}. */
+    public static final int REGULATORY_LIMIT = Messages.MAX_ATTRIBUTES_LENGTH - ENTRY_HEADER_LENGTH;
+
     private AttributeFormat() {}
 }

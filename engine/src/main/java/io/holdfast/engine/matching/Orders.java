@@ -101,12 +101,6 @@ final class Orders extends RecordPool {
                         || !texts.holdsText(getAccountHandle(order), request.sessionId, request.account));
     }
 
-    /** Tells whether {@link #setTerms} could keep the order's attributes beside those of {@code request}. */
-    boolean canMergeAttributes(int order, Request request) {
-        return request.attributes.isEmpty()
-                || merger.canMerge(request.attributes, loadAttributes(order, storedAttributes));
-    }
-
     /** Lowers the quantity to what has been filled. */
     void removeLeavesQuantity(int order) {
         putInt(order, QUANTITY, getFilledQuantity(order));

@@ -95,9 +95,6 @@ final class RequestValidator {
                 && state.isVersion2Active()) {
             return Reason.TIME_IN_FORCE_MISMATCH;
         }
-        if (!orders.canMergeAttributes(order, request)) {
-            return Reason.ATTRIBUTES_TOO_LONG;
-        }
         if (endsOrder) {
             return instrument.isValidPrice(request.price) ? Reason.NONE : Reason.INVALID_PRICE;
         }

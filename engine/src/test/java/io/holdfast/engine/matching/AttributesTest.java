@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.holdfast.protocol.AttributeFormat;
 import io.holdfast.protocol.Messages;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class AttributesTest {
@@ -47,16 +48,16 @@ class AttributesTest {
     }
 
     @Test
-    void replaceThatWouldDisplaceRegulatoryFieldsIsRefusedAndCancelIsNot() {
+    void requestThatDisplacesRegulatoryFieldsIsAcceptedAndMarkedAsTruncated() {
         String routing = formatEntry(50, "r".repeat(100));
-        MatchingFixture.assertReports(
-                fixture.submitRequests(
-                        createBuy(0, "a", 5, 1).withAttributes(SEPARATOR + formatEntry(453, "p".repeat(200))),
-                        createReplace(0, "b", "a", 4, 1).withAttributes(routing),
-                        createCancel(0, "c", "a").withAttributes(routing)),
-                "a 0/0",
-                "CANCEL_REJECT b 8/0 ATTRIBUTES_TOO_LONG",
-                "c 4/4");
+        fixture.submitRequests(createBuy(0, "a", 5, 1).withAttributes(SEPARATOR + formatEntry(453, "p".repeat(200))));
+        List<TestReport> reports = fixture.submitRequests(
+                createReplace(0, "b", "a", 4, 1).withAttributes(routing),
+                createCancel(0, "c", "b").withAttributes(routing));
+        MatchingFixture.assertReports(reports, "b 5/0", "c 4/4");
+        assertThat(reports)
+                .map(TestReport::attributes)
+                .containsOnly(routing + SEPARATOR + formatEntry(AttributeFormat.TRUNCATION_TAG, ""));
     }
 
     @Test

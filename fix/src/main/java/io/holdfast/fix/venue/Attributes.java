@@ -22,6 +22,7 @@ public final class Attributes {
 
     private final UnsafeBuffer buffer = new UnsafeBuffer(new byte[Messages.MAX_ATTRIBUTES_LENGTH]);
     private int length;
+    private int lengthLimit = Messages.MAX_ATTRIBUTES_LENGTH;
     private int omittedTag;
 
     /** Replaces the content with those routing fields of {@code message} that fit, and returns its length. */
@@ -40,6 +41,7 @@ public final class Attributes {
     /** Appends Parties and the fields with {@code keptTags}, as far as they fit. A message without any adds nothing. */
     void addRegulatoryFields(FixMessage message, BitSet keptTags) {
         int routingLength = length;
+        lengthLimit = AttributeFormat.REGULATORY_LIMIT;
         addEntry(AttributeFormat.SEPARATOR_TAG, 0);
         int emptyLength = length;
         for (int field = FixMessage.FIRST_FIELD_INDEX; field < message.getFieldLimit(); field++) {
@@ -49,6 +51,10 @@ public final class Attributes {
         }
         if (message.hasField(Tags.NO_PARTY_IDS)) {
             addParties(message);
+        }
+        lengthLimit = Messages.MAX_ATTRIBUTES_LENGTH;
+        if (omittedTag != Tags.NONE) {
+            addEntry(AttributeFormat.TRUNCATION_TAG, 0);
         }
         length = length == emptyLength ? routingLength : length;
     }
@@ -79,6 +85,7 @@ public final class Attributes {
     private void addParties(FixMessage message) {
         int groupOffset = length;
         boolean isComplete = addEntry(Tags.NO_PARTY_IDS, 0);
+        int lastPartyEnd = groupOffset;
         for (int field = FixMessage.FIRST_FIELD_INDEX; isComplete && field < message.getFieldLimit(); field++) {
             if (message.getTagAt(field) == Tags.PARTY_ID) {
                 isComplete = addFieldAt(message, field)
@@ -90,13 +97,15 @@ public final class Attributes {
                                 tag -> tag == Tags.NO_PARTY_SUB_IDS
                                         || tag == Tags.PARTY_SUB_ID
                                         || tag == Tags.PARTY_SUB_ID_TYPE);
+                lastPartyEnd = isComplete ? length : lastPartyEnd;
             }
         }
-        if (isComplete) {
+        length = lastPartyEnd;
+        if (length > groupOffset) {
             buffer.putByte(
                     groupOffset + AttributeFormat.LENGTH_OFFSET, (byte) (length - groupOffset - ENTRY_HEADER_LENGTH));
-        } else {
-            length = groupOffset;
+        }
+        if (!isComplete) {
             omittedTag = Tags.NO_PARTY_IDS;
         }
     }
@@ -129,7 +138,7 @@ public final class Attributes {
 
     /** Adds an entry whose value the caller writes, or returns false if it does not fit. */
     private boolean addEntry(int tag, int valueLength) {
-        if (length + ENTRY_HEADER_LENGTH + valueLength > buffer.capacity()) {
+        if (length + ENTRY_HEADER_LENGTH + valueLength > lengthLimit) {
             return false;
         }
         buffer.putChar(length, (char) tag, LITTLE_ENDIAN);

@@ -81,6 +81,8 @@ public final class RegulatoryFieldWriter {
                 for (members.rewindCursor(); members.moveToNextEntry(); ) {
                     fields.add(members.getTag() + "=" + members.value.getString());
                 }
+            } else if (attributes.getTag() == AttributeFormat.TRUNCATION_TAG) {
+                fields.add("truncated=Y");
             } else if (attributes.getTag() != Tags.REF_TAG_ID) {
                 fields.add(attributes.getTag() + "=" + attributes.value.getString());
             }

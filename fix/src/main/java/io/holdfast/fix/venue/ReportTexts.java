@@ -114,7 +114,6 @@ final class ReportTexts {
             case UNFILLED_IN_PRICE_BAND -> "Remainder cannot be filled within the price band";
             case FIRM_BLOCKED -> "The firm is blocked by the venue operator";
             case FIRM_NOTIONAL_LIMIT -> "Open notional would exceed the firm's limit";
-            case ATTRIBUTES_TOO_LONG -> "The order's routing and regulatory fields would be too long";
             case SIDE_NOT_BUY_OR_SELL -> "Side(54) must be 1, 2, 5 or 6";
         };
     }

@@ -140,17 +140,14 @@ public final class RequestTranslator {
         return refTag;
     }
 
-    /** Returns a tag that does not fit and that the request cannot do without, or {@link Tags#NONE}. */
+    /** Returns the tag of a routing field that does not fit, or {@link Tags#NONE}. */
     private int encodeAttributes(FixMessage message, RequestType requestType) {
         attributes.encodeFields(message);
         if (attributes.getOmittedTag() != Tags.NONE || Messages.isQuery(requestType) || !isVersion3Active()) {
             return attributes.getOmittedTag();
         }
         attributes.addRegulatoryFields(message, regulatoryTags);
-        // A cancel must work whatever it carries.
-        return requestType == RequestType.NEW_ORDER || requestType == RequestType.REPLACE
-                ? attributes.getOmittedTag()
-                : Tags.NONE;
+        return Tags.NONE;
     }
 
     /** Encodes the fields that depend on the request type, and returns the first business fault or NONE. */

@@ -6,7 +6,6 @@ import io.holdfast.fix.codec.Frames;
 import io.holdfast.fix.codec.MsgTypes;
 import io.holdfast.fix.codec.StandardDictionary;
 import io.holdfast.fix.codec.StandardDictionary.Occurrence;
-import io.holdfast.fix.codec.Tags;
 import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.RegulatoryTags;
 import io.holdfast.protocol.sbe.FixVersion;
@@ -74,14 +73,20 @@ class RegulatoryFieldsTest {
     }
 
     @Test
-    void partiesBeyondTheLimitRejectOrderButNotCancel() {
-        String parties = "453=3|" + ("448=" + "P".repeat(80) + "|").repeat(3);
-        assertThat(translate("D", Frames.ORDER + parties)).isEqualTo(RequestTranslator.REJECTED);
-        assertThat(translator.getRefTag()).isEqualTo(Tags.NO_PARTY_IDS);
-        assertThat(translate("F", "11=B|41=A|55=S|54=1|526=S|" + parties)).isPositive();
-        assertThat(RegulatoryFieldWriter.listFields(new ReportDecoder()
-                        .wrapAndApplyHeader(StoredMessages.createRefusal(request), 0, new MessageHeaderDecoder())))
-                .containsExactly("526=S");
+    void requestBeyondTheLimitIsAcceptedWithItsLeadingPartiesAndMarkedAsTruncated() {
+        String party = "448=" + "P".repeat(80);
+        String fields = "526=S|453=90|" + (party + "|").repeat(90);
+        assertThat(echoFields(fields, FixVersion.FIX_4_4)).contains("|526=S|453=2|" + party + "|" + party + "|60=");
+        assertThat(listStoredFields()).containsExactly("526=S", "453=2", party, party, "truncated=Y");
+        assertThat(translate("G", "41=Z|" + Frames.ORDER + fields)).isPositive();
+        assertThat(translate("F", "11=B|41=A|55=S|54=1|453=1|448=" + "P".repeat(300) + "|"))
+                .isPositive();
+        assertThat(listStoredFields()).containsExactly("truncated=Y");
+    }
+
+    private List<String> listStoredFields() {
+        return RegulatoryFieldWriter.listFields(new ReportDecoder()
+                .wrapAndApplyHeader(StoredMessages.createRefusal(request), 0, new MessageHeaderDecoder()));
     }
 
     private String echoFields(String fields, FixVersion recipientVersion) {

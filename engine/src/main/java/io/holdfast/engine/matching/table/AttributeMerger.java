@@ -3,13 +3,14 @@ package io.holdfast.engine.matching.table;
 import static io.holdfast.protocol.AttributeFormat.ENTRY_HEADER_LENGTH;
 
 import io.holdfast.protocol.AttributeFormat;
-import io.holdfast.protocol.Messages;
 
 /**
  * Combines a request's attributes with its order's. The request's routing fields replace all of the order's, and each of
  * its regulatory fields replaces the one with the same tag.
  */
 public final class AttributeMerger {
+    private static final byte[] TRUNCATION_ENTRY = {AttributeFormat.TRUNCATION_TAG, 0, 0};
+
     private final Attributes merged = new Attributes();
     private boolean isComplete;
 
@@ -24,28 +25,32 @@ public final class AttributeMerger {
         merged.clear();
         appendBytes(requestStart == 0 ? order : request, 0, requestStart == 0 ? orderStart : requestStart);
         for (int position = requestStart; position < request.length; position = findEntryEnd(request, position)) {
-            appendBytes(request, position, findEntryEnd(request, position));
+            appendRegulatoryEntry(request, position);
         }
         for (int position = orderStart; position < order.length; position = findEntryEnd(order, position)) {
             if (findEntry(request, getTag(order, position), requestStart) == request.length) {
-                appendBytes(order, position, findEntryEnd(order, position));
+                appendRegulatoryEntry(order, position);
             }
+        }
+        if (!isComplete && merged.length <= AttributeFormat.REGULATORY_LIMIT) {
+            System.arraycopy(TRUNCATION_ENTRY, 0, merged.field, merged.getFieldLength(), TRUNCATION_ENTRY.length);
+            merged.length += TRUNCATION_ENTRY.length;
         }
         merged.completeField();
         return merged;
     }
 
-    /** Tells whether the result of {@link #mergeAttributes} would omit nothing. */
-    public boolean canMerge(Attributes request, Attributes order) {
-        mergeAttributes(request, order);
-        return isComplete;
+    private void appendRegulatoryEntry(Attributes source, int start) {
+        int end = findEntryEnd(source, start);
+        if (getTag(source, start) == AttributeFormat.TRUNCATION_TAG
+                || merged.length + end - start > AttributeFormat.REGULATORY_LIMIT) {
+            isComplete = false;
+        } else {
+            appendBytes(source, start, end);
+        }
     }
 
     private void appendBytes(Attributes source, int start, int end) {
-        if (merged.length + end - start > Messages.MAX_ATTRIBUTES_LENGTH) {
-            isComplete = false;
-            return;
-        }
         System.arraycopy(
                 source.field, Attributes.LENGTH_SIZE + start, merged.field, merged.getFieldLength(), end - start);
         merged.length += end - start;
