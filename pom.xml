@@ -251,23 +251,19 @@
               <id>generate-sbe-codecs</id>
               <phase>generate-sources</phase>
               <goals>
-                <goal>java</goal>
+                <!-- A JVM per module: SbeTool reads system properties, which parallel modules would share. -->
+                <goal>exec</goal>
               </goals>
               <configuration>
-                <mainClass>uk.co.real_logic.sbe.SbeTool</mainClass>
+                <executable>${java.home}/bin/java</executable>
                 <includePluginDependencies>true</includePluginDependencies>
-                <includeProjectDependencies>false</includeProjectDependencies>
-                <systemProperties>
-                  <systemProperty>
-                    <key>sbe.output.dir</key>
-                    <value>${sbe.outputDirectory}</value>
-                  </systemProperty>
-                  <systemProperty>
-                    <key>sbe.decode.unknown.enum.values</key>
-                    <value>true</value>
-                  </systemProperty>
-                </systemProperties>
                 <arguments>
+                  <argument>--add-opens=java.base/jdk.internal.misc=ALL-UNNAMED</argument>
+                  <argument>-Dsbe.output.dir=${sbe.outputDirectory}</argument>
+                  <argument>-Dsbe.decode.unknown.enum.values=true</argument>
+                  <argument>-classpath</argument>
+                  <classpath/>
+                  <argument>uk.co.real_logic.sbe.SbeTool</argument>
                   <argument>${project.basedir}/src/main/sbe/schema.xml</argument>
                 </arguments>
               </configuration>
