@@ -99,6 +99,11 @@ final class FaultyConnection implements Connection, ConnectionHandler {
     }
 
     @Override
+    public byte[] getChannelBinding() {
+        return getSocket().getChannelBinding();
+    }
+
+    @Override
     public String getRemoteHost() {
         return getSocket().getRemoteHost();
     }
