@@ -54,7 +54,7 @@ class LeaderFaultBenchTest {
         CommandRun run =
                 SmallVenue.runCommand("bench slow-leader --faults 6 --failure-timeout 1000" + OPTIONS, directory);
 
-        assertThat(readFigure(run, "slow-leader.violations")).isZero();
+        assertThat(readFigure(run, "slow-leader.violations")).as(run::output).isZero();
         assertThat(readFigure(run, "slow-leader.sudden_delay.max_ms")).isGreaterThan(50);
         assertThat(readFigure(run, "slow-leader.sudden_delay.not_replaced")).isOne();
         assertThat(readFigure(run, "slow-leader.sudden_delay.replaced_max_ms")).isGreaterThanOrEqualTo(3000);
@@ -68,7 +68,9 @@ class LeaderFaultBenchTest {
                 "bench distant-matcher --faults 1 --fault-kinds distant-leader --failure-timeout 1000" + OPTIONS,
                 directory);
 
-        assertThat(readFigure(run, "distant-matcher.violations")).isZero();
+        assertThat(readFigure(run, "distant-matcher.violations"))
+                .as(run::output)
+                .isZero();
         assertThat(readFigure(run, "distant-matcher.distant_leader.max_ms")).isGreaterThan(60);
         assertThat(readFigure(run, "distant-matcher.max_leading_ms")).isGreaterThan(1000);
     }
