@@ -94,6 +94,9 @@ Meeting 1.5 times the steady p99 would take about a quarter of that rate, and 30
 | --- | --- | --- |
 | With every node's warm-up | 19.2 | The gateways' warm-ups and compilers took 17 cores for 9 s, while brokers were sending Logons. A load took 3 to 5 s. |
 | A Logon cancels a gateway's warm-up, and matchers defer theirs | 12.4 | A leader served after 5.8 s, and all Logons were committed within the next second. Then the compilers of 17 nodes shared the background cores, with 40 threads waiting. 1,536 brokers gave up on their Logon reply after 3 s and logged on again. |
+| No core sets meanwhile (`ClusterRestart`) | 14.0 | No gain for the brokers: a leader served after 6.3 s, and 2,410 logged on again. But all matchers had recovered after 12 s instead of 21, with no leader change before that instead of ten, so it stays. |
+
+The Logon replies wait, probably for 2 million open orders to reach cold gateways. That was not profiled.
 
 ## The disk budget
 
@@ -101,3 +104,20 @@ The first `long-day` refused 159 orders on disks of 16.9 GB. Its files peaked at
 the state's growth since the last image does not compress, and counts an image 3.25 times. It now uses the last image's ratio, and at least 0.4.
 Between two snapshots the state grows by about the log's length, which is at most a quarter of the budget. So random ClOrdIDs, at a ratio
 of about 0.65, make the next image larger than its estimate by at most 6% of the budget. The restrictions leave 10%.
+
+That should put the long day at about 85% of 16 GB, below the first refusal at about 88%. **It is not verified:** the second run shared its disk with the
+files of an aborted one and ran out of space, on a machine with 19 to 36% of steal time. `restarts` timed out there, so it too has no run after
+the changes to the window and the load's order.
+
+## Whole runs of `restarts --faults 1`
+
+| build | majority, s | can lead, s | empty, s | worst p99 in ms: killed, empty, snapshots |
+| --- | --- | --- | --- | --- |
+| Before all of this, with a fixed catch-up window | 2.8 | 8.4 | 14.8 | 24, 32, 9 |
+| The paced read-back, the spare file, the first parallel load and the closed window, on another machine with 1.6% of steal time | 6.0 | 9.1 | 18.1 | 35, 43, 46 |
+| The restart of the stages above, from its I/O counters and log | About 2.3 | 10.1 | | |
+
+The time to lead follows the snapshot's age, which was about 11 s in the first row and 19 s in the last. So these runs do not show a gain end to end.
+The second had 59 elections, which may account for its worst seconds.
+
+On separate machines, a matcher that was killed every 19 s took no snapshot, because it was always recovering. From its third restart on it did not recover before the next kill.
