@@ -25,6 +25,12 @@ That was not enough. In a second run, with ten system test classes at once and a
 timeouts of 1 to 60 s. Linux shares the CPU among sessions first, and each node has its own, so the
 priorities act only among the test JVMs. The system tests now get one JVM per 6 cores instead of 3.
 
+At a load average of 260, two tests of `bench` and `chaos` still saw first responses after 2.0 to 2.4 s, with a generator
+lag of up to 0.6 s. The generator shared its session with about 40 test JVMs, and `BenchTest` started five clusters at
+once. Two clusters confined to two busy cores showed the same violation. These commands now get their own session, and
+`BenchTest` runs one cluster at a time. Its test of the controls also required a generator lag of at most 10 ms, which
+is a speed target; it now has the same assertion as the test of the other scenarios.
+
 ## Maven's JVM
 
 One quick build of all modules each, on a busy machine:

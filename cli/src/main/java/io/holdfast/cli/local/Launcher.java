@@ -26,7 +26,7 @@ public final class Launcher {
     }
 
     /** Like {@link #createProcess}, in a session of its own, so that Ctrl-C or a closed terminal does not reach it. */
-    static ProcessBuilder createDetachedProcess(List<String> arguments) {
+    public static ProcessBuilder createDetachedProcess(List<String> arguments) {
         ProcessBuilder builder = createProcess(arguments);
         builder.command()
                 .addFirst(Stream.of("/usr/bin/setsid", "/bin/setsid")

@@ -8,7 +8,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 
+@Execution(ExecutionMode.SAME_THREAD)
 class BenchTest {
     /** A busy machine may keep the generator from offering its load, which invalidates a figure but breaks no promise. */
     @Test
@@ -27,8 +30,7 @@ class BenchTest {
                         "mass-operations.violations 0",
                         "throttled-flood.violations 0",
                         "busy-session.violations 0",
-                        "gateway-drain.violations 0")
-                .noneMatch(line -> line.contains(".invalid ") && !line.contains("the load was not offered"));
+                        "gateway-drain.violations 0");
         assertThat(run.output())
                 .contains(
                         "steady.p99_ms ",
@@ -44,7 +46,7 @@ class BenchTest {
                         "venue-drop-copy.copies_per_s ",
                         "busy-session.own_p99_ms ",
                         "gateway-drain.logged_out_max_ms ");
-        assertThat(run.exitCode()).isEqualTo(run.output().contains(".invalid ") ? 1 : 0);
+        assertValidExceptForOfferedLoad(run);
         assertThat(outputDirectory.resolve("failover.svg")).content().contains("<polyline");
         assertThat(outputDirectory.resolve("failover/matcher-0.log")).isNotEmptyFile();
         assertThat(directory).isEmptyDirectory();
@@ -62,7 +64,8 @@ class BenchTest {
     void measuresWithTheControlsOn(@TempDir Path directory) {
         CommandRun run = SmallVenue.runCommand("bench steady --controls --duration 1 --warm-up 1", directory);
 
-        assertThat(run.assertExitCode(0)).contains("steady.violations 0");
+        assertThat(run.output()).contains("steady.violations 0", "steady.p99_ms ");
+        assertValidExceptForOfferedLoad(run);
     }
 
     @Test
@@ -91,5 +94,12 @@ class BenchTest {
                 .doesNotContain(".invalid ");
         assertThat(run.exitCode()).isZero();
         assertThat(directory).isEmptyDirectory();
+    }
+
+    /** An offered load needs a generator lag of at most 10 ms, which is a speed target for the machine. */
+    private static void assertValidExceptForOfferedLoad(CommandRun run) {
+        assertThat(run.output().lines())
+                .noneMatch(line -> line.contains(".invalid ") && !line.contains("the load was not offered"));
+        run.assertExitCode(run.output().contains(".invalid ") ? 1 : 0);
     }
 }

@@ -20,6 +20,8 @@ final class SmallVenue {
         List<String> arguments = new ArrayList<>(List.of((commandLine + " " + OPTIONS).split(" ")));
         arguments.addAll(List.of("--dir", parentDirectory.toString()));
         arguments.addAll(List.of(extraArguments));
-        return CommandRun.runProcess(Launcher.createProcess(arguments), TIMEOUT);
+        // Linux divides the CPU among sessions first. Like each node, the load generator needs its own, or its wait
+        // for a core behind the other test JVMs counts as the venue's response time.
+        return CommandRun.runProcess(Launcher.createDetachedProcess(arguments), TIMEOUT);
     }
 }
