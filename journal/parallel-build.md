@@ -31,6 +31,9 @@ once. Two clusters confined to two busy cores showed the same violation. These c
 `BenchTest` runs one cluster at a time. Its test of the controls also required a generator lag of at most 10 ms, which
 is a speed target; it now has the same assertion as the test of the other scenarios.
 
+The nodes starved the simulation in turn: it finished 8 of its 30 classes in 5.5 minutes. The system tests therefore run
+after the other modules, and the simulation gets one JVM per 4 cores instead of 8.
+
 ## Maven's JVM
 
 One quick build of all modules each, on a busy machine:

@@ -9,6 +9,11 @@
   </parent>
   <artifactId>holdfast-simulation</artifactId>
 
+  <properties>
+    <!-- Most test classes use one thread, and this module takes longest. -->
+    <forkCount>0.25C</forkCount>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.holdfast</groupId>
