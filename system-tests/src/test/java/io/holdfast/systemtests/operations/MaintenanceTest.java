@@ -186,7 +186,13 @@ class MaintenanceTest {
     void keepsOutagesAndFailoversAcrossRestart() throws Exception {
         List<NodeId> matchers = nodes.getConfig().listNodes(NodeId.Kind.MATCHER);
         try (VenueTraffic traffic = new VenueTraffic(cluster)) {
-            runInProcess(cluster, "transfer-leader").assertExitCode(0);
+            // A request joins a handover that is in progress, which the history lists with its own reason.
+            waitUntil("a requested handover", () -> {
+                runInProcess(cluster, "transfer-leader").assertExitCode(0);
+                return runInProcess(cluster, "history", "failovers", "--limit=10000")
+                        .output()
+                        .contains("it was asked to");
+            });
             matchers.forEach(nodes::pauseNode);
             Polling.sleepFor(Duration.ofSeconds(2));
             matchers.forEach(nodes::resumeNode);
