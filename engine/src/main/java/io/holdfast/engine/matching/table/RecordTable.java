@@ -6,7 +6,10 @@ import io.holdfast.engine.memory.StateMemory;
 import org.agrona.BitUtil;
 import org.agrona.UnsafeApi;
 
-/** An array of fixed-size records, all zero until written. A field is addressed by its byte offset in its record. */
+/**
+ * An array of fixed-size records, all zero until written. A field is addressed by its byte offset from the start of a
+ * record, and may lie in a later record.
+ */
 public class RecordTable extends RegionView {
 
     private final int recordShift;
@@ -26,12 +29,12 @@ public class RecordTable extends RegionView {
     }
 
     public final void putInt(int record, int offset, int value) {
-        UnsafeApi.putInt(getRecordWritePointer(record) + offset, value);
+        UnsafeApi.putInt(getWritePointer(toAddress(record) + offset), value);
     }
 
     /** Adds {@code delta} to a field and returns the sum. */
     public final int addInt(int record, int offset, int delta) {
-        long pointer = getRecordWritePointer(record) + offset;
+        long pointer = getWritePointer(toAddress(record) + offset);
         int sum = UnsafeApi.getInt(pointer) + delta;
         UnsafeApi.putInt(pointer, sum);
         return sum;
@@ -42,7 +45,7 @@ public class RecordTable extends RegionView {
     }
 
     public final void putLong(int record, int offset, long value) {
-        UnsafeApi.putLong(getRecordWritePointer(record) + offset, value);
+        UnsafeApi.putLong(getWritePointer(toAddress(record) + offset), value);
     }
 
     /** See {@link #getReadPointer}. */
@@ -50,7 +53,7 @@ public class RecordTable extends RegionView {
         return getReadPointer(toAddress(record));
     }
 
-    /** Lets the caller write several fields after one check; see {@link #getWritePointer(long)}. */
+    /** Lets the caller write one record after one check; see {@link #getWritePointer(long)}. */
     public final long getRecordWritePointer(int record) {
         return getWritePointer(toAddress(record));
     }
