@@ -81,6 +81,8 @@ final class ReplicationStream {
         if (acceptedStreamId == streamId) {
             isProbing = false;
             matchIndex = Math.max(matchIndex, durableIndex);
+            // The follower acknowledges an index only once, so resending up to it would close catchUpWindow for ever.
+            nextIndex = Math.max(nextIndex, durableIndex + 1);
             catchUpWindow.onAcknowledged(durableIndex, nowNs);
         }
     }

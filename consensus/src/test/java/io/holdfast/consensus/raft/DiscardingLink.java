@@ -2,12 +2,16 @@ package io.holdfast.consensus.raft;
 
 import io.holdfast.platform.NodeId;
 import io.holdfast.platform.link.Link;
+import java.util.function.ObjIntConsumer;
 import org.agrona.DirectBuffer;
 
 /** Accepts every message, and stays open however often it is closed. */
 final class DiscardingLink implements Link {
     private final NodeId peer;
     int closeCount;
+
+    /** Receives the buffer and the offset of each offered message. */
+    ObjIntConsumer<DirectBuffer> messageObserver = (_, _) -> {};
 
     DiscardingLink(NodeId peer) {
         this.peer = peer;
@@ -25,6 +29,7 @@ final class DiscardingLink implements Link {
 
     @Override
     public boolean offer(DirectBuffer buffer, int offset, int length) {
+        messageObserver.accept(buffer, offset);
         return true;
     }
 
@@ -36,7 +41,7 @@ final class DiscardingLink implements Link {
             DirectBuffer body,
             int bodyOffset,
             int bodyLength) {
-        return true;
+        return offer(header, headerOffset, headerLength);
     }
 
     @Override
