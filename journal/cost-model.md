@@ -19,12 +19,31 @@ The options were compared on paper, unless a row has figures.
 | Sweeps | Only the matcher knows their size, so the first one always runs. Its fills then lower the firm's rate, which delays the orders that the next one needs. | Paying for makers in advance: a loop at 90,000 reports/s would still stall all firms for 4% of the time. Stopping the firm: its cancels would wait behind an order. |
 | Logons and resends | The gateway times each page, and charges it four times. | Charging after the Logon, which would delay the next one and its cancels. |
 | A firm's bytes | A counter for ClOrdIDs and orders, which each close recounts, and a sample of eight report lengths. Only the leader's decision enters the log, as a field of each request, so neither is a replay rule. | An exact sum of report lengths on the order path. |
-| A restricted firm's answers | 10,000 are stored. After that the gateway refuses orders, and the leader sends status answers and cancel rejects without storing them. | Reading more slowly: no rate both saves the disk and lets cancels through. |
+| A restricted firm's answers | 10,000 are stored. After that the gateway refuses orders, and the leader sends status answers without storing them. Refused cancels and replaces stay stored, at a limited rate. | Reading every message slowly. Unstored refusals of cancels and replaces: see below. |
 | Freeing a firm's reports | A flag in the report index, then the existing compaction. The archive gets a placeholder for each, so that its blocks do not depend on which replica has compacted. | Closing the day early, which expires other firms' orders. |
 
-Finite storage cannot keep one promise: that the ClOrdID of every refused replace leads to its order. Beyond the reserve it
-does so only on the same connection. Recording each would let a restricted firm fill the memory, and slowing them would hold
-up the cancels behind them.
+## Refused cancels and replaces at the storage limit
+
+Three promises conflict: every refused replace's ClOrdID leads to its order, storage is bounded, and no cancel waits. The first
+design gave up the first: a gateway kept the last 4,096 to 8,192 such ClOrdIDs of a connection. That gave wrong answers. With three
+matchers, 450 MiB of disk, eight sessions of two firms and 25,000 requests/s for 45 s, the checker found:
+
+| violation | count | was the broker told something false? | now |
+| --- | --- | --- | --- |
+| ORDER_LOST | 77 | Yes: "unknown order" for a forgotten ClOrdID of an open order. A cancel that named it would have failed. | Every replace is stored. |
+| FALSE_BUSINESS_REJECT | 6,912 | Not as far as known, but a cancel was given up: its unstored reject was lost, and it got 380=4. | Every cancel is stored. |
+| REPORT_GAP_FILLED | 800 | No: a resend skipped unstored answers. | It remains, and the checker still reports it. |
+
+REQUEST_LOST did not occur. In a run on separate machines it counted the audit's window of status requests, which was in flight
+when all gateways went away at once.
+
+The price is the other two promises. A session beyond the reserve is read at 100 refusals a second, and the cancels behind them
+wait. The load generator ignores refusals, so the same run, with a burst of 10,000 replaces, had 311,000 requests waiting and was
+ended after waits of 70 s. The refusals also take storage above 95%, until the operator frees some. That burst let ten flooding
+sessions cause 417 rejects for other firms on a simulated 12 MiB budget. A burst of 1,000 caused 367, and the present 10 none.
+
+Not built: keeping every such ClOrdID of an open order at the gateway, and writing them to the log when the connection ends. It would
+slow fewer sessions, but needs a new log entry, because the matchers ignore a held request whose inbound number is settled.
 
 ## What failed
 
@@ -69,7 +88,8 @@ instead of a minute, so one snapshot handover or one sweep decides a p99. No oth
 - The ten first sweeps come together, and stalled the venue for 296 ms. No further one followed in that run.
 - A flood's start is its worst moment, because the spread is not known yet.
 
-The storage limits ran with three matchers on an overloaded machine, so only their counts mean anything:
+The storage limits ran with three matchers on an overloaded machine, so only their counts mean anything. Refused cancels
+and replaces were then neither stored nor slowed:
 
 | run | the flooding firm | the other firms |
 | --- | --- | --- |

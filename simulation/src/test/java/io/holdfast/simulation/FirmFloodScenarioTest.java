@@ -51,7 +51,8 @@ class FirmFloodScenarioTest {
     void refusesOnlyTheFirmWhoseClOrdIdsFillTheMemory() {
         FloodRun run = runFlood(Flood.REPLACES, 10, 0, SMALL_MEMORY);
 
-        assertThat(run.firm.getAnswerCount(Answer.BUSINESS_REJECT)).isPositive();
+        assertThat(run.firm.getAnswerCount(Answer.REFUSAL)).isGreaterThan(10_000);
+        assertThat(run.firm.getAnswerCount(Answer.BUSINESS_REJECT)).isZero();
         assertThat(run.simulation.cluster.findLeader().orElseThrow().getGauge("restricted_sessions"))
                 .isEqualTo(10);
     }

@@ -31,7 +31,8 @@ public final class SessionAdmission {
     private final TokenBucket orderLimit = new TokenBucket(SECOND_NS);
     private final TokenBucket cancelLimit = new TokenBucket(SECOND_NS);
     private final TokenBucket abuse = new TokenBucket(ABUSE_PER_SECOND, 100 * SECOND_NS);
-    private final TokenBucket rateRefusals = new TokenBucket(100, 100 * SECOND_NS);
+    private final TokenBucket storedRefusals = new TokenBucket(100, 100 * SECOND_NS);
+    private final TokenBucket unreservedReplaces = new TokenBucket(100, SECOND_NS / 10);
     private FirmAccount firm;
     private long creditNs = Long.MIN_VALUE;
 
@@ -121,8 +122,7 @@ public final class SessionAdmission {
             return Reason.RESENT_UNSEEN;
         }
         if (!isStale && !tryAcquire(orderLimit, limits.maxOrdersPerSecond(), nowNs)) {
-            rateRefusals.takeTokens(1, nowNs);
-            waitUntil(rateRefusals.getEmptyNs());
+            chargeStoredRefusal(nowNs);
             return Reason.THROTTLED;
         }
         if (isRestricted(nowNs)) {
@@ -151,6 +151,18 @@ public final class SessionAdmission {
         } else if (unconfirmedCancelCount > openOrderCount + FirmAccount.RESERVED_ANSWER_COUNT) {
             onUnreservedAnswer(nowNs);
         }
+    }
+
+    /** Charges a refusal beyond the session's rate limit, or a refused cancel beyond its firm's reserve. */
+    public void chargeStoredRefusal(long nowNs) {
+        storedRefusals.takeTokens(1, nowNs);
+        waitUntil(storedRefusals.getEmptyNs());
+    }
+
+    /** Charges a refused replace beyond the firm's reserve. The small burst keeps a replace flood within the budget. */
+    public void chargeUnreservedReplace(long nowNs) {
+        unreservedReplaces.takeTokens(1, nowNs);
+        waitUntil(unreservedReplaces.getEmptyNs());
     }
 
     public void onUnreservedAnswer(long nowNs) {

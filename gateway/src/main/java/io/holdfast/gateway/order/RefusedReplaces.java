@@ -3,7 +3,6 @@ package io.holdfast.gateway.order;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.holdfast.gateway.buffer.ByteBudget;
-import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.MessageHeaderDecoder;
 import io.holdfast.protocol.sbe.OrderRequestDecoder;
 import io.holdfast.protocol.sbe.RequestType;
@@ -14,8 +13,8 @@ import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One connection's replaces that got a BusinessMessageReject and that the matchers do not record: before cluster
- * version 3, or for lack of storage. A request that names one is rewritten to name what that replace named.
+ * One connection's replaces that got a BusinessMessageReject and that the matchers do not record before cluster
+ * version 3. A request that names one is rewritten to name what that replace named.
  */
 public final class RefusedReplaces {
     /** About twice the replaces that the busiest session sends while one waits for its response. */
@@ -77,18 +76,14 @@ public final class RefusedReplaces {
         }
         int prefixLength = request.limit() - offset;
         byte[] firstTarget = findTarget(readKey(request));
-        // Only an answer that is not stored can get the ClOrdID of a status request back.
-        if (firstTarget == null
-                || (type != RequestType.CANCEL
-                        && type != RequestType.REPLACE
-                        && !Messages.hasUnstoredAnswer(type, request.refusal()))) {
+        if (firstTarget == null || (type != RequestType.CANCEL && type != RequestType.REPLACE)) {
             return null;
         }
         return replaceText(new UnsafeBuffer(buffer, offset, length), prefixLength, followChain(firstTarget));
     }
 
     /** Returns a copy of {@code message} in which {@code text} is the text field at {@code fieldOffset}. */
-    public static UnsafeBuffer replaceText(DirectBuffer message, int fieldOffset, byte[] text) {
+    private static UnsafeBuffer replaceText(DirectBuffer message, int fieldOffset, byte[] text) {
         int suffixOffset = fieldOffset + Byte.BYTES + message.getByte(fieldOffset);
         int suffixLength = message.capacity() - suffixOffset;
         UnsafeBuffer copy = new UnsafeBuffer(new byte[fieldOffset + Byte.BYTES + text.length + suffixLength]);

@@ -7,7 +7,6 @@ import io.holdfast.gateway.cluster.ClusterClient;
 import io.holdfast.gateway.journal.RecordStream;
 import io.holdfast.gateway.metrics.GatewayMetrics;
 import io.holdfast.gateway.order.OrderTracker;
-import io.holdfast.gateway.order.RefusedReplaces;
 import io.holdfast.gateway.order.RequestQueue;
 import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.Messages;
@@ -112,16 +111,10 @@ final class LateResponder {
             removeSkippedHead(flow, outbound);
         }
         if (flow.getFirstSeqNum(Long.MAX_VALUE) == answer.inboundSeqNum()) {
-            request.wrapAndApplyHeader(
-                    flow.getQueue().getBuffer(), flow.getQueue().getHeadOffset(), headerDecoder);
-            // The matchers saw another ClOrdID if the request named a refused replace.
-            byte[] clOrdId = new byte[request.clOrdIdLength()];
-            request.getClOrdId(clOrdId, 0, clOrdId.length);
             requestBytes.wrap(
                     answer.buffer(), answer.offset() - HEADER_LENGTH, HEADER_LENGTH + answer.sbeDecodedLength());
             flow.removeHead();
-            outbound.sendUnstoredMessage(
-                    RefusedReplaces.replaceText(requestBytes, HEADER_LENGTH + answer.encodedLength(), clOrdId));
+            outbound.sendUnstoredMessage(requestBytes);
         }
     }
 

@@ -102,10 +102,6 @@ final class ReportedOrders implements Fetch {
         return !hasAllOpenOrders(sentReportIndex) || cursor != 0 || orderTracker.hasEvictedTodaysOrders(cache);
     }
 
-    boolean isRefusedReplace(long key) {
-        return refusedReplaces != null && refusedReplaces.resolveKey(key) != key;
-    }
-
     boolean mayLeadToOpenOrder(long key) {
         return orderTracker.isOrderOpen(cache, refusedReplaces == null ? key : refusedReplaces.resolveKey(key));
     }

@@ -53,7 +53,7 @@ record RequestGate(
             metrics.budgetRefusals.increment();
             return Reason.CAPACITY_EXHAUSTED;
         }
-        return canAnswerUnstored(type) && namesUnrecordedReplace(message) ? Reason.STORAGE_BUDGET : Reason.NONE;
+        return Reason.NONE;
     }
 
     /** Tells whether a session without credit may send {@code message}, which is null if it is not complete yet. */
@@ -79,9 +79,11 @@ record RequestGate(
         if (mayCancel || entry.getAdmission().tryReserveAnswer(clock.getNowNs())) {
             return Reason.NONE;
         }
-        return canAnswerUnstored(RequestTranslator.getRequestType(message.getMsgType()))
-                ? refusal
-                : sendReject(message, refusal, false);
+        if (message.getMsgType() == MsgTypes.ORDER_MASS_CANCEL_REQUEST) {
+            return sendReject(message, refusal, false);
+        }
+        entry.getAdmission().chargeStoredRefusal(clock.getNowNs());
+        return Reason.NONE;
     }
 
     private @Nullable Reason refuseRequest(FixMessage message, RequestType type, Reason refusal) {
@@ -97,20 +99,24 @@ record RequestGate(
             return sendReject(message, refusal, isStored);
         }
         if (canAnswerUnstored(type)) {
-            return isStored && !namesUnrecordedReplace(message) ? Reason.NONE : refusal;
+            return isStored ? Reason.NONE : refusal;
         }
-        if (!isStored && mayBeRepeat) {
+        if (isStored) {
+            return refusal;
+        }
+        if (mayBeRepeat) {
             admission.onUnreservedAnswer(clock.getNowNs());
+            return refusal;
         }
-        return isStored || mayBeRepeat ? refusal : sendReject(message, refusal, false);
+        if (type != RequestType.REPLACE) {
+            return sendReject(message, refusal, false);
+        }
+        // The matchers must record that the ClOrdID leads to the order.
+        admission.chargeUnreservedReplace(clock.getNowNs());
+        return refusal;
     }
 
     private @Nullable Reason sendReject(FixMessage message, Reason refusal, boolean isStored) {
-        if (message.getMsgType() == MsgTypes.ORDER_CANCEL_REPLACE_REQUEST
-                && message.getLength(Tags.ORIG_CL_ORD_ID) <= Messages.MAX_CL_ORD_ID_LENGTH
-                && !orders.getCache().containsOrder(computeKey(message, Tags.CL_ORD_ID))) {
-            orders.addRefusedReplace(message.getString(Tags.CL_ORD_ID), message.getString(Tags.ORIG_CL_ORD_ID));
-        }
         BusinessRejectReason reason =
                 refusal == Reason.THROTTLED ? BusinessRejectReason.THROTTLED : BusinessRejectReason.STORAGE_EXHAUSTED;
         int length = rejects.encodeRequestReject(message, reason, clock.getEpochNs());
@@ -131,10 +137,6 @@ record RequestGate(
     private boolean canAnswerUnstored(RequestType type) {
         return Messages.hasUnstoredAnswer(type, Reason.STORAGE_BUDGET)
                 && client.getActiveVersion() >= ClusterVersion.V3;
-    }
-
-    private boolean namesUnrecordedReplace(FixMessage message) {
-        return orders.isRefusedReplace(computeKey(message, Tags.CL_ORD_ID));
     }
 
     private long computeKey(FixMessage message, int tag) {

@@ -183,6 +183,15 @@ class SessionAdmissionTest {
         assertThat(reservedCounts.toArray()).startsWith(10_000).endsWith(10_000, 0);
     }
 
+    @Test
+    void readsAHundredStoredRefusalsPerSecondAfterTheirBurst() {
+        IntStream.range(0, 10_100).forEach(_ -> admission.chargeStoredRefusal(nowNs));
+        assertThat(measureWaitMs()).isEqualTo(1000);
+
+        IntStream.range(0, 110).forEach(_ -> admission.chargeUnreservedReplace(nowNs));
+        assertThat(measureWaitMs()).isEqualTo(1000);
+    }
+
     private int countUntilFlooding(boolean isGarbled) {
         return countWhile(() -> {
             admission.onInvalidInput(isGarbled, nowNs);

@@ -44,22 +44,24 @@ class FloodTranscriptTest {
                 .containsExactly(0);
     }
 
-    @Test
-    void passesWithoutStorageOnlyTheCancelsOfLiveOrdersAndPossibleRepeats() {
+    @ParameterizedTest
+    @ValueSource(ints = {ClusterVersion.V2, ClusterVersion.V3})
+    void storesEveryReplaceCancelAndPossibleRepeatBeyondTheReserve(int clusterVersion) {
         BrokerConnection broker = logOnWithOrder();
+        fixture.getLeader().sendMessage(new MatcherStatusEncoder(), status -> status.activeVersion(clusterVersion));
         restrictSession(broker, 0);
 
         broker.sendCancel("C1", "UNKNOWN");
-        broker.expectMessage("35=j|372=F|379=C1|380=0");
         broker.sendReplace("Y", "LIVE");
-        broker.expectMessage("35=j|379=Y|380=0");
-
         broker.sendCancel("C2", "Y");
-        OrderRequestDecoder cancel = fixture.waitForOrder(1);
-        assertThat(List.of(cancel.refusal().name(), cancel.clOrdId(), cancel.origClOrdId()))
-                .containsExactly("NONE", "C2", "LIVE");
         broker.sendMessage("D", "97=Y|11=LIVE|55=SYM0|54=1|38=100|40=2|44=10");
-        assertThat(fixture.waitForOrder(2).possResend()).isEqualTo(Flag.TRUE);
+        fixture.runFor(200);
+
+        assertThat(fixture.log.listRequests(OrderRequestDecoder::new))
+                .extracting(request -> request.refusal() + "|" + request.clOrdId() + "|" + request.origClOrdId())
+                .containsExactly(
+                        "NONE|LIVE|", "NONE|C1|UNKNOWN", "STORAGE_BUDGET|Y|LIVE", "NONE|C2|Y", "STORAGE_BUDGET|LIVE|");
+        assertThat(fixture.waitForOrder(4).possResend()).isEqualTo(Flag.TRUE);
     }
 
     @Test
@@ -70,9 +72,9 @@ class FloodTranscriptTest {
         fixture.runFor(200);
 
         broker.sendMessage("H", "11=LIVE|55=SYM0|54=1");
-        broker.sendReplace("Y", "LIVE");
+        broker.sendOrder("Y");
         broker.expectMessage("35=j|379=Y|380=0");
-        broker.sendMessage("H", "11=Y|55=SYM0|54=1");
+        broker.sendMessage("H", "11=LIVE|55=SYM0|54=1");
         assertThat(fixture.waitForOrder(2).clOrdId()).isEqualTo("LIVE");
         assertThat(fixture.waitForOrder(2).refusal()).isEqualTo(Reason.STORAGE_BUDGET);
         for (int count = 0; count < 2; count++) {
@@ -87,7 +89,7 @@ class FloodTranscriptTest {
         }
 
         broker.expectMessage("35=j|45=10003|380=4");
-        broker.expectMessage("35=8|11=Y|150=I|39=0|151=100");
+        broker.expectMessage("35=8|11=LIVE|150=I|39=0|151=100");
         broker.expectSilence(2000);
     }
 

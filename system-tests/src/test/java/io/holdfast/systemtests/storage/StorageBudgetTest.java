@@ -35,13 +35,15 @@ class StorageBudgetTest {
             heavy.expectResponses(12_000, index -> formatBuy("R" + index, symbol, 1, "1"), "43=")
                     .getLast()
                     .assertFields("35=j|380=0");
-            heavy.expectResponse(formatReplace("refused", "first", symbol, 2, "1"), "35=j|380=0");
+            heavy.expectResponse(formatReplace("refused", "first", symbol, 2, "1"), "35=9|41=first|39=0");
             heavy.expectResponse(formatStatus("refused", symbol), "150=I|11=refused|39=0|38=1");
             heavy.expectResponse(formatCancel("C", "0-0", symbol), "150=4");
             heavy.expectResponses(12_000, index -> formatCancel("C" + index, "0-0", symbol), "35=9|102=0");
             heavy.logOut();
             heavy.logOn(cluster.getFixAddress(0));
-            heavy.expectResponse(formatCancel("cancel", "first", symbol), "150=4");
+            heavy.expectResponse(formatStatus("refused", symbol), "150=I|11=refused|39=0|38=1");
+            heavy.expectResponse(formatStatus("C11999", symbol), "150=I|39=4");
+            heavy.expectResponse(formatCancel("cancel", "refused", symbol), "150=4|41=first");
             long seqNum = firstReport.getSeqNum();
             heavy.expectResponse("35=2|7=" + seqNum + "|16=" + seqNum, "43=Y|11=first");
             assertThat(CommandRun.runCommand(cluster, "status").assertExitCode(0))
