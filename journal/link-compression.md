@@ -17,6 +17,9 @@ round trip is the window divided by the spare bandwidth, which has no bound.
 longer than the shortest one. `CatchUpBandwidthScenarioTest` has the proportions of a 1 Gbit/s network. With the fixed window and
 no compression, it had 13 leader changes during one catch-up of a second's backlog.
 
+With this window and compression, 22 restarts on separate machines had four leader changes during a catch-up, apart from snapshots:
+two silences of the leader and two slow leaders, none for its round trip to the majority. Runs without a fault have as many.
+
 ## Compression
 
 | option | why not, or result |

@@ -13,6 +13,7 @@ that, it would break P3. It did not.
 | In the first run the late sessions that were listed belong to one gateway, whose sessions from four other load machines were prompt. | It was a path between machines. A gateway limits its reading by session, never by host. |
 | 1.7 and 3.5 s are 8 and 16 times Linux's lowest retransmission timeout. | TCP's back-off. |
 | With counters sampled twice a second, a load machine's tunnel device dropped 918 packets at once, and another had 107 retransmission timeouts. Those runs' worst waits were 337 and 307. | The tunnel loses bursts of packets. Its queue holds 65 ms of a load machine's traffic. |
+| Two later runs had waits of 1.6 and 1.8 s on one load machine, and at most 0.3 s on the others. That machine's tunnel device dropped thousands of packets within a second. | The shorter kind again, with its cause on record. |
 | Dropping one gateway's packets to two load machines for 1.9 s gave waits of 3.6 and 3.7 s there, at most 76 elsewhere, and nothing above 131 in that gateway's histogram. | The same picture on demand. |
 
 The two original runs had no counters on the brokers' connections, so their packet loss itself was not observed.
@@ -83,4 +84,13 @@ In separate runs, rejects after a 4 s outage ended within 2.0 to 3.8 s with link
 between the outages of one run gave 1.4, 1.8 and 1.4 s with it, and 1.6, 3.1 and 1.5 s without. So the spread has another cause. In one
 profile of a recovery the match thread was the busy one.
 
-Seven runs were void because the JVM kept using an ahead-of-time cache after the jars had been replaced, and so ran the old classes.
+At f86a9455 the recoveries took 2.3 to 5.7 s, against 1.1 to 3.8 s at 81478ebc on the same machines. Whether the code or the hosts caused
+that is not known.
+
+## Runs without a figure
+
+A run of ten minutes and two with power losses filled their storage budgets, at d6d45b92. The checker then failed them. Status answers
+were gap-filled in a resend. In the long run, cancels also got a BusinessMessageReject, status requests for open orders got 39=8 or no
+outcome, and sessions timed out at the end. They were not repeated on later code.
+
+Nine runs did not test their options, because the JVM kept using an ahead-of-time cache after the jars had been replaced, and so ran the old classes.
