@@ -42,6 +42,9 @@ wait. The load generator ignores refusals, so the same run, with a burst of 10,0
 ended after waits of 70 s. The refusals also take storage above 95%, until the operator frees some. That burst let ten flooding
 sessions cause 417 rejects for other firms on a simulated 12 MiB budget. A burst of 1,000 caused 367, and the present 10 none.
 
+Two lighter runs of the final design completed: one firm at 2,000 requests/s, with 14 and 18 MiB of memory. They had 64,332 and
+26,740 BusinessMessageRejects, no wait above 113 ms, and no violation but REPORT_GAP_FILLED.
+
 Not built: keeping every such ClOrdID of an open order at the gateway, and writing them to the log when the connection ends. It would
 slow fewer sessions, but needs a new log entry, because the matchers ignore a held request whose inbound number is settled.
 
