@@ -428,3 +428,39 @@ directory again.
 | The version tables of `docs/architecture.md` lacked cluster version 3, and gave 2 for three formats that are at 3. | | Corrected. |
 
 Not checked: the venue's size and rate, power loss, separate machines, price-time priority, and an upgrade with TLS or five matchers.
+
+## Seventh check, on fd08f16 to ddc9e11
+
+By a model that had written none of the product, after the changes to credentials, trading controls, records, the cost model,
+the gateway's order table and the snapshots. It then wrote the one fix below, which nobody else has checked. It ran real processes
+on one shared machine, with a new FIX client and checker in Python, of six sessions at about 50 requests/s each.
+
+| promise | checked in the record |
+| --- | --- |
+| P1 | A final status request for every acknowledged order agrees with its last report. |
+| P2 | Each request has one outcome, none executes after 380=4, an ExecID repeats only with 97=Y, and each trade has two equal sides. |
+| P3 | Each request has a response, within 2 s if its connection lasted. One matcher's failure causes no reject, notice or Logout. |
+| P4 | No number is reused, no gap opens within a connection, and each order's CumQty adds up from report to report. |
+| P5 | A resend from 1 gives each message with its original body. |
+
+| run | commits | result |
+| --- | --- | --- |
+| Default settings on four loopback hosts, from a copied directory: `local`, `format` and foreground nodes, an old and an absent data directory, an edited `sessions.csv`, cancel-on-disconnect after SIGTERM and SIGKILL, an outage right after a Logon | fd08f16, 98f16ce | **One fault**, below. `status` took 1.4 to 1.6 s with paused matchers. |
+| One session alone, at 50,000 orders/s for 8 s | fd08f16, 98f16ce | All were acknowledged and filled, with no backlog at the end. |
+| `demo` on 2 cores that other processes also used | fd08f16, 98f16ce | Passed, but printed `NOT OFFERED`: the generator's lag had a p99 of 13 and 23 ms. |
+| A rolling upgrade from fbf729a, with three leader kills before the activation and one after it, then a close, an export and a restart of all nodes | fd08f16, 3651b97, ddc9e11 | Passed. The export equalled the fills. |
+| The production configuration: a killed and a paused leader, an emptied follower, a drain, a kill switch with a leader kill, a killed gateway, an outage in which a gateway lost its disk, a backup and a restore | fd08f16, 98f16ce, 3651b97, ddc9e11 | Passed, with a worst response of 1.44 s. The venue-wide drop copy and the export were complete. |
+| The venue's size beside `holdfast load` at 150,000/s: a killed and a paused leader, a drain and a killed gateway | 98f16ce | Both checkers passed. The worst response on the six sessions was 102 ms. |
+
+### Findings
+
+| symptom | cause | state |
+| --- | --- | --- |
+| An order with 12 Parties got a Reject. | Routing and regulatory fields share 240 bytes. | It is accepted with the parties that fit, and [marked as truncated](trading-controls.md#regulatory-fields). Keeping all needs a new store format. |
+| The three upgrades refused 0, 2 and 3 orders. | The last three were resent after the drain of a gateway that still ran fbf729a. The other two were not examined. | Not changed. No drain of a new gateway refused one in the production runs. |
+| After a gateway's kill, a resend gap-filled reports that had been repeated with 97=Y. After the loss of its disk it also gap-filled uncommitted BusinessMessageRejects, and the resent requests were refused again. | The checker is stricter than the interface, which allows each of these. | No fault. |
+
+Runs that failed through two faults of the client were discarded: it parsed its input repeatedly, and it connected too long before its Logon.
+
+Not checked: power loss, partitions, separate machines, TLS, storage limits, floods, roles and key replacement, price-time
+priority, dictionary validation, and the calendar's open and close.
