@@ -40,6 +40,8 @@ spreads their threads, whereas two spinning threads on one fixed core would each
 
 Spinning needs 12 cores for the gateways instead of 7. So a gateway stops when its loop waits in a run queue for a tenth of
 2 s. The first version counted idle nodes too and waited only 1 s, and the compilers of a starting cluster then switched it off for 20 s.
+It also missed `busy-host`, whose p99 rose from 27 to 152: the gateways kept their cores, and the log writers and the generator waited.
+So the host's count of runnable threads is now a second signal.
 
 ## The follower's shared thread
 

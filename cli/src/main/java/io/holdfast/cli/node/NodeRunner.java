@@ -92,7 +92,7 @@ final class NodeRunner {
                 ? config.matchers().get(nodeId.index()).host()
                 : config.gateways().get(nodeId.index()).host();
         Metrics.Gauge gauge =
-                node.metrics().addGauge("cpu_contended", "1 while the event loop often waits for a core.");
+                node.metrics().addGauge("cpu_contended", "1 while threads of this host often wait for a core.");
         ThreadPlacement.startPlacing(
                 config,
                 host,

@@ -9,6 +9,9 @@ final class PlacementPolicy {
 
     private static final double MAX_RUN_QUEUE_SHARE = 0.1;
 
+    /** A spinning loop may keep its core while the log writers wait for theirs. */
+    private static final double MAX_RUNNABLE_THREADS_PER_CORE = 1.1;
+
     /** A restart or the recovery from an outage oversubscribes the machine for a shorter time. */
     private static final int MAX_DELAYED_SAMPLE_COUNT = 8;
 
@@ -31,14 +34,16 @@ final class PlacementPolicy {
     private int remainingBackoffCount;
     private int nextBackoffCount = MIN_BACKOFF_SAMPLE_COUNT;
 
-    /** Takes the loop thread's time on a core and in a run queue since the previous sample. */
-    State addSample(long runningNs, long runQueueNs) {
+    /** Takes the loop thread's time on a core and in a run queue since the previous sample, and the host's present load. */
+    State addSample(long runningNs, long runQueueNs, double runnableThreadsPerCore) {
         if (remainingBackoffCount > 0) {
             remainingBackoffCount--;
             return State.CONTENDED;
         }
         boolean isBusy = runningNs + runQueueNs > MIN_BUSY_SHARE * SAMPLE_INTERVAL_NS;
-        boolean isDelayed = isBusy && runQueueNs > MAX_RUN_QUEUE_SHARE * SAMPLE_INTERVAL_NS;
+        boolean isDelayed = isBusy
+                && (runQueueNs > MAX_RUN_QUEUE_SHARE * SAMPLE_INTERVAL_NS
+                        || runnableThreadsPerCore > MAX_RUNNABLE_THREADS_PER_CORE);
         delayedSampleCount = Math.max(0, delayedSampleCount + (isDelayed ? 1 : -1));
         if (delayedSampleCount > MAX_DELAYED_SAMPLE_COUNT) {
             delayedSampleCount = MAX_DELAYED_SAMPLE_COUNT - 1;

@@ -84,7 +84,9 @@ public final class ThreadPlacement {
             for (long[] previousNs = readStatisticsNs(); ; ) {
                 Polling.sleepFor(Duration.ofNanos(PlacementPolicy.SAMPLE_INTERVAL_NS));
                 long[] totalsNs = readStatisticsNs();
-                State newState = policy.addSample(totalsNs[0] - previousNs[0], totalsNs[1] - previousNs[1]);
+                // One gateway alone would free too little by giving up its core.
+                double load = gatewayCount > 1 ? (double) countRunnableThreads() / Math.max(1, allCores.size()) : 0;
+                State newState = policy.addSample(totalsNs[0] - previousNs[0], totalsNs[1] - previousNs[1], load);
                 if (newState == State.DEDICATED && coreSets.isPresent() && !isDeferred.getAsBoolean()) {
                     placeNewThreads(coreSets.get()::selectCores);
                 } else if (!placedThreadIds.isEmpty()) {
@@ -94,7 +96,7 @@ public final class ThreadPlacement {
                 if (newState != state) {
                     listener.accept(newState);
                     if (newState == State.CONTENDED) {
-                        LOG.warn("the event loop waits for a core over a tenth of the time: the host is short of CPU");
+                        LOG.warn("the host is short of CPU, so threads get no cores of their own");
                     }
                 }
                 state = newState;
@@ -110,6 +112,10 @@ public final class ThreadPlacement {
         return Arrays.stream(Files.readString(statisticsFile).split(" "), 0, 2)
                 .mapToLong(Long::parseLong)
                 .toArray();
+    }
+
+    private static int countRunnableThreads() throws IOException {
+        return Integer.parseInt(Files.readString(Path.of("/proc/loadavg")).split("[ /]", -1)[3]);
     }
 
     private void placeNewThreads(Function<String, List<Integer>> coresByName) {

@@ -11,6 +11,7 @@ import org.junit.jupiter.api.Test;
 
 class ThreadPlacementTest {
     private final PlacementPolicy policy = new PlacementPolicy();
+    private double runnableThreadsPerCore = 0.9;
 
     @Test
     void dividesOnlyTheAllowedCores() {
@@ -63,10 +64,19 @@ class ThreadPlacementTest {
         assertThat(addSamples(5, 0.6, 0)).endsWith(State.DEDICATED);
     }
 
+    @Test
+    void releasesCoresOnAnOversubscribedHostAlthoughTheLoopNeverWaits() {
+        runnableThreadsPerCore = 1.3;
+
+        assertThat(addSamples(9, 1, 0)).endsWith(State.DEDICATED, State.CONTENDED);
+    }
+
     private List<State> addSamples(int sampleCount, double runningShare, double runQueueShare) {
         return IntStream.range(0, sampleCount)
                 .mapToObj(_ -> policy.addSample(
-                        (long) (runningShare * SAMPLE_INTERVAL_NS), (long) (runQueueShare * SAMPLE_INTERVAL_NS)))
+                        (long) (runningShare * SAMPLE_INTERVAL_NS),
+                        (long) (runQueueShare * SAMPLE_INTERVAL_NS),
+                        runnableThreadsPerCore))
                 .toList();
     }
 
