@@ -140,7 +140,7 @@ final class LateResponder {
 
     /** The notice of a later request may need the order that this one's ClOrdID leads to. */
     private void removeUnreportedHead(OrderFlow flow, ReportedOrders orders) {
-        if (request.possDup() != Flag.TRUE) {
+        if (request.possDup() != Flag.TRUE || request.requestType() != RequestType.NEW_ORDER) {
             orderTracker.trackUnreportedRequest(orders.getCache(), request, clock.getNowNs());
         }
         flow.removeHead();

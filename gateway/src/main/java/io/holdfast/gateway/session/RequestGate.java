@@ -129,7 +129,7 @@ record RequestGate(
         return message.getFlag(Tags.POSS_DUP_FLAG)
                 || flow.hasUnreportedOrders()
                 || !orders.hasAllOpenOrders(outbound.getReportIndex())
-                || (message.getMsgType() == MsgTypes.ORDER_CANCEL_REQUEST
+                || (message.getMsgType() == MsgTypes.ORDER_CANCEL_REQUEST && message.getLength(Tags.ORIG_CL_ORD_ID) > 0
                         ? orders.mayLeadToOpenOrder(computeKey(message, Tags.ORIG_CL_ORD_ID))
                         : orders.getCache().getOpenOrderCount() > 0);
     }
