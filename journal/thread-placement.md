@@ -41,7 +41,8 @@ spreads their threads, whereas two spinning threads on one fixed core would each
 Spinning needs 12 cores for the gateways instead of 7. So a gateway stops when its loop waits in a run queue for a tenth of
 2 s. The first version counted idle nodes too and waited only 1 s, and the compilers of a starting cluster then switched it off for 20 s.
 It also missed `busy-host`, whose p99 rose from 27 to 152: the gateways kept their cores, and the log writers and the generator waited.
-So the host's count of runnable threads is now a second signal.
+So the host's count of runnable threads is now a second signal. With it the p99 was 79, in a run that is still invalid.
+The first 2 s and each retry run with the core sets, and the generator stays on the loop cores; which of these matters was not examined.
 
 ## The follower's shared thread
 
