@@ -2,6 +2,8 @@ package io.holdfast.gateway.session;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.holdfast.config.SessionDefinition;
+import io.holdfast.config.SessionLimits;
 import io.holdfast.gateway.fixture.BrokerConnection;
 import io.holdfast.gateway.fixture.GatewayFixture;
 import io.holdfast.gateway.metrics.GatewayMetrics;
@@ -29,7 +31,7 @@ class FloodTranscriptTest {
 
     @Test
     void storesOnlyAReserveOfRefusalsForARestrictedSession() {
-        BrokerConnection broker = logOnWithOrder();
+        BrokerConnection broker = logOnWithOrder(fixture);
         restrictSession(broker, 1);
 
         broker.sendOrder("X");
@@ -44,10 +46,37 @@ class FloodTranscriptTest {
                 .containsExactly(0);
     }
 
+    @Test
+    void throttlesNoCancelByOrderIdWhileTheSessionHasOpenOrders() {
+        SessionDefinition session = GatewayFixture.createSession(0);
+        GatewayFixture limited = new GatewayFixture(List.of(new SessionDefinition(
+                session.senderCompId(),
+                session.targetCompId(),
+                session.firm(),
+                session.username(),
+                session.passwordHash(),
+                session.fixVersion(),
+                session.enabled(),
+                session.dropCopy(),
+                session.cancelOnDisconnect(),
+                session.resetAtEndOfDay(),
+                session.selfTradePolicy(),
+                new SessionLimits(0, 1, 0, 0, 0),
+                session.statusMessages())));
+        limited.getLeader().sendMessage(new MatcherStatusEncoder(), status -> status.activeVersion(ClusterVersion.V3));
+        BrokerConnection broker = logOnWithOrder(limited);
+
+        for (int index = 1; index <= 4; index++) {
+            broker.sendMessage("F", "11=C" + index + "|37=1|55=SYM0|54=1");
+
+            assertThat(limited.waitForOrder(index).refusal()).isEqualTo(Reason.NONE);
+        }
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {ClusterVersion.V2, ClusterVersion.V3})
     void storesEveryReplaceCancelAndPossibleRepeatBeyondTheReserve(int clusterVersion) {
-        BrokerConnection broker = logOnWithOrder();
+        BrokerConnection broker = logOnWithOrder(fixture);
         fixture.getLeader().sendMessage(new MatcherStatusEncoder(), status -> status.activeVersion(clusterVersion));
         restrictSession(broker, 0);
 
@@ -66,7 +95,7 @@ class FloodTranscriptTest {
 
     @Test
     void sendsAnUnstoredStatusAnswerOnceAndRefusesARequestWhoseAnswerWasLost() {
-        BrokerConnection broker = logOnWithOrder();
+        BrokerConnection broker = logOnWithOrder(fixture);
         fixture.getLeader().sendMessage(new MatcherStatusEncoder(), status -> status.activeVersion(ClusterVersion.V3));
         restrictSession(broker, 0);
         fixture.runFor(200);
@@ -95,7 +124,7 @@ class FloodTranscriptTest {
 
     @Test
     void readsTheCancelOfALiveOrderButNoOtherMessageWithoutCredit() {
-        BrokerConnection broker = logOnWithOrder();
+        BrokerConnection broker = logOnWithOrder(fixture);
         fixture.getLeader().setFirmWorkRate(1);
         fixture.runFor(200);
         IntStream.range(0, 257).forEach(_ -> broker.sendMessage("0", "112=A"));
@@ -110,7 +139,7 @@ class FloodTranscriptTest {
         assertThat(fixture.waitForOrder(2).clOrdId()).isEqualTo("C2");
     }
 
-    private BrokerConnection logOnWithOrder() {
+    private static BrokerConnection logOnWithOrder(GatewayFixture fixture) {
         BrokerConnection broker = fixture.logOn(0);
         broker.sendOrder("LIVE");
         fixture.waitForOrder(0);
