@@ -126,10 +126,12 @@ record RequestGate(
 
     /** Returns false only if the cancel or mass cancel is certain to find no live order, and has had no outcome before. */
     private boolean mayCancelOrder(FixMessage message) {
+        boolean namesClOrdId =
+                message.getMsgType() == MsgTypes.ORDER_CANCEL_REQUEST && message.getLength(Tags.ORIG_CL_ORD_ID) > 0;
         return message.getFlag(Tags.POSS_DUP_FLAG)
                 || flow.hasUnreportedOrders()
                 || !orders.hasAllOpenOrders(outbound.getReportIndex())
-                || (message.getMsgType() == MsgTypes.ORDER_CANCEL_REQUEST && message.getLength(Tags.ORIG_CL_ORD_ID) > 0
+                || (namesClOrdId
                         ? orders.mayLeadToOpenOrder(computeKey(message, Tags.ORIG_CL_ORD_ID))
                         : orders.getCache().getOpenOrderCount() > 0);
     }
