@@ -268,6 +268,7 @@ same, and the old set-up could damage the only copy of an uncommitted entry, whi
 | 60c2ecd | 1,000 each from 10,700,000, 20,700,000 and 1,000,700,000 | 1: 1000700148 |
 | a66b6fb | 20,000 from 9,711,000, of which the first few hundred also ran on 60c2ecd | 1: 9721814 |
 | e1513d3 | 1,000 from 10,701,000 | 0 |
+| a637d8c | 20,000 from 9,721,814, of which 9,186 also ran on a66b6fb | 0 |
 
 ## The failing seeds of 60c2ecd and a66b6fb
 
@@ -275,7 +276,7 @@ same, and the old set-up could damage the only copy of an uncommitted entry, whi
 | --- | --- | --- | --- |
 | 9700868, 9711393 | Wrong answer: a restarted matcher computed other reports, and its checksum differed | Since 45c1434, a field's write copied only its record's page for a running snapshot. A text's free-list link is in the next record, so freeing a ClOrdID whose header ends a page put that link into the image. | c06e98d: the write copies the field's page. `TextPoolTest` failed before. |
 | 1000700148 | A follower never caught up | It acknowledged entry 530 while the leader's cursor was behind that. The leader used up the catch-up window on entries that the follower had, and a follower acknowledges an index only once. | a66b6fb: the cursor skips acknowledged entries. `ReplicationStreamTest` failed before. |
-| 9721814 | Wrong answer: a cancel's pending notice had 151=0 for an open order. Its outcome was right. | The cancel named a resent replace (43=Y) that was committed, and whose reject was still to come in a slow reader's backlog. `LateResponder.removeUnreportedHead` tracks no resend, so that ClOrdID led to no order. | a637d8c tracks resent cancels and replaces, and the seed passes. It has no scripted test. |
+| 9721814 | Wrong answer: a cancel's pending notice had 151=0 for an open order. Its outcome was right. | The cancel named a resent replace (43=Y) that was committed, and whose reject was still to come in a slow reader's backlog. `LateResponder.removeUnreportedHead` tracks no resend, so that ClOrdID led to no order. | a637d8c tracks resent cancels and replaces, and the seed passes. `LateResponderTest` has the case, and failed before. |
 
 Each fixed seed passes on 60c2ecd with only its own fix. To find the first cause, every replica printed a hash of each state
 region after each entry: the ClOrdID texts differed from the first entry after a snapshot load.

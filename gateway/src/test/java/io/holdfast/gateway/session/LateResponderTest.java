@@ -61,6 +61,14 @@ class LateResponderTest {
     }
 
     @Test
+    void findsTheOrderOfACommittedResentReplaceThatHasNoReportYet() {
+        broker.sendMessage("G", "43=Y|122=20200101-00:00:00.000|11=Y|41=X|55=SYM0|54=1|38=90|40=2|44=10");
+        broker.sendCancel("C", "Y");
+
+        broker.expectMessage("35=8|11=C|150=6|37=1|14=30|151=70");
+    }
+
+    @Test
     void givesANoticeForAPossibleRepeatThatItNeverTransmitted() {
         fixture.loseMajority();
 
