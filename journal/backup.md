@@ -41,3 +41,8 @@ One run of `holdfast bench backup` at the venue's size, at 64 MiB/s, on one 32-c
 share one disk. The backup took 38 s. The p50 rose from 1.3 to 1.8 ms, and the p99 from 3.2 to 6.3 ms, which misses the target
 of 1.5 times. The usual figures are those of the better of two windows of 7 s, while 38 s at peak also hold every matcher's
 regular snapshots. The default is now 32 MiB/s, which has not been measured.
+
+## The latest measurement
+
+Two runs of `holdfast bench backup` at 371691f, with the halved rate: the p99 rose from 4.2 to 5.5 ms and from 3.3 to 4.3, and a backup took
+68 s. The p99.9 rose from 11 to 17 and from 6.4 to 13.

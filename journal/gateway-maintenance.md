@@ -66,3 +66,8 @@ These changes were undone in one copy, and each named test failed there.
 | The preload's check of local messages | `DrainScenarioTest.knowsReplaceThatWasRefusedDuringThePreload` |
 | The witnesses following the membership | Two tests of `GatewayMembershipScenarioTest` |
 | The budget of file descriptors | `MaintenanceTest.keepsFileDescriptorsForItsOwnFiles` |
+
+## The latest measurement
+
+A second run of `holdfast bench gateway-drain`, at 0d1bfe7, had a worst wait of 148 ms in the drains, which meets the target. Moving the
+sessions back had 375 ms, and was not traced.

@@ -65,3 +65,8 @@ repeats only SecondaryClOrdID. So the engine merges by tag, and Parties are one 
 The engine already finds orders by OrderID for held cancels. A gateway needs that only for a pending notice. A second key for
 each order would cost every order a cache miss and a slot, so the gateway builds an index in one pass over its records at the
 first such notice, and drops it once later orders have filled it.
+
+## The latest measurement
+
+One run at 0d1bfe7 with `--controls` had a p99 of 8.1 ms, a median pause of 22 ms and a highest rate of 150,000/s. Without the option
+they are 4.9, 14 and 310,000. The difference was not profiled.
