@@ -45,7 +45,7 @@ class GatewayMembershipScenarioTest {
 
         setMembership(/* isRetired= */ true);
 
-        assertThat(cluster.matchers.getFirst().getGauge("cluster_version")).isEqualTo(ClusterVersion.V3);
+        assertThat(cluster.matchers.getFirst().getGauge("cluster_version")).isEqualTo(ClusterVersion.LATEST);
     }
 
     @Test
