@@ -9,6 +9,7 @@
   <name>Holdfast</name>
 
   <modules>
+    <module>test-support</module>
     <module>platform</module>
     <module>protocol</module>
     <module>config</module>
@@ -100,6 +101,12 @@
         <groupId>io.holdfast</groupId>
         <artifactId>holdfast-protocol</artifactId>
         <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.holdfast</groupId>
+        <artifactId>holdfast-test-support</artifactId>
+        <version>${project.version}</version>
+        <scope>test</scope>
       </dependency>
       <dependency>
         <groupId>org.junit</groupId>

@@ -14,6 +14,10 @@
       <groupId>io.holdfast</groupId>
       <artifactId>holdfast-platform</artifactId>
     </dependency>
+    <dependency>
+      <groupId>io.holdfast</groupId>
+      <artifactId>holdfast-test-support</artifactId>
+    </dependency>
   </dependencies>
 
   <build>

@@ -22,5 +22,9 @@
       <groupId>com.github.luben</groupId>
       <artifactId>zstd-jni</artifactId>
     </dependency>
+    <dependency>
+      <groupId>io.holdfast</groupId>
+      <artifactId>holdfast-test-support</artifactId>
+    </dependency>
   </dependencies>
 </project>

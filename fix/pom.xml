@@ -24,5 +24,9 @@
       <artifactId>quickfixj-messages-all</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>io.holdfast</groupId>
+      <artifactId>holdfast-test-support</artifactId>
+    </dependency>
   </dependencies>
 </project>
