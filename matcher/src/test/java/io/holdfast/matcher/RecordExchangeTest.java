@@ -105,6 +105,20 @@ class RecordExchangeTest {
         assertRepairedDurably();
     }
 
+    @Test
+    void stopsEveryMatcherWhenLastMessagesOfFirstStoppedOneAreLost() {
+        cluster.getNodes().forEach(node -> node.getDisk().flipBit(SEGMENT, 100, 0));
+        gateway.subscribe(0, 0, epoch, 1);
+
+        cluster.waitUntil(() -> !cluster.getNodes().stream().allMatch(SimulatedNode::isRunning));
+        cluster.getNodes().forEach(cluster.simulator.getNetwork()::isolate);
+        cluster.simulator.runFor(10 * SECOND_NS);
+
+        for (SimulatedNode node : cluster.getNodes()) {
+            assertThat(node.getStopReason()).get().asString().contains("no matcher has an intact copy", SEGMENT);
+        }
+    }
+
     private void assertRepairedDurably() {
         for (SimulatedNode node : cluster.getNodes()) {
             assertThat(node.getStopReason()).isEmpty();

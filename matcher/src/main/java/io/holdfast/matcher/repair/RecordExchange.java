@@ -54,7 +54,11 @@ public final class RecordExchange implements LinkHandler {
     private final int selfIndex;
     private final List<NodeId> members;
     private final boolean stopsOnLoss;
-    private final Consumer<String> stopAfterFlush;
+    private final LossShutdown shutdown;
+
+    /** The last answer to each peer. It outlasts the link. */
+    private final Map<Integer, ServedLoss> servedLosses = new TreeMap<>();
+
     private @Nullable Round round;
     private @Nullable String waitReason;
     private long nextWarningNs = Long.MIN_VALUE;
@@ -67,7 +71,7 @@ public final class RecordExchange implements LinkHandler {
             int memberCount,
             boolean stopsOnLoss,
             Consumer<String> stopAfterFlush) {
-        this.stopAfterFlush = stopAfterFlush;
+        this.shutdown = new LossShutdown(memberCount - 1, this::announceLoss, stopAfterFlush);
         this.environment = environment;
         this.engine = engine;
         this.repairer = engine.getStoreRepairer();
@@ -110,6 +114,10 @@ public final class RecordExchange implements LinkHandler {
     }
 
     public void doWork(long nowNs) {
+        if (shutdown.hasStarted()) {
+            shutdown.pollTimer(nowNs);
+            return;
+        }
         MissingRecord missing = repairer.getMissingRecord();
         if (missing == null) {
             round = null;
@@ -173,15 +181,13 @@ public final class RecordExchange implements LinkHandler {
                 : "the repair of " + ended.missing.description() + " waits for an intact copy from " + awaitedMembers;
         waitReason = reason;
         if (awaitedMembers.isEmpty() && stopsOnLoss) {
-            announceLoss(ended.missing.range().start());
-            stopAfterFlush.accept(reason);
+            shutdown.startShutdown(ended.missing.range().start(), reason, nowNs);
         } else if (nowNs >= nextWarningNs) {
             nextWarningNs = nowNs + WARNING_INTERVAL_NS;
             LOG.warn("A report cannot be read: {}", reason);
         }
     }
 
-    /** Without this, the other members would wait for the answer of this one, which has stopped. */
     private void announceLoss(long position) {
         int length = new RecordLostEncoder()
                 .wrapAndApplyHeader(output, 0, headerEncoder)
@@ -200,8 +206,7 @@ public final class RecordExchange implements LinkHandler {
         peer.isBeingServed = true;
         engine.readRecords(range, request.reclaimPass(), response -> {
             peer.isBeingServed = false;
-            peer.servedPosition = range.start();
-            peer.servedLoss = response.loss();
+            servedLosses.put(peer.index, new ServedLoss(range.start(), response.loss()));
             int length = new StoredRecordsEncoder()
                     .wrapAndApplyHeader(output, 0, headerEncoder)
                     .position(range.start())
@@ -215,14 +220,25 @@ public final class RecordExchange implements LinkHandler {
     }
 
     private void applyLoss(Peer peer, RecordLostDecoder notice) {
-        if (stopsOnLoss && peer.servedLoss != null && peer.servedPosition == notice.position()) {
-            environment.stopNode(describeLoss(peer.servedLoss));
+        for (ServedLoss served : servedLosses.values()) {
+            if (stopsOnLoss && served.location != null && served.position == notice.position()) {
+                shutdown.startShutdown(
+                        served.position,
+                        describeLoss(served.location),
+                        environment.getClock().getNanoTime());
+            }
+        }
+        if (shutdown.hasStarted()) {
+            shutdown.onPeerStopping(peer.index);
         }
     }
 
     private static String describeLoss(String location) {
         return "no matcher has an intact copy of the report in " + location + "; restore that file from a backup";
     }
+
+    /** {@code location} is null if the record is not lost here. */
+    private record ServedLoss(long position, @Nullable String location) {}
 
     /** One request to each member for one missing record. */
     private static final class Round {
@@ -246,10 +262,6 @@ public final class RecordExchange implements LinkHandler {
         Round pendingRound;
 
         boolean isBeingServed;
-        long servedPosition;
-
-        @Nullable
-        String servedLoss;
 
         Peer(Link link) {
             this.link = link;
