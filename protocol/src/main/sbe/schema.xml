@@ -163,6 +163,7 @@
       <validValue name="INVALID">3</validValue>
       <validValue name="CONFLICT">4</validValue>
       <validValue name="FORBIDDEN" sinceVersion="3" description="The operator has the read-only role">5</validValue>
+      <validValue name="STALE_REVISION" sinceVersion="4" description="The definitions changed after the command read them">16</validValue>
     </enum>
     <!-- Why a DefineSession or DefineInstrument is refused. IDENTITY: the FIX version or the venue's CompID. -->
     <enum name="DefinitionConflict" encodingType="uint8" sinceVersion="2">
@@ -382,6 +383,10 @@
   <sbe:message name="OperatorCommand" id="30">
     <field name="commandId" id="1" type="int64"/>
     <field name="operatorName" id="3" type="OperatorName" sinceVersion="3" description="The leader sets it from the link's credential"/>
+    <field name="expectedRevision" id="4" type="int64" sinceVersion="4"
+           description="The revision of the definitions that the operator has read. Checked only if nextRevision is positive"/>
+    <field name="nextRevision" id="5" type="int64" sinceVersion="4"
+           description="Their revision once the payload has changed them, or 0 for any higher one"/>
     <data name="payload" id="2" type="Payload"/>
   </sbe:message>
 
@@ -747,6 +752,8 @@
            description="How far the node's clock is ahead of the time that a majority agrees on"/>
     <field name="healthyMatchers" id="40" type="uint8" sinceVersion="3"
            description="From the leader: bit n is set if matcher n follows it, has caught up and can write. The leader counts too"/>
+    <field name="definitionRevision" id="60" type="int64" sinceVersion="4"
+           description="From a matcher: rises with each operator command that changes a session, instrument, firm or the calendar"/>
     <data name="note" id="18" type="Payload" sinceVersion="2"
            description="UTF-8: what keeps the node from serving, or needs attention"/>
   </sbe:message>
@@ -834,7 +841,7 @@
     <field name="matcherIndex" id="2" type="int32"/>
     <field name="port" id="3" type="int32"/>
     <data name="ipAddress" id="4" type="Text"
-           description="A literal, so that the event loop resolves no name"/>
+           description="A literal, or from version 4 also a host name, which the node looks up for each connection attempt"/>
   </sbe:message>
 
   <!-- Tells a gateway to log its sessions out and refuse Logons, or to accept them again. -->
@@ -1081,6 +1088,8 @@
   <sbe:message name="SetGatewayMembership" id="160" sinceVersion="3">
     <field name="clientId" id="1" type="int32"/>
     <field name="retired" id="2" type="Flag"/>
+    <field name="addressFingerprint" id="3" type="int64" sinceVersion="4"
+           description="Positive for an added gateway. It tells a repeated command from another one with the same clientId"/>
   </sbe:message>
 
   <!-- The gateways that the sender knows. Sent both ways between a gateway and a matcher, when the link opens and on a change. -->
