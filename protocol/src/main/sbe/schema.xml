@@ -139,6 +139,20 @@
       <validValue name="REFUSED_STALE">3</validValue>
       <validValue name="REFUSED_INVALID" sinceVersion="2">4</validValue>
       <validValue name="HANDOVER_PENDING" sinceVersion="2">5</validValue>
+      <validValue name="RESUBMIT" sinceVersion="4"
+                  description="Nothing has changed, and the gateway continues with the step OPEN">6</validValue>
+      <validValue name="REFUSED_RESET_DUE" sinceVersion="4"
+                  description="The Logon continues the numbers from before a scheduled reset">7</validValue>
+    </enum>
+    <enum name="LogonStep" encodingType="uint8">
+      <validValue name="SINGLE" description="An accepted Logon is final at once, as before version 4">0</validValue>
+      <validValue name="CHECK" description="The outcome is a refusal or RESUBMIT">1</validValue>
+      <validValue name="OPEN" description="An accepted Logon is provisional until its ResolveLogon">2</validValue>
+    </enum>
+    <enum name="LogonResolution" encodingType="uint8">
+      <validValue name="ANSWERED" description="The Logon's gateway has released the reply">0</validValue>
+      <validValue name="ABANDONED" description="The Logon's gateway will never write the reply">1</validValue>
+      <validValue name="DECLINED" description="The Logon contradicts the exact numbers of the session's owner">2</validValue>
     </enum>
     <!-- The state that holdfast status prints. -->
     <enum name="NodeState" encodingType="uint8">
@@ -231,6 +245,14 @@
            description="Ask the owner to close the session instead of skipping its lease"/>
     <field name="awaitsHeldRequests" id="9" type="Flag" sinceVersion="3"
            description="HANDOVER_PENDING is the outcome if the last connection may have uncommitted held requests"/>
+    <field name="step" id="10" type="LogonStep" sinceVersion="4"/>
+    <field name="directoryVersion" id="11" type="int64" sinceVersion="4"
+           description="Of the definitions with which the gateway has authenticated the Logon. Not read with the step SINGLE"/>
+  </sbe:message>
+  <sbe:message name="ResolveLogon" id="8" sinceVersion="4">
+    <field name="sessionId" id="1" type="int32"/>
+    <field name="logonId" id="2" type="int64"/>
+    <field name="resolution" id="3" type="LogonResolution"/>
   </sbe:message>
 
   <!-- Numbers the reports through reportIndex, then one local message if seqNum is not 0. With seqNum 0 it is a watermark. A repeat changes nothing. -->
@@ -250,7 +272,7 @@
     <field name="reconnectTimeoutS" id="10" type="uint16" sinceVersion="3"
            description="Read only with closesSession. Not 0: an operator asked for the Logout, and cancel-on-disconnect waits this long"/>
     <field name="deliveredSeqNum" id="11" type="int64" sinceVersion="3"
-           description="Every stored local message through this MsgSeqNum was written to the socket of the broker"/>
+           description="Every stored message through this MsgSeqNum was written to the socket of the broker"/>
     <data name="body" id="8" type="Payload"
            description="Empty for a session message, else a PendingNotice or BusinessReject"/>
   </sbe:message>
@@ -649,6 +671,15 @@
     <field name="nextOutboundSeqNum" id="40" type="int64" sinceVersion="3" description="Counts the reports that are not yet numbered"/>
     <field name="wasMoving" id="41" type="Flag" sinceVersion="3"
            description="The connection before this epoch ended with the Logout of a drain or a move"/>
+    <field name="provisional" id="50" type="Flag" sinceVersion="4" description="The accepted Logon awaits its ResolveLogon"/>
+    <field name="firstUndeliveredSeqNum" id="51" type="int64" sinceVersion="4"
+           description="Of the stored messages below replySeqNum, or replySeqNum if all are delivered"/>
+    <field name="renumberedCount" id="52" type="int64" sinceVersion="4"
+           description="The undelivered messages that a reset numbers right after the reply"/>
+    <field name="renumberedReportCount" id="53" type="int64" sinceVersion="4" description="The reports among them"/>
+    <field name="handoverLogonId" id="54" type="int64" sinceVersion="4" description="With handoverRequired: the waiting Logon"/>
+    <field name="handoverInboundSeqNum" id="55" type="int64" sinceVersion="4" description="Its MsgSeqNum, or 0 for a reset"/>
+    <field name="handoverExpectedSeqNum" id="56" type="int64" sinceVersion="4" description="Its NextExpectedMsgSeqNum, or 0"/>
     <data name="appliedSeqNums" id="19" type="Payload" sinceVersion="3"
            description="A bitmap from nextInboundSeqNum on, of the requests whose resend will get no report"/>
   </sbe:message>
