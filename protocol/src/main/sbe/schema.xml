@@ -110,6 +110,7 @@
       <validValue name="MASS_STATUS_ABORTED" sinceVersion="2">34</validValue>
       <validValue name="ORDER_REPLACED_LATER" sinceVersion="3">35</validValue>
       <validValue name="BUSINESS_REJECTED" sinceVersion="3" description="A replace that its gateway has answered. It gets no report, and its ClOrdID leads to its order but stays free for reuse">36</validValue>
+      <validValue name="STORAGE_REJECTED" sinceVersion="4" description="Like BUSINESS_REJECTED, but its ClOrdID takes the storage of its order's previous reusable one">37</validValue>
       <validValue name="VENUE_CLOSED" sinceVersion="3">40</validValue>
       <validValue name="OUTSIDE_PRICE_BAND" sinceVersion="3">41</validValue>
       <validValue name="UNFILLED_IN_PRICE_BAND" sinceVersion="3">42</validValue>
@@ -190,6 +191,9 @@
       <validValue name="IDENTITY_WITH_ORDERS">6</validValue>
       <validValue name="IDENTITY_WHILE_LOGGED_ON">7</validValue>
       <validValue name="FIRM_LETTER_CASE" sinceVersion="3">8</validValue>
+      <validValue name="SCOPE_WITH_COPIES" sinceVersion="4">20</validValue>
+      <validValue name="DROP_COPY_LOGGED_ON" sinceVersion="4">21</validValue>
+      <validValue name="DROP_COPY_WITH_OWN_REPORTS" sinceVersion="4">22</validValue>
     </enum>
   </types>
 
@@ -280,6 +284,13 @@
   <!-- The gateway has fsynced this mark. A later RegisterClient with a lower one has an old disk. -->
   <sbe:message name="JournalMark" id="4">
     <field name="mark" id="1" type="int64"/>
+  </sbe:message>
+
+  <!-- Precedes the closing record of a session with max_orders_per_second. A matcher sends the last one before each SessionState. -->
+  <sbe:message name="OrderRateState" id="15" sinceVersion="4">
+    <field name="sessionId" id="1" type="int32"/>
+    <field name="emptyTimeNs" id="2" type="int64"
+           description="The epoch time from which the session's token bucket has refilled from 0, by its gateway's clock"/>
   </sbe:message>
 
   <!-- Replaces an abandoned request under the same number. -->
@@ -440,6 +451,11 @@
   <sbe:message name="SetStorageQuota" id="35" sinceVersion="2">
     <field name="maxReportCount" id="1" type="int64"
            description="0 restricts every session, and the largest int64 none"/>
+  </sbe:message>
+
+  <!-- Ends the queued mass status and SecurityList requests of a session that a storage budget restricts. -->
+  <sbe:message name="RefuseStatusJobs" id="39" sinceVersion="4">
+    <field name="sessionId" id="1" type="int32"/>
   </sbe:message>
 
   <!-- A row of a change set that sets a firm's limits. A limit of 0 means none. -->
@@ -736,6 +752,10 @@
   <!-- Sent by the leader every 50 ms while a session is restricted, and valid for 1 s. -->
   <sbe:message name="BudgetState" id="88" sinceVersion="2">
     <field name="exhausted" id="1" type="Flag"/>
+    <field name="critical" id="3" type="Flag" sinceVersion="4"
+           description="Refused cancels and replaces beyond a restricted firm's reserve are not stored"/>
+    <field name="maxBacklogBytes" id="4" type="int64" sinceVersion="4"
+           description="The uncommitted records of one gateway for which the budgets have room, or 0 for no limit"/>
     <data name="restrictedSessions" id="2" type="Payload"
            description="Bit n%8 of byte n/8 stands for session n"/>
   </sbe:message>

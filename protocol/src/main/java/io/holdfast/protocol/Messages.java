@@ -86,6 +86,11 @@ public final class Messages {
         return refusal == Reason.STORAGE_BUDGET && (type == RequestType.STATUS || type == RequestType.CANCEL);
     }
 
+    /** Tells whether {@code refusal} marks a replace that its gateway has answered with a BusinessMessageReject. */
+    public static boolean isAnsweredByGateway(Reason refusal) {
+        return refusal == Reason.BUSINESS_REJECTED || refusal == Reason.STORAGE_REJECTED;
+    }
+
     public static Flag toFlag(boolean value) {
         return value ? Flag.TRUE : Flag.FALSE;
     }

@@ -110,6 +110,12 @@ public record RowChange(
             case IDENTITY_WITH_ORDERS -> "begin_string and target_comp_id cannot change while it has open orders";
             case IDENTITY_WHILE_LOGGED_ON -> "begin_string and target_comp_id cannot change while it is logged on";
             case FIRM_LETTER_CASE -> "firm differs only in letter case from that of a committed session";
+            case SCOPE_WITH_COPIES ->
+                "it holds copies of reports outside its new scope; first discard them by setting drop_copy to false";
+            case DROP_COPY_LOGGED_ON ->
+                "drop_copy cannot become false until its connection has ended; disable it first";
+            case DROP_COPY_WITH_OWN_REPORTS ->
+                "drop_copy cannot become false until it has received the reports of its own orders";
             case CAPACITY -> "the venue cannot hold more instruments";
             case INVALID, NONE, NULL_VAL, SBE_UNKNOWN -> "its values are invalid";
         };

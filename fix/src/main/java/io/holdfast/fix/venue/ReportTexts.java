@@ -86,7 +86,7 @@ final class ReportTexts {
             case UNKNOWN_ORDER -> "Unknown order";
             case ORDER_NOT_OPEN -> "Order is no longer open";
             case ORDER_REPLACED_LATER -> "A later replace of the order was accepted first";
-            case BUSINESS_REJECTED -> "Refused with a BusinessMessageReject";
+            case BUSINESS_REJECTED, STORAGE_REJECTED -> "Refused with a BusinessMessageReject";
             case ORDER_MISMATCH -> "Symbol(55) or Side(54) differs from the order's";
             case QUANTITY_NOT_ABOVE_FILLED -> "OrderQty(38) must be above CumQty(14)";
             case QUANTITY_LIMIT -> "OrderQty(38) exceeds the session's limit";
