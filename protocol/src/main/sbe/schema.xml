@@ -1058,6 +1058,12 @@
     <field name="fileSize" id="4" type="int64"
            description="0 if this matcher has no file of the day"/>
     <field name="removed" id="5" type="Flag"/>
+    <field name="damaged" id="6" type="Flag" sinceVersion="4"
+           description="The file of this matcher waits for a repair"/>
+    <field name="missing" id="7" type="Flag" sinceVersion="4"
+           description="This matcher has neither the file nor the reports from which to write it"/>
+    <field name="openEpochDay" id="8" type="int32" sinceVersion="4"
+           description="The earliest date of any close that this matcher has not applied"/>
   </sbe:message>
 
   <!-- From an operator or a matcher. The items of the ResultPage are one archive block, or empty if there is no intact one. -->

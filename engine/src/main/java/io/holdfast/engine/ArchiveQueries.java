@@ -25,6 +25,17 @@ public final class ArchiveQueries {
         return stateSource.get().closedDays;
     }
 
+    /** Tells whether reports of the closed day have been reclaimed, so that only its files hold it. */
+    public boolean isReclaimed(int dayNumber) {
+        return getDays().getSealedDay(dayNumber).range().start()
+                < stateSource.get().store.getSegments().getReclaimPosition();
+    }
+
+    /** See {@link DayCloser#getNextCloseTimeNs}. */
+    public long getNextCloseTimeNs() {
+        return stateSource.get().dayCloser.getNextCloseTimeNs();
+    }
+
     /** Tells whether expiries of the last close may still follow. */
     public boolean hasUnreportedExpiries() {
         EngineState state = stateSource.get();

@@ -19,6 +19,9 @@ import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.CloseDayEncoder;
 import io.holdfast.protocol.sbe.CommandOutcome;
 import io.holdfast.protocol.sbe.CommandResultDecoder;
+import io.holdfast.protocol.sbe.NodeState;
+import io.holdfast.protocol.sbe.NodeStatusDecoder;
+import io.holdfast.protocol.sbe.QueryNodeEncoder;
 import io.holdfast.protocol.sbe.RecordLostDecoder;
 import io.holdfast.protocol.sbe.RemoveArchivedDaysEncoder;
 import io.holdfast.protocol.sbe.ReportDecoder;
@@ -29,6 +32,7 @@ import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
+import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -90,17 +94,14 @@ class ArchiveTest {
     @ValueSource(ints = {0, 100, 300})
     void survivesPowerLossDuringWrite(int delayMs) {
         closeDay();
-        cluster.waitUntil(() ->
-                !cluster.getNode(0).getDisk().listFiles(ArchiveFile.DIRECTORY).isEmpty());
+        cluster.waitUntil(() -> !listDayFiles(cluster.getNode(0)).isEmpty());
         cluster.simulator.runFor(delayMs * MILLISECOND_NS);
 
         cluster.getNodes().forEach(SimulatedNode::powerOff);
         cluster.getNodes().forEach(SimulatedNode::start);
 
         waitUntilArchivedEverywhere();
-        assertThat(cluster.getNodes())
-                .allMatch(
-                        node -> node.getDisk().listFiles(ArchiveFile.DIRECTORY).size() == 1);
+        assertThat(cluster.getNodes()).allMatch(node -> listDayFiles(node).size() == 1);
     }
 
     @Test
@@ -138,8 +139,63 @@ class ArchiveTest {
 
         for (int index = 0; index < TestCluster.MATCHER_COUNT; index++) {
             assertThat(cluster.getNode(index).getDisk().listFiles(ArchiveFile.DIRECTORY))
-                    .containsExactly(findFile(index, 1).orElseThrow().getName());
+                    .containsExactly(findFile(index, 1).orElseThrow().getName(), ArchiveFile.OWNER_MARKER_NAME);
         }
+    }
+
+    @Test
+    void showsReplacedDiskAsRecoveringUntilItHasTheReclaimedDay() {
+        expireFirstDay();
+        waitUntilReclaimed();
+        int follower = cluster.waitForFollower();
+        replaceDisk(follower);
+
+        waitUntilShownAsFollower(follower);
+        assertThat(countReports(follower, 0)).isEqualTo(2 * ORDER_COUNT);
+    }
+
+    @Test
+    void showsFollowerAlthoughNoPeerHasTheReclaimedDay() {
+        expireFirstDay();
+        waitUntilReclaimed();
+        String path = findFile(0, 0).orElseThrow().getPath();
+        cluster.getNodes().forEach(node -> node.getDisk().deleteFile(path));
+        int follower = cluster.waitForFollower();
+        replaceDisk(follower);
+
+        waitUntilShownAsFollower(follower);
+        assertThat(findFile(follower, 0)).isEmpty();
+    }
+
+    private void replaceDisk(int index) {
+        int closeCount = operator.getCloseCount(index);
+        cluster.getNode(index).kill();
+        cluster.waitUntil(() -> operator.getCloseCount(index) > closeCount);
+        cluster.getNode(index).getDisk().wipe();
+        cluster.getNode(index).start();
+    }
+
+    private void waitUntilShownAsFollower(int index) {
+        List<DirectBuffer> replies = operator.getMessages(index, NodeStatusDecoder.TEMPLATE_ID);
+        do {
+            replies.clear();
+            operator.sendMessage(index, TestMessages.encodeMessage(new QueryNodeEncoder(), _ -> {}));
+            cluster.simulator.runFor(5 * MILLISECOND_NS);
+        } while (operator.waitForMessage(index, new NodeStatusDecoder(), _ -> true)
+                                .state()
+                        != NodeState.FOLLOWER
+                && cluster.simulator.getNowNs() < 50 * SECOND_NS);
+        assertThat(operator.listMessages(index, NodeStatusDecoder::new)
+                        .getFirst()
+                        .state())
+                .isEqualTo(NodeState.FOLLOWER);
+    }
+
+    /** Includes the unfinished files. */
+    private static List<String> listDayFiles(SimulatedNode node) {
+        return node.getDisk().listFiles(ArchiveFile.DIRECTORY).stream()
+                .filter(name -> !name.equals(ArchiveFile.OWNER_MARKER_NAME))
+                .toList();
     }
 
     private void failArchiveWrites(int index) {

@@ -1,16 +1,16 @@
 package io.holdfast.cli.admin;
 
+import io.holdfast.cli.CommandException;
 import io.holdfast.cli.Output.Row;
 import io.holdfast.cli.Polling;
 import io.holdfast.cli.operator.OperatorClient;
 import io.holdfast.cli.operator.Requests;
 import io.holdfast.cli.records.ClusterArchive;
-import io.holdfast.cli.records.DirectoryArchive;
+import io.holdfast.cli.records.MoveTarget;
 import io.holdfast.config.file.ClusterFile;
+import io.holdfast.consensus.Membership;
 import io.holdfast.engine.archive.ArchiveFile;
-import io.holdfast.platform.DataDirectory;
-import io.holdfast.platform.FileDisk;
-import io.holdfast.platform.FileStatus;
+import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.sbe.CommandOutcome;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -65,24 +65,29 @@ public final class ArchiveCommand {
                 showDefaultValue = CommandLine.Help.Visibility.NEVER)
         private Path directory = Path.of("");
 
+        @Option(names = "--accept-data-loss", description = "Give up the days of which no matcher has a copy.")
+        private boolean acceptsDataLoss;
+
         @Override
         void runCommand(ClusterFile file, OperatorClient client) {
+            if (client.queryNode(client.findLeader()).activeVersion() < ClusterVersion.V4) {
+                // A matcher of an earlier release does not mark its archive directory.
+                throw new CommandException(
+                        CommandException.UNAVAILABLE,
+                        "archive move needs cluster version 4, which begins once every node runs this release");
+            }
+            Membership membership = new Membership(file.config().matchers().size());
             ClusterArchive archive = new ClusterArchive(client);
-            List<ArchiveFile> files = archive.waitForFiles(days -> days.stream()
-                    .filter(day -> !day.isRemoved())
-                    .takeWhile(day -> !day.file().date().isAfter(lastDate))
+            List<ArchiveFile> files = archive.waitForFiles(days -> selectDays(days).stream()
+                    .filter(day -> !(acceptsDataLoss && day.isLost(membership)))
                     .toList());
-            if (!files.isEmpty()) {
-                if (FileStatus.isPresent(
-                        directory.toAbsolutePath().normalize().resolveSibling(DataDirectory.IDENTITY_FILE))) {
-                    throw new IllegalArgumentException("--to " + directory + " lies in a node's data directory");
-                }
-                try (FileDisk disk = new FileDisk(directory)) {
-                    DirectoryArchive.copyDays(archive, files, disk, ArchiveFile::getName, _ -> {});
-                    disk.syncDirectory("");
-                }
-                DirectBuffer command =
-                        Requests.encodeRemoveArchivedDays(files.getLast().day().dayNumber() + 1);
+            List<ClusterArchive.Day> movedDays =
+                    selectDays(archive.getLastListing().days());
+            new MoveTarget(directory)
+                    .storeDays(archive, files, archive.getLastListing().toCatalog());
+            if (!movedDays.isEmpty()) {
+                DirectBuffer command = Requests.encodeRemoveArchivedDays(
+                        movedDays.getLast().file().day().dayNumber() + 1);
                 // A day that has just closed has one file a moment before a majority has it.
                 CommandOutcome outcome = Polling.pollUntil(
                         () -> client.commitCommands(List.of(command)).getFirst(),
@@ -93,6 +98,13 @@ public final class ArchiveCommand {
             output.printResult(
                     "Moved " + files.size() + " days to " + directory + ".",
                     new Row().addValue("day_count", files.size()));
+        }
+
+        private List<ClusterArchive.Day> selectDays(List<ClusterArchive.Day> days) {
+            return days.stream()
+                    .filter(day -> !day.isRemoved())
+                    .takeWhile(day -> !day.file().date().isAfter(lastDate))
+                    .toList();
         }
     }
 }

@@ -87,10 +87,7 @@ public final class BackupCommands {
                 try (FileDisk disk = new FileDisk(directory)) {
                     BackupDirectory.requireEmpty(disk, directory);
                     BackupDownload download = new BackupDownload(client, matcher, disk, (long) rateMib << 20);
-                    printManifest(
-                            output,
-                            "Copied and verified",
-                            download.writeBackup(file.config().clusterId(), directory));
+                    printManifest(output, "Copied and verified", download.writeBackup(file.config(), directory));
                 } catch (IOException e) {
                     throw new UncheckedIOException("cannot write the backup in " + directory + ": " + e, e);
                 }

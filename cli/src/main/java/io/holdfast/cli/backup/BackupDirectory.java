@@ -3,7 +3,9 @@ package io.holdfast.cli.backup;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.holdfast.cli.CommandException;
+import io.holdfast.cli.records.DayCatalog;
 import io.holdfast.config.Fingerprints;
+import io.holdfast.engine.archive.ArchiveFile;
 import io.holdfast.platform.Disk;
 import io.holdfast.platform.DiskFile;
 import io.holdfast.platform.FileStatus;
@@ -24,6 +26,9 @@ import java.util.regex.Pattern;
 
 /** The files of one backup, at the paths that they have in a data directory. The list of checksums is written last. */
 final class BackupDirectory {
+    /** It is not restored, and a backup of an earlier release has none. */
+    static final String CATALOG_PATH = ArchiveFile.DIRECTORY + "/" + DayCatalog.FILE_NAME;
+
     /** In the format of {@code sha256sum}. */
     private static final String CHECKSUMS_FILE = "SHA256SUMS";
 
@@ -62,6 +67,9 @@ final class BackupDirectory {
         BackupManifest manifest = BackupManifest.readFile(directory.resolve(BackupManifest.FILE_NAME));
         for (String path : manifest.listPaths()) {
             verifyFile(directory, path, checksums);
+        }
+        if (checksums.containsKey(CATALOG_PATH)) {
+            verifyFile(directory, CATALOG_PATH, checksums);
         }
         return manifest;
     }

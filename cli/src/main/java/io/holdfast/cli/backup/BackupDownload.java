@@ -6,11 +6,14 @@ import io.holdfast.cli.operator.OperatorClient;
 import io.holdfast.cli.operator.Requests;
 import io.holdfast.cli.records.ClusterArchive;
 import io.holdfast.cli.records.DirectoryArchive;
+import io.holdfast.config.ClusterConfig;
 import io.holdfast.config.Fingerprints;
+import io.holdfast.consensus.Membership;
 import io.holdfast.consensus.storage.Snapshot;
 import io.holdfast.engine.EngineConfig;
 import io.holdfast.engine.SnapshotVerifier;
 import io.holdfast.engine.archive.ArchiveFile;
+import io.holdfast.engine.archive.DayId;
 import io.holdfast.platform.AlignedBuffer;
 import io.holdfast.platform.Disk;
 import io.holdfast.platform.DiskFile;
@@ -21,6 +24,7 @@ import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
@@ -28,6 +32,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.agrona.DirectBuffer;
 
 /** Copies a new snapshot of one matcher and the archive, at a limited rate, and verifies every record of the copy. */
@@ -56,7 +61,10 @@ final class BackupDownload {
     }
 
     /** {@code directory} is that of the disk. */
-    BackupManifest writeBackup(String clusterId, Path directory) throws IOException {
+    BackupManifest writeBackup(ClusterConfig config, Path directory) throws IOException {
+        ClusterArchive archive = new ClusterArchive(client);
+        // The snapshot is taken later, so it needs none of the days that are removed here.
+        List<ClusterArchive.Day> earlierDays = archive.listDaysOf(matcher);
         client.sendCommand(matcher, Requests.createStartBackup(), "the backup of " + matcher);
         Snapshot snapshot = downloadSnapshot();
         Map<String, String> checksumsByPath = new HashMap<>();
@@ -64,21 +72,56 @@ final class BackupDownload {
             verifyExtent(extent);
             checksumsByPath.put(extent.path(), Objects.requireNonNull(checksums.get(extent)));
         }
-        ClusterArchive archive = new ClusterArchive(client);
-        // A restored state seals the later days again, with other content.
-        List<ArchiveFile> files = archive.waitForFiles(days -> days.stream()
-                .filter(day -> !day.isRemoved()
-                        && day.file().day().sealTimeNs() > 0
-                        && day.file().day().sealTimeNs() <= snapshot.timestampNs())
-                .toList());
+        Membership membership = new Membership(config.matchers().size());
+        List<ArchiveFile> files =
+                archive.waitForFiles(days -> selectDays(earlierDays, days, snapshot.timestampNs()).stream()
+                        .filter(day -> !day.isLost(membership))
+                        .toList());
+        archive.getLastListing().days().stream()
+                .filter(day -> day.isLost(membership))
+                .forEach(day -> printLoss(day.file().getPath()));
         DirectoryArchive.copyDays(archive, files, disk, ArchiveFile::getPath, this::limitRate);
         List<String> archivePaths = files.stream().map(ArchiveFile::getPath).toList();
-        for (String path : archivePaths) {
+        archive.getLastListing().toCatalog().writeFile(disk, BackupDirectory.CATALOG_PATH);
+        for (String path : Stream.concat(archivePaths.stream(), Stream.of(BackupDirectory.CATALOG_PATH))
+                .toList()) {
             checksumsByPath.put(path, BackupDirectory.computeChecksum(directory.resolve(path)));
         }
-        BackupManifest manifest = BackupManifest.ofSnapshot(clusterId, snapshot, archivePaths);
+        BackupManifest manifest = BackupManifest.ofSnapshot(config.clusterId(), snapshot, archivePaths);
         new BackupDirectory(directory).finishBackup(disk, manifest, checksumsByPath);
         return manifest;
+    }
+
+    /** Returns those of {@code days} that a snapshot may need, which was taken after {@code earlierDays} were listed. */
+    static List<ClusterArchive.Day> selectDays(
+            List<ClusterArchive.Day> earlierDays, List<ClusterArchive.Day> days, long snapshotTimeNs) {
+        long removedCount =
+                earlierDays.stream().filter(ClusterArchive.Day::isRemoved).count();
+        long sealedCount = earlierDays.stream()
+                .filter(day -> day.file().day().sealTimeNs() > 0)
+                .count();
+        List<ClusterArchive.Day> neededDays = new ArrayList<>();
+        for (ClusterArchive.Day day : days) {
+            DayId id = day.file().day();
+            // A restored state seals the later days again, with other content.
+            boolean isSealed =
+                    id.dayNumber() < sealedCount || (id.sealTimeNs() > 0 && id.sealTimeNs() <= snapshotTimeNs);
+            if (isSealed && id.dayNumber() >= removedCount) {
+                neededDays.add(day);
+            }
+        }
+        if (neededDays.stream().anyMatch(ClusterArchive.Day::isRemoved)) {
+            throw new CommandException("'archive move' has removed days that this backup needs; repeat the backup");
+        }
+        if (neededDays.size() < sealedCount - removedCount) {
+            throw new CommandException(
+                    CommandException.UNAVAILABLE, "no reachable matcher lists every day that this backup needs");
+        }
+        return neededDays;
+    }
+
+    private static void printLoss(String subject) {
+        System.err.println("holdfast: the backup lacks " + subject + ", which every matcher has lost");
     }
 
     private Snapshot downloadSnapshot() {

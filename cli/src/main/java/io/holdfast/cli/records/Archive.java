@@ -10,9 +10,7 @@ import io.holdfast.protocol.sbe.ArchivedSessionDecoder;
 import io.holdfast.protocol.sbe.RecordLostDecoder;
 import java.time.LocalDate;
 import java.util.List;
-import java.util.NavigableSet;
 import java.util.Optional;
-import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.agrona.collections.MutableBoolean;
 
@@ -23,17 +21,8 @@ public interface Archive {
 
     ArchiveBlock readBlock(ArchiveFile file, BlockAddress address);
 
-    /** Refuses a {@code date} before the first or after the last of {@code files}. */
-    static void requireDateInRange(LocalDate date, List<ArchiveFile> files) {
-        NavigableSet<LocalDate> dates = new TreeSet<>();
-        files.forEach(file -> dates.add(file.date()));
-        if (dates.floor(date) == null || dates.ceiling(date) == null) {
-            throw new CommandException(
-                    CommandException.REFUSED,
-                    "there is no closed day on " + date + "; the archive "
-                            + (dates.isEmpty() ? "is empty" : "reaches from " + dates.first() + " to " + dates.last()));
-        }
-    }
+    /** Fails a command, after its output, unless {@code date} is proven to have no other day than {@link #findDays} returned. */
+    void requireWholeDate(LocalDate date);
 
     /** Fails a command, after its output, if {@link #readDay} has returned false. */
     static void requireComplete(boolean isComplete, LocalDate date) {

@@ -3,6 +3,8 @@ package io.holdfast.cli.records;
 import io.holdfast.cli.operator.ClientOptions;
 import io.holdfast.cli.operator.OperatorClient;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
@@ -27,11 +29,17 @@ final class ArchiveOptions {
         if (directory == null) {
             useClient(client -> action.accept(new ClusterArchive(client)));
         } else {
-            action.accept(new DirectoryArchive(directory));
+            action.accept(new DirectoryArchive(directory, this::fetchCatalog));
         }
     }
 
     void useClient(Consumer<OperatorClient> action) {
         clientOptions.runWithClient((_, client) -> action.accept(client));
+    }
+
+    private DayCatalog fetchCatalog() {
+        List<DayCatalog> result = new ArrayList<>();
+        useClient(client -> result.add(new ClusterArchive(client).fetchListing().toCurrentCatalog()));
+        return result.getFirst();
     }
 }

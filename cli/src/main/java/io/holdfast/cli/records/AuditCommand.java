@@ -81,6 +81,7 @@ public final class AuditCommand implements Runnable {
         History history = consumer -> days.forEach(day -> day.readMessages(consumer));
         printMessages(history, /* needsFirstPass= */ true);
         Archive.requireComplete(days.stream().allMatch(ArchivedHistory::isComplete), archivedDate);
+        archive.requireWholeDate(archivedDate);
     }
 
     private void printMessages(History history, boolean needsFirstPass) {

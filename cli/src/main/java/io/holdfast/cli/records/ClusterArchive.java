@@ -5,6 +5,7 @@ import io.holdfast.cli.Polling;
 import io.holdfast.cli.operator.ClusterStatus;
 import io.holdfast.cli.operator.NodeStatus;
 import io.holdfast.cli.operator.OperatorClient;
+import io.holdfast.consensus.Membership;
 import io.holdfast.engine.archive.ArchiveBlock;
 import io.holdfast.engine.archive.ArchiveFile;
 import io.holdfast.engine.archive.BlockAddress;
@@ -25,7 +26,6 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
-import org.agrona.DirectBuffer;
 
 /** Reads each block from any matcher that has an intact copy, from a follower if possible. It needs no leader. */
 public final class ClusterArchive implements Archive {
@@ -35,36 +35,113 @@ public final class ClusterArchive implements Archive {
     private static final Duration LEADER_TIMEOUT = Duration.ofSeconds(10);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
 
-    /** A closed day, and the matchers that have its file. */
-    public record Day(ArchiveFile file, boolean isRemoved, List<NodeId> holders) {
-        static Day decodeMessage(NodeId matcher, DirectBuffer item) {
-            ClosedDayInfoDecoder info =
-                    new ClosedDayInfoDecoder().wrapAndApplyHeader(item, 0, new MessageHeaderDecoder());
+    /** Outlasts an election, during which no matcher can prove that it knows every close. */
+    private static final Duration ELECTION_TIMEOUT = Duration.ofSeconds(2);
+
+    /**
+     * A closed day.
+     *
+     * @param holders the matchers that have its file
+     * @param damagedSet the member set of the holders whose file waits for a repair
+     * @param missingSet the member set of the matchers that can get the file only from a peer
+     */
+    public record Day(ArchiveFile file, boolean isRemoved, List<NodeId> holders, int damagedSet, int missingSet) {
+        static Day decodeMessage(NodeId matcher, ClosedDayInfoDecoder info) {
             DayId id = new DayId(info.dayNumber(), info.sealTimeNs());
             return new Day(
                     new ArchiveFile(id, LocalDate.ofEpochDay(info.epochDay()), info.fileSize()),
                     info.removed() == Flag.TRUE,
-                    info.fileSize() > 0 ? List.of(matcher) : List.of());
+                    info.fileSize() > 0 ? List.of(matcher) : List.of(),
+                    info.damaged() == Flag.TRUE ? Membership.toSet(matcher.index()) : 0,
+                    info.missing() == Flag.TRUE ? Membership.toSet(matcher.index()) : 0);
         }
 
+        /** Tells whether every matcher has said that it neither has the file nor can write it. */
+        public boolean isLost(Membership membership) {
+            return !isRemoved && membership.getComplement(missingSet) == 0;
+        }
+
+        /** Ignores {@code other} if it is a day of an abandoned history that had the same number. */
         Day mergeWith(Day other) {
+            if (file.day().sealTimeNs() != 0 && !file.day().equals(other.file.day())) {
+                return this;
+            }
             return new Day(
-                    holders.isEmpty() && other.file.day().sealTimeNs() != 0 ? other.file : file,
+                    holders.isEmpty() ? other.file : file,
                     isRemoved || other.isRemoved,
-                    Stream.concat(holders.stream(), other.holders.stream()).toList());
+                    Stream.concat(holders.stream(), other.holders.stream()).toList(),
+                    damagedSet | other.damagedSet,
+                    missingSet | other.missingSet);
+        }
+
+        /** Tells whether the day has a copy, but none on a majority without {@code matcher}. */
+        boolean needsMatcher(Membership membership, NodeId matcher) {
+            int holderSet = holders.stream()
+                    .mapToInt(holder -> Membership.toSet(holder.index()))
+                    .sum();
+            // If every copy is damaged, no repair may ever end, and each is still worth keeping.
+            int countedSet = holderSet == damagedSet ? holderSet : holderSet & ~damagedSet;
+            return !isRemoved
+                    && countedSet != 0
+                    && !membership.isQuorum(countedSet & ~Membership.toSet(matcher.index()));
+        }
+    }
+
+    /**
+     * What the reachable matchers knew at one time.
+     *
+     * @param openDate see {@link DayCatalog}
+     * @param hasLeader whether a leader, which knows every close so far, was among them
+     */
+    public record Listing(List<Day> days, LocalDate openDate, boolean hasLeader) {
+        /** Returns a catalog that stays true, and so may be stored. */
+        public DayCatalog toCatalog() {
+            return new DayCatalog(days.stream().map(Day::file).toList(), openDate);
+        }
+
+        /** Returns a catalog that is true until the next close. */
+        DayCatalog toCurrentCatalog() {
+            return new DayCatalog(toCatalog().days(), hasLeader ? LocalDate.MAX : openDate);
         }
     }
 
     private final OperatorClient client;
     private final List<NodeId> matchers = new ArrayList<>();
     private Instant leaderSeenTime = Instant.now();
+    private Listing lastListing = new Listing(List.of(), LocalDate.EPOCH, /* hasLeader= */ false);
 
     public ClusterArchive(OperatorClient client) {
         this.client = client;
     }
 
-    /** Merges what the reachable matchers know. */
     public List<Day> listDays() {
+        return fetchListing().days();
+    }
+
+    /** Returns the listing from which {@link #waitForFiles} took its result. */
+    public Listing getLastListing() {
+        return lastListing;
+    }
+
+    /** Names a day that would be left on less than a majority if {@code matcher} lost its disk. */
+    public Optional<String> findStopObstacle(Membership membership, NodeId matcher) {
+        return listDays().stream()
+                .filter(day -> day.needsMatcher(membership, matcher))
+                .findFirst()
+                .map(day -> "only " + day.holders + " have archived " + day.file.date()
+                        + (day.damagedSet == 0 ? "" : ", with damage on " + Membership.formatSet(day.damagedSet))
+                        + "; see 'holdfast archive list'");
+    }
+
+    /** Returns the days in the state of {@code matcher} alone. */
+    public List<Day> listDaysOf(NodeId matcher) {
+        return streamInfos(matcher)
+                .map(info -> Day.decodeMessage(matcher, info))
+                .toList();
+    }
+
+    /** Merges what the reachable matchers know. */
+    Listing fetchListing() {
         ClusterStatus status = client.queryMatchers();
         if (status.findLeader().isPresent()) {
             leaderSeenTime = Instant.now();
@@ -72,11 +149,19 @@ public final class ClusterArchive implements Archive {
         matchers.clear();
         Map<Integer, Day> days = new TreeMap<>();
         String failure = status.describeProblems();
+        long openEpochDay = 0;
+        boolean hasLeader = false;
         for (NodeStatus matcher : status.listMatchersForReading()) {
             try {
-                client.listClosedDays(matcher.node())
-                        .map(item -> Day.decodeMessage(matcher.node(), item))
-                        .forEach(day -> days.merge(day.file.day().dayNumber(), day, Day::mergeWith));
+                for (ClosedDayInfoDecoder info : streamInfos(matcher.node()).toList()) {
+                    // Only recovering matchers follow the leader. A file that it does not list is of an abandoned
+                    // history.
+                    if (!hasLeader || days.containsKey(info.dayNumber())) {
+                        days.merge(info.dayNumber(), Day.decodeMessage(matcher.node(), info), Day::mergeWith);
+                    }
+                    openEpochDay = Math.max(openEpochDay, info.openEpochDay());
+                }
+                hasLeader |= status.findLeader().filter(matcher::equals).isPresent();
                 matchers.add(matcher.node());
             } catch (CommandException e) {
                 failure = e.getMessage();
@@ -92,13 +177,27 @@ public final class ClusterArchive implements Archive {
             throw new CommandException(
                     CommandException.REFUSED, "the archive starts with cluster version 3, which is not yet active");
         }
-        return List.copyOf(days.values());
+        lastListing = new Listing(List.copyOf(days.values()), LocalDate.ofEpochDay(openEpochDay), hasLeader);
+        return lastListing;
     }
 
     /** Waits for a day that is still being archived. */
     @Override
     public List<ArchiveFile> findDays(LocalDate date) {
-        return waitForFiles(days -> selectDays(days, date));
+        return Polling.pollUntil(
+                () -> waitForFiles(_ -> selectDays(lastListing, date)),
+                _ -> lastListing.toCurrentCatalog().coversDate(date),
+                ELECTION_TIMEOUT);
+    }
+
+    @Override
+    public void requireWholeDate(LocalDate date) {
+        if (!lastListing.toCurrentCatalog().coversDate(date)) {
+            throw new CommandException(
+                    CommandException.UNAVAILABLE,
+                    "the output may be incomplete: there is no leader, and " + matchers + " may have missed a close on "
+                            + date);
+        }
     }
 
     /** Returns the days that {@code selector} takes from {@link #listDays}, once a matcher has the file of each. */
@@ -108,6 +207,13 @@ public final class ClusterArchive implements Archive {
             List<Day> days = selector.apply(listDays());
             if (days.stream().noneMatch(day -> day.holders.isEmpty())) {
                 return days.stream().map(Day::file).toList();
+            }
+            for (Day day : days) {
+                if (day.holders.isEmpty() && day.missingSet != 0) {
+                    throw new CommandException(
+                            CommandException.UNAVAILABLE,
+                            "no reachable matcher has " + day.file.getPath() + ", whose reports are reclaimed");
+                }
             }
             if (Instant.now().isAfter(deadline) || Instant.now().isAfter(leaderSeenTime.plus(LEADER_TIMEOUT))) {
                 throw new CommandException(
@@ -141,10 +247,15 @@ public final class ClusterArchive implements Archive {
                 "cannot read block " + address.index() + " of " + file.getPath() + ": " + String.join("; ", failures));
     }
 
-    private static List<Day> selectDays(List<Day> allDays, LocalDate date) {
-        Archive.requireDateInRange(date, allDays.stream().map(Day::file).toList());
+    private Stream<ClosedDayInfoDecoder> streamInfos(NodeId matcher) {
+        return client.listClosedDays(matcher)
+                .map(item -> new ClosedDayInfoDecoder().wrapAndApplyHeader(item, 0, new MessageHeaderDecoder()));
+    }
+
+    private static List<Day> selectDays(Listing listing, LocalDate date) {
+        List<ArchiveFile> files = listing.toCatalog().selectDays(date);
         List<Day> days =
-                allDays.stream().filter(day -> day.file.date().equals(date)).toList();
+                listing.days.stream().filter(day -> files.contains(day.file)).toList();
         if (days.stream().anyMatch(Day::isRemoved)) {
             throw new CommandException(
                     CommandException.REFUSED,

@@ -21,32 +21,51 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** Archive files in a directory of this machine, which may be read-only. */
 public final class DirectoryArchive implements Archive {
     private final Path directory;
+    private final List<ArchiveFile> files;
+    private final DayCatalog catalog;
     private final BlockFinder finder = new BlockFinder();
+    private final Supplier<DayCatalog> clusterCatalog;
 
-    public DirectoryArchive(Path directory) {
+    /** {@code clusterCatalog} is called only for a date whose completeness the directory cannot prove. */
+    DirectoryArchive(Path directory, Supplier<DayCatalog> clusterCatalog) {
         this.directory = directory;
+        this.clusterCatalog = clusterCatalog;
+        if (!FileStatus.isDirectory(directory)) {
+            throw new IllegalArgumentException("--archive " + directory + " is not a directory");
+        }
+        files = listFiles(directory);
+        catalog = DayCatalog.readFile(directory).withFiles(files);
     }
 
     @Override
     public List<ArchiveFile> findDays(LocalDate date) {
-        List<ArchiveFile> files = listFiles();
-        Archive.requireDateInRange(date, files);
-        for (int index = 1; index < files.size(); index++) {
-            ArchiveFile previous = files.get(index - 1);
-            ArchiveFile next = files.get(index);
-            boolean isAroundDate =
-                    !previous.date().isAfter(date) && !next.date().isBefore(date);
-            if (isAroundDate && next.day().dayNumber() != previous.day().dayNumber() + 1) {
-                throw new CommandException(directory + " lacks a day or repeats one: " + next.getName() + " follows "
-                        + previous.getName());
-            }
+        return selectFiles(catalog, date);
+    }
+
+    @Override
+    public void requireWholeDate(LocalDate date) {
+        if (catalog.coversDate(date)) {
+            return;
         }
-        return files.stream().filter(file -> file.date().equals(date)).toList();
+        DayCatalog current;
+        try {
+            current = clusterCatalog.get();
+        } catch (RuntimeException e) {
+            throw createProofFailure(date, String.valueOf(e.getMessage()));
+        }
+        if (!findDays(date).stream().map(ArchiveFile::day).allMatch(current::hasDay)) {
+            throw createProofFailure(date, "it has another history");
+        }
+        selectFiles(current.withFiles(files), date);
+        if (!current.coversDate(date)) {
+            throw createProofFailure(date, "it has no leader");
+        }
     }
 
     @Override
@@ -86,10 +105,26 @@ public final class DirectoryArchive implements Archive {
         }
     }
 
-    private List<ArchiveFile> listFiles() {
-        if (!FileStatus.isDirectory(directory)) {
-            throw new IllegalArgumentException("--archive " + directory + " is not a directory");
+    private List<ArchiveFile> selectFiles(DayCatalog source, LocalDate date) {
+        List<ArchiveFile> days = source.selectDays(date);
+        for (ArchiveFile day : days) {
+            if (!files.contains(day)) {
+                throw new CommandException(
+                        CommandException.REFUSED,
+                        directory + " lacks day " + day.day().dayNumber() + ", which closed on " + date);
+            }
         }
+        return days;
+    }
+
+    private CommandException createProofFailure(LocalDate date, String cause) {
+        return new CommandException(
+                CommandException.UNAVAILABLE,
+                "the output may be incomplete: " + date + " may have a close that " + directory
+                        + " lacks, and the cluster cannot rule that out: " + cause);
+    }
+
+    static List<ArchiveFile> listFiles(Path directory) {
         try (Stream<Path> paths = Files.list(directory)) {
             return paths.flatMap(
                             path -> ArchiveFile.parseName(path.getFileName().toString()).stream())

@@ -48,11 +48,15 @@ public final class ExportCommand implements Runnable {
             List<ArchiveFile> files = archive.findDays(date);
             RowWriter writer = new RowWriter(format, ReportRows.listExportColumns(), System.out);
             boolean isComplete = true;
-            for (ArchiveFile file : files) {
-                isComplete &= exportDay(archive, file, writer);
+            try {
+                for (ArchiveFile file : files) {
+                    isComplete &= exportDay(archive, file, writer);
+                }
+            } finally {
+                writer.finishOutput();
             }
-            writer.finishOutput();
             Archive.requireComplete(isComplete, date);
+            archive.requireWholeDate(date);
         });
     }
 

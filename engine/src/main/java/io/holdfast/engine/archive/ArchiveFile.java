@@ -11,6 +11,9 @@ public record ArchiveFile(DayId day, LocalDate date, long size) {
     /** In a matcher's data directory. */
     public static final String DIRECTORY = "archive";
 
+    /** An empty file by which a command recognizes a matcher's {@link #DIRECTORY} under any path. */
+    public static final String OWNER_MARKER_NAME = "OWNED-BY-MATCHER";
+
     private static final Pattern NAME_PATTERN = Pattern.compile("(\\d{4}-\\d\\d-\\d\\d)-(\\d{6,9})-(\\d{1,19})\\.day");
 
     public static Optional<ArchiveFile> parseName(String name) {

@@ -73,9 +73,13 @@ public final class ClosedDays {
         return new DayId(dayNumber, days.getValue(dayNumber, DAY_SEAL_TIME_NS));
     }
 
-    /** Returns the trading date. A close at midnight belongs to the date that it ends. */
+    /** A close at midnight belongs to the date that it ends. */
+    public static LocalDate toTradingDate(long closeTimeNs, ZoneId timeZone) {
+        return LocalDate.ofInstant(Instant.EPOCH.plusNanos(closeTimeNs - 1), timeZone);
+    }
+
     public LocalDate getDate(int dayNumber, ZoneId timeZone) {
-        return LocalDate.ofInstant(Instant.EPOCH.plusNanos(days.getValue(dayNumber, DAY_CLOSE_TIME_NS) - 1), timeZone);
+        return toTradingDate(days.getValue(dayNumber, DAY_CLOSE_TIME_NS), timeZone);
     }
 
     public SealedDay getSealedDay(int dayNumber) {

@@ -70,6 +70,7 @@ final class ArchiveDirectory {
                 ArchiveFile.parseName(name).ifPresent(file -> found.add(readSize(file)));
             }
             if (!found.isEmpty()) {
+                createOwnerMarker();
                 disk.syncDirectory(ArchiveFile.DIRECTORY);
             }
         };
@@ -99,6 +100,9 @@ final class ArchiveDirectory {
     void writeBlock(ArchiveFile file, BlockAddress address, ArchiveBlock block, Completion completion) {
         long size = address.skipBlock(block).expectedOffset();
         Runnable write = () -> {
+            if (address.index() == 0) {
+                createOwnerMarker();
+            }
             String temporaryPath = file.getPath() + TEMPORARY_SUFFIX;
             try (DiskFile temporary = disk.openDirectFile(temporaryPath)) {
                 if (temporary.getSize() < address.expectedOffset()) {
@@ -134,6 +138,11 @@ final class ArchiveDirectory {
     private void addFiles(List<ArchiveFile> completeFiles) {
         completeFiles.forEach(file -> files.put(file.day(), file));
         failure = null;
+    }
+
+    private void createOwnerMarker() {
+        disk.openFile(ArchiveFile.DIRECTORY + "/" + ArchiveFile.OWNER_MARKER_NAME)
+                .close();
     }
 
     private ArchiveFile readSize(ArchiveFile file) {

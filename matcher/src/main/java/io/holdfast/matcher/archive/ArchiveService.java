@@ -17,6 +17,7 @@ import io.holdfast.platform.link.LinkHandler;
 import io.holdfast.protocol.sbe.ArchiveProgressDecoder;
 import io.holdfast.protocol.sbe.ReadArchiveBlockDecoder;
 import io.holdfast.protocol.sbe.ResultPageDecoder;
+import java.time.LocalDate;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.List;
@@ -33,8 +34,8 @@ public final class ArchiveService {
     /** What is assumed of a day that is not yet compressed. journal/archive.md has the measured ratio. */
     private static final int ASSUMED_COMPRESSION_RATIO = 3;
 
-    /** A closed day, with the size of this matcher's file. */
-    public record DayInfo(ArchiveFile file, boolean isRemoved) {}
+    /** A closed day, with the size of this matcher's file. The flags are those of ClosedDayInfo. */
+    public record DayInfo(ArchiveFile file, boolean isRemoved, boolean isDamaged, boolean isMissing) {}
 
     private final Engine engine;
     private final Replica replica;
@@ -90,7 +91,12 @@ public final class ArchiveService {
 
     public @Nullable String findNote() {
         String failure = directory.getFailure();
-        return failure == null ? writer.findWaitReason() : "the archive cannot be updated: " + failure;
+        if (failure != null) {
+            return "the archive cannot be updated: " + failure;
+        }
+        return replica.isServing() && isFetchingDays()
+                ? "archived days are being copied from the other matchers"
+                : writer.findWaitReason();
     }
 
     /** Lists the days from {@code firstDayNumber} on. A recovering replica may have files of days that it has not replayed. */
@@ -108,7 +114,26 @@ public final class ArchiveService {
                                 .mapToObj(days::getDayId)
                                 .map(this::describeFile),
                         laterFiles)
-                .map(file -> new DayInfo(file, file.day().dayNumber() < days.getRemovedCount()));
+                .map(file -> new DayInfo(
+                        file,
+                        file.day().dayNumber() < days.getRemovedCount(),
+                        file.size() > 0 && writer.hasJob(file.day()),
+                        isListed && isMissing(file.day())));
+    }
+
+    /** Returns the earliest date of any close that this matcher has not applied. */
+    public LocalDate getOpenDate() {
+        return ClosedDays.toTradingDate(
+                Math.min(replica.getLastEntryTimeNs(), engine.getArchive().getNextCloseTimeNs()), timeZone);
+    }
+
+    /** Tells whether a day that only peers hold is still to be copied. A day whose copying is blocked does not count. */
+    public boolean isFetchingDays() {
+        ClosedDays days = engine.getArchive().getDays();
+        return directory.getFailure() == null
+                && IntStream.range(days.getRemovedCount(), days.getArchivedCount())
+                        .mapToObj(days::getDayId)
+                        .anyMatch(day -> isMissing(day) && !writer.isBlockMissing(day));
     }
 
     /** Returns false, and does nothing, while too many reads are pending. */
@@ -143,6 +168,10 @@ public final class ArchiveService {
             writer.doWork(nowNs);
             scrubber.doWork(nowNs);
         }
+    }
+
+    private boolean isMissing(DayId day) {
+        return !directory.getFiles().containsKey(day) && engine.getArchive().isReclaimed(day.dayNumber());
     }
 
     private void listFiles() {

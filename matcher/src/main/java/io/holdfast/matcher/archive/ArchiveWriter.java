@@ -59,6 +59,16 @@ final class ArchiveWriter {
         }
     }
 
+    boolean hasJob(DayId day) {
+        return jobs.containsKey(day);
+    }
+
+    /** Tells whether no source had the next block of {@code day} at the last attempt. */
+    boolean isBlockMissing(DayId day) {
+        Job job = jobs.get(day);
+        return job != null && job.isBlockMissing;
+    }
+
     /** Names a file that waits for a block, or returns null. */
     @Nullable
     String findWaitReason() {

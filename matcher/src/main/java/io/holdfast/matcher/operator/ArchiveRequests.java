@@ -42,7 +42,10 @@ final class ArchiveRequests {
                     .sealTimeNs(file.day().sealTimeNs())
                     .epochDay((int) file.date().toEpochDay())
                     .fileSize(file.size())
-                    .removed(Messages.toFlag(day.isRemoved()));
+                    .removed(Messages.toFlag(day.isRemoved()))
+                    .damaged(Messages.toFlag(day.isDamaged()))
+                    .missing(Messages.toFlag(day.isMissing()))
+                    .openEpochDay((int) archive.getOpenDate().toEpochDay());
             page.addItem(item, item.capacity());
         }
         page.sendPage(

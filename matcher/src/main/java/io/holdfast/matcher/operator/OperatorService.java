@@ -110,6 +110,7 @@ public final class OperatorService implements LinkHandler {
         listings = new Listings(engine, replica::isServing);
         staleListings = new Listings(engine, replica::hasState);
         archiveRequests = new ArchiveRequests(archive);
+        status.addRecoveryCondition(archive::isFetchingDays);
         backupRequests = new BackupRequests(environment, replica, log);
     }
 

@@ -9,11 +9,13 @@ import io.holdfast.matcher.channel.LogStatus;
 import io.holdfast.matcher.replica.Replica;
 import io.holdfast.platform.link.Link;
 import io.holdfast.protocol.sbe.MessageHeaderEncoder;
+import io.holdfast.protocol.sbe.NodeState;
 import io.holdfast.protocol.sbe.NodeStatusEncoder;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import org.agrona.ExpandableArrayBuffer;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +35,7 @@ public final class StatusReporter {
     private final MessageHeaderEncoder header = new MessageHeaderEncoder();
     private final NodeStatusEncoder status = new NodeStatusEncoder();
     private final List<NoteSource> noteSources = new ArrayList<>();
+    private final List<BooleanSupplier> recoveryConditions = new ArrayList<>();
     private final Engine engine;
     private final Replica replica;
     private final LogProxy log;
@@ -51,6 +54,11 @@ public final class StatusReporter {
         noteSources.add(source);
     }
 
+    /** A follower is shown as recovering while {@code isRecovering} holds, although it already votes. */
+    public void addRecoveryCondition(BooleanSupplier isRecovering) {
+        recoveryConditions.add(isRecovering);
+    }
+
     /** The fields that only a gateway has keep their initial zeros. */
     void sendStatus(Link link) {
         byte[] note = noteSources.stream()
@@ -60,7 +68,7 @@ public final class StatusReporter {
                 .getBytes(UTF_8);
         LogStatus logStatus = log.getStatus();
         status.wrapAndApplyHeader(buffer, 0, header)
-                .state(replica.getState())
+                .state(getShownState())
                 .term(replica.getTerm())
                 .leaderIndex(logStatus.leaderIndex())
                 .commitIndex(logStatus.commitIndex())
@@ -74,6 +82,13 @@ public final class StatusReporter {
                 .healthyMatchers((short) logStatus.healthySet())
                 .putNote(note, 0, note.length);
         OperatorReplies.sendReply(link, buffer, status.limit());
+    }
+
+    private NodeState getShownState() {
+        return replica.getState() == NodeState.FOLLOWER
+                        && recoveryConditions.stream().anyMatch(BooleanSupplier::getAsBoolean)
+                ? NodeState.RECOVERING
+                : replica.getState();
     }
 
     private @Nullable String describeAbsentSessions() {

@@ -78,11 +78,14 @@ class RecordsTest {
                         .contains("150=0"));
         cluster.getNodes().killNode(NodeId.ofMatcher(1));
         cluster.getNodes().killNode(NodeId.ofMatcher(2));
+        TestCluster.waitUntil(
+                "there is no leader",
+                () -> cluster.getNodes().getStatus().findLeader().isEmpty());
 
         checkTrades(date, session, reports);
-        checkAudit(runCommand(cluster, "audit", session.senderCompId(), "--date", date), reports);
-        checkAudit(runCommand(cluster, "audit", "COPY", "--date", date), copies);
-        String orders = runCommand(cluster, "export", "orders", "--date", date).assertExitCode(0);
+        checkAudit(runWithoutLeader("audit", session.senderCompId(), "--date", date), reports);
+        checkAudit(runWithoutLeader("audit", "COPY", "--date", date), copies);
+        String orders = runWithoutLeader("export", "orders", "--date", date).assertExitCode(0);
         assertThat(orders.lines().filter(line -> line.contains("OWNER")))
                 .hasSameSizeAs(reports)
                 .first()
@@ -178,8 +181,18 @@ class RecordsTest {
         assertThat(lines.get(4)).contains("|resubmitted=true|failover_term=");
     }
 
+    /** A lone matcher cannot rule out another close today. Asserts that failure, and returns the output before it. */
+    private CommandRun runWithoutLeader(String... arguments) {
+        List<String> lines = runCommand(cluster, arguments)
+                .assertExitCode(CommandException.UNAVAILABLE)
+                .lines()
+                .toList();
+        assertThat(lines.getLast()).contains("may have missed a close");
+        return new CommandRun(0, String.join("\n", lines.subList(0, lines.size() - 1)) + "\n");
+    }
+
     private void checkTrades(String date, TestSession session, List<ReceivedMessage> reports) {
-        List<JsonNode> rows = runCommand(cluster, "export", "trades", "--date", date, "--format", "jsonl")
+        List<JsonNode> rows = runWithoutLeader("export", "trades", "--date", date, "--format", "jsonl")
                 .parseJsonLines();
         assertThat(rows.stream()
                         .collect(Collectors.groupingBy(row -> row.get("trade_id"), Collectors.counting()))
