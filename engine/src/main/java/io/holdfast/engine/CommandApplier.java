@@ -83,9 +83,11 @@ final class CommandApplier {
                 applyClientLoss(new ClientLostDecoder().wrapAndApplyHeader(buffer, offset, header));
             case SetStorageQuotaDecoder.TEMPLATE_ID ->
                 setStorageQuota(new SetStorageQuotaDecoder().wrapAndApplyHeader(buffer, offset, header));
-            case RecordDataLossDecoder.TEMPLATE_ID ->
+            case RecordDataLossDecoder.TEMPLATE_ID -> {
                 DataLossRecovery.recordLoss(
                         state, new RecordDataLossDecoder().wrapAndApplyHeader(buffer, offset, header), timestampNs);
+                listener.onDataLossRecorded();
+            }
             case AdvanceArchiveDecoder.TEMPLATE_ID ->
                 advanceArchive(new AdvanceArchiveDecoder().wrapAndApplyHeader(buffer, offset, header), timestampNs);
             case VerifyChecksumDecoder.TEMPLATE_ID ->

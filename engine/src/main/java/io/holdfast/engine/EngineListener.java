@@ -31,6 +31,9 @@ public interface EngineListener extends SessionListener {
     /** This replica's reports differ from the leader's, so it must stop. */
     default void onChecksumMismatch(long logIndex, long expected, long actual) {}
 
+    /** Called for the first entry after a forced recovery. */
+    default void onDataLossRecorded() {}
+
     /** The snapshot image is damaged, so a new snapshot must replace it. */
     default void onSnapshotDamaged() {}
 

@@ -78,7 +78,7 @@ final class EntryApplier {
                 batches.finishShardedRequests();
             }
             if (templateId == ActivateVersionDecoder.TEMPLATE_ID) {
-                activateVersion(buffer, commandOffset);
+                activateVersion(timestampNs, buffer, commandOffset);
             } else if (templateId != RequestBatchDecoder.TEMPLATE_ID) {
                 if (!commands.applyCommand(templateId, timestampNs, buffer, commandOffset, commandLength)) {
                     return false;
@@ -91,16 +91,20 @@ final class EntryApplier {
         return true;
     }
 
-    private void activateVersion(DirectBuffer buffer, int offset) {
-        int clusterVersion = new ActivateVersionDecoder()
-                .wrapAndApplyHeader(buffer, offset, new MessageHeaderDecoder())
-                .clusterVersion();
+    private void activateVersion(long timestampNs, DirectBuffer buffer, int offset) {
+        ActivateVersionDecoder command =
+                new ActivateVersionDecoder().wrapAndApplyHeader(buffer, offset, new MessageHeaderDecoder());
+        int clusterVersion = command.clusterVersion();
         if (clusterVersion > maxClusterVersion) {
             throw new UnknownCommandException("it activates cluster version " + clusterVersion
                     + ", and this release supports up to " + maxClusterVersion);
         }
         boolean startsVersion3 = !version.isAtLeast(ClusterVersion.V3) && clusterVersion >= ClusterVersion.V3;
+        int previousVersion = version.getVersion();
         version.raiseVersion(clusterVersion);
+        if (clusterVersion > previousVersion) {
+            matching.onVersionRaised(previousVersion, command.actingVersion(), timestampNs);
+        }
         if (startsVersion3) {
             startArchive.run();
         }

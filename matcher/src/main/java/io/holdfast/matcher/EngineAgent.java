@@ -125,7 +125,7 @@ final class EngineAgent implements Agent {
                 matcherCount,
                 config.matcherSettings().storage().stopsOnLostReport(),
                 reason -> memberBridge.executeAfterFlush(() -> environment.stopNode(reason)));
-        checksumGuard = new ChecksumGuard(index, matcherCount, environment::stopNode);
+        checksumGuard = new ChecksumGuard(index, matcherCount, replica, environment::stopNode);
         leaderTasks = new LeaderTasks(
                 config,
                 environment,
@@ -235,7 +235,10 @@ final class EngineAgent implements Agent {
         budgetMonitor.pollTimer(nowNs);
         workCount += clientBridge.doWork(nowNs) + memberBridge.doWork(nowNs);
         workCount += log.applyEntries();
-        log.publishEngineState(engine.isVersionServed(), engine.getActiveVersion(), measureReadStallNs(nowNs));
+        log.publishEngineState(
+                engine.isVersionServed() && !replica.isDisputed(),
+                engine.getActiveVersion(),
+                measureReadStallNs(nowNs));
         log.flush();
         membership.publishChanges();
         workCount += gatewayOutput.doWork(nowNs);
@@ -244,7 +247,7 @@ final class EngineAgent implements Agent {
         archive.doWork(nowNs);
         operators.sendResults();
         heldCopies.doWork(nowNs);
-        checksumGuard.pollTimer(nowNs, replica.isServing());
+        checksumGuard.pollTimer(nowNs);
         engineMetrics.pollTimer(nowNs);
         clientBridge.flushLinks();
         memberBridge.flushLinks();
@@ -293,6 +296,7 @@ final class EngineAgent implements Agent {
             proposer.onEntryApplied(index);
             operators.onEntryApplied(term);
             incidents.onEntryApplied(index, replica.getLastEntryTimeNs());
+            checksumGuard.onEntryApplied(index, term, log.getCommitIndex());
             if (ChecksumGuard.isCheckpoint(buffer, offset, length)) {
                 checksumGuard.onCheckpointApplied(index, engine.getChecksum());
             }
@@ -359,6 +363,11 @@ final class EngineAgent implements Agent {
         @Override
         public void onChecksumMismatch(long logIndex, long expected, long actual) {
             checksumGuard.onChecksumMismatch(logIndex, expected, actual);
+        }
+
+        @Override
+        public void onDataLossRecorded() {
+            checksumGuard.onDataLossRecorded();
         }
 
         @Override

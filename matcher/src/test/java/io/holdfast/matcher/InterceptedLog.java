@@ -11,6 +11,7 @@ import io.holdfast.platform.Environment;
 import io.holdfast.platform.link.Transport;
 import io.holdfast.platform.simulation.SimulatedNode;
 import io.holdfast.protocol.Messages;
+import java.lang.reflect.Proxy;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -18,6 +19,9 @@ import org.agrona.concurrent.UnsafeBuffer;
 final class InterceptedLog implements LogFactory {
     private final StateMachine[] stateMachines = new StateMachine[TestCluster.MATCHER_COUNT];
     private final ReplicatedLog[] logs = new ReplicatedLog[TestCluster.MATCHER_COUNT];
+
+    /** Added to the timestamp of each entry in the processes that start from now on. */
+    long timestampShiftNs;
 
     @Override
     public ReplicatedLog createLog(
@@ -29,7 +33,16 @@ final class InterceptedLog implements LogFactory {
     @Override
     public StateMachine decorateReplica(int index, StateMachine replica) {
         stateMachines[index] = replica;
-        return replica;
+        long shiftNs = timestampShiftNs;
+        return shiftNs == 0
+                ? replica
+                : (StateMachine) Proxy.newProxyInstance(
+                        getClass().getClassLoader(), new Class<?>[] {StateMachine.class}, (_, method, arguments) -> {
+                            if (method.getName().equals("applyEntry")) {
+                                arguments[2] = (long) arguments[2] + shiftNs;
+                            }
+                            return method.invoke(replica, arguments);
+                        });
     }
 
     ReplicatedLog getLog(int matcherIndex) {

@@ -36,6 +36,7 @@ final class Instruments {
     private final ActiveVersion version;
     private final Consumer<Instrument> listener;
     private final SymbolTable symbols = new SymbolTable();
+    private final SymbolLoss symbolLoss;
 
     Instruments(
             StateMemory memory, TextPool texts, PriceLevels levels, PriceBands bands, Consumer<Instrument> listener) {
@@ -43,6 +44,7 @@ final class Instruments {
         this.version = new ActiveVersion(memory);
         this.listener = listener;
         this.records = new RecordPool(memory, "matching.instruments", RECORD_SIZE);
+        this.symbolLoss = new SymbolLoss(records, version);
         this.texts = texts;
         this.levels = levels;
         for (int index = 1; index <= records.getHighestRecord(); index++) {
@@ -54,13 +56,28 @@ final class Instruments {
         return symbols.getCount();
     }
 
+    /** Leaves out the superseded instruments. */
+    int countSymbols() {
+        return symbols.countSymbols();
+    }
+
+    /** Tells whether a later instrument has the same symbol, which only a {@link SymbolLoss} causes. */
+    boolean isSuperseded(int index) {
+        return symbols.isSuperseded(index);
+    }
+
+    void onVersionRaised(int leaderSchemaVersion) {
+        symbolLoss.onVersionRaised(leaderSchemaVersion);
+    }
+
     Instrument getInstrument(int index) {
         return symbols.getInstrument(index);
     }
 
     @Nullable
     Instrument findInstrument(Text symbol) {
-        return symbols.findInstrument(symbol);
+        Instrument instrument = symbols.findInstrument(symbol);
+        return instrument != null && symbolLoss.isLost(instrument, getCount()) ? null : instrument;
     }
 
     @Nullable
@@ -110,7 +127,9 @@ final class Instruments {
         return CommandOutcome.OK;
     }
 
-    void encodeInstrument(int index, DefineInstrumentEncoder encoder) {
+    /** {@code position} is from 0 up to {@link #countSymbols}. */
+    void encodeInstrument(int position, DefineInstrumentEncoder encoder) {
+        int index = symbols.findIndexAt(position);
         Instrument instrument = getInstrument(index);
         byte[] symbolField = new byte[1 + Text.MAX_LENGTH];
         instrument.symbol().encodeField(symbolField, 0);

@@ -161,10 +161,17 @@ final class MassStatusSweeper {
             return;
         }
         int index = jobs.addInt(job, MassStatusJobs.LISTED_INSTRUMENT_COUNT, 1);
+        int supersededCount = 0;
+        if (state.isVersion4Active()) {
+            supersededCount = state.instruments.getCount() - state.instruments.countSymbols();
+            while (index < instrumentCount && state.instruments.isSuperseded(index)) {
+                index = jobs.addInt(job, MassStatusJobs.LISTED_INSTRUMENT_COUNT, 1);
+            }
+        }
         reports.reportListedInstrument(
                 jobs.takeRequest(sessionId, storedRequest),
                 state.instruments.getInstrument(index),
-                instrumentCount,
+                instrumentCount - supersededCount,
                 index == instrumentCount);
         chargeSteps(sessionId, STEPS_PER_REPORT);
         if (index == instrumentCount) {

@@ -4,6 +4,7 @@ import io.holdfast.engine.budget.StorageQuota;
 import io.holdfast.engine.memory.PrefetchQueue;
 import io.holdfast.engine.memory.StateMemory;
 import io.holdfast.engine.pipeline.PipelineConfig;
+import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.sbe.CommandOutcome;
 import io.holdfast.protocol.sbe.DefineInstrumentDecoder;
 import io.holdfast.protocol.sbe.DefineInstrumentEncoder;
@@ -36,6 +37,7 @@ public final class MatchingEngine {
     private final StatusPublisher statusPublisher;
     private final RequestHandler handler;
     private final VenueControls controls;
+    private final InstrumentMerger instrumentMerger;
     private final MemoryReclaimer reclaimer;
     private final OpenOrderScanner scanner;
     private final RequestPrefetcher prefetcher;
@@ -68,6 +70,7 @@ public final class MatchingEngine {
         statusPublisher = new StatusPublisher(memory, state, validator, sweeps, reports);
         handler = new RequestHandler(state, validator, closer, matcher, sweeps, statusPublisher, reports);
         controls = new VenueControls(state, statusPublisher, this::cancelFirmOrders);
+        instrumentMerger = new InstrumentMerger(state, closer);
         reclaimer = new MemoryReclaimer(memory, state);
         scanner = new OpenOrderScanner(state, reclaimer, reports);
         prefetcher = new RequestPrefetcher(state, sink);
@@ -118,12 +121,12 @@ public final class MatchingEngine {
     }
 
     public int getInstrumentCount() {
-        return state.instruments.getCount();
+        return state.instruments.countSymbols();
     }
 
     /** Encodes the definition with {@code index}, counted from 0, into an {@code encoder} that is already wrapped. */
     public void encodeInstrument(int index, DefineInstrumentEncoder encoder) {
-        state.instruments.encodeInstrument(index + 1, encoder);
+        state.instruments.encodeInstrument(index, encoder);
     }
 
     public VenueControls getControls() {
@@ -233,6 +236,15 @@ public final class MatchingEngine {
         held.instrument = state.instruments.findInstrument(held.symbol);
         state.clOrdIds.hashRequest(held);
         return startRequest(held, timestampNs);
+    }
+
+    /** Called after an ActivateVersion, encoded with {@code leaderSchemaVersion}, has raised {@code previousVersion}. */
+    public void onVersionRaised(int previousVersion, int leaderSchemaVersion, long timestampNs) {
+        state.instruments.onVersionRaised(leaderSchemaVersion);
+        if (previousVersion < ClusterVersion.V4 && state.isVersion4Active()) {
+            reports.setTimestamp(timestampNs);
+            instrumentMerger.mergeDuplicates();
+        }
     }
 
     /** Called once cluster version 3 is active. From then on {@link #scanOpenOrders} lists every ClOrdID of an order. */

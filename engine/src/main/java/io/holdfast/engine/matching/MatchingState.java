@@ -111,6 +111,10 @@ final class MatchingState {
         return isActive(ClusterVersion.V3);
     }
 
+    boolean isVersion4Active() {
+        return isActive(ClusterVersion.V4);
+    }
+
     private boolean isActive(int clusterVersion) {
         if (seenVersion < clusterVersion) {
             seenVersion = version.getVersion();

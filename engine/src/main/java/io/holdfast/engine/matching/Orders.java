@@ -194,6 +194,14 @@ final class Orders extends RecordPool {
         return getBitFields(order) >>> INSTRUMENT_SHIFT;
     }
 
+    /** The order must be in no book. */
+    void setInstrumentIndex(int order, int instrumentIndex) {
+        putInt(
+                order,
+                BIT_FIELDS,
+                (getBitFields(order) & ((1 << INSTRUMENT_SHIFT) - 1)) | instrumentIndex << INSTRUMENT_SHIFT);
+    }
+
     byte getSide(int order) {
         return (byte) getBitFields(order);
     }

@@ -76,7 +76,7 @@ public final class RequestDecoder {
         ring.decodedCount.setValue(ring.decodedCount.getValue() + 1);
     }
 
-    /** Called by the match stage. A symbol never changes its index, so a group may precede a definition. */
+    /** Called by the match stage. A group may precede a definition, so {@link #symbols} serves only for prefetching. */
     void onInstrumentDefined(Instrument instrument) {
         newDefinitions.add(instrument);
     }

@@ -89,7 +89,7 @@ public final class RequestGroup {
                 bytes, (long) getOffset(index) + MessageHeaderDecoder.templateIdEncodingOffset());
     }
 
-    /** Returns 0 if the symbol was unknown when the order was decoded. */
+    /** Returns a hint for prefetching, or 0. It depends on how far the decode stage ran ahead, so no result may use it. */
     int getInstrumentIndex(int index) {
         return fields[index * FIELD_COUNT + INSTRUMENT_INDEX];
     }
@@ -112,14 +112,11 @@ public final class RequestGroup {
     }
 
     void loadRequest(int index, Instruments instruments, Request request) {
-        int instrumentIndex = getInstrumentIndex(index);
         request.hasFinalHashes = hasFinalHashes;
         request.clOrdIdHash = getClOrdIdHash(index);
         request.origClOrdIdHash = getOrigClOrdIdHash(index);
         request.decodeRequest(bytes, getOffset(index));
-        request.instrument = instrumentIndex != 0
-                ? instruments.getInstrument(instrumentIndex)
-                : instruments.findInstrument(request.symbol);
+        request.instrument = instruments.findInstrument(request.symbol);
     }
 
     /** Reads each cache line, so that their transfers from the other cores overlap. The result is meaningless. */

@@ -7,6 +7,7 @@ import io.holdfast.engine.matching.table.RecordTable;
 import io.holdfast.engine.matching.table.TextPool;
 import io.holdfast.engine.memory.StateMemory;
 import io.holdfast.protocol.sbe.RequestType;
+import java.util.List;
 import org.agrona.collections.Hashing;
 
 /** Each session's subscriptions to the trading session, to one instrument's status, and to the list of instruments. */
@@ -83,6 +84,22 @@ final class StatusSubscriptions {
         }
     }
 
+    /** Gives each session's subscriptions to one instrument to another, unless the session has subscribed to that too. */
+    void moveSubscriptions(int sessionCount, int sourceIndex, int targetIndex) {
+        Request request = new Request();
+        for (request.sessionId = 0; request.sessionId < sessionCount; request.sessionId++) {
+            for (RequestType type : List.of(RequestType.SECURITY_STATUS, RequestType.SECURITY_LIST)) {
+                request.type = type;
+                if (mayBeSubscribed(request.sessionId)
+                        && !loadRequestedSubscription(request, targetIndex)
+                        && loadRequestedSubscription(request, sourceIndex)) {
+                    addSubscription(request, targetIndex);
+                    removeSubscription(request, sourceIndex);
+                }
+            }
+        }
+    }
+
     void removeSubscriptions(int sessionId) {
         for (int subscription; (subscription = sessions.getInt(sessionId, FIRST_SUBSCRIPTION)) != 0; ) {
             sessions.putInt(sessionId, FIRST_SUBSCRIPTION, subscriptions.getInt(subscription, NEXT_IN_SESSION));
@@ -103,6 +120,10 @@ final class StatusSubscriptions {
         attributes.loadAttributes(
                 requestId == 0 ? 0 : subscriptions.getInt(subscription, ATTRIBUTES), target.attributes);
         return requestId != 0 || (isConfigured(target.sessionId) && target.type != RequestType.SECURITY_LIST);
+    }
+
+    private boolean loadRequestedSubscription(Request target, int instrumentIndex) {
+        return loadSubscription(target, instrumentIndex) && !target.origClOrdId.isEmpty();
     }
 
     private boolean isConfigured(int sessionId) {

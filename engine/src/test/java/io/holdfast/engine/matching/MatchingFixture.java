@@ -55,8 +55,12 @@ final class MatchingFixture {
     long inboundSeqNum;
     int resumeCount;
 
+    /** Runs between the decode stage and the match stage of each request. */
+    Runnable afterDecoding = () -> {};
+
     private final WorkLimits limits;
     private final UnsafeBuffer buffer = new UnsafeBuffer(new byte[2048]);
+    private final byte[] requestBytes = new byte[buffer.capacity()];
     private final PrefetchQueue prefetchQueue = new PrefetchQueue(MatchingEngine.MAX_PREFETCH_LINE_COUNT);
     private final List<TestReport> reports = new ArrayList<>();
     private final Map<Long, Long> orderNumbersById = new HashMap<>();
@@ -84,8 +88,16 @@ final class MatchingFixture {
         defineInstrument("BBB", 0, 5, 10, false);
     }
 
+    /** Activates {@code clusterVersion} as a leader of the release that introduced it. */
     void activateVersion(int clusterVersion) {
-        new ActiveVersion(memory).raiseVersion(clusterVersion);
+        activateVersion(clusterVersion, clusterVersion);
+    }
+
+    void activateVersion(int clusterVersion, int leaderSchemaVersion) {
+        ActiveVersion version = new ActiveVersion(memory);
+        int previousVersion = version.getVersion();
+        version.raiseVersion(clusterVersion);
+        engine.onVersionRaised(previousVersion, leaderSchemaVersion, timestampNs);
         if (clusterVersion >= ClusterVersion.V3) {
             engine.startLinkingClOrdIds();
         }
@@ -177,10 +189,12 @@ final class MatchingFixture {
                 ++inboundSeqNum,
                 orderIdsByNumber.getOrDefault(request.orderNumber, -1L));
         corruption.accept(buffer);
+        buffer.getBytes(0, requestBytes);
         RequestDecoder decoder = engine.getStages().getDecoder();
-        RequestGroup group = decoder.startGroup(buffer.byteArray());
+        RequestGroup group = decoder.startGroup(requestBytes);
         decoder.addOrder(group, 0, 0);
         decoder.publishGroup(group, buffer.capacity());
+        afterDecoding.run();
         engine.startGroup(engine.getStages().takeGroup(() -> false), prefetchQueue);
         engine.getStages().startRequest(group, 0);
         engine.loadRequest(group, 0);

@@ -1,6 +1,7 @@
 package io.holdfast.matcher.replica;
 
 import io.holdfast.consensus.Membership;
+import io.holdfast.consensus.Role;
 import io.holdfast.platform.link.Link;
 import io.holdfast.platform.link.LinkHandler;
 import io.holdfast.protocol.Messages;
@@ -20,6 +21,9 @@ import org.slf4j.LoggerFactory;
 /**
  * Stops this replica if its reports differ from the others'. The leader may be the one that differs, so a majority
  * decides: see journal/checksum-vote.md. A checkpoint is an entry that starts with a VerifyChecksum.
+ *
+ * <p>Only a replica that saw the checkpoint commit may vote against it. A majority may have confirmed an older one, and brokers
+ * have its reports, so replays that contradict it prove nothing by agreeing with each other.
  */
 public final class ChecksumGuard implements LinkHandler {
     private static final Logger LOG = LoggerFactory.getLogger(ChecksumGuard.class);
@@ -37,16 +41,26 @@ public final class ChecksumGuard implements LinkHandler {
     private final MessageHeaderDecoder header = new MessageHeaderDecoder();
     private final Membership membership;
     private final Consumer<String> stopNode;
+    private final Replica replica;
     private final int selfIndex;
     private final @Nullable Link[] links;
     private final long[] logIndexes;
     private final long[] checksums;
     private long nextVoteNs = Long.MIN_VALUE;
     private boolean isMismatchPending;
-    private boolean isDisputed;
+    /** The first commit index that this process knew outside its recovery, or 0. */
+    private long firstCommitIndex;
+
+    /** Whether an entry that committed while this process followed its leader has been applied. */
+    private boolean isReplayFinished;
+
+    /** The first of the latest consecutive checkpoints that this replica contradicts, if it was replayed, or 0. */
+    private long contradictedReplayIndex;
+
     private int unconfirmedIntervalCount;
 
-    public ChecksumGuard(int selfIndex, int memberCount, Consumer<String> stopNode) {
+    public ChecksumGuard(int selfIndex, int memberCount, Replica replica, Consumer<String> stopNode) {
+        this.replica = replica;
         this.selfIndex = selfIndex;
         this.stopNode = stopNode;
         membership = new Membership(memberCount);
@@ -84,25 +98,42 @@ public final class ChecksumGuard implements LinkHandler {
         isMismatchPending = true;
     }
 
-    public void onCheckpointApplied(long logIndex, long checksum) {
-        isDisputed = isMismatchPending;
-        isMismatchPending = false;
-        if (!isDisputed) {
-            unconfirmedIntervalCount = 0;
+    /** {@code commitIndex} is 0 while the replica recovers. */
+    public void onEntryApplied(long logIndex, long entryTerm, long commitIndex) {
+        if (firstCommitIndex == 0) {
+            firstCommitIndex = commitIndex;
         }
+        isReplayFinished |= firstCommitIndex != 0 && logIndex > firstCommitIndex && entryTerm == replica.getTerm();
+    }
+
+    /** A forced recovery gives up the results that the log first had. */
+    public void onDataLossRecorded() {
+        endDispute();
+    }
+
+    public void onCheckpointApplied(long logIndex, long checksum) {
+        if (!isMismatchPending) {
+            endDispute();
+        } else if (!replica.isDisputed()) {
+            contradictedReplayIndex = isReplayFinished ? 0 : logIndex;
+            replica.setDisputed(true);
+        }
+        isMismatchPending = false;
         encoder.logIndex(logIndex).checksum(checksum);
         broadcastVote();
         recordVote(selfIndex, logIndex, checksum);
     }
 
     /** A recovering replica replays old checkpoints, on which no peer votes any more, so it has no timeout. */
-    public void pollTimer(long nowNs, boolean isServing) {
+    public void pollTimer(long nowNs) {
         if (nowNs < nextVoteNs || logIndexes[selfIndex] == 0) {
             return;
         }
         nextVoteNs = nowNs + VOTE_INTERVAL_NS;
         broadcastVote();
-        if (isDisputed && isServing && ++unconfirmedIntervalCount > MAX_UNCONFIRMED_INTERVAL_COUNT) {
+        if (replica.isDisputed()
+                && replica.getRole() != Role.RECOVERING
+                && ++unconfirmedIntervalCount > MAX_UNCONFIRMED_INTERVAL_COUNT) {
             stopForDifference("the leader's, and no majority confirms it");
         }
     }
@@ -119,12 +150,17 @@ public final class ChecksumGuard implements LinkHandler {
     }
 
     private void acceptMajority(long checksum) {
-        if (checksum == checksums[selfIndex]) {
-            isDisputed = false;
-            unconfirmedIntervalCount = 0;
-        } else {
+        if (checksum != checksums[selfIndex]) {
             stopForDifference("the majority's " + checksum);
+        } else if (contradictedReplayIndex == 0) {
+            endDispute();
         }
+    }
+
+    private void endDispute() {
+        contradictedReplayIndex = 0;
+        unconfirmedIntervalCount = 0;
+        replica.setDisputed(false);
     }
 
     private boolean hasMajority(long checksum) {
@@ -138,13 +174,17 @@ public final class ChecksumGuard implements LinkHandler {
     }
 
     private void stopForDifference(String reference) {
-        stopNode.accept("the report checksum " + checksums[selfIndex] + " after entry " + logIndexes[selfIndex]
-                + " differs from " + reference + "; empty the data directory to rebuild this matcher from its peers");
+        String difference = contradictedReplayIndex != 0
+                ? "the replay gives other reports than those whose checksum log entry " + contradictedReplayIndex
+                        + " holds"
+                : "the report checksum " + checksums[selfIndex] + " after entry " + logIndexes[selfIndex]
+                        + " differs from " + reference;
+        stopNode.accept(difference + "; keep the data directory, and see \"A checksum differs\" in docs/operations.md");
     }
 
     private void broadcastVote() {
         for (Link link : links) {
-            if (link != null) {
+            if (link != null && contradictedReplayIndex == 0) {
                 link.offer(vote, 0, VOTE_LENGTH);
             }
         }

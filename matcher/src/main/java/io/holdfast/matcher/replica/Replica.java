@@ -26,6 +26,7 @@ public final class Replica implements StateMachine {
     private NodeState state = NodeState.RECOVERING;
     private boolean isRestored;
     private boolean isEntryUnfinished;
+    private boolean isDisputed;
     private long term;
     private long lastEntryTerm;
     private long lastEntryIndex;
@@ -36,7 +37,7 @@ public final class Replica implements StateMachine {
         this.listener = listener;
     }
 
-    /** Returns the log's role, or RECOVERING while the engine holds no state, as during a snapshot install. */
+    /** Returns the log's role, or RECOVERING while the engine's state is disputed or absent, as during a snapshot install. */
     public NodeState getState() {
         return state;
     }
@@ -67,6 +68,17 @@ public final class Replica implements StateMachine {
     /** Returns whether the engine holds committed state, which may be old. */
     public boolean hasState() {
         return isRestored;
+    }
+
+    /** Returns whether the engine's reports contradict the latest checksum in the log, and no majority has upheld them. */
+    public boolean isDisputed() {
+        return isDisputed;
+    }
+
+    /** A disputed state is shown to no client, and no snapshot of it replaces the log. */
+    void setDisputed(boolean disputed) {
+        isDisputed = disputed;
+        updateState(term);
     }
 
     /** Returns whether the engine has yielded in the middle of an entry. */
@@ -118,7 +130,11 @@ public final class Replica implements StateMachine {
 
     @Override
     public void startSnapshot(long index, Consumer<List<FileExtent>> onDurable) {
-        engine.startSnapshot(index, onDurable);
+        if (isDisputed) {
+            onDurable.accept(List.of());
+        } else {
+            engine.startSnapshot(index, extents -> onDurable.accept(isDisputed ? List.of() : extents));
+        }
     }
 
     @Override
@@ -154,13 +170,14 @@ public final class Replica implements StateMachine {
 
     private void setRestored(boolean restored) {
         isRestored = restored;
+        isDisputed = false;
         updateState(term);
     }
 
     private void updateState(long newTerm) {
         NodeState previousState = state;
         long previousTerm = term;
-        state = isRestored ? toNodeState(role) : NodeState.RECOVERING;
+        state = isRestored && !isDisputed ? toNodeState(role) : NodeState.RECOVERING;
         term = newTerm;
         if (state != previousState || term != previousTerm) {
             listener.onStateChanged(previousState);

@@ -78,7 +78,9 @@ public final class TextMap {
                 text.word3 = oldWords[slot + 2];
                 text.word4 = oldWords[slot + 3];
                 text.length = (int) oldSlots[slot + ID_AND_LENGTH];
-                System.arraycopy(oldSlots, slot, slots, findSlot(text), SLOT_LENGTH);
+                int newSlot = findSlot(text);
+                System.arraycopy(oldSlots, slot, slots, newSlot, SLOT_LENGTH);
+                System.arraycopy(oldWords, slot, laterWords, newSlot, SLOT_LENGTH);
             }
         }
     }
