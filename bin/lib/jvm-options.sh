@@ -54,6 +54,13 @@ reserve_file_descriptors() {
   { ulimit -Sn hard && true 8191</dev/null; } 2>/dev/null || true
 }
 
+# Java tells an errno only by its text, which the C library would translate. The character set stays as it is.
+use_english_error_texts() {
+  [[ -z ${LC_ALL:-} ]] || export LC_CTYPE=$LC_ALL
+  unset LC_ALL LANGUAGE
+  export LC_MESSAGES=C
+}
+
 # Sets jvm_options for the command $1, whose arguments follow.
 select_jvm_options() {
   # The performance counters live in a mapped file, whose write-back can stall a safepoint.

@@ -4,6 +4,7 @@ import io.holdfast.cli.CommandException;
 import io.holdfast.platform.NodeStoppedException;
 import io.holdfast.platform.UnsupportedVersionException;
 import java.io.IOException;
+import java.net.BindException;
 import java.time.Duration;
 
 /** Chooses a failed node's exit code, which tells a supervisor whether a restart can help. */
@@ -18,9 +19,11 @@ final class RestartPolicy {
         while (cause.getCause() != null) {
             cause = cause.getCause();
         }
-        // A full disk ends without an operator, and an internal error depends on timing.
+        // A full disk and an unavailable port or address end without an operator, and an internal error depends on
+        // timing.
         boolean isDiskFull = String.valueOf(cause.getMessage()).matches("(?s).*(No space left|quota exceeded).*");
         boolean recurs = !isDiskFull
+                && !(cause instanceof BindException)
                 && (cause instanceof IOException
                         || cause instanceof NodeStoppedException
                         || cause instanceof UnsupportedVersionException);

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.holdfast.cli.CommandException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.BindException;
 import java.nio.file.Path;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
@@ -25,6 +26,12 @@ final class RestartPolicyTest {
         assertThat(selectExitCode(new UncheckedIOException(new IOException("No space left on device")), Duration.ZERO))
                 .isEqualTo(CommandException.FAILED);
         assertThat(selectExitCode(new IllegalStateException(), Duration.ZERO)).isEqualTo(CommandException.FAILED);
+    }
+
+    @Test
+    void keepsRestartingWhilePortIsInUse() {
+        assertThat(selectExitCode(new UncheckedIOException(new BindException("Address already in use")), Duration.ZERO))
+                .isEqualTo(CommandException.FAILED);
     }
 
     @ParameterizedTest

@@ -19,12 +19,17 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.jar.JarOutputStream;
+import java.util.jar.Manifest;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 
 /** Deploys the release archive as docs/operations.md describes, with a temporary directory in the role of "/". */
+@Execution(ExecutionMode.SAME_THREAD)
 class ReleaseArchiveTest {
     private static final String COMMAND = "/opt/holdfast/bin/holdfast";
     private static final String CONFIG_OPTION = " --config /etc/holdfast/cluster.toml";
@@ -69,6 +74,21 @@ class ReleaseArchiveTest {
                     .isTrue();
             assertThat(node.exitValue()).as("exit code after SIGTERM").isZero();
         }
+    }
+
+    @Test
+    void ignoresJarsOfReleaseThatItWasUnpackedOver() throws IOException {
+        Path oldJar = Files.createDirectories(rootDirectory.resolve("opt/holdfast/lib"))
+                .resolve("holdfast-old.jar");
+        new JarOutputStream(Files.newOutputStream(oldJar), new Manifest()).close();
+        installArchive();
+
+        ProcessBuilder process = createProcess(splitCommand(COMMAND + " --version"));
+        process.environment().put("HOLDFAST_JAVA_OPTS", "-XshowSettings:properties");
+
+        assertThat(CommandRun.runProcess(process).assertExitCode(0))
+                .contains("holdfast-cli.jar")
+                .doesNotContain("holdfast-old.jar");
     }
 
     private void installArchive() throws IOException {
