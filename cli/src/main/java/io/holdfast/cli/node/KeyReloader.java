@@ -2,12 +2,12 @@ package io.holdfast.cli.node;
 
 import io.holdfast.cli.Polling;
 import io.holdfast.config.ConfigException;
+import io.holdfast.config.Secret;
 import io.holdfast.config.file.KeyFiles;
 import io.holdfast.platform.NodeId;
 import io.holdfast.platform.link.Keyring;
 import java.io.UncheckedIOException;
 import java.time.Duration;
-import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -51,9 +51,11 @@ final class KeyReloader implements Supplier<Keyring> {
 
     /** A file that is half copied would revoke credentials, so new content counts only once two polls agree. */
     void pollFiles() {
+        String previousFailure = lastFailure;
+        lastFailure = null;
         try {
             KeyFiles.Content previousContent = lastContent;
-            lastContent = files.readContent(nodeId);
+            lastContent = files.readContent(nodeId, this::keepPrivateKey);
             if (!lastContent.equals(loadedContent) && lastContent.equals(previousContent)) {
                 keyring = files.createKeyring(lastContent);
                 loadedContent = lastContent;
@@ -63,12 +65,21 @@ final class KeyReloader implements Supplier<Keyring> {
                         keyring.findOwnCredential().isPresent(),
                         keyring.acceptsSharedSecret());
             }
-            lastFailure = null;
         } catch (ConfigException | UncheckedIOException e) {
-            if (!Objects.equals(e.getMessage(), lastFailure)) {
-                lastFailure = e.getMessage();
-                LOG.warn("the earlier keys stay in use: {}", lastFailure);
-            }
+            lastFailure = "the earlier keys stay in use: " + e.getMessage();
         }
+        if (lastFailure != null && !lastFailure.equals(previousFailure)) {
+            LOG.warn("{}", lastFailure);
+        }
+    }
+
+    /** A fault in the node's own key file must not keep revoked credentials valid. */
+    private Secret keepPrivateKey(ConfigException failure) {
+        Secret privateKey = loadedContent.privateKey();
+        if (privateKey == null) {
+            throw failure;
+        }
+        lastFailure = "the earlier private key stays in use: " + failure.getMessage();
+        return privateKey;
     }
 }

@@ -14,6 +14,22 @@ import org.junit.jupiter.api.io.TempDir;
 
 class KeyReloaderTest {
     @Test
+    void appliesRevocationWhileOwnKeyIsUnreadable(@TempDir Path directory) throws IOException {
+        KeyFiles files = new KeyFiles(directory.resolve("credentials.csv"), directory.resolve("cluster.secret"), null);
+        files.generateCredentials(List.of(NodeId.ofMatcher(0)));
+        KeyReloader reloader = new KeyReloader(files, NodeId.ofMatcher(0));
+        List<Credential> remaining = files.readCredentials().subList(0, 1);
+
+        Files.delete(files.getPrivateKeyPath("matcher-0"));
+        files.writeCredentials(remaining);
+        reloader.pollFiles();
+        reloader.pollFiles();
+
+        assertThat(reloader.get().listCredentials()).isEqualTo(remaining);
+        assertThat(reloader.get().findOwnCredential()).contains(remaining.getFirst());
+    }
+
+    @Test
     void loadsOnlyValidContentThatTwoPollsSee(@TempDir Path directory) throws IOException {
         KeyFiles files = new KeyFiles(directory.resolve("credentials.csv"), directory.resolve("cluster.secret"), null);
         files.generateCredentials(List.of(NodeId.ofMatcher(0)));

@@ -13,6 +13,7 @@ import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -82,6 +83,13 @@ public record KeyFiles(
     }
 
     public Content readContent(NodeId localId) {
+        return readContent(localId, failure -> {
+            throw failure;
+        });
+    }
+
+    /** {@code onKeyFailure} returns the private key to use if its file is unreadable or invalid, or throws. */
+    public Content readContent(NodeId localId, Function<ConfigException, Secret> onKeyFailure) {
         Secret sharedSecret = FileStatus.isPresent(secretPath) ? readSharedSecret() : null;
         List<Credential> credentials =
                 sharedSecret == null ? CredentialsFile.readCredentials(credentialsPath) : readCredentials();
@@ -89,11 +97,19 @@ public record KeyFiles(
         if (sharedSecret != null && operatorName == null && (credentials.isEmpty() || !FileStatus.isPresent(keyPath))) {
             return new Content(sharedSecret, null, List.of());
         }
+        try {
+            return new Content(sharedSecret, readPrivateKey(keyPath), credentials);
+        } catch (ConfigException e) {
+            return new Content(sharedSecret, onKeyFailure.apply(e), credentials);
+        }
+    }
+
+    private static Secret readPrivateKey(Path keyPath) {
         Secret privateKey = TextFiles.readSecret(keyPath);
         if (!X25519Keys.isKey(privateKey.text())) {
             throw new ConfigException(keyPath, 1, "is no private key; expected x25519: and 64 hexadecimal digits");
         }
-        return new Content(sharedSecret, privateKey, credentials);
+        return privateKey;
     }
 
     public Keyring createKeyring(Content content) {
