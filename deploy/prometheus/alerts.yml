@@ -45,7 +45,7 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "The p99 from request to first report is above 10 ms."}
       - alert: HoldfastDayNotArchived
-        expr: min(holdfast_unarchived_days) > 0
+        expr: max(holdfast_unarchived_days and holdfast_leader == 1) > 0
         for: 30m
         labels: {severity: warning}
         annotations: {summary: "No majority has archived a closed day, so its reports cannot be reclaimed."}
@@ -89,7 +89,7 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "The disk of {{ $labels.instance }} is full or failing."}
       - alert: HoldfastNoFailureTolerated
-        expr: max(holdfast_tolerated_failures) == 0
+        expr: max(holdfast_tolerated_failures and holdfast_leader == 1) == 0
         for: 1m
         labels: {severity: critical}
         annotations: {summary: "One more matcher failure stops trading. holdfast can-stop names the matchers that are missing."}

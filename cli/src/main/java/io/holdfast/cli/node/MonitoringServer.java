@@ -8,6 +8,7 @@ import io.holdfast.platform.Clock;
 import io.holdfast.protocol.sbe.NodeState;
 import io.prometheus.metrics.exporter.httpserver.HTTPServer;
 import io.prometheus.metrics.model.registry.Collector;
+import io.prometheus.metrics.model.registry.MultiCollector;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot.CounterDataPointSnapshot;
@@ -71,7 +72,16 @@ final class MonitoringServer implements AutoCloseable {
     void publishMetrics(Metrics nodeMetrics) {
         metrics = nodeMetrics;
         lastIterationNs.setOpaque(clock.getNanoTime());
-        registry.register(new MetricsCollector(nodeMetrics));
+        MetricsCollector collector = new MetricsCollector(nodeMetrics);
+        MultiCollector liveCollector = () -> {
+            // The frozen values would say that the node serves, so the scrape fails instead.
+            if (clock.getNanoTime() - lastIterationNs.getOpaque() >= STALL_TIMEOUT.toNanos()) {
+                throw new IllegalStateException(
+                        "the event loop has stalled for over " + STALL_TIMEOUT.toSeconds() + " s");
+            }
+            return collector.collect();
+        };
+        registry.register(liveCollector);
         long threadId = Thread.currentThread().threadId();
         Collector allocation = () -> createAllocationSnapshot(threadId);
         registry.register(allocation);

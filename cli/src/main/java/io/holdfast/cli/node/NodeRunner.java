@@ -5,6 +5,7 @@ import io.holdfast.cli.ReleaseVersion;
 import io.holdfast.config.ClusterConfig;
 import io.holdfast.config.MachineProfile;
 import io.holdfast.config.Metrics;
+import io.holdfast.engine.snapshot.SnapshotReader;
 import io.holdfast.platform.Agent;
 import io.holdfast.platform.Environment;
 import io.holdfast.platform.EventLoop;
@@ -57,6 +58,9 @@ final class NodeRunner {
                     nodeId,
                     dataDirectory,
                     ProcessHandle.current().pid());
+            if (config.compressesLinks()) {
+                SnapshotReader.loadCompressionLibrary();
+            }
             if (!isMatcher) {
                 loop.enablePollPacing();
             }

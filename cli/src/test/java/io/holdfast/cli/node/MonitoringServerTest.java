@@ -98,6 +98,16 @@ class MonitoringServerTest {
         assertThat(fetchPath("/health").statusCode()).isEqualTo(200);
     }
 
+    @Test
+    void failsScrapeWhileEventLoopIsStalled() throws Exception {
+        metrics.setNodeState(NodeState.LEADER);
+        nowNs = Duration.ofSeconds(6).toNanos();
+        assertThat(fetchPath("/metrics").statusCode()).isEqualTo(500);
+
+        server.recordIteration(nowNs);
+        assertThat(fetchPath("/metrics").body()).contains("holdfast_node_state{state=\"leader\"} 1");
+    }
+
     private HttpResponse<String> fetchPath(String path) throws Exception {
         try (HttpClient client =
                 HttpClient.newBuilder().proxy(HttpClient.Builder.NO_PROXY).build()) {
