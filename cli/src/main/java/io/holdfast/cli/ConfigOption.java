@@ -13,6 +13,11 @@ public final class ConfigOption {
         this.path = path;
     }
 
+    /** Runs {@code action}, which reads and rewrites the configuration's files, under their {@link ConfigLock}. */
+    public void runLocked(Runnable action) {
+        ConfigLock.runLocked(path, action);
+    }
+
     public ClusterFile readFile() {
         return ClusterFile.readFile(path);
     }

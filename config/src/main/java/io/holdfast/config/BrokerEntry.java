@@ -2,6 +2,9 @@ package io.holdfast.config;
 
 import io.holdfast.platform.NodeId;
 import java.util.List;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.stream.IntStream;
 
 /** The client side of one FIX session: a row of brokers.csv. */
 public record BrokerEntry(
@@ -18,6 +21,24 @@ public record BrokerEntry(
     public BrokerEntry withPassword(Secret newPassword) {
         return new BrokerEntry(
                 senderCompId, targetCompId, firm, gateway, host, port, backupHost, backupPort, username, newPassword);
+    }
+
+    /** Returns nothing if the backup address is that of no gateway, or of a retired one. */
+    public OptionalInt findBackupIndex(List<GatewayConfig> gateways) {
+        return IntStream.range(0, gateways.size())
+                .filter(index ->
+                        !gateways.get(index).isRetired() && gateways.get(index).hasFixAddress(backupHost, backupPort))
+                .findFirst();
+    }
+
+    /** Returns where this session logs on once it has left {@code current}, or nothing if this row does not tell. */
+    public Optional<NodeId> findOtherGateway(List<GatewayConfig> gateways, NodeId current) {
+        IntStream primary = IntStream.range(0, gateways.size())
+                .filter(index -> NodeId.ofGateway(index).toString().equalsIgnoreCase(gateway));
+        return IntStream.concat(primary, findBackupIndex(gateways).stream())
+                .filter(index -> index != current.index())
+                .mapToObj(NodeId::ofGateway)
+                .findFirst();
     }
 
     /** Returns this session at the gateway {@code gatewayIndex}, with the next one that is not retired as its backup. */

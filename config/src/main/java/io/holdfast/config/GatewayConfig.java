@@ -2,7 +2,9 @@ package io.holdfast.config;
 
 import io.holdfast.protocol.GatewaySet;
 import java.net.InetSocketAddress;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
+import org.agrona.concurrent.UnsafeBuffer;
 
 /**
  * The addresses of one gateway. Brokers dial {@code fixPort} and operator commands {@code adminPort}, both on {@code
@@ -18,6 +20,20 @@ public record GatewayConfig(
     /** Returns the membership of {@code gateways}, whose indexes are their IDs. */
     public static GatewaySet toGatewaySet(List<GatewayConfig> gateways) {
         return GatewaySet.ofPredicate(gateways.size(), id -> gateways.get(id).isRetired());
+    }
+
+    public GatewayConfig toRetired() {
+        return new GatewayConfig(host, bindHost, fixPort, adminPort, metricsPort, /* isRetired= */ true);
+    }
+
+    /** Returns a positive hash of the address that brokers dial. */
+    public long computeFingerprint() {
+        byte[] address = (host + ":" + fixPort).getBytes(StandardCharsets.UTF_8);
+        return Fingerprints.computeFingerprint(new UnsafeBuffer(address), 0, address.length) & Long.MAX_VALUE;
+    }
+
+    public boolean hasFixAddress(String otherHost, int port) {
+        return host.equalsIgnoreCase(otherHost) && fixPort == port;
     }
 
     public InetSocketAddress getFixAddress() {

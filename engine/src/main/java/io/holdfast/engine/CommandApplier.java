@@ -106,8 +106,13 @@ final class CommandApplier {
         OperatorCommandDecoder command = new OperatorCommandDecoder().wrapAndApplyHeader(buffer, offset, header);
         int payloadOffset = command.limit() + OperatorCommandDecoder.payloadHeaderLength();
         int templateId = MessageValidator.getValidTemplateId(buffer, payloadOffset, command.payloadLength());
-        CommandOutcome outcome =
-                applyAdminCommand(templateId, timestampNs, buffer, payloadOffset, command.payloadLength());
+        boolean hasRevision = command.nextRevision() > 0 && state.version.isAtLeast(ClusterVersion.V4);
+        CommandOutcome outcome = hasRevision && command.expectedRevision() != state.venue.getDefinitionRevision()
+                ? CommandOutcome.STALE_REVISION
+                : applyAdminCommand(templateId, timestampNs, buffer, payloadOffset, command.payloadLength());
+        if (hasRevision && outcome == CommandOutcome.OK) {
+            state.venue.raiseDefinitionRevision(command.nextRevision());
+        }
         if (outcome != null) {
             listener.onCommandApplied(command.commandId(), outcome);
             listener.onOperatorCommand(timestampNs, buffer, offset, outcome);
@@ -216,6 +221,12 @@ final class CommandApplier {
         }
         if (state.gateways.isRetired(clientId)) {
             return isRetired ? CommandOutcome.OK : CommandOutcome.CONFLICT;
+        }
+        if (!isRetired
+                && command.addressFingerprint() > 0
+                && state.version.isAtLeast(ClusterVersion.V4)
+                && !state.gateways.trySetAddress(clientId, command.addressFingerprint())) {
+            return CommandOutcome.CONFLICT;
         }
         state.gateways.setMembership(clientId, isRetired);
         if (isRetired) {

@@ -11,9 +11,19 @@ final class GatewayTable {
     private static final long FIRST_RETIRED_FLAG_ROW = 2;
 
     private final LongTable rows;
+    private final LongTable addressFingerprints;
 
     GatewayTable(StateMemory memory) {
         rows = new LongTable(memory, "gateways", 1);
+        addressFingerprints = new LongTable(memory, "gateways.addresses", 1);
+    }
+
+    /** Returns false if {@code clientId} was added with another address. */
+    boolean trySetAddress(int clientId, long addressFingerprint) {
+        if (addressFingerprints.getValue(clientId, 0) == 0) {
+            addressFingerprints.setValue(clientId, 0, addressFingerprint);
+        }
+        return addressFingerprints.getValue(clientId, 0) == addressFingerprint;
     }
 
     void setMembership(int clientId, boolean isRetired) {

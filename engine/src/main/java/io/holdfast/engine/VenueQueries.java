@@ -106,6 +106,10 @@ public final class VenueQueries {
         return getState().failoverDelays;
     }
 
+    public long getDefinitionRevision() {
+        return getState().venue.getDefinitionRevision();
+    }
+
     /** Returns the time of the last entry that survived a forced recovery, or 0 once trading has resumed. */
     public long getDataLossTimeNs() {
         return getState().matching.getControls().getDataLossTimeNs();

@@ -29,11 +29,21 @@ final class VenueState extends LongTable {
     private final ActiveVersion version;
 
     private final LongTable history;
+    private final LongTable definitionRevision;
 
     VenueState(StateMemory memory) {
         super(memory, "venue", COLUMN_COUNT);
         this.version = new ActiveVersion(memory);
         this.history = new LongTable(memory, "checksum-history", HISTORY_COLUMN_COUNT);
+        this.definitionRevision = new LongTable(memory, "definition-revision", 1);
+    }
+
+    long getDefinitionRevision() {
+        return definitionRevision.getValue(0, 0);
+    }
+
+    void raiseDefinitionRevision(long revision) {
+        definitionRevision.raiseValue(0, 0, revision);
     }
 
     void addToChecksum(int sessionId, int recordChecksum) {

@@ -24,7 +24,6 @@ import io.holdfast.protocol.sbe.PreloadSessionDecoder;
 import io.holdfast.protocol.sbe.QueryNodeDecoder;
 import io.holdfast.protocol.sbe.SetMatcherAddressDecoder;
 import java.io.UncheckedIOException;
-import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -142,8 +141,7 @@ final class OperatorService implements LinkHandler {
         SetMatcherAddressDecoder command = new SetMatcherAddressDecoder().wrapAndApplyHeader(message, 0, headerDecoder);
         boolean exists = command.matcherIndex() >= 0 && command.matcherIndex() < matcherCount;
         if (exists) {
-            InetSocketAddress address =
-                    new InetSocketAddress(InetAddress.ofLiteral(command.ipAddress()), command.port());
+            InetSocketAddress address = InetSocketAddress.createUnresolved(command.ipAddress(), command.port());
             transport.dial(NodeId.ofMatcher(command.matcherIndex()), address, client);
         }
         OperatorReplies.sendResult(link, command.commandId(), exists ? CommandOutcome.OK : CommandOutcome.NOT_FOUND);

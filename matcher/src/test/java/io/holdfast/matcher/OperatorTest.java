@@ -98,8 +98,8 @@ class OperatorTest {
     }
 
     @Test
-    void aMatcherAddressMustBeALiteral() {
-        List<String> addresses = List.of("not-a-literal", ClusterConfig.LOOPBACK_HOST);
+    void aMatcherAddressMustBeAHost() {
+        List<String> addresses = List.of("not a host", ClusterConfig.LOOPBACK_HOST);
         for (String address : addresses) {
             operator.sendMessage(
                     2,

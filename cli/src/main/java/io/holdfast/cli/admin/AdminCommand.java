@@ -16,7 +16,17 @@ abstract class AdminCommand implements Runnable {
 
     @Override
     public final void run() {
-        clientOptions.runWithClient(this::runCommand);
+        Runnable action = () -> clientOptions.runWithClient(this::runCommand);
+        if (needsConfigLock()) {
+            clientOptions.getConfigOption().runLocked(action);
+        } else {
+            action.run();
+        }
+    }
+
+    /** Tells whether the command rewrites a configuration file, or commits what it has read from one. */
+    boolean needsConfigLock() {
+        return false;
     }
 
     abstract void runCommand(ClusterFile file, OperatorClient client);

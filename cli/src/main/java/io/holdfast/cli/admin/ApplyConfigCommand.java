@@ -19,13 +19,24 @@ public final class ApplyConfigCommand extends AdminCommand {
     @Option(names = "--dry-run", description = "List each change and each conflict, and commit nothing.")
     private boolean isDryRun;
 
+    @Option(
+            names = "--overwrite",
+            description = "Also apply rows that may undo a later command, or that change a password.")
+    private boolean isOverwrite;
+
+    @Override
+    boolean needsConfigLock() {
+        return true;
+    }
+
     @Override
     void runCommand(ClusterFile file, OperatorClient client) {
-        DefinitionChanges changes = DefinitionChanges.findChanges(client, file.readDefinitions());
-        List<String> conflicts = List.of();
+        DefinitionChanges changes = DefinitionChanges.findChanges(client, file);
+        List<String> conflicts = new ArrayList<>(isOverwrite ? List.of() : changes.findReversals());
         if (isDryRun) {
-            conflicts = changes.findConflicts(client);
+            conflicts.addAll(changes.findConflicts(client));
         } else {
+            DefinitionChanges.requireNoConflict(conflicts);
             changes.applyChanges(client);
         }
         List<String> descriptions =

@@ -7,14 +7,22 @@ import io.holdfast.cli.Polling;
 import io.holdfast.cli.operator.ClusterStatus;
 import io.holdfast.cli.operator.NodeStatus;
 import io.holdfast.cli.operator.OperatorClient;
-import io.holdfast.config.ClusterConfig;
+import io.holdfast.cli.records.ClusterArchive;
+import io.holdfast.config.BrokerEntry;
+import io.holdfast.config.GatewayConfig;
+import io.holdfast.config.file.BrokersFile;
 import io.holdfast.config.file.ClusterFile;
 import io.holdfast.consensus.Membership;
+import io.holdfast.platform.FileStatus;
 import io.holdfast.platform.NodeId;
+import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.GatewaySet;
 import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Optional;
-import java.util.stream.IntStream;
+import java.util.Set;
+import java.util.TreeSet;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 
@@ -32,10 +40,8 @@ public final class CanStopCommand extends AdminCommand {
     @Override
     void runCommand(ClusterFile file, OperatorClient client) {
         NodeId node = NodeNames.parseNode(file.config(), nodeName);
-        Optional<String> obstacle = Polling.pollUntil(
-                () -> findObstacle(file.config(), client.getStatus(OperatorClient.STATUS_TIMEOUT), node),
-                Optional::isEmpty,
-                SETTLE_TIMEOUT);
+        Optional<String> obstacle =
+                Polling.pollUntil(() -> findObstacle(file, client, node), Optional::isEmpty, SETTLE_TIMEOUT);
         if (obstacle.isPresent()) {
             throw new CommandException(
                     CommandException.REFUSED, node + " cannot be stopped now: " + obstacle.orElseThrow());
@@ -45,23 +51,35 @@ public final class CanStopCommand extends AdminCommand {
                 new Row().addValue("node", node.toString()).addValue("can_stop", true));
     }
 
-    private static Optional<String> findObstacle(ClusterConfig config, ClusterStatus status, NodeId node) {
-        Optional<NodeStatus> leader = status.findLeader();
-        if (leader.isEmpty()) {
+    private static Optional<String> findObstacle(ClusterFile file, OperatorClient client, NodeId node) {
+        ClusterStatus status = client.getStatus(OperatorClient.STATUS_TIMEOUT);
+        NodeStatus leader = status.findLeader().orElse(null);
+        if (leader == null) {
             return Optional.of("there is no leader");
         }
-        return node.kind() == NodeId.Kind.MATCHER
-                ? checkMatcher(new Membership(config.matchers().size()), status, leader.orElseThrow(), node)
-                : checkGateway(config.getGatewaySet(), status, node);
+        if (node.kind() == NodeId.Kind.MATCHER) {
+            Membership membership = new Membership(file.config().matchers().size());
+            // The followers are compared with the leader's earlier status, which a healthy one has reached by now.
+            return checkMatcher(membership, client.queryMatchers(), leader, node)
+                    .or(() -> leader.activeVersion() < ClusterVersion.V3
+                            ? Optional.empty()
+                            : new ClusterArchive(client).findStopObstacle(membership, node));
+        }
+        List<String> sessionNames = client.listSessions().stream()
+                .filter(session -> session.isLoggedOn() && node.equals(session.owner()))
+                .map(session -> session.definition().senderCompId())
+                .toList();
+        List<BrokerEntry> brokers = FileStatus.isPresent(file.getBrokersPath()) ? file.readBrokers() : List.of();
+        return checkGateway(file.config().gateways(), status, node, sessionNames, brokers);
     }
 
-    private static Optional<String> checkMatcher(
+    static Optional<String> checkMatcher(
             Membership membership, ClusterStatus status, NodeStatus leader, NodeId matcher) {
-        int servingSet = status.nodes().stream()
-                .filter(node -> node.isMatcher() && node.isServing())
+        int currentSet = status.nodes().stream()
+                .filter(node -> node.isMatcher() && node.isServing() && isCurrent(node, leader))
                 .mapToInt(node -> Membership.toSet(node.node().index()))
                 .sum();
-        int healthySet = servingSet & leader.healthyMatcherSet();
+        int healthySet = currentSet & leader.healthyMatcherSet();
         if (membership.isQuorum(healthySet & ~Membership.toSet(matcher.index()))) {
             return Optional.empty();
         }
@@ -70,19 +88,50 @@ public final class CanStopCommand extends AdminCommand {
                 + (unhealthySet == 0 ? "" : " without " + Membership.formatSet(unhealthySet)));
     }
 
-    /** The other address of each session at a gateway is that of the next or the previous one. */
-    private static Optional<String> checkGateway(GatewaySet gateways, ClusterStatus status, NodeId gateway) {
-        if (gateways.countMembers() == 1) {
+    /** A leader below version 3 does not report which matchers follow it, so their own statuses must show that. */
+    private static boolean isCurrent(NodeStatus matcher, NodeStatus leader) {
+        return leader.maxVersion() >= ClusterVersion.V3
+                || (matcher.term() == leader.term()
+                        && matcher.durableIndex() >= leader.commitIndex()
+                        && (matcher.note() == null || matcher.node().equals(leader.node())));
+    }
+
+    /** {@code sessionNames} are those that are logged on at {@code gateway}. An unreachable gateway may still serve them. */
+    static Optional<String> checkGateway(
+            List<GatewayConfig> gateways,
+            ClusterStatus status,
+            NodeId gateway,
+            List<String> sessionNames,
+            List<BrokerEntry> brokers) {
+        GatewaySet members = GatewayConfig.toGatewaySet(gateways);
+        if (members.countMembers() == 1) {
             return Optional.of("it is the only gateway");
         }
         NodeStatus own = status.getNode(gateway);
-        if (own.state() == null || (own.isDraining() && own.sessionCount() == 0)) {
+        if (own.isDraining() && own.sessionCount() == 0) {
             return Optional.empty();
         }
-        return IntStream.of(gateways.findNextMember(gateway.index()), gateways.findPreviousMember(gateway.index()))
-                .mapToObj(NodeId::ofGateway)
-                .filter(neighbor -> !status.getNode(neighbor).acceptsLogons())
+        Set<NodeId> requiredGateways = new HashSet<>(List.of(
+                NodeId.ofGateway(members.findNextMember(gateway.index())),
+                NodeId.ofGateway(members.findPreviousMember(gateway.index()))));
+        Set<String> unknownNames = new TreeSet<>(sessionNames);
+        for (BrokerEntry broker : brokers) {
+            if (unknownNames.contains(broker.senderCompId()) || broker.gateway().equalsIgnoreCase(gateway.toString())) {
+                broker.findOtherGateway(gateways, gateway).ifPresent(other -> {
+                    requiredGateways.add(other);
+                    unknownNames.remove(broker.senderCompId());
+                });
+            }
+        }
+        return status.listGateways().stream()
+                .filter(other -> !other.node().equals(gateway) && !other.acceptsLogons())
+                .map(NodeStatus::node)
+                .filter(other -> requiredGateways.contains(other) || !unknownNames.isEmpty())
                 .findFirst()
-                .map(neighbor -> neighbor + ", the other address of some of its sessions, accepts no Logon");
+                .map(other -> requiredGateways.contains(other)
+                        ? other + ", the other address of some of its sessions, accepts no Logon"
+                        : other + " accepts no Logon, and " + BrokersFile.FILE_NAME
+                                + " does not give the other address of "
+                                + unknownNames.iterator().next());
     }
 }

@@ -49,8 +49,10 @@ public final class CredentialsCommand {
 
         @Override
         public final void run() {
-            ClusterFile file = configOption.readFile();
-            System.out.println(editFiles(file, file.keyFiles()));
+            configOption.runLocked(() -> {
+                ClusterFile file = configOption.readFile();
+                System.out.println(editFiles(file, file.keyFiles()));
+            });
         }
 
         /** Returns what to print. */

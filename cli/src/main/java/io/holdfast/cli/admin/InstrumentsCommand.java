@@ -4,6 +4,7 @@ import io.holdfast.cli.CommandException;
 import io.holdfast.cli.Output.Row;
 import io.holdfast.cli.operator.OperatorClient;
 import io.holdfast.cli.operator.Requests;
+import io.holdfast.cli.operator.RowEditor;
 import io.holdfast.config.InstrumentDefinition;
 import io.holdfast.config.file.ClusterFile;
 import io.holdfast.config.file.InstrumentsFile;
@@ -11,6 +12,7 @@ import io.holdfast.platform.FileStatus;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -57,28 +59,42 @@ public final class InstrumentsCommand {
         @Parameters(paramLabel = "SYMBOL", description = "The instrument's symbol.")
         String symbol = "";
 
-        Optional<InstrumentDefinition> findInstrument(OperatorClient client) {
-            return client.listInstruments().stream()
-                    .filter(instrument -> instrument.symbol().equals(symbol))
-                    .findFirst();
+        @Override
+        boolean needsConfigLock() {
+            return true;
         }
 
         void setHalted(ClusterFile file, OperatorClient client, boolean isHalted) {
-            InstrumentDefinition instrument = findInstrument(client)
-                    .orElseThrow(() ->
-                            new CommandException(CommandException.REFUSED, "there is no instrument '" + symbol + "'"));
-            defineInstrument(file, client, instrument.withHalted(isHalted), isHalted ? "Halted" : "Resumed");
+            defineInstrument(
+                    file,
+                    client,
+                    isHalted ? "Halted" : "Resumed",
+                    committed -> committed
+                            .orElseThrow(() -> new CommandException(
+                                    CommandException.REFUSED, "there is no instrument '" + symbol + "'"))
+                            .withHalted(isHalted));
         }
 
-        void defineInstrument(ClusterFile file, OperatorClient client, InstrumentDefinition instrument, String verb) {
-            if (instrument.needsVersion3()) {
-                client.requireVersion3("a price band");
-            }
-            client.commitCommand(Requests.encodeDefinition(instrument::encodeCommand), "the change of " + symbol);
-            output.printResult(verb + " " + symbol + ".", createRow(instrument));
-            if (FileStatus.isPresent(file.instrumentsPath())) {
-                InstrumentsFile.putInstrument(file.instrumentsPath(), instrument);
-            }
+        /** {@code change} gets the committed definition of the symbol, if there is one. */
+        void defineInstrument(
+                ClusterFile file,
+                OperatorClient client,
+                String verb,
+                Function<Optional<InstrumentDefinition>, InstrumentDefinition> change) {
+            RowEditor.commitEdit(file, client, "the change of " + symbol, leader -> {
+                InstrumentDefinition instrument = change.apply(client.listInstruments(leader).stream()
+                        .filter(committed -> committed.symbol().equals(symbol))
+                        .findFirst());
+                if (instrument.needsVersion3()) {
+                    client.requireVersion3("a price band");
+                }
+                return new RowEditor.Edit(Requests.encodeDefinition(instrument::encodeCommand), () -> {
+                    output.printResult(verb + " " + symbol + ".", createRow(instrument));
+                    if (FileStatus.isPresent(file.instrumentsPath())) {
+                        InstrumentsFile.putInstrument(file.instrumentsPath(), instrument);
+                    }
+                });
+            });
         }
     }
 
@@ -98,10 +114,14 @@ public final class InstrumentsCommand {
             Map<String, String> row = new LinkedHashMap<>(columns);
             row.putAll(Map.of("symbol", symbol, "tick_size", tickSize, "lot_size", lotSize));
             InstrumentDefinition instrument = InstrumentsFile.parseRow(row);
-            if (findInstrument(client).isPresent()) {
-                throw new CommandException(CommandException.REFUSED, "the instrument " + symbol + " already exists");
-            }
-            defineInstrument(file, client, instrument, "Added");
+            symbol = instrument.symbol();
+            defineInstrument(file, client, "Added", committed -> {
+                if (committed.isPresent()) {
+                    throw new CommandException(
+                            CommandException.REFUSED, "the instrument " + symbol + " already exists");
+                }
+                return instrument;
+            });
         }
     }
 

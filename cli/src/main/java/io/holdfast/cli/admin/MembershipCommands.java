@@ -23,7 +23,10 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-/** The commands that add and retire gateways. Each commits the change first, and then writes it to the files that are here. */
+/**
+ * The commands that add and retire gateways. Each commits the change first, and then writes it to the files that are here.
+ * cluster.toml comes last, so an interrupted command can be repeated.
+ */
 public final class MembershipCommands {
     private MembershipCommands() {}
 
@@ -51,6 +54,11 @@ public final class MembershipCommands {
         private @Nullable Integer metricsPort;
 
         @Override
+        boolean needsConfigLock() {
+            return true;
+        }
+
+        @Override
         void runCommand(ClusterFile file, OperatorClient client) {
             GatewayConfig last = file.config().gateways().getLast();
             GatewayConfig addresses = new GatewayConfig(
@@ -63,10 +71,12 @@ public final class MembershipCommands {
             NodeId gateway = NodeId.ofGateway(file.config().gateways().size());
             KeyFiles keys = file.keyFiles();
             boolean needsKey = !keys.readCredentials().isEmpty();
-            file.addGateway(addresses, () -> commitMembership(client, gateway, /* isRetired= */ false));
-            if (needsKey) {
-                keys.addCredential(gateway.toString(), CredentialsFile.formatRole(Credential.Role.NODE));
-            }
+            file.addGateway(addresses, () -> {
+                commitMembership(client, gateway, addresses);
+                if (needsKey) {
+                    keys.addCredential(gateway.toString(), CredentialsFile.formatRole(Credential.Role.NODE));
+                }
+            });
             output.printResult(
                     "Added " + gateway + ". Copy " + file.path() + (needsKey ? " and " + keys.credentialsPath() : "")
                             + " to every host, then start it on " + host
@@ -87,6 +97,11 @@ public final class MembershipCommands {
         private String gatewayName = "";
 
         @Override
+        boolean needsConfigLock() {
+            return true;
+        }
+
+        @Override
         void runCommand(ClusterFile file, OperatorClient client) {
             NodeId gateway = NodeNames.parseNode(file.config(), NodeId.Kind.GATEWAY, gatewayName);
             List<Credential> credentials = file.keyFiles().readCredentials();
@@ -99,21 +114,24 @@ public final class MembershipCommands {
                 throw new CommandException(
                         CommandException.REFUSED, gateway + " is still running; drain and stop it first");
             }
+            GatewayConfig retired =
+                    file.config().gateways().get(gateway.index()).toRetired();
+            List<String> changedNames = new ArrayList<>();
             file.retireGateway(gateway.index(), () -> {
                 // Below cluster version 3 this is refused, but the leader then activates that version without the
                 // gateway.
-                if (!client.commitCommands(List.of(Requests.encodeSetGatewayMembership(gateway.index(), true)))
+                if (!client.commitCommands(List.of(Requests.encodeSetGatewayMembership(gateway.index(), retired)))
                         .contains(CommandOutcome.OK)) {
-                    commitMembership(client, gateway, /* isRetired= */ true);
+                    commitMembership(client, gateway, retired);
                 }
+                if (!credentials.isEmpty()) {
+                    file.keyFiles()
+                            .writeCredentials(credentials.stream()
+                                    .filter(credential -> !credential.name().equals(gateway.toString()))
+                                    .toList());
+                }
+                changedNames.addAll(reassignBrokers(file, brokers, gateway));
             });
-            if (!credentials.isEmpty()) {
-                file.keyFiles()
-                        .writeCredentials(credentials.stream()
-                                .filter(credential -> !credential.name().equals(gateway.toString()))
-                                .toList());
-            }
-            List<String> changedNames = reassignBrokers(ClusterFile.readFile(file.path()), brokers, gateway);
             output.printResult(
                     "Retired " + gateway + ". Copy " + file.path()
                             + (credentials.isEmpty()
@@ -128,19 +146,21 @@ public final class MembershipCommands {
 
         /** A session of the retired gateway gets its backup as its primary, and one that it backed up gets the next gateway. */
         private static List<String> reassignBrokers(ClusterFile file, List<BrokerEntry> brokers, NodeId retired) {
-            List<GatewayConfig> gateways = file.config().gateways();
+            List<GatewayConfig> gateways = new ArrayList<>(file.config().gateways());
             GatewayConfig address = gateways.get(retired.index());
+            gateways.set(retired.index(), address.toRetired());
             List<String> changedNames = new ArrayList<>();
             List<BrokerEntry> newBrokers = new ArrayList<>();
             for (BrokerEntry broker : brokers) {
                 boolean isPrimary = broker.gateway().equalsIgnoreCase(retired.toString());
-                if (isPrimary
-                        || (broker.backupHost().equals(address.host()) && broker.backupPort() == address.fixPort())) {
+                if (isPrimary || address.hasFixAddress(broker.backupHost(), broker.backupPort())) {
                     changedNames.add(broker.senderCompId());
                     newBrokers.add(broker.withPrimary(
                             gateways,
                             isPrimary
-                                    ? file.config().getGatewaySet().findNextMember(retired.index())
+                                    ? broker.findBackupIndex(gateways)
+                                            .orElse(GatewayConfig.toGatewaySet(gateways)
+                                                    .findNextMember(retired.index()))
                                     : NodeNames.parseNode(file.config(), broker.gateway())
                                             .index()));
                 } else {
@@ -154,9 +174,9 @@ public final class MembershipCommands {
         }
     }
 
-    private static void commitMembership(OperatorClient client, NodeId gateway, boolean isRetired) {
-        String description = (isRetired ? "retiring " : "adding ") + gateway;
+    private static void commitMembership(OperatorClient client, NodeId gateway, GatewayConfig addresses) {
+        String description = (addresses.isRetired() ? "retiring " : "adding ") + gateway;
         client.requireVersion3(description);
-        client.commitCommand(Requests.encodeSetGatewayMembership(gateway.index(), isRetired), description);
+        client.commitCommand(Requests.encodeSetGatewayMembership(gateway.index(), addresses), description);
     }
 }

@@ -106,6 +106,11 @@ public final class MoveCommands {
         private String gatewayName = "";
 
         @Override
+        boolean needsConfigLock() {
+            return true;
+        }
+
+        @Override
         void runCommand(ClusterFile file, OperatorClient client) {
             NodeId gateway = NodeNames.parseNode(file.config(), NodeId.Kind.GATEWAY, gatewayName);
             BrokerEntry broker = file.readBrokers().stream()

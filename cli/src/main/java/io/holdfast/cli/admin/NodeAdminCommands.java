@@ -10,6 +10,7 @@ import io.holdfast.cli.operator.OperatorClient;
 import io.holdfast.cli.operator.Requests;
 import io.holdfast.config.file.ClusterFile;
 import io.holdfast.platform.NodeId;
+import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.sbe.NodeState;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
@@ -171,6 +172,11 @@ public final class NodeAdminCommands {
         private String host = "";
 
         @Override
+        boolean needsConfigLock() {
+            return true;
+        }
+
+        @Override
         void runCommand(ClusterFile file, OperatorClient client) {
             NodeId matcher = parseMatcher(file, matcherName);
             String ipAddress = resolveHost();
@@ -191,8 +197,14 @@ public final class NodeAdminCommands {
                     .map(NodeId::toString)
                     .toList();
             int port = file.config().matchers().get(matcher.index()).port();
-            Broadcast broadcast = Broadcast.sendToNodes(
-                    client, otherNodes, Requests.createSetMatcherAddress(matcher.index(), ipAddress, port));
+            // A node below version 4 accepts only a literal, and keeps it until its upgrade.
+            Broadcast broadcast = Broadcast.sendToEachNode(
+                    client,
+                    otherNodes,
+                    node -> Requests.createSetMatcherAddress(
+                            matcher.index(),
+                            status.getNode(node).maxVersion() >= ClusterVersion.V4 ? host : ipAddress,
+                            port));
             broadcast.checkFailures();
             file.replaceMatcherHost(matcher.index(), host);
             output.printResult(

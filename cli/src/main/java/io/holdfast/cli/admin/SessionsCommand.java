@@ -6,6 +6,8 @@ import io.holdfast.cli.Output.Row;
 import io.holdfast.cli.operator.DefinitionChanges;
 import io.holdfast.cli.operator.OperatorClient;
 import io.holdfast.cli.operator.Requests;
+import io.holdfast.cli.operator.RowEditor;
+import io.holdfast.cli.operator.RowEditor.Edit;
 import io.holdfast.cli.operator.SessionInfo;
 import io.holdfast.config.BrokerEntry;
 import io.holdfast.config.GatewayConfig;
@@ -18,10 +20,13 @@ import io.holdfast.config.file.ClusterGenerator;
 import io.holdfast.config.file.SessionsFile;
 import io.holdfast.platform.FileStatus;
 import io.holdfast.platform.NodeId;
+import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -85,30 +90,52 @@ public final class SessionsCommand {
         @Parameters(paramLabel = "SESSION", description = "The broker's SenderCompID.")
         String senderCompId = "";
 
+        @Override
+        boolean needsConfigLock() {
+            return true;
+        }
+
+        void commitEdit(ClusterFile file, OperatorClient client, Function<NodeId, Edit> planEdit) {
+            RowEditor.commitEdit(file, client, "the change of " + senderCompId, planEdit);
+        }
+
         /** The result is printed before any file is written, so that a failed write cannot lose a new password. */
-        void defineSession(
-                ClusterFile file, OperatorClient client, SessionDefinition session, String text, Row result) {
+        Edit defineSession(
+                ClusterFile file,
+                OperatorClient client,
+                SessionDefinition session,
+                String text,
+                Row result,
+                Consumer<Path> brokersUpdate) {
             if (session.needsVersion3()) {
                 client.requireVersion3("a setting of " + senderCompId);
             }
-            client.commitCommand(Requests.encodeDefinition(session::encodeCommand), "the change of " + senderCompId);
-            output.printResult(text, result.addValue("sender_comp_id", senderCompId));
-            if (FileStatus.isPresent(file.sessionsPath())) {
-                SessionsFile.putSession(file.sessionsPath(), session);
-            }
+            return new Edit(Requests.encodeDefinition(session::encodeCommand), () -> {
+                output.printResult(text, result.addValue("sender_comp_id", session.senderCompId()));
+                if (FileStatus.isPresent(file.getBrokersPath())) {
+                    brokersUpdate.accept(file.getBrokersPath());
+                }
+                if (FileStatus.isPresent(file.sessionsPath())) {
+                    SessionsFile.putSession(file.sessionsPath(), session);
+                }
+            });
         }
 
         void setEnabled(ClusterFile file, OperatorClient client, boolean isEnabled) {
-            SessionDefinition session = client.findSession(senderCompId).definition();
-            defineSession(
-                    file,
-                    client,
-                    session.withAccess(isEnabled, session.passwordHash()),
-                    (isEnabled ? "Enabled " : "Disabled ") + senderCompId + "."
-                            + (session.dropCopy() && !isEnabled
-                                    ? " It is a drop copy: its reports are kept for it until drop_copy is false."
-                                    : ""),
-                    new Row().addValue("enabled", isEnabled));
+            commitEdit(file, client, leader -> {
+                SessionDefinition session =
+                        client.findSession(leader, senderCompId).definition();
+                return defineSession(
+                        file,
+                        client,
+                        session.withAccess(isEnabled, session.passwordHash()),
+                        (isEnabled ? "Enabled " : "Disabled ") + senderCompId + "."
+                                + (session.dropCopy() && !isEnabled
+                                        ? " It is a drop copy: its reports are kept for it until drop_copy is false."
+                                        : ""),
+                        new Row().addValue("enabled", isEnabled),
+                        _ -> {});
+            });
         }
     }
 
@@ -127,13 +154,22 @@ public final class SessionsCommand {
         void runCommand(ClusterFile file, OperatorClient client) {
             Secret password = PasswordHash.generatePassword();
             SessionDefinition session = createSession(password);
-            List<SessionInfo> sessions = client.listSessions();
+            senderCompId = session.senderCompId();
+            commitEdit(
+                    file, client, leader -> planAddition(file, client, client.listSessions(leader), session, password));
+        }
+
+        private Edit planAddition(
+                ClusterFile file,
+                OperatorClient client,
+                List<SessionInfo> sessions,
+                SessionDefinition session,
+                Secret password) {
             if (sessions.stream()
                     .anyMatch(other -> other.definition().senderCompId().equals(senderCompId))) {
                 throw new CommandException(CommandException.REFUSED, "the session " + senderCompId + " already exists");
             }
-            DefinitionChanges.requireNoConflict(
-                    DefinitionChanges.ofNewSession(session).findConflicts(client));
+            DefinitionChanges.checkNewSession(client, session);
             List<GatewayConfig> gateways = file.config().gateways();
             List<NodeId> members = file.config().listNodes(NodeId.Kind.GATEWAY);
             int gatewayIndex = gatewayName == null
@@ -145,10 +181,7 @@ public final class SessionsCommand {
             BrokersFile.toRow(broker).forEach(result::addValue);
             String text = "Added " + senderCompId + " at " + broker.host() + ":" + broker.port() + ", with username "
                     + broker.username() + " and password " + password.text();
-            defineSession(file, client, session, text, result);
-            if (FileStatus.isPresent(file.getBrokersPath())) {
-                BrokersFile.putBroker(file.getBrokersPath(), broker);
-            }
+            return defineSession(file, client, session, text, result, path -> BrokersFile.putBroker(path, broker));
         }
 
         private SessionDefinition createSession(Secret password) {
@@ -185,20 +218,21 @@ public final class SessionsCommand {
     static final class Rekey extends Change {
         @Override
         void runCommand(ClusterFile file, OperatorClient client) {
-            SessionDefinition session = client.findSession(senderCompId).definition();
             Secret password = PasswordHash.generatePassword();
-            defineSession(
-                    file,
-                    client,
-                    session.withAccess(
-                            session.enabled(), PasswordHash.hashPassword(password.text(), new SecureRandom())),
-                    "The new password of " + senderCompId + " is " + password.text(),
-                    new Row().addValue("password", password.text()));
-            if (FileStatus.isPresent(file.getBrokersPath())) {
-                BrokersFile.readBrokers(file.getBrokersPath()).stream()
-                        .filter(broker -> broker.senderCompId().equals(senderCompId))
-                        .forEach(broker -> BrokersFile.putBroker(file.getBrokersPath(), broker.withPassword(password)));
-            }
+            commitEdit(file, client, leader -> {
+                SessionDefinition session =
+                        client.findSession(leader, senderCompId).definition();
+                return defineSession(
+                        file,
+                        client,
+                        session.withAccess(
+                                session.enabled(), PasswordHash.hashPassword(password.text(), new SecureRandom())),
+                        "The new password of " + senderCompId + " is " + password.text(),
+                        new Row().addValue("password", password.text()),
+                        path -> BrokersFile.readBrokers(path).stream()
+                                .filter(broker -> broker.senderCompId().equals(senderCompId))
+                                .forEach(broker -> BrokersFile.putBroker(path, broker.withPassword(password))));
+            });
         }
     }
 

@@ -1,11 +1,12 @@
 package io.holdfast.cli.local;
 
+import io.holdfast.cli.ConfigLock;
 import io.holdfast.cli.NodeNames;
 import io.holdfast.cli.operator.ClusterStatus;
 import io.holdfast.cli.operator.DefinitionChanges;
-import io.holdfast.config.ClusterConfig;
 import io.holdfast.platform.NodeId;
 import java.time.Duration;
+import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -24,14 +25,11 @@ public final class LocalCommand {
                             description = "How long to wait.")
                     int timeoutSeconds) {
         try (LocalCluster cluster = new LocalCluster(directory.getPath())) {
-            ClusterConfig config = cluster.getClusterFile().readDefinitions();
+            // An invalid file ends the command before any node starts.
+            cluster.getClusterFile().readDefinitions();
             cluster.startAll();
             ClusterStatus status = cluster.waitUntilReady(Duration.ofSeconds(timeoutSeconds));
-            DefinitionChanges changes = DefinitionChanges.findChanges(cluster.getClient(), config);
-            changes.applyChanges(cluster.getClient());
-            if (!changes.listNames().isEmpty() || !changes.unlistedSessions().isEmpty()) {
-                System.out.println(changes.describeChanges());
-            }
+            ConfigLock.runLocked(cluster.getClusterFile().path(), () -> applyEditedRows(cluster));
             System.out.println(
                     "Ready. The leader is " + status.findLeader().orElseThrow().node()
                             + (status.isEveryNodeServing() ? "" : "; " + status.describeProblems()) + ".");
@@ -51,5 +49,18 @@ public final class LocalCommand {
     @Command(name = "down", description = "Stop the nodes. Data stays.")
     void stopCluster(@Mixin DirectoryOption directory) {
         System.out.println("Stopped " + LocalCluster.stopAll(directory.getPath()) + " nodes.");
+    }
+
+    private static void applyEditedRows(LocalCluster cluster) {
+        DefinitionChanges changes = DefinitionChanges.findChanges(cluster.getClient(), cluster.getClusterFile());
+        List<String> reversals = changes.findReversals();
+        if (!reversals.isEmpty()) {
+            System.out.println("No row of the CSV files was applied: " + reversals.getFirst() + ".");
+            return;
+        }
+        changes.applyChanges(cluster.getClient());
+        if (!changes.listNames().isEmpty() || !changes.unlistedSessions().isEmpty()) {
+            System.out.println(changes.describeChanges());
+        }
     }
 }

@@ -57,11 +57,11 @@ final class ChangeSet {
     }
 
     /**
-     * Returns OK, CONFLICT, or NOT_FOUND if another change set has replaced this one. A repeat is safe, because each
-     * row states a whole definition.
+     * Returns OK, CONFLICT, STALE_REVISION, or NOT_FOUND if another change set has replaced this one. An attempt whose
+     * reply was lost may have applied the rows, whatever the outcome of its repeat.
      */
-    CommandOutcome commitRows(OperatorClient client) {
-        return rows.isEmpty() ? CommandOutcome.OK : retryAfterLeaderChange(() -> stageAndCommitRows(client));
+    CommandOutcome commitRows(OperatorClient client, DefinitionRevision revision) {
+        return retryAfterLeaderChange(() -> stageAndCommitRows(client, revision));
     }
 
     private List<String> checkRows(OperatorClient client) {
@@ -84,13 +84,14 @@ final class ChangeSet {
     }
 
     /** The commit's outcome is enough, because it is NOT_FOUND unless every row was staged. */
-    private CommandOutcome stageAndCommitRows(OperatorClient client) {
+    private CommandOutcome stageAndCommitRows(OperatorClient client, DefinitionRevision revision) {
         long changeSetId = ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE);
-        List<DirectBuffer> commands = new ArrayList<>();
-        chunks.forEach(chunk ->
-                commands.add(Requests.encodeStageDefinitions(changeSetId, chunk.firstRowIndex(), chunk.items())));
-        commands.add(Requests.encodeCommitDefinitions(changeSetId, rows.size()));
-        List<CommandOutcome> outcomes = client.commitCommands(commands);
+        List<Requests.NodeRequest> commands = new ArrayList<>();
+        chunks.forEach(chunk -> commands.add(Requests.createOperatorCommand(
+                Requests.encodeStageDefinitions(changeSetId, chunk.firstRowIndex(), chunk.items()))));
+        commands.add(
+                Requests.createOperatorCommand(Requests.encodeCommitDefinitions(changeSetId, rows.size()), revision));
+        List<CommandOutcome> outcomes = client.commitRequests(commands);
         if (outcomes.contains(CommandOutcome.NOT_LEADER)) {
             throw new CommandException(CommandException.UNAVAILABLE, "the leader changed");
         }

@@ -6,6 +6,8 @@ import io.holdfast.config.ControlDefinitions;
 import io.holdfast.config.FirmDefinition;
 import io.holdfast.config.InstrumentDefinition;
 import io.holdfast.config.SessionDefinition;
+import io.holdfast.config.file.ClusterFile;
+import io.holdfast.platform.NodeId;
 import io.holdfast.protocol.TradingCalendar;
 import io.holdfast.protocol.sbe.CommandOutcome;
 import java.util.ArrayList;
@@ -21,14 +23,25 @@ import java.util.stream.Collectors;
  * @param rows the changed sessions, instruments, firms and calendar, in that order
  * @param unlistedSessions enabled sessions that the file lacks; they keep their orders and history, so they stay
  */
-public record DefinitionChanges(List<RowChange> rows, List<String> unlistedSessions) {
+public record DefinitionChanges(
+        List<RowChange> rows, List<String> unlistedSessions, DefinitionRevision revision, ClusterConfig config) {
     private static final int MAX_CONFLICTS_IN_ERROR = 10;
+    private static final String REVERSAL_ADVICE = ", so correct the row or run 'apply-config --overwrite'";
 
-    public static DefinitionChanges findChanges(OperatorClient client, ClusterConfig config) {
+    /** The caller holds the lock of the files until it has applied the result. */
+    public static DefinitionChanges findChanges(OperatorClient client, ClusterFile file) {
+        ClusterConfig config = file.readDefinitions();
+        DefinitionRevision revision = DefinitionRevision.readRevision(file, client);
+        return findChanges(client, revision, config);
+    }
+
+    private static DefinitionChanges findChanges(
+            OperatorClient client, DefinitionRevision revision, ClusterConfig config) {
+        NodeId matcher = revision.leader().node();
         Map<String, SessionDefinition> committedSessions = new LinkedHashMap<>();
-        client.listSessions()
+        client.listSessions(matcher)
                 .forEach(session -> committedSessions.put(session.definition().senderCompId(), session.definition()));
-        Map<String, InstrumentDefinition> committedInstruments = client.listInstruments().stream()
+        Map<String, InstrumentDefinition> committedInstruments = client.listInstruments(matcher).stream()
                 .collect(Collectors.toMap(InstrumentDefinition::symbol, Function.identity()));
         List<RowChange> rows = new ArrayList<>();
         for (SessionDefinition session : config.sessions()) {
@@ -52,11 +65,13 @@ public record DefinitionChanges(List<RowChange> rows, List<String> unlistedSessi
                 committedSessions.values().stream()
                         .filter(SessionDefinition::enabled)
                         .map(SessionDefinition::senderCompId)
-                        .toList());
+                        .toList(),
+                revision,
+                config);
     }
 
-    public static DefinitionChanges ofNewSession(SessionDefinition session) {
-        return new DefinitionChanges(List.of(RowChange.ofSession(null, session)), List.of());
+    public static void checkNewSession(OperatorClient client, SessionDefinition session) {
+        requireNoConflict(new ChangeSet(List.of(RowChange.ofSession(null, session))).findConflicts(client));
     }
 
     private static List<RowChange> findControlChanges(OperatorClient client, ControlDefinitions controls) {
@@ -83,13 +98,40 @@ public record DefinitionChanges(List<RowChange> rows, List<String> unlistedSessi
         return new ChangeSet(rows).findConflicts(client);
     }
 
+    /** Describes each row that may undo a command, because the files are an older copy. */
+    public List<String> findReversals() {
+        List<String> reversals = new ArrayList<>();
+        for (RowChange row : rows) {
+            if (revision.areFilesStale() && !row.isNew()) {
+                reversals.add(row.describeChange() + " may undo a command that did not update these files (revision "
+                        + revision.fileRevision() + " of " + revision.getClusterRevision() + ")" + REVERSAL_ADVICE);
+            } else if (row.changesPassword() && revision.fileRevision() == revision.getClusterRevision()) {
+                reversals.add(row.describeChange() + " may undo a 'sessions rekey'" + REVERSAL_ADVICE);
+            }
+        }
+        return reversals;
+    }
+
     /** Commits every change or none. */
     public void applyChanges(OperatorClient client) {
+        if (rows.isEmpty()) {
+            revision.saveFileRevision(revision.getClusterRevision());
+            return;
+        }
         ChangeSet changeSet = new ChangeSet(rows);
         requireNoConflict(changeSet.findConflicts(client));
         CommandOutcome outcome;
         try {
-            outcome = changeSet.commitRows(client);
+            outcome = changeSet.commitRows(client, revision);
+            if (outcome != CommandOutcome.OK) {
+                DefinitionRevision current =
+                        new DefinitionRevision(client.queryLeader(), revision.filePath(), revision.fileRevision());
+                DefinitionChanges remaining = findChanges(client, current, config);
+                if (remaining.rows.isEmpty()) {
+                    remaining.applyChanges(client);
+                    return;
+                }
+            }
         } catch (CommandException e) {
             throw new CommandException(
                     e.getExitCode(),
@@ -102,10 +144,11 @@ public record DefinitionChanges(List<RowChange> rows, List<String> unlistedSessi
         if (outcome != CommandOutcome.OK) {
             String cause = outcome == CommandOutcome.CONFLICT
                     ? "a row had a conflict that has since ended"
-                    : "another apply-config ran at the same time";
+                    : "another command changed the definitions at the same time";
             throw new CommandException(
                     CommandException.REFUSED, "no row was applied, because " + cause + "; repeat the command");
         }
+        revision.saveFileRevision(revision.getNextRevision());
     }
 
     public static void requireNoConflict(List<String> conflicts) {

@@ -35,7 +35,8 @@ public record NodeStatus(
         int maxVersion,
         int activeVersion,
         long durableIndex,
-        long clockSkewNs) {
+        long clockSkewNs,
+        long definitionRevision) {
     /** Every state that a node reports. */
     public static final List<NodeState> STATES = List.of(
             NodeState.RECOVERING,
@@ -55,7 +56,7 @@ public record NodeStatus(
     }
 
     static NodeStatus createUnreachable(NodeId node, String failure) {
-        return new NodeStatus(node, null, failure, 0, 0, 0, 0, 0, 0, 0, 0, 0, false, 0, 0, 0, 0);
+        return new NodeStatus(node, null, failure, 0, 0, 0, 0, 0, 0, 0, 0, 0, false, 0, 0, 0, 0, 0);
     }
 
     static NodeStatus decodeMessage(NodeId node, DirectBuffer buffer) {
@@ -79,7 +80,8 @@ public record NodeStatus(
                 decoder.maxVersion(),
                 decoder.activeVersion(),
                 decoder.durableIndex(),
-                decoder.clockSkewNs());
+                decoder.clockSkewNs(),
+                node.kind() == NodeId.Kind.MATCHER ? Math.max(0, decoder.definitionRevision()) : 0);
     }
 
     public String getStateName() {

@@ -76,7 +76,11 @@ public final class OperatorClient implements AutoCloseable {
     }
 
     public NodeId findLeader() {
-        return waitForLeader(_ -> true, "no leader was found").node();
+        return queryLeader().node();
+    }
+
+    NodeStatus queryLeader() {
+        return waitForLeader(_ -> true, "no leader was found");
     }
 
     /** Sends {@code request} to one node, and throws unless the outcome is OK. */
@@ -90,16 +94,24 @@ public final class OperatorClient implements AutoCloseable {
 
     /** Commits one log command, and throws unless the outcome is OK. */
     public void commitCommand(DirectBuffer command, String description) {
+        checkOutcome(commitRequest(Requests.createOperatorCommand(command)), description);
+    }
+
+    CommandOutcome commitRequest(NodeRequest command) {
         // NOT_LEADER proves that the command can never commit, so the next attempt cannot apply it twice.
-        CommandOutcome outcome = Polling.pollUntil(
-                () -> commitCommands(List.of(command)).getFirst(),
+        return Polling.pollUntil(
+                () -> commitRequests(List.of(command)).getFirst(),
                 attempt -> attempt != CommandOutcome.NOT_LEADER,
                 REQUEST_TIMEOUT);
-        checkOutcome(outcome, description);
     }
 
     /** Commits log commands in order, and returns the outcome of each. */
     public List<CommandOutcome> commitCommands(List<DirectBuffer> commands) {
+        return commitRequests(
+                commands.stream().map(Requests::createOperatorCommand).toList());
+    }
+
+    List<CommandOutcome> commitRequests(List<NodeRequest> commands) {
         List<CommandOutcome> outcomes = new ArrayList<>();
         if (commands.isEmpty()) {
             return outcomes;
@@ -108,7 +120,7 @@ public final class OperatorClient implements AutoCloseable {
         while (outcomes.size() < commands.size()) {
             int endIndex = Math.min(commands.size(), outcomes.size() + MAX_COMMANDS_IN_FLIGHT);
             commands.subList(outcomes.size(), endIndex).stream()
-                    .map(command -> sendRequest(leader, Requests.createOperatorCommand(command)))
+                    .map(command -> sendRequest(leader, command))
                     .toList()
                     .forEach(reply -> outcomes.add(readOutcome(awaitReply(leader, reply))));
         }
@@ -117,7 +129,7 @@ public final class OperatorClient implements AutoCloseable {
 
     /** Hands leadership to {@code target}, or for null to the most current follower, and returns the new leader. */
     public NodeStatus transferLeadership(@Nullable NodeId target) {
-        NodeStatus leader = waitForLeader(_ -> true, "no leader was found");
+        NodeStatus leader = queryLeader();
         if (target == null) {
             return replaceLeader(leader, null);
         }
@@ -132,13 +144,21 @@ public final class OperatorClient implements AutoCloseable {
     }
 
     public List<SessionInfo> listSessions() {
-        return streamItems(findLeader(), cursor -> Requests.createListSessions(cursor, /* allowsStale= */ false))
+        return listSessions(findLeader());
+    }
+
+    public List<SessionInfo> listSessions(NodeId matcher) {
+        return streamItems(matcher, cursor -> Requests.createListSessions(cursor, /* allowsStale= */ false))
                 .map(SessionInfo::decodeMessage)
                 .toList();
     }
 
     public SessionInfo findSession(String senderCompId) {
-        return listSessions().stream()
+        return findSession(findLeader(), senderCompId);
+    }
+
+    public SessionInfo findSession(NodeId matcher, String senderCompId) {
+        return listSessions(matcher).stream()
                 .filter(session -> session.definition().senderCompId().equals(senderCompId))
                 .findFirst()
                 .orElseThrow(() ->
@@ -146,7 +166,11 @@ public final class OperatorClient implements AutoCloseable {
     }
 
     public List<InstrumentDefinition> listInstruments() {
-        return streamItems(findLeader(), Requests::createListInstruments)
+        return listInstruments(findLeader());
+    }
+
+    public List<InstrumentDefinition> listInstruments(NodeId matcher) {
+        return streamItems(matcher, Requests::createListInstruments)
                 .map(item -> InstrumentDefinition.decodeMessage(item, 0))
                 .toList();
     }
@@ -193,6 +217,7 @@ public final class OperatorClient implements AutoCloseable {
             String cause = switch (outcome) {
                 case NOT_FOUND -> "its subject does not exist";
                 case CONFLICT -> "it conflicts with the current state";
+                case STALE_REVISION -> "other commands changed the definitions at the same time";
                 case FORBIDDEN -> "the operator has the read-only role";
                 default -> "it is invalid";
             };

@@ -1,6 +1,7 @@
 package io.holdfast.cli.operator;
 
 import io.holdfast.admin.History;
+import io.holdfast.config.GatewayConfig;
 import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.CancelFirmOrdersEncoder;
 import io.holdfast.protocol.sbe.CheckDefinitionsEncoder;
@@ -198,11 +199,12 @@ public final class Requests {
                 .limit());
     }
 
-    public static DirectBuffer encodeSetGatewayMembership(int gatewayIndex, boolean isRetired) {
+    public static DirectBuffer encodeSetGatewayMembership(int gatewayIndex, GatewayConfig gateway) {
         return encodeMessage((buffer, header) -> new SetGatewayMembershipEncoder()
                 .wrapAndApplyHeader(buffer, 0, header)
                 .clientId(gatewayIndex)
-                .retired(Messages.toFlag(isRetired))
+                .retired(Messages.toFlag(gateway.isRetired()))
+                .addressFingerprint(gateway.computeFingerprint())
                 .limit());
     }
 
@@ -225,9 +227,20 @@ public final class Requests {
     }
 
     static NodeRequest createOperatorCommand(DirectBuffer command) {
+        return createOperatorCommand(command, 0, 0);
+    }
+
+    /** The command is applied only if the definitions still have {@code revision}. */
+    static NodeRequest createOperatorCommand(DirectBuffer command, DefinitionRevision revision) {
+        return createOperatorCommand(command, revision.getClusterRevision(), revision.getNextRevision());
+    }
+
+    private static NodeRequest createOperatorCommand(DirectBuffer command, long expectedRevision, long nextRevision) {
         return commandId -> encodeMessage((buffer, header) -> new OperatorCommandEncoder()
                 .wrapAndApplyHeader(buffer, 0, header)
                 .commandId(commandId)
+                .expectedRevision(expectedRevision)
+                .nextRevision(nextRevision)
                 .putPayload(command, 0, command.capacity())
                 .limit());
     }

@@ -85,13 +85,21 @@ public record RowChange(
                 Requests.encodeDefinition(calendar::encodeCommand));
     }
 
+    boolean isNew() {
+        return committedColumns.isEmpty();
+    }
+
     boolean addsInstrument() {
-        return kind == Kind.INSTRUMENT && committedColumns.isEmpty();
+        return kind == Kind.INSTRUMENT && isNew();
+    }
+
+    boolean changesPassword() {
+        return !isNew() && !Objects.equals(fileColumns.get(SECRET_COLUMN), committedColumns.get(SECRET_COLUMN));
     }
 
     /** Returns a line such as {@code instrument ABC: halted false -> true}. */
     public String describeChange() {
-        if (committedColumns.isEmpty()) {
+        if (isNew()) {
             return getSubject() + ": new";
         }
         return Stream.concat(committedColumns.keySet().stream(), fileColumns.keySet().stream())

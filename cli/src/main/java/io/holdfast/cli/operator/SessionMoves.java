@@ -34,10 +34,11 @@ public record SessionMoves(OperatorClient client, ClusterConfig config, int reco
         ClusterStatus cluster = client.getStatus(OperatorClient.STATUS_TIMEOUT);
         // A drain also works without a leader.
         if (cluster.findLeader().isPresent()) {
-            Map<String, NodeId> primaries = mapPrimaries(brokers);
-            primaries.values().removeIf(gateway::equals);
+            Map<String, NodeId> targets = new HashMap<>();
+            brokers.forEach(broker -> broker.findOtherGateway(config.gateways(), gateway)
+                    .ifPresent(target -> targets.put(broker.senderCompId(), target)));
             NodeId backup = NodeId.ofGateway(config.getGatewaySet().findNextMember(gateway.index()));
-            preloadSessions(listMoves(cluster, name -> primaries.getOrDefault(name, backup)).stream()
+            preloadSessions(listMoves(cluster, name -> targets.getOrDefault(name, backup)).stream()
                     .filter(move -> move.isPossible() && move.current().equals(gateway))
                     .toList());
         }

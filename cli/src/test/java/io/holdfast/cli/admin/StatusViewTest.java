@@ -74,7 +74,7 @@ class StatusViewTest {
     @Test
     void showsLagOfHungDiskSkewAndNote() {
         NodeStatus leader = new NodeStatus(
-                NodeId.ofMatcher(0), NodeState.LEADER, null, 2, 90, 90, 0, 0, 0, 0, 0, 0, false, 2, 2, 90, 0);
+                NodeId.ofMatcher(0), NodeState.LEADER, null, 2, 90, 90, 0, 0, 0, 0, 0, 0, false, 2, 2, 90, 0, 0);
         NodeStatus follower = new NodeStatus(
                 NodeId.ofMatcher(1),
                 NodeState.FOLLOWER,
@@ -92,7 +92,8 @@ class StatusViewTest {
                 3,
                 2,
                 50,
-                -SECOND_NS);
+                -SECOND_NS,
+                0);
         view.addSample(new ClusterStatus(List.of(leader, follower)), 0);
         assertThat(view.formatText()).containsPattern("matcher-1 +follower +2 +90 +40 +-1000 +3 .*hung");
     }
@@ -103,11 +104,11 @@ class StatusViewTest {
 
     private static NodeStatus createGateway() {
         return new NodeStatus(
-                NodeId.ofGateway(0), NodeState.READY, null, 2, 0, 0, 40, 0, 0, 0, 1, 0, false, 2, 2, 0, 0);
+                NodeId.ofGateway(0), NodeState.READY, null, 2, 0, 0, 40, 0, 0, 0, 1, 0, false, 2, 2, 0, 0, 0);
     }
 
     private static NodeStatus createMatcher(int index, NodeState state, long term, long requestCount) {
         return new NodeStatus(
-                NodeId.ofMatcher(index), state, null, term, 0, 0, 0, requestCount, 0, 0, 0, 0, false, 2, 2, 0, 0);
+                NodeId.ofMatcher(index), state, null, term, 0, 0, 0, requestCount, 0, 0, 0, 0, false, 2, 2, 0, 0, 0);
     }
 }

@@ -46,8 +46,10 @@ record CsvFormat(List<String> requiredColumns, List<String> optionalColumns, Tex
                 throw new IllegalArgumentException(Fields.describeUnknownName("column", column, knownColumns));
             }
         }
+        Map<String, String> values = new LinkedHashMap<>(row);
+        values.replaceAll((_, value) -> stripCell(value));
         try {
-            return parser.apply(new Fields(Path.of(""), row, _ -> 1));
+            return parser.apply(new Fields(Path.of(""), values, _ -> 1));
         } catch (ConfigException e) {
             throw new IllegalArgumentException(e.getReason(), e);
         }
@@ -72,9 +74,14 @@ record CsvFormat(List<String> requiredColumns, List<String> optionalColumns, Tex
     /** Replaces the row that has the key of {@code newRow}, or appends {@code newRow}. */
     void putRow(Path file, Map<String, String> newRow) {
         String keyColumn = requiredColumns.getFirst();
+        String key = newRow.getOrDefault(keyColumn, "");
+        if (!key.equals(stripCell(key))) {
+            // An earlier release committed such names. The row would be read as that of another key.
+            return;
+        }
         Map<String, Map<String, String>> rowsByKey = new LinkedHashMap<>();
         readTable(file).forEach(row -> rowsByKey.put(row.values().getOrDefault(keyColumn, ""), row.values()));
-        rowsByKey.put(newRow.getOrDefault(keyColumn, ""), newRow);
+        rowsByKey.put(key, newRow);
         writeRows(file, List.copyOf(rowsByKey.values()));
     }
 
@@ -92,6 +99,10 @@ record CsvFormat(List<String> requiredColumns, List<String> optionalColumns, Tex
         if (!value.equals(defaultValue)) {
             row.put(column, value.toString());
         }
+    }
+
+    private static String stripCell(String cell) {
+        return cell.replace('\u00A0', ' ').strip();
     }
 
     private List<String> listColumns() {
@@ -177,7 +188,7 @@ record CsvFormat(List<String> requiredColumns, List<String> optionalColumns, Tex
                 List<String> cells = new ArrayList<>();
                 lineNumber = parser.currentLocation().getLineNr();
                 while (parser.nextToken() == JsonToken.VALUE_STRING) {
-                    cells.add(parser.getText().replace('\u00A0', ' ').strip());
+                    cells.add(stripCell(parser.getText()));
                 }
                 if (cells.stream().anyMatch(cell -> !cell.isEmpty())) {
                     lines.add(new Line(lineNumber, cells));

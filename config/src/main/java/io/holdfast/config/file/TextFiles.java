@@ -2,14 +2,18 @@ package io.holdfast.config.file;
 
 import io.holdfast.config.ConfigException;
 import io.holdfast.config.Secret;
+import io.holdfast.platform.FileDisk;
 import io.holdfast.platform.FileStatus;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFileAttributeView;
+import java.nio.file.attribute.PosixFileAttributes;
 import java.nio.file.attribute.PosixFilePermissions;
 
 /** Reads and atomically writes whole UTF-8 files. */
@@ -53,20 +57,42 @@ public final class TextFiles {
         return new Secret(readText(file).strip());
     }
 
-    /** Replaces {@code file} in one step. A file that exists keeps its permissions. */
+    /** Replaces {@code file}, or the target of that link, durably and in one step. It keeps its access rights. */
     public static void writeText(Path file, String text, Access access) {
         try {
+            boolean isPresent = FileStatus.isPresent(file);
+            Path target = isPresent ? file.toRealPath() : file.toAbsolutePath();
+            Path directory = target.resolveSibling("");
             // A temporary file starts as owner-only, so a secret is never readable by others.
-            Path temporaryFile = Files.createTempFile(file.toAbsolutePath().getParent(), ".holdfast", ".tmp");
-            Files.writeString(temporaryFile, text, StandardOpenOption.WRITE, StandardOpenOption.DSYNC);
-            Files.setPosixFilePermissions(
-                    temporaryFile,
-                    FileStatus.isPresent(file)
-                            ? Files.getPosixFilePermissions(file)
-                            : PosixFilePermissions.fromString(access.permissions));
-            Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+            Path temporaryFile = Files.createTempFile(directory, ".holdfast", ".tmp");
+            try {
+                Files.writeString(temporaryFile, text, StandardOpenOption.WRITE, StandardOpenOption.DSYNC);
+                if (isPresent) {
+                    copyAccessRights(target, temporaryFile);
+                } else {
+                    Files.setPosixFilePermissions(temporaryFile, PosixFilePermissions.fromString(access.permissions));
+                }
+                Files.move(temporaryFile, target, StandardCopyOption.ATOMIC_MOVE);
+            } finally {
+                Files.deleteIfExists(temporaryFile);
+            }
+            FileDisk.forceDirectory(directory);
         } catch (IOException e) {
             throw new ConfigException(file, e);
+        }
+    }
+
+    /** Gives {@code target} the read and write permissions of {@code source}, and its group and owner if this user may. */
+    public static void copyAccessRights(Path source, Path target) throws IOException {
+        PosixFileAttributes attributes = Files.readAttributes(source, PosixFileAttributes.class);
+        PosixFileAttributeView view = Files.getFileAttributeView(target, PosixFileAttributeView.class);
+        view.setPermissions(PosixFilePermissions.fromString(
+                PosixFilePermissions.toString(attributes.permissions()).replace('x', '-')));
+        try {
+            view.setGroup(attributes.group());
+            view.setOwner(attributes.owner());
+        } catch (FileSystemException e) {
+            // Only root may give a file to another user, and the others must still be able to replace one.
         }
     }
 }

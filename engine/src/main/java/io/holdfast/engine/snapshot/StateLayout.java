@@ -19,6 +19,7 @@ public final class StateLayout {
     private static final Map<String, Region> REGIONS = new TreeMap<>();
 
     static {
+        addRegions(new Region(1, ClusterVersion.V4), "definition-revision gateways.addresses");
         addRegions(new Region(1, ClusterVersion.V1), """
                 checksum-history clients directory.definitions directory.firms directory.rows
                 directory.sender-comp-ids matching.barriers matching.cancelSweeps matching.clOrdIds.buckets

@@ -1,11 +1,11 @@
 package io.holdfast.matcher.operator;
 
+import io.holdfast.config.file.ClusterFile;
 import io.holdfast.consensus.ReplicatedLog;
 import io.holdfast.consensus.Role;
 import io.holdfast.matcher.channel.LogProxy;
 import io.holdfast.matcher.replica.Replica;
 import io.holdfast.protocol.sbe.CommandOutcome;
-import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -77,18 +77,12 @@ public final class NodeControl {
         return CommandOutcome.OK;
     }
 
-    CommandOutcome setMatcherAddress(int matcherIndex, String ipAddress, int port) {
-        if (!isMatcherIndex(matcherIndex) || port < 1 || port > MAX_PORT) {
+    CommandOutcome setMatcherAddress(int matcherIndex, String host, int port) {
+        if (!isMatcherIndex(matcherIndex) || !ClusterFile.isHost(host) || port < 1 || port > MAX_PORT) {
             return CommandOutcome.INVALID;
         }
-        InetAddress address;
-        try {
-            address = InetAddress.ofLiteral(ipAddress);
-        } catch (IllegalArgumentException notLiteral) {
-            return CommandOutcome.INVALID;
-        }
-        LOG.info("the address of matcher-{} is now {}:{}", matcherIndex, ipAddress, port);
-        addressBook.setMatcherAddress(matcherIndex, new InetSocketAddress(address, port));
+        LOG.info("the address of matcher-{} is now {}:{}", matcherIndex, host, port);
+        addressBook.setMatcherAddress(matcherIndex, InetSocketAddress.createUnresolved(host, port));
         return CommandOutcome.OK;
     }
 

@@ -14,7 +14,10 @@ import io.holdfast.platform.link.LinkHandler;
 import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.CheckDefinitionsDecoder;
 import io.holdfast.protocol.sbe.CommandOutcome;
+import io.holdfast.protocol.sbe.CommitDefinitionsDecoder;
 import io.holdfast.protocol.sbe.ConfirmDiskDecoder;
+import io.holdfast.protocol.sbe.DefineInstrumentDecoder;
+import io.holdfast.protocol.sbe.DefineSessionDecoder;
 import io.holdfast.protocol.sbe.Flag;
 import io.holdfast.protocol.sbe.ForceRecoveryDecoder;
 import io.holdfast.protocol.sbe.ListClosedDaysDecoder;
@@ -36,7 +39,6 @@ import io.holdfast.protocol.sbe.TakeSnapshotDecoder;
 import io.holdfast.protocol.sbe.TransferLeadershipDecoder;
 import java.util.function.IntConsumer;
 import org.agrona.DirectBuffer;
-import org.agrona.concurrent.UnsafeBuffer;
 
 /** Checks and dispatches the messages from operators. An operator's link may always wait, so it has no queue. */
 public final class OperatorService implements LinkHandler {
@@ -250,7 +252,8 @@ public final class OperatorService implements LinkHandler {
         long commandId =
                 operatorCommand.wrapAndApplyHeader(buffer, offset, header).commandId();
         MessageChecker.requireInRange("command length", length, 0, MAX_COMMAND_LENGTH);
-        if (!MessageValidator.isValidCommand(buffer, offset, length)) {
+        if (!MessageValidator.isValidCommand(buffer, offset, length)
+                || (replica.isLeader() && isOutdatedDefinition(buffer))) {
             OperatorReplies.sendResult(link, commandId, CommandOutcome.INVALID);
             return true;
         }
@@ -261,12 +264,22 @@ public final class OperatorService implements LinkHandler {
             return true;
         }
         if (replica.isLeader()) {
-            DirectBuffer payload = new UnsafeBuffer();
-            operatorCommand.wrapPayload(payload);
-            return pendingCommands.submitCommand(link, commandId, replica.getTerm(), payload);
+            return pendingCommands.submitCommand(link, operatorCommand, replica.getTerm());
         }
         OperatorReplies.sendResult(link, commandId, CommandOutcome.NOT_LEADER);
         return true;
+    }
+
+    /** The command of an earlier release would clear the fields that it does not know, and checks no revision. */
+    private boolean isOutdatedDefinition(DirectBuffer buffer) {
+        int payloadOffset = operatorCommand.limit() + OperatorCommandDecoder.payloadHeaderLength();
+        return switch (Messages.getTemplateId(buffer, payloadOffset)) {
+            case DefineSessionDecoder.TEMPLATE_ID,
+                    DefineInstrumentDecoder.TEMPLATE_ID,
+                    CommitDefinitionsDecoder.TEMPLATE_ID ->
+                Messages.getSchemaVersion(buffer, payloadOffset) < engine.getActiveVersion();
+            default -> false;
+        };
     }
 
     private void reportRetirement(DirectBuffer buffer) {

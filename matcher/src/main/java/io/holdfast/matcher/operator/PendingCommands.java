@@ -6,6 +6,7 @@ import io.holdfast.matcher.replica.Proposer;
 import io.holdfast.platform.link.Link;
 import io.holdfast.protocol.sbe.CommandOutcome;
 import io.holdfast.protocol.sbe.MessageHeaderEncoder;
+import io.holdfast.protocol.sbe.OperatorCommandDecoder;
 import io.holdfast.protocol.sbe.OperatorCommandEncoder;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
@@ -13,6 +14,7 @@ import java.util.Map;
 import java.util.Queue;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
 
 /** The operator commands that are in the log and not yet answered. */
 final class PendingCommands {
@@ -41,16 +43,20 @@ final class PendingCommands {
         nextCommandId = firstCommandId;
     }
 
-    /** Appends an OperatorCommand with {@code payload} and the name of the link's operator. Returns false on back pressure. */
-    boolean submitCommand(Link link, long operatorCommandId, long term, DirectBuffer payload) {
+    /** Appends {@code request} with the name of the link's operator. Returns false on back pressure. */
+    boolean submitCommand(Link link, OperatorCommandDecoder request, long term) {
         if (entryNumber != proposer.getGatheredEntryNumber()) {
             entryNumber = proposer.getGatheredEntryNumber();
             entryCommandCount = 0;
         }
+        DirectBuffer payload = new UnsafeBuffer();
+        request.wrapPayload(payload);
         ExpandableArrayBuffer command = new ExpandableArrayBuffer();
         encoder.wrapAndApplyHeader(command, 0, new MessageHeaderEncoder())
                 .commandId(nextCommandId)
                 .operatorName(link.getPeerCredential().name())
+                .expectedRevision(request.expectedRevision())
+                .nextRevision(request.nextRevision())
                 .putPayload(payload, 0, payload.capacity());
         if (commandsById.size() + results.size() == MAX_PENDING_COUNT
                 || entryCommandCount == MAX_COMMANDS_PER_ENTRY
@@ -58,7 +64,7 @@ final class PendingCommands {
             return false;
         }
         entryCommandCount++;
-        commandsById.put(nextCommandId++, new PendingCommand(link, operatorCommandId, term));
+        commandsById.put(nextCommandId++, new PendingCommand(link, request.commandId(), term));
         return true;
     }
 

@@ -80,6 +80,7 @@ public final class StatusReporter {
                 .durableIndex(logStatus.durableIndex())
                 .clockSkewNs(logStatus.clockSkewNs())
                 .healthyMatchers((short) logStatus.healthySet())
+                .definitionRevision(engine.getVenue().getDefinitionRevision())
                 .putNote(note, 0, note.length);
         OperatorReplies.sendReply(link, buffer, status.limit());
     }

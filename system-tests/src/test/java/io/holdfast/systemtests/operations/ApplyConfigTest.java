@@ -89,7 +89,7 @@ class ApplyConfigTest {
     @Test
     void appliesEveryRowThroughLeaderKill() {
         editSessions(row -> row.put("max_open_orders", "7"));
-        DefinitionChanges changes = DefinitionChanges.findChanges(operator, file.readDefinitions());
+        DefinitionChanges changes = DefinitionChanges.findChanges(operator, file);
         NodeStatus leader = operator.queryMatchers().findLeader().orElseThrow();
         ProcessHandle process = cluster.getNodes().findProcess(leader.node()).orElseThrow();
 

@@ -1,0 +1,43 @@
+package io.holdfast.cli.operator;
+
+import io.holdfast.config.file.ClusterFile;
+import io.holdfast.config.file.RevisionFile;
+import io.holdfast.protocol.ClusterVersion;
+import java.nio.file.Files;
+import java.nio.file.Path;
+
+/**
+ * The revisions of the definitions that a command has read. The cluster applies its change only at the same revision.
+ *
+ * @param leader must also serve the command's listings, so that they are no older than its revision
+ * @param fileRevision the last one that the CSV files include; above the cluster's after a loss of data
+ */
+public record DefinitionRevision(NodeStatus leader, Path filePath, long fileRevision) {
+    public static DefinitionRevision readRevision(ClusterFile file, OperatorClient client) {
+        Path filePath = file.path().toAbsolutePath().resolveSibling(RevisionFile.FILE_NAME);
+        return new DefinitionRevision(client.queryLeader(), filePath, RevisionFile.readRevision(filePath));
+    }
+
+    long getClusterRevision() {
+        return leader.definitionRevision();
+    }
+
+    /** Skips the revisions that a loss of data has undone, because a copy of the files may have one of them. */
+    long getNextRevision() {
+        return Math.max(fileRevision, getClusterRevision()) + 1;
+    }
+
+    /** Tells whether a command has changed the cluster and not these files. */
+    boolean areFilesStale() {
+        return fileRevision < getClusterRevision();
+    }
+
+    /** Records that the files include every change through {@code revision}. Earlier cluster versions count none. */
+    void saveFileRevision(long revision) {
+        if (leader.activeVersion() >= ClusterVersion.V4
+                && revision > fileRevision
+                && Files.isWritable(filePath.resolveSibling(""))) {
+            RevisionFile.writeRevision(filePath, revision);
+        }
+    }
+}
