@@ -18,6 +18,7 @@ import io.holdfast.protocol.sbe.MessageHeaderDecoder;
 import io.holdfast.protocol.sbe.NoOperationDecoder;
 import io.holdfast.protocol.sbe.OrderRequestDecoder;
 import io.holdfast.protocol.sbe.RequestBatchDecoder;
+import io.holdfast.protocol.sbe.ResolveLogonDecoder;
 import io.holdfast.protocol.sbe.SequenceRecordDecoder;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.IntArrayList;
@@ -40,6 +41,7 @@ final class BatchApplier {
     private final OrderRequestDecoder order = new OrderRequestDecoder();
     private final HeldRequestDecoder held = new HeldRequestDecoder();
     private final LogonDecoder logon = new LogonDecoder();
+    private final ResolveLogonDecoder resolution = new ResolveLogonDecoder();
     private final SequenceRecordDecoder record = new SequenceRecordDecoder();
     private final JournalMarkDecoder mark = new JournalMarkDecoder();
 
@@ -67,6 +69,9 @@ final class BatchApplier {
         int clientId = batch.clientId();
         if ((clientId == SessionListener.NO_CLIENT && state.version.isAtLeast(ClusterVersion.V2))
                 || state.clients.isCurrentEpoch(clientId, batch.clientEpoch())) {
+            if (clientId != SessionListener.NO_CLIENT) {
+                state.sessions.setClientLost(clientId, false);
+            }
             int start = batch.limit() + RequestBatchDecoder.requestsHeaderLength();
             if (!applyRequests(clientId, timestampNs, buffer, start, start + batch.requestsLength())) {
                 return false;
@@ -151,8 +156,13 @@ final class BatchApplier {
     private void applyOtherRequest(int templateId, int clientId, long timestampNs, DirectBuffer buffer, int offset) {
         switch (templateId) {
             case LogonDecoder.TEMPLATE_ID ->
-                state.numbering.applyLogon(
-                        clientId, logon.wrapAndApplyHeader(buffer, offset, header), state.venue.getSequenceLease());
+                state.logons.applyLogon(
+                        clientId,
+                        logon.wrapAndApplyHeader(buffer, offset, header),
+                        state.venue.getSequenceLease(),
+                        timestampNs);
+            case ResolveLogonDecoder.TEMPLATE_ID ->
+                state.logons.resolveLogon(clientId, resolution.wrapAndApplyHeader(buffer, offset, header));
             case SequenceRecordDecoder.TEMPLATE_ID ->
                 state.numbering.applyRecord(clientId, record.wrapAndApplyHeader(buffer, offset, header));
             case JournalMarkDecoder.TEMPLATE_ID ->
@@ -221,6 +231,7 @@ final class BatchApplier {
             return;
         }
         OrderRequestDecoder request = state.heldRequests.loadRequest(buffer, offset);
+        state.logons.confirmLogon(request.sessionId(), held.logonId());
         long sentSeqNum = request.inboundSeqNum();
         boolean isOvertaken = state.heldRequests.isLoadedRequestOvertaken();
         boolean mayBeAnswered = state.heldRequests.mayLoadedRequestBeResent();

@@ -240,6 +240,7 @@ final class CommandApplier {
     private void applyClientLoss(ClientLostDecoder command) {
         if (state.clients.isCurrentEpoch(command.clientId(), command.clientEpoch())) {
             budget.chargeOperations(OPERATIONS_PER_SCAN);
+            state.sessions.setClientLost(command.clientId(), true);
             state.numbering.cancelClientOrders(command.clientId());
         }
     }

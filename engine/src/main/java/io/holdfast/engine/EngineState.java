@@ -7,6 +7,7 @@ import io.holdfast.engine.memory.StateMemory;
 import io.holdfast.engine.pipeline.PipelineConfig;
 import io.holdfast.engine.session.DayReclaimer;
 import io.holdfast.engine.session.HeldRequestTable;
+import io.holdfast.engine.session.LogonApplier;
 import io.holdfast.engine.session.MovingSessions;
 import io.holdfast.engine.session.ReportPurger;
 import io.holdfast.engine.session.ReportStreams;
@@ -38,6 +39,7 @@ final class EngineState {
     final MatchingEngine matching;
     final HeldRequestTable heldRequests;
     final SessionNumbering numbering;
+    final LogonApplier logons;
     final DayReclaimer reclaimer;
     final ReportPurger purger;
     final ArchivedSessions archivedSessions;
@@ -66,7 +68,7 @@ final class EngineState {
 
         this.matching = new MatchingEngine(
                 memory, new ReportRouter(store, streams, runRecorder, directory, venue, listener), pipeline);
-        this.sessions = new SessionTable(memory, directory, streams, matching::hasUnreportedExpiries);
+        this.sessions = new SessionTable(memory, directory, streams, runs, matching::hasUnreportedExpiries);
         this.heldRequests = new HeldRequestTable(
                 memory,
                 sessions,
@@ -75,9 +77,18 @@ final class EngineState {
                         : matching.getLastOrderId(),
                 matching::onSequenceReset);
         this.gateways = new GatewayTable(memory);
-        this.movingSessions = new MovingSessions(memory, directory, matching::cancelOnDisconnect);
-        this.numbering =
-                new SessionNumbering(directory, sessions, streams, runs, store, heldRequests, movingSessions, listener);
+        this.movingSessions = new MovingSessions(memory, directory, sessions::isLoggedOn, matching::cancelOnDisconnect);
+        this.numbering = new SessionNumbering(
+                directory,
+                sessions,
+                streams,
+                runs,
+                store,
+                heldRequests,
+                movingSessions,
+                matching::removeSubscriptions,
+                listener);
+        this.logons = new LogonApplier(directory, sessions, numbering, movingSessions, listener);
         this.purger = new ReportPurger(memory, directory, sessions, streams, store.getSegments());
         store.setPurgedRecords(purger);
         this.reclaimer = new DayReclaimer(memory, directory, sessions, streams, runs, store.getSegments());

@@ -29,6 +29,7 @@ import io.holdfast.protocol.sbe.RecordDataLossDecoder;
 import io.holdfast.protocol.sbe.RegisterClientDecoder;
 import io.holdfast.protocol.sbe.RemoveArchivedDaysDecoder;
 import io.holdfast.protocol.sbe.RequestBatchDecoder;
+import io.holdfast.protocol.sbe.ResolveLogonDecoder;
 import io.holdfast.protocol.sbe.ResumeTradingDecoder;
 import io.holdfast.protocol.sbe.SequenceRecordDecoder;
 import io.holdfast.protocol.sbe.SetFirmBlockedDecoder;
@@ -64,6 +65,7 @@ public final class MessageValidator {
                 Kind.REQUEST,
                 OrderRequestDecoder.class,
                 LogonDecoder.class,
+                ResolveLogonDecoder.class,
                 SequenceRecordDecoder.class,
                 JournalMarkDecoder.class,
                 NoOperationDecoder.class,

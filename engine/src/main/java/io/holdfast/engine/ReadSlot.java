@@ -170,6 +170,7 @@ final class ReadSlot implements Worker.Task {
         }
         boolean isCommitted = epoch > 0
                 && request.sessionEpoch() == epoch
+                && !state.sessions.isResetDeferred(request.sessionId())
                 && request.fromSeqNum() < state.sessions.getNextSeqNum(request.sessionId());
         return isCommitted ? FetchStatus.OK : FetchStatus.NOT_YET;
     }

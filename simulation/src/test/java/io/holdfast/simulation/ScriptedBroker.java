@@ -30,6 +30,9 @@ final class ScriptedBroker implements ConnectionHandler {
     private InetSocketAddress address;
     private Connection connection;
     private int lastSeqNum;
+    private long clockOffsetNs;
+    private boolean allowsClose;
+    private boolean isClosed;
 
     ScriptedBroker(Simulator simulator, BrokerEntry entry) {
         this.simulator = simulator;
@@ -43,15 +46,58 @@ final class ScriptedBroker implements ConnectionHandler {
 
     /** Drops the current connection and its messages, and sends a Logon on a new one. */
     void logOn(boolean isReset) {
+        openConnection();
+        lastSeqNum = isReset ? 0 : lastSeqNum;
+        sendLogon("141=" + (isReset ? "Y" : "N"));
+    }
+
+    /** Like {@link #logOn}, at either address and with any {@code fields}. The gateway may close this and later connections. */
+    void tryLogOn(boolean isAtBackup, int seqNum, String fields) {
+        address = InetSocketAddress.createUnresolved(entry.host(), isAtBackup ? entry.backupPort() : entry.port());
+        allowsClose = true;
+        if (node.isRunning()) {
+            closeConnection();
+            simulator.runFor(Durations.MILLISECOND_NS);
+        }
+        openConnection();
+        lastSeqNum = seqNum - 1;
+        sendLogon(fields);
+    }
+
+    int getNextSeqNum() {
+        return lastSeqNum + 1;
+    }
+
+    boolean isClosed() {
+        return isClosed;
+    }
+
+    void setClockOffsetNs(long clockOffsetNs) {
+        this.clockOffsetNs = clockOffsetNs;
+    }
+
+    /** Unlike {@link #disconnect}, this tells the gateway at once. */
+    void closeConnection() {
+        node.execute(() -> connection.close());
+    }
+
+    void setReadEnabled(boolean isEnabled) {
+        node.execute(() -> connection.setReadEnabled(isEnabled));
+    }
+
+    private void openConnection() {
         if (node.isRunning()) {
             node.kill();
         }
         input.setLength(0);
+        isClosed = false;
         node.start();
-        lastSeqNum = isReset ? 0 : lastSeqNum;
+    }
+
+    private void sendLogon(String fields) {
         sendMessage(
                 "A",
-                "98=0|108=30|141=" + (isReset ? "Y" : "N") + "|553=" + entry.username() + "|554="
+                "98=0|108=30|" + fields + "|553=" + entry.username() + "|554="
                         + entry.password().text());
     }
 
@@ -76,8 +122,8 @@ final class ScriptedBroker implements ConnectionHandler {
 
     /** Adds the header, the trailer and, to an order request, TransactTime. */
     void sendMessage(String msgType, String fields) {
-        String timestamp =
-                TIMESTAMP_FORMAT.format(Instant.EPOCH.plusNanos(SimulatedNode.START_EPOCH_NS + simulator.getNowNs()));
+        String timestamp = TIMESTAMP_FORMAT.format(
+                Instant.EPOCH.plusNanos(SimulatedNode.START_EPOCH_NS + simulator.getNowNs() + clockOffsetNs));
         String body = "35=%s|49=%s|56=%s|34=%d|52=%s|%s|"
                 .formatted(msgType, entry.senderCompId(), entry.targetCompId(), ++lastSeqNum, timestamp, fields);
         if (List.of("D", "F", "G", "q").contains(msgType)) {
@@ -100,6 +146,11 @@ final class ScriptedBroker implements ConnectionHandler {
     @Override
     public void onReadable() {
         int byteCount = connection.read(chunk, 0, chunk.capacity());
+        if (byteCount < 0 && allowsClose) {
+            isClosed = true;
+            connection.close();
+            return;
+        }
         if (byteCount < 0) {
             throw new AssertionError("the gateway has closed the connection after: " + input);
         }
@@ -108,7 +159,9 @@ final class ScriptedBroker implements ConnectionHandler {
 
     @Override
     public void onWritable() {
-        if (!output.isEmpty()) {
+        if (isClosed) {
+            output.setLength(0);
+        } else if (!output.isEmpty()) {
             UnsafeBuffer bytes = new UnsafeBuffer(output.toString().getBytes(US_ASCII));
             output.delete(0, connection.write(bytes, 0, bytes.capacity()));
         }

@@ -227,6 +227,9 @@ public final class MatchingEngine {
     /** Notes that a reset gives out the inbound numbers of the epochs up to {@code lastEpoch} again. */
     public void onSequenceReset(int sessionId, int lastEpoch) {
         state.positions.setResetEpoch(sessionId, lastEpoch);
+    }
+
+    public void removeSubscriptions(int sessionId) {
         state.subscriptions.removeSubscriptions(sessionId);
     }
 

@@ -193,7 +193,7 @@ public final class HeldRequestTable {
 
     /** Writes the data field {@code appliedSeqNums} of a SessionState, and returns its length with the prefix. */
     public int encodeAppliedSeqNums(int sessionId, MutableDirectBuffer buffer, int offset) {
-        int length = sessions.getEpoch(sessionId) == 0
+        int length = sessions.getEpoch(sessionId) == 0 || sessions.isResetDeferred(sessionId)
                 ? 0
                 : appliedSeqNums.encodeBitmap(
                         sessionId,
@@ -261,12 +261,12 @@ public final class HeldRequestTable {
         ranges.removeEpoch(sessionId, epoch);
     }
 
-    void onSequenceReset(int sessionId) {
+    void onSequenceReset(int sessionId, int lastEpochBeforeReset) {
         if (isVersion3Active()) {
-            ranges.endNumbering(sessionId, rows.getValue(sessionId, RESET_EPOCH), sessions.getEpoch(sessionId));
-            resetListener.accept(sessionId, sessions.getEpoch(sessionId));
+            ranges.endNumbering(sessionId, rows.getValue(sessionId, RESET_EPOCH), lastEpochBeforeReset);
+            resetListener.accept(sessionId, lastEpochBeforeReset);
         }
-        rows.setValue(sessionId, RESET_EPOCH, sessions.getEpoch(sessionId));
+        rows.setValue(sessionId, RESET_EPOCH, lastEpochBeforeReset);
         appliedSeqNums.clearIfBelow(sessionId, Long.MAX_VALUE);
     }
 

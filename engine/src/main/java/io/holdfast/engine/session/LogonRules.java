@@ -11,11 +11,10 @@ import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.sbe.Flag;
 import io.holdfast.protocol.sbe.LogonDecoder;
 import io.holdfast.protocol.sbe.LogonOutcome;
+import io.holdfast.protocol.sbe.LogonStep;
 
 /** Decides a Logon and the number of its reply. It changes no state. */
 final class LogonRules {
-    private static final long SECOND_NS = 1_000_000_000L;
-
     private final SessionDirectory directory;
     private final SessionTable table;
     private final LongTable rows;
@@ -26,12 +25,17 @@ final class LogonRules {
         this.rows = table.rows;
     }
 
-    LogonOutcome decideLogon(int clientId, LogonDecoder logon, long replySeqNum) {
+    LogonOutcome decideLogon(int clientId, LogonDecoder logon, long replySeqNum, long timestampNs) {
         int sessionId = logon.sessionId();
         if (!directory.isEnabled(sessionId)) {
             return LogonOutcome.REFUSED_DISABLED;
         }
-        if (isStale(clientId, logon)) {
+        LogonStep step = getStep(logon);
+        if (step != LogonStep.SINGLE && logon.directoryVersion() < directory.getVersion(sessionId)) {
+            // The gateway authenticates the Logon again once it has the committed definition.
+            return LogonOutcome.RESUBMIT;
+        }
+        if (isStale(clientId, logon, timestampNs)) {
             return LogonOutcome.REFUSED_STALE;
         }
         if (!table.version.isAtLeast(ClusterVersion.V2)) {
@@ -40,6 +44,12 @@ final class LogonRules {
         if (logon.invalid() == Flag.TRUE || isNumberedTooLow(logon) || logon.nextExpectedSeqNum() > replySeqNum) {
             return LogonOutcome.REFUSED_INVALID;
         }
+        if (rows.getFlag(sessionId, IS_RESET_DUE) && !isReset(logon)) {
+            return LogonOutcome.REFUSED_RESET_DUE;
+        }
+        if (step == LogonStep.CHECK) {
+            return LogonOutcome.RESUBMIT;
+        }
         boolean canAvoidSkip = skipsLease(clientId, logon) && !rows.getFlag(sessionId, IS_UNTRUSTED);
         return (canAvoidSkip && logon.awaitsHandover() == Flag.TRUE)
                         || (table.mayHaveHeldRequests(sessionId) && logon.awaitsHeldRequests() == Flag.TRUE)
@@ -47,15 +57,24 @@ final class LogonRules {
                 : LogonOutcome.ACCEPTED;
     }
 
+    /** {@link LogonStep#SINGLE} selects the rules from before cluster version 4. */
+    LogonStep getStep(LogonDecoder logon) {
+        return table.version.isAtLeast(ClusterVersion.V4) && logon.step() != LogonStep.NULL_VAL
+                ? logon.step()
+                : LogonStep.SINGLE;
+    }
+
     long computeReplySeqNum(int clientId, LogonDecoder logon, long sequenceLease) {
+        long logoutCount = table.logoutCounts.getValue(logon.sessionId(), 0);
         if (isReset(logon)) {
-            return 1;
+            return logon.reset() == Flag.TRUE ? 1 : 1 + logoutCount;
         }
-        return table.getNextOutboundSeqNum(logon.sessionId()) + (skipsLease(clientId, logon) ? sequenceLease : 0);
+        return table.getNextOutboundSeqNum(logon.sessionId())
+                + (skipsLease(clientId, logon) ? sequenceLease + logoutCount : 0);
     }
 
     boolean isReset(LogonDecoder logon) {
-        return logon.reset() == Flag.TRUE || rows.getFlag(logon.sessionId(), IS_RESET_DUE);
+        return logon.reset() == Flag.TRUE || (rows.getFlag(logon.sessionId(), IS_RESET_DUE) && !hasMissedReset(logon));
     }
 
     /** Tells whether the reply follows the session's last message or report directly. */
@@ -65,11 +84,21 @@ final class LogonRules {
 
     /** Tells whether the reply must lie above numbers that the last owner may have used without a commit. */
     boolean skipsLease(int clientId, LogonDecoder logon) {
-        int sessionId = logon.sessionId();
-        return continuesNumbering(logon)
-                && (rows.getFlag(sessionId, IS_UNTRUSTED)
-                        || (table.mayHaveUncommittedRecords(sessionId)
-                                && table.getOwnerClientId(sessionId) != clientId));
+        return continuesNumbering(logon) && mayLackRecords(clientId, logon.sessionId());
+    }
+
+    /** Tells whether the last owner may have used numbers whose records are not committed before a Logon of {@code clientId}. */
+    boolean mayLackRecords(int clientId, int sessionId) {
+        return rows.getFlag(sessionId, IS_UNTRUSTED)
+                || (table.mayHaveUncommittedRecords(sessionId) && table.getOwnerClientId(sessionId) != clientId);
+    }
+
+    /** A broker that has reset may be above 1 too, after attempts that failed. */
+    private boolean hasMissedReset(LogonDecoder logon) {
+        long nextInboundSeqNum = rows.getValue(logon.sessionId(), NEXT_INBOUND_SEQ_NUM);
+        return getStep(logon) != LogonStep.SINGLE
+                && nextInboundSeqNum > 1
+                && logon.inboundSeqNum() >= nextInboundSeqNum;
     }
 
     private boolean continuesNumbering(LogonDecoder logon) {
@@ -80,21 +109,19 @@ final class LogonRules {
         return !isReset(logon) && logon.inboundSeqNum() < rows.getValue(logon.sessionId(), NEXT_INBOUND_SEQ_NUM);
     }
 
-    private boolean isStale(int clientId, LogonDecoder logon) {
+    private boolean isStale(int clientId, LogonDecoder logon, long timestampNs) {
         int sessionId = logon.sessionId();
-        boolean isOlder = getLatestSendingTimeNs(logon) < rows.getValue(sessionId, LOGON_SENDING_TIME_NS);
+        boolean isOlder = BrokerClocks.getLatestInstantNs(logon.sendingTimeNs())
+                        < rows.getValue(sessionId, LOGON_SENDING_TIME_NS)
+                || (getStep(logon) == LogonStep.CHECK
+                        && table.getOwnerClientId(sessionId) != clientId
+                        && table.brokerClocks.isDelayedDuplicate(sessionId, logon.sendingTimeNs(), timestampNs));
         // A reset drops the numbering of the later connection, whether or not that is still open.
         if (isOlder && logon.reset() == Flag.TRUE) {
             return true;
         }
         return table.isLoggedOn(sessionId)
                 && table.getOwnerClientId(sessionId) != clientId
-                && (isOlder || isNumberedTooLow(logon));
-    }
-
-    /** A SendingTime in whole seconds stands for any instant of that second. */
-    private static long getLatestSendingTimeNs(LogonDecoder logon) {
-        long timeNs = logon.sendingTimeNs();
-        return timeNs > 0 && timeNs % SECOND_NS == 0 ? timeNs + SECOND_NS - 1 : timeNs;
+                && (isOlder || (isNumberedTooLow(logon) && getStep(logon) == LogonStep.SINGLE));
     }
 }

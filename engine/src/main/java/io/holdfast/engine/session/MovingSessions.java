@@ -4,6 +4,7 @@ import io.holdfast.engine.memory.LongTable;
 import io.holdfast.engine.memory.StateMemory;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntConsumer;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
 /** The sessions that a drain or a move has logged out, until their next Logon. Cancel-on-disconnect waits for a deadline. */
@@ -20,10 +21,13 @@ public final class MovingSessions {
 
     private final LongTable rows;
     private final SessionDirectory directory;
+    private final IntPredicate isLoggedOn;
     private final IntConsumer cancelOnDisconnect;
     private long entryTimeNs;
 
-    public MovingSessions(StateMemory memory, SessionDirectory directory, IntConsumer cancelOnDisconnect) {
+    public MovingSessions(
+            StateMemory memory, SessionDirectory directory, IntPredicate isLoggedOn, IntConsumer cancelOnDisconnect) {
+        this.isLoggedOn = isLoggedOn;
         this.directory = directory;
         this.cancelOnDisconnect = cancelOnDisconnect;
         rows = new LongTable(memory, "moving-sessions", 1);
@@ -43,7 +47,10 @@ public final class MovingSessions {
                 lowerNextDeadline(deadlineNs);
             } else if (deadlineNs > NOT_MOVING) {
                 rows.setValue(FIRST_SESSION_ROW + sessionId, 0, OVERDUE);
-                cancelOnDisconnect.accept(sessionId);
+                // A provisional Logon may have been answered. If it was not, the end of its epoch applies the policy.
+                if (!isLoggedOn.test(sessionId)) {
+                    cancelOnDisconnect.accept(sessionId);
+                }
             }
         }
         return true;
@@ -59,7 +66,7 @@ public final class MovingSessions {
     /** Returns the enabled sessions that have not logged on again, before or after their deadline. */
     public IntStream streamAbsentSessions() {
         return IntStream.range(0, rows.getValue(MOVING_COUNT_ROW, 0) == 0 ? 0 : directory.getSessionCount())
-                .filter(sessionId -> getDeadlineNs(sessionId) != NOT_MOVING && directory.isEnabled(sessionId));
+                .filter(sessionId -> isMoving(sessionId) && directory.isEnabled(sessionId));
     }
 
     void startMove(int sessionId, int timeoutS) {
@@ -69,9 +76,13 @@ public final class MovingSessions {
         lowerNextDeadline(deadlineNs);
     }
 
+    boolean isMoving(int sessionId) {
+        return getDeadlineNs(sessionId) != NOT_MOVING;
+    }
+
     /** Returns false if the session was not moving. */
     boolean finishMove(int sessionId) {
-        if (getDeadlineNs(sessionId) == NOT_MOVING) {
+        if (!isMoving(sessionId)) {
             return false;
         }
         rows.setValue(FIRST_SESSION_ROW + sessionId, 0, NOT_MOVING);

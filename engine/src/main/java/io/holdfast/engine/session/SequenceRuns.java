@@ -8,6 +8,8 @@ import io.holdfast.engine.store.Locator;
 import io.holdfast.engine.store.ReportStore;
 import io.holdfast.engine.store.SegmentTable;
 import java.util.OptionalLong;
+import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
 import org.agrona.DirectBuffer;
 
 /** Each session's MsgSeqNum ranges that map to consecutive reports or to one stored local message, in rising order. */
@@ -30,12 +32,24 @@ public final class SequenceRuns {
 
     private static final int COLUMN_COUNT = 2;
 
+    /** The run after the session's last pending notice, from cluster version 4. */
+    private static final int NOTICE_END_RUN = 0;
+
+    /** The valid runs below it were numbered again by the last reset. */
+    private static final int RENUMBERED_END_RUN = 1;
+
+    private static final int NOTICE_COLUMN_COUNT = 2;
+
+    /** Bounds the work of one reset. A connection's unwritten output and queued requests make fewer runs. */
+    private static final int MAX_RENUMBERED_RUN_COUNT = 1 << 16;
+
     private final LongListPool elements;
     /** The runs below it were dropped by a reset, and only the audit trail reads them. */
     private final LongTable firstValidRuns;
 
     private final LongTable header;
     private final LongTable deliveredSeqNums;
+    private final LongTable notices;
     private final ReportStreams streams;
     private final SegmentTable segments;
     private final RunRecorder recorder;
@@ -51,6 +65,7 @@ public final class SequenceRuns {
         this.firstValidRuns = new LongTable(memory, "sequence-runs.first-valid", 1);
         this.header = new LongTable(memory, "sequence-runs.header", COLUMN_COUNT);
         this.deliveredSeqNums = new LongTable(memory, "sequence-runs.delivered", 1);
+        this.notices = new LongTable(memory, "sequence-runs.notices", NOTICE_COLUMN_COUNT);
         this.streams = streams;
         this.segments = segments;
     }
@@ -163,6 +178,53 @@ public final class SequenceRuns {
         deliveredSeqNums.setValue(sessionId, 0, 0);
     }
 
+    /** Notes that the local message that was added last is a pending notice. */
+    void markNotice(int sessionId) {
+        notices.setValue(sessionId, NOTICE_END_RUN, getEndRun(sessionId));
+    }
+
+    /** Returns the number of the first stored message that is not delivered, or {@code Long.MAX_VALUE}. */
+    long findFirstUndeliveredSeqNum(int sessionId) {
+        long seqNum = deliveredSeqNums.getValue(sessionId, 0) + 1;
+        long run = findRun(sessionId, seqNum);
+        return run == getEndRun(sessionId) ? Long.MAX_VALUE : Math.max(seqNum, getField(sessionId, run, FIRST_SEQ_NUM));
+    }
+
+    UndeliveredRuns findUndeliveredRuns(int sessionId, long deliveredReportIndex) {
+        long endRun = notices.getValue(sessionId, NOTICE_END_RUN);
+        long firstRun = Math.max(
+                findRun(sessionId, deliveredSeqNums.getValue(sessionId, 0) + 1), endRun - MAX_RENUMBERED_RUN_COUNT);
+        long lastReportIndex = deliveredReportIndex;
+        long localMessageCount = 0;
+        for (long run = firstRun; run < endRun; run++) {
+            if (isLocalMessage(sessionId, run)) {
+                localMessageCount++;
+            } else {
+                lastReportIndex = Math.max(lastReportIndex, getLastReportIndex(sessionId, run));
+            }
+        }
+        return new UndeliveredRuns(firstRun, endRun, lastReportIndex - deliveredReportIndex, localMessageCount);
+    }
+
+    /**
+     * Numbers {@code dropped} again, in order.
+     *
+     * @param numberReports numbers the reports through the given index
+     * @param takeSeqNum uses up the next number
+     */
+    void renumberRuns(int sessionId, UndeliveredRuns dropped, LongConsumer numberReports, LongSupplier takeSeqNum) {
+        for (long run = dropped.firstRun(); run < dropped.endRun(); run++) {
+            if (isLocalMessage(sessionId, run)) {
+                storeLastRun(sessionId);
+                addRun(sessionId, takeSeqNum.getAsLong(), getField(sessionId, run, TARGET), 0);
+                markNotice(sessionId);
+            } else {
+                numberReports.accept(getLastReportIndex(sessionId, run));
+            }
+        }
+        notices.setValue(sessionId, RENUMBERED_END_RUN, getEndRun(sessionId));
+    }
+
     void raiseDeliveredSeqNum(int sessionId, long seqNum) {
         deliveredSeqNums.raiseValue(sessionId, 0, seqNum);
     }
@@ -235,7 +297,7 @@ public final class SequenceRuns {
         handler.onItem(
                 getField(sessionId, run, FIRST_SEQ_NUM) + index,
                 reportIndex,
-                (countAndFlag & 1) != 0,
+                reportIndex == 0 ? isRenumbered(sessionId, run) : (countAndFlag & 1) != 0,
                 (byte) (countAndFlag >> PENDING_STATUS_SHIFT),
                 reportIndex == 0 ? target : streams.getLocator(sessionId, reportIndex));
     }
@@ -251,6 +313,14 @@ public final class SequenceRuns {
                 ? target
                 : streams.getLocator(sessionId, target + getLength(sessionId, run) - 1);
         return Locator.getPosition(lastLocator) < segments.getReclaimPosition();
+    }
+
+    private boolean isRenumbered(int sessionId, long run) {
+        return run >= getFirstRun(sessionId) && run < notices.getValue(sessionId, RENUMBERED_END_RUN);
+    }
+
+    private long getLastReportIndex(int sessionId, long run) {
+        return getField(sessionId, run, TARGET) + getLength(sessionId, run) - 1;
     }
 
     private boolean isLocalMessage(int sessionId, long run) {

@@ -10,19 +10,12 @@ import static io.holdfast.engine.session.SessionColumns.IS_JOURNAL_REPLAYED;
 import static io.holdfast.engine.session.SessionColumns.IS_REPLY_PRESET;
 import static io.holdfast.engine.session.SessionColumns.IS_RESET_DUE;
 import static io.holdfast.engine.session.SessionColumns.IS_UNTRUSTED;
-import static io.holdfast.engine.session.SessionColumns.LOGON_ID;
-import static io.holdfast.engine.session.SessionColumns.LOGON_SENDING_TIME_NS;
 import static io.holdfast.engine.session.SessionColumns.NEXT_INBOUND_SEQ_NUM;
 import static io.holdfast.engine.session.SessionColumns.NEXT_SEQ_NUM;
 import static io.holdfast.engine.session.SessionColumns.NUMBERED_REPORT_INDEX;
-import static io.holdfast.engine.session.SessionColumns.OPEN;
 import static io.holdfast.engine.session.SessionColumns.ORPHANED;
 import static io.holdfast.engine.session.SessionColumns.OWNER_CLIENT_ID;
 import static io.holdfast.engine.session.SessionColumns.POSS_RESEND_REPORT_INDEX;
-import static io.holdfast.engine.session.SessionColumns.REFUSED_CLIENT_ID;
-import static io.holdfast.engine.session.SessionColumns.REFUSED_LOGON_ID;
-import static io.holdfast.engine.session.SessionColumns.REFUSED_OUTCOME;
-import static io.holdfast.engine.session.SessionColumns.REFUSED_SEQ_NUM;
 import static io.holdfast.engine.session.SessionColumns.REPLY_REPORT_INDEX;
 import static io.holdfast.engine.session.SessionColumns.REPLY_SEQ_NUM;
 import static io.holdfast.engine.session.SessionColumns.WAS_DELIVERY_UNCERTAIN;
@@ -30,15 +23,16 @@ import static io.holdfast.engine.session.SessionColumns.WAS_DELIVERY_UNCERTAIN;
 import io.holdfast.engine.memory.LongTable;
 import io.holdfast.engine.store.ReportStore;
 import io.holdfast.protocol.ClusterVersion;
+import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.CommandOutcome;
 import io.holdfast.protocol.sbe.Flag;
-import io.holdfast.protocol.sbe.LogonDecoder;
-import io.holdfast.protocol.sbe.LogonOutcome;
+import io.holdfast.protocol.sbe.PendingNoticeDecoder;
 import io.holdfast.protocol.sbe.SequenceRecordDecoder;
+import java.util.function.IntConsumer;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
-/** The transitions of docs/sequence-numbers.md. */
+/** The transitions of docs/sequence-numbers.md. {@link LogonApplier} selects those of a Logon. */
 public final class SessionNumbering {
     /** Far above any real number, and low enough that no sum of numbers overflows. */
     public static final long MAX_SEQ_NUM = 1L << 48;
@@ -52,8 +46,8 @@ public final class SessionNumbering {
     private final SequenceRuns runs;
     private final ReportStore store;
     private final HeldRequestTable heldRequests;
-    private final LogonRules rules;
     private final MovingSessions movingSessions;
+    private final IntConsumer removeSubscriptions;
     private final SessionListener listener;
     private final DirectBuffer body = new UnsafeBuffer(new byte[0]);
 
@@ -65,6 +59,7 @@ public final class SessionNumbering {
             ReportStore store,
             HeldRequestTable heldRequests,
             MovingSessions movingSessions,
+            IntConsumer removeSubscriptions,
             SessionListener listener) {
         this.directory = directory;
         this.table = table;
@@ -73,8 +68,8 @@ public final class SessionNumbering {
         this.runs = runs;
         this.store = store;
         this.heldRequests = heldRequests;
-        this.rules = new LogonRules(directory, table);
         this.movingSessions = movingSessions;
+        this.removeSubscriptions = removeSubscriptions;
         this.listener = listener;
     }
 
@@ -102,24 +97,6 @@ public final class SessionNumbering {
         }
     }
 
-    public void applyLogon(int clientId, LogonDecoder logon, long sequenceLease) {
-        int sessionId = logon.sessionId();
-        if (!directory.hasSession(sessionId)) {
-            return;
-        }
-        long replySeqNum = rules.computeReplySeqNum(clientId, logon, sequenceLease);
-        LogonOutcome outcome = rules.decideLogon(clientId, logon, replySeqNum);
-        if (outcome != LogonOutcome.ACCEPTED) {
-            refuseLogon(clientId, logon, outcome, replySeqNum);
-        } else {
-            int previousOwnerClientId = table.getOwnerClientId(sessionId);
-            endEpoch(sessionId);
-            numberReply(clientId, logon, replySeqNum);
-            openConnection(clientId, logon);
-            listener.onLogonApplied(sessionId, clientId, previousOwnerClientId);
-        }
-    }
-
     public void applyRecord(int clientId, SequenceRecordDecoder record) {
         int sessionId = record.sessionId();
         if (record.closesSession() == Flag.TRUE && directory.hasSession(sessionId)) {
@@ -129,6 +106,7 @@ public final class SessionNumbering {
                 || rows.getValue(sessionId, CONNECTION) == CLOSED) {
             return;
         }
+        completeDeferredReset(sessionId);
         if (!rows.getFlag(sessionId, IS_FROZEN)) {
             if (isRepeat(record)) {
                 return;
@@ -150,6 +128,7 @@ public final class SessionNumbering {
     /** Handles the new registration of a client, whose connections all ended with its previous process. */
     public void orphanSessions(int clientId, boolean isJournalTrusted) {
         for (int sessionId = 0; sessionId < directory.getSessionCount(); sessionId++) {
+            withdrawHandoverRequest(clientId, sessionId);
             if (table.getOwnerClientId(sessionId) == clientId && rows.getValue(sessionId, CONNECTION) != CLOSED) {
                 endConnection(sessionId, ORPHANED);
                 if (!isJournalTrusted) {
@@ -171,6 +150,7 @@ public final class SessionNumbering {
     /** Fires cancel-on-disconnect for the open sessions of a client, and leaves them open. */
     public void cancelClientOrders(int clientId) {
         for (int sessionId = 0; sessionId < directory.getSessionCount(); sessionId++) {
+            withdrawHandoverRequest(clientId, sessionId);
             if (table.getOwnerClientId(sessionId) == clientId && table.isLoggedOn(sessionId)) {
                 movingSessions.cancelUnlessMoving(sessionId);
             }
@@ -186,6 +166,7 @@ public final class SessionNumbering {
         for (int sessionId = 0; sessionId < directory.getSessionCount(); sessionId++) {
             if (directory.resetsAtEndOfDay(sessionId)) {
                 rows.setFlag(sessionId, IS_RESET_DUE, true);
+                clearLogoutCount(sessionId);
                 notifyIfLogoutRequired(sessionId);
             }
         }
@@ -200,12 +181,20 @@ public final class SessionNumbering {
                 || Math.max(nextInboundSeqNum, nextOutboundSeqNum) > MAX_SEQ_NUM) {
             return CommandOutcome.INVALID;
         }
-        if (table.isLoggedOn(sessionId)) {
+        if (table.isLoggedOn(sessionId) && !table.isOwnerLost(sessionId)) {
             return CommandOutcome.CONFLICT;
         }
         endEpoch(sessionId);
+        if (table.isLoggedOn(sessionId)) {
+            fenceOwner(sessionId);
+        }
         if (nextInboundSeqNum != 0) {
-            heldRequests.onSequenceReset(sessionId);
+            heldRequests.onSequenceReset(sessionId, table.getEpoch(sessionId));
+            if (table.version.isAtLeast(ClusterVersion.V4)) {
+                rows.setFlag(sessionId, IS_RESET_DUE, false);
+            } else {
+                endSubscriptions(sessionId);
+            }
             rows.setValue(sessionId, NEXT_INBOUND_SEQ_NUM, nextInboundSeqNum);
         }
         if (nextOutboundSeqNum != 0) {
@@ -227,46 +216,94 @@ public final class SessionNumbering {
                 && (int) rows.getValue(sessionId, OWNER_CLIENT_ID) == clientId;
     }
 
-    private void endEpoch(int sessionId) {
+    /** A Logon that is still provisional may have been answered, so its numbering stands. */
+    void endEpoch(int sessionId) {
+        finalizeLogon(sessionId);
         if (table.version.isAtLeast(ClusterVersion.V2)) {
             heldRequests.endEpoch(sessionId);
         }
     }
 
-    private void refuseLogon(int clientId, LogonDecoder logon, LogonOutcome outcome, long replySeqNum) {
-        int sessionId = logon.sessionId();
-        if (outcome == LogonOutcome.HANDOVER_PENDING) {
-            rows.setFlag(sessionId, IS_HANDOVER_DUE, true);
-            notifyIfLogoutRequired(sessionId);
-        } else if (outcome == LogonOutcome.REFUSED_INVALID
-                && !table.isLoggedOn(sessionId)
-                && rules.continuesExactly(clientId, logon)) {
-            // The broker's engine counts a Logout that is in sequence, so no other message may take its number.
-            numberReports(sessionId, streams.getLastReportIndex(sessionId));
-            rows.setValue(sessionId, NEXT_SEQ_NUM, replySeqNum + 1);
+    void finalizeLogon(int sessionId) {
+        if (table.provisionalLogons.isProvisional(sessionId)) {
+            completeDeferredReset(sessionId);
+            table.provisionalLogons.discardRow(sessionId);
         }
-        rows.setValue(sessionId, REFUSED_SEQ_NUM, replySeqNum);
-        rows.setValue(sessionId, REFUSED_OUTCOME, outcome.value());
-        rows.setValue(sessionId, REFUSED_CLIENT_ID, clientId);
-        rows.setValue(sessionId, REFUSED_LOGON_ID, logon.logonId());
-        listener.onLogonApplied(sessionId, clientId, SessionListener.NO_CLIENT);
     }
 
-    private void numberReply(int clientId, LogonDecoder logon, long replySeqNum) {
-        int sessionId = logon.sessionId();
-        if (rules.isReset(logon)) {
-            restartNumbering(sessionId, 1);
-            rows.setValue(sessionId, NEXT_INBOUND_SEQ_NUM, 1);
-            heldRequests.onSequenceReset(sessionId);
-        } else if (rules.continuesExactly(clientId, logon)) {
-            numberReports(sessionId, streams.getLastReportIndex(sessionId));
-        } else if (rules.skipsLease(clientId, logon)) {
-            rows.setValue(sessionId, POSS_RESEND_REPORT_INDEX, streams.getLastReportIndex(sessionId));
+    void withdrawHandoverRequest(int clientId, int sessionId) {
+        if (rows.getFlag(sessionId, IS_HANDOVER_DUE) && table.handoverRequests.getClientId(sessionId) == clientId) {
+            rows.setFlag(sessionId, IS_HANDOVER_DUE, false);
+            notifyIfLogoutRequired(sessionId);
         }
+    }
+
+    /** For a provisional Logon this changes only the session's row. */
+    void startReset(int sessionId) {
+        restartNumbering(sessionId, 1);
+        rows.setValue(sessionId, NEXT_INBOUND_SEQ_NUM, 1);
+        if (!table.isResetDeferred(sessionId)) {
+            completeReset(sessionId, table.getEpoch(sessionId));
+        }
+    }
+
+    void skipLease(int sessionId) {
+        rows.setValue(sessionId, POSS_RESEND_REPORT_INDEX, streams.getLastReportIndex(sessionId));
+        clearLogoutCount(sessionId);
+    }
+
+    void numberAllReports(int sessionId) {
+        numberReports(sessionId, streams.getLastReportIndex(sessionId));
+    }
+
+    void numberReply(int sessionId, long replySeqNum) {
         rows.setFlag(sessionId, WAS_DELIVERY_UNCERTAIN, isDeliveryUncertain(sessionId));
         rows.setValue(sessionId, REPLY_REPORT_INDEX, rows.getValue(sessionId, NUMBERED_REPORT_INDEX));
         rows.setValue(sessionId, REPLY_SEQ_NUM, replySeqNum);
         rows.setValue(sessionId, NEXT_SEQ_NUM, replySeqNum + 1);
+    }
+
+    private void completeDeferredReset(int sessionId) {
+        if (table.isResetDeferred(sessionId)) {
+            UndeliveredRuns undelivered = table.findRunsToRenumber(sessionId);
+            runs.dropRuns(sessionId);
+            runs.renumberRuns(
+                    sessionId,
+                    undelivered,
+                    reportIndex -> numberReports(sessionId, reportIndex),
+                    () -> rows.addValue(sessionId, NEXT_SEQ_NUM, 1) - 1);
+            completeReset(sessionId, table.getEpoch(sessionId) - 1);
+            table.provisionalLogons.onResetCompleted(sessionId);
+        }
+    }
+
+    private void completeReset(int sessionId, int lastEpochBeforeReset) {
+        heldRequests.onSequenceReset(sessionId, lastEpochBeforeReset);
+        endSubscriptions(sessionId);
+        clearLogoutCount(sessionId);
+    }
+
+    private void endSubscriptions(int sessionId) {
+        if (table.version.isAtLeast(ClusterVersion.V3)) {
+            removeSubscriptions.accept(sessionId);
+        }
+    }
+
+    private void clearLogoutCount(int sessionId) {
+        if (table.logoutCounts.getFlag(sessionId, 0)) {
+            table.logoutCounts.setValue(sessionId, 0, 0);
+        }
+    }
+
+    /** Starts an epoch without a connection or requests, so that a lost owner that returns disconnects the session. */
+    private void fenceOwner(int sessionId) {
+        endConnection(sessionId, CLOSED);
+        rows.addValue(sessionId, EPOCH, 1);
+        endEpoch(sessionId);
+        // The next Logon must still wait for the owner's held requests, and skip its lease.
+        rows.setValue(sessionId, CONNECTION, ORPHANED);
+        rows.setFlag(sessionId, IS_UNTRUSTED, true);
+        listener.onLogonApplied(sessionId, SessionListener.NO_CLIENT, table.getOwnerClientId(sessionId));
     }
 
     private boolean isDeliveryUncertain(int sessionId) {
@@ -278,32 +315,12 @@ public final class SessionNumbering {
         long possiblyWrittenIndex = isDeliveryUncertain(sessionId)
                 ? streams.getLastReportIndex(sessionId)
                 : rows.getValue(sessionId, NUMBERED_REPORT_INDEX);
-        if (nextSeqNum < table.getNextSeqNum(sessionId)) {
+        if (nextSeqNum < table.getNextSeqNum(sessionId) && !table.isResetDeferred(sessionId)) {
             runs.dropRuns(sessionId);
         }
         rows.raiseValue(sessionId, POSS_RESEND_REPORT_INDEX, possiblyWrittenIndex);
         rows.setValue(sessionId, NUMBERED_REPORT_INDEX, table.getDeliveredReportIndex(sessionId));
         rows.setValue(sessionId, NEXT_SEQ_NUM, nextSeqNum);
-    }
-
-    private void openConnection(int clientId, LogonDecoder logon) {
-        int sessionId = logon.sessionId();
-        rows.setFlag(sessionId, SessionColumns.WAS_MOVING, movingSessions.finishMove(sessionId));
-        endConnection(sessionId, OPEN);
-        rows.raiseValue(sessionId, EPOCH, table.epochFloor.getValue(0, 0));
-        rows.addValue(sessionId, EPOCH, 1);
-        rows.setValue(sessionId, OWNER_CLIENT_ID, clientId);
-        rows.setValue(sessionId, LOGON_ID, logon.logonId());
-        rows.raiseValue(sessionId, LOGON_SENDING_TIME_NS, logon.sendingTimeNs());
-        rows.setFlag(sessionId, IS_UNTRUSTED, false);
-        rows.setFlag(sessionId, IS_FROZEN, false);
-        rows.setFlag(sessionId, IS_HANDOVER_DUE, false);
-        rows.setFlag(sessionId, IS_JOURNAL_REPLAYED, false);
-        rows.setFlag(sessionId, IS_RESET_DUE, false);
-        rows.setFlag(sessionId, IS_REPLY_PRESET, false);
-        if (rows.getValue(sessionId, REFUSED_CLIENT_ID) == clientId) {
-            rows.setValue(sessionId, REFUSED_OUTCOME, LogonOutcome.NONE.value());
-        }
     }
 
     private void startMoveIfRequested(SequenceRecordDecoder record) {
@@ -316,7 +333,7 @@ public final class SessionNumbering {
         }
     }
 
-    private void endConnection(int sessionId, long nextConnection) {
+    void endConnection(int sessionId, long nextConnection) {
         if (table.isLoggedOn(sessionId)) {
             movingSessions.cancelUnlessMoving(sessionId);
         }
@@ -353,6 +370,9 @@ public final class SessionNumbering {
             record.wrapBody(body);
             if (body.capacity() > 0) {
                 runs.addLocalMessage(sessionId, record.seqNum(), body, store);
+                if (isPendingNotice(body) && table.version.isAtLeast(ClusterVersion.V4)) {
+                    runs.markNotice(sessionId);
+                }
             }
         }
         long numberedIndex = rows.getValue(sessionId, NUMBERED_REPORT_INDEX);
@@ -361,6 +381,11 @@ public final class SessionNumbering {
             runs.raiseDeliveredSeqNum(
                     sessionId, Math.min(record.deliveredSeqNum(), table.getNextSeqNum(sessionId) - 1));
         }
+    }
+
+    private static boolean isPendingNotice(DirectBuffer message) {
+        return message.capacity() >= Messages.HEADER_LENGTH
+                && Messages.getTemplateId(message, 0) == PendingNoticeDecoder.TEMPLATE_ID;
     }
 
     private void freezeFrontier(int clientId, SequenceRecordDecoder record) {
@@ -375,7 +400,7 @@ public final class SessionNumbering {
         notifyIfLogoutRequired(sessionId);
     }
 
-    private void notifyIfLogoutRequired(int sessionId) {
+    void notifyIfLogoutRequired(int sessionId) {
         if (table.isLogoutRequired(sessionId)) {
             listener.onLogoutRequired(sessionId, table.getOwnerClientId(sessionId));
         }

@@ -46,7 +46,18 @@ public final class SessionTable {
     /** One cell: every later Logon gets a higher epoch. */
     final LongTable epochFloor;
 
+    /** By session: the Logouts of refused Logons that took numbers ahead of a reset or a skipped lease. */
+    final LongTable logoutCounts;
+
+    final ProvisionalLogons provisionalLogons;
+    final HandoverRequests handoverRequests;
+    final BrokerClocks brokerClocks;
     final ActiveVersion version;
+
+    /** By client: whether it has committed nothing since its ClientLost. */
+    private final LongTable lostClients;
+
+    private final SequenceRuns runs;
     private final SessionDirectory directory;
     private final ReportStreams streams;
     private final IntPredicate hasUnreportedExpiries;
@@ -54,13 +65,34 @@ public final class SessionTable {
     private final MessageHeaderEncoder headerEncoder = new MessageHeaderEncoder();
 
     public SessionTable(
-            StateMemory memory, SessionDirectory directory, ReportStreams streams, IntPredicate hasUnreportedExpiries) {
+            StateMemory memory,
+            SessionDirectory directory,
+            ReportStreams streams,
+            SequenceRuns runs,
+            IntPredicate hasUnreportedExpiries) {
         this.hasUnreportedExpiries = hasUnreportedExpiries;
         this.version = new ActiveVersion(memory);
         this.rows = new LongTable(memory, "sessions", COLUMN_COUNT);
         this.epochFloor = new LongTable(memory, "sessions.epoch-floor", 1);
         this.directory = directory;
         this.streams = streams;
+        this.runs = runs;
+        this.logoutCounts = new LongTable(memory, "sessions.logout-counts", 1);
+        this.lostClients = new LongTable(memory, "sessions.lost-clients", 1);
+        this.provisionalLogons = new ProvisionalLogons(memory, rows);
+        this.handoverRequests = new HandoverRequests(memory);
+        this.brokerClocks = new BrokerClocks(memory, rows);
+    }
+
+    public void setClientLost(int clientId, boolean isLost) {
+        if (lostClients.getFlag(clientId, 0) != isLost && version.isAtLeast(ClusterVersion.V4)) {
+            lostClients.setFlag(clientId, 0, isLost);
+        }
+    }
+
+    /** Tells whether the runs still have the numbering from before the current epoch's reset. */
+    public boolean isResetDeferred(int sessionId) {
+        return provisionalLogons.isResetDeferred(sessionId);
     }
 
     /** Returns 0 for a session that is unknown or has never logged on. */
@@ -124,6 +156,9 @@ public final class SessionTable {
                     .nextOutboundSeqNum(getNextOutboundSeqNum(sessionId))
                     .wasMoving(Messages.toFlag(rows.getFlag(sessionId, SessionColumns.WAS_MOVING)))
                     .nextInboundSeqNum(rows.getValue(sessionId, NEXT_INBOUND_SEQ_NUM));
+            encoder.provisional(Messages.toFlag(provisionalLogons.isProvisional(sessionId)));
+            handoverRequests.encodeRequest(sessionId, encoder);
+            encodeUndeliveredMessages(sessionId);
             encodeLatestAttempt(sessionId, clientId);
         }
         return length;
@@ -135,6 +170,17 @@ public final class SessionTable {
 
     int getOwnerClientId(int sessionId) {
         return (int) rows.getValue(sessionId, OWNER_CLIENT_ID);
+    }
+
+    boolean isOwnerLost(int sessionId) {
+        return lostClients.getFlag(getOwnerClientId(sessionId), 0);
+    }
+
+    /** Returns the runs that a deferred reset has yet to number. */
+    UndeliveredRuns findRunsToRenumber(int sessionId) {
+        return isResetDeferred(sessionId)
+                ? runs.findUndeliveredRuns(sessionId, getDeliveredReportIndex(sessionId))
+                : UndeliveredRuns.NONE;
     }
 
     long getDeliveredReportIndex(int sessionId) {
@@ -151,9 +197,10 @@ public final class SessionTable {
         return streams.getLastReportIndex(sessionId) - rows.getValue(sessionId, NUMBERED_REPORT_INDEX);
     }
 
-    /** Counts the reports that are not yet numbered. */
+    /** Counts the messages that are not yet numbered. */
     long getNextOutboundSeqNum(int sessionId) {
         return getNextSeqNum(sessionId)
+                + findRunsToRenumber(sessionId).localMessageCount()
                 + (rows.getFlag(sessionId, IS_REPLY_PRESET) ? 0 : countUnnumberedReports(sessionId));
     }
 
@@ -190,6 +237,14 @@ public final class SessionTable {
         return IntStream.range(0, directory.getSessionCount())
                 .filter(otherId -> isVenueWide || directory.getFirmId(otherId) == directory.getFirmId(sessionId))
                 .anyMatch(hasUnreportedExpiries);
+    }
+
+    private void encodeUndeliveredMessages(int sessionId) {
+        UndeliveredRuns renumbered = findRunsToRenumber(sessionId);
+        long firstSeqNum = isResetDeferred(sessionId) ? Long.MAX_VALUE : runs.findFirstUndeliveredSeqNum(sessionId);
+        encoder.firstUndeliveredSeqNum(Math.min(firstSeqNum, rows.getValue(sessionId, REPLY_SEQ_NUM)))
+                .renumberedCount(renumbered.reportCount() + renumbered.localMessageCount())
+                .renumberedReportCount(renumbered.reportCount());
     }
 
     private void encodeLatestAttempt(int sessionId, int clientId) {

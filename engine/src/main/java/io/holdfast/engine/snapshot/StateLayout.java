@@ -48,6 +48,10 @@ public final class StateLayout {
                 matching.calendar matching.firms matching.priceBands matching.statusChanges matching.subscribers
                 matching.subscriptions matching.subscriptions.buckets matching.subscriptions.overflow matching.calendar.phaseEnd
                 """);
+        addRegions(new Region(1, ClusterVersion.V4), """
+                sequence-runs.notices sessions.broker-clocks sessions.handover-requests sessions.logout-counts
+                sessions.lost-clients sessions.provisional-logons
+                """);
     }
 
     private StateLayout() {}

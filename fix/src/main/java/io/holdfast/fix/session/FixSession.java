@@ -29,9 +29,15 @@ public final class FixSession {
     private DisconnectReason endReason = DisconnectReason.LOGOUT_BY_BROKER;
     private @Nullable String logoutText;
     private @Nullable LogonRequest resetLogon;
+    private byte[] resetLogonBytes = {};
     private boolean isHandlingGapFilledMessage;
     private boolean acceptsRequestsAfterLogout;
     private long logoutSentNs;
+
+    /** From when the broker could have answered the Logout, and the venue would have read that answer. */
+    private long logoutAnswerableNs;
+
+    private long maxLogoutWaitNs = LOGOUT_REPLY_TIMEOUT_NS;
     private long nowNs;
 
     private enum State {
@@ -136,8 +142,8 @@ public final class FixSession {
     /** Runs the timers. The inbound ones stand still while the gateway holds back reads. */
     public void onTimer(long nowNs, boolean inputSuspended) {
         this.nowNs = nowNs;
-        if (state == State.AWAITING_LOGOUT && nowNs - logoutSentNs >= LOGOUT_REPLY_TIMEOUT_NS) {
-            endSession();
+        if (state == State.AWAITING_LOGOUT) {
+            awaitLogout(inputSuspended);
         }
         if (state != State.ACTIVE) {
             return;
@@ -168,11 +174,15 @@ public final class FixSession {
     /**
      * Like {@link #logOut}, but the requests that cross the Logout still execute, and the next connection gets their
      * reports. Returns false if the session is already ending.
+     *
+     * @param maxWaitNs bounds the wait for the broker's Logout, which lasts while either side is behind with reading
      */
-    public boolean logOutForMove(String text) {
+    public boolean logOutForMove(String text, long maxWaitNs) {
         if (state != State.ACTIVE) {
+            maxLogoutWaitNs = Math.min(maxLogoutWaitNs, maxWaitNs);
             return false;
         }
+        maxLogoutWaitNs = maxWaitNs;
         acceptsRequestsAfterLogout = true;
         logOut(text, DisconnectReason.LOGOUT_BY_VENUE);
         return true;
@@ -185,7 +195,7 @@ public final class FixSession {
         }
         if (resetLogon != null) {
             state = State.ENDED;
-            host.restartSession(resetLogon);
+            host.restartSession(resetLogon, resetLogonBytes);
             return false;
         }
         messages.sendLogout(logoutText);
@@ -194,6 +204,7 @@ public final class FixSession {
         } else {
             state = State.AWAITING_LOGOUT;
             logoutSentNs = nowNs;
+            logoutAnswerableNs = nowNs;
         }
         return false;
     }
@@ -217,6 +228,15 @@ public final class FixSession {
         return true;
     }
 
+    private void awaitLogout(boolean inputSuspended) {
+        if (inputSuspended || host.mayHaveUnreadOutput()) {
+            logoutAnswerableNs = nowNs;
+        }
+        if (nowNs - logoutAnswerableNs >= LOGOUT_REPLY_TIMEOUT_NS || nowNs - logoutSentNs >= maxLogoutWaitNs) {
+            endSession();
+        }
+    }
+
     private void onMessageAfterLogout(FixMessage message, long epochNs) {
         int msgType = message.getMsgType();
         if (msgType == MsgTypes.LOGOUT) {
@@ -227,6 +247,7 @@ public final class FixSession {
                 // The broker reads nothing after the Logout, and asks again for any gap at its next Logon.
                 consumeIfExpected(message);
             } else {
+                logoutAnswerableNs = nowNs;
                 processMessage(message);
             }
         }
@@ -266,6 +287,8 @@ public final class FixSession {
         int msgType = message.getMsgType();
         long seqNum = message.getLong(Tags.MSG_SEQ_NUM);
         if (msgType == MsgTypes.LOGON && message.getFlag(Tags.RESET_SEQ_NUM_FLAG)) {
+            resetLogonBytes = new byte[length];
+            message.getBuffer().getBytes(offset, resetLogonBytes);
             onResetLogon(LogonRequest.decodeLogon(message, identity.getVersion(), rules, epochNs));
         } else if (msgType == MsgTypes.SEQUENCE_RESET && !message.getFlag(Tags.GAP_FILL_FLAG)) {
             if (validateMessage(message)) {

@@ -24,8 +24,11 @@ public interface SessionHost extends GapQueueBudget {
     /** Tells whether a request still waits for its first response. */
     boolean hasUnansweredRequests();
 
-    /** Ends this session once its output is written, and logs on again over the same connection. */
-    void restartSession(LogonRequest logon);
+    /** Ends this session once its output is written, and logs on again over the same connection with the unauthenticated {@code logonBytes}. */
+    void restartSession(LogonRequest logon, byte[] logonBytes);
+
+    /** Tells whether a slow reader may not yet have seen the last message. */
+    boolean mayHaveUnreadOutput();
 
     /** Closes the connection. {@code afterOutput} lets the messages already numbered leave first. */
     void disconnect(DisconnectReason reason, boolean afterOutput);

@@ -37,6 +37,7 @@ final class Transcript implements SessionHost {
     private long nowNs;
     private boolean hasUnansweredRequests;
     private boolean isResending;
+    private boolean isInputSuspended;
 
     Transcript(long nextInboundSeqNum, long nextOutboundSeqNum) {
         this(FixVersion.FIX_4_4, nextInboundSeqNum, nextOutboundSeqNum);
@@ -105,7 +106,7 @@ final class Transcript implements SessionHost {
         long endNs = nowNs + Duration.ofMillis(durationMs).toNanos();
         while (nowNs < endNs) {
             nowNs += TIMER_INTERVAL_NS;
-            session.onTimer(nowNs, false);
+            session.onTimer(nowNs, isInputSuspended);
             session.continueEnding(nowNs);
         }
         return this;
@@ -113,6 +114,17 @@ final class Transcript implements SessionHost {
 
     Transcript setUnansweredRequests(boolean hasUnansweredRequests) {
         this.hasUnansweredRequests = hasUnansweredRequests;
+        return this;
+    }
+
+    Transcript setInputSuspended(boolean isInputSuspended) {
+        this.isInputSuspended = isInputSuspended;
+        return this;
+    }
+
+    Transcript logOutForMove(long maxWaitMs) {
+        session.logOutForMove("Moving", Duration.ofMillis(maxWaitMs).toNanos());
+        session.continueEnding(nowNs);
         return this;
     }
 
@@ -178,6 +190,11 @@ final class Transcript implements SessionHost {
     }
 
     @Override
+    public boolean mayHaveUnreadOutput() {
+        return false;
+    }
+
+    @Override
     public boolean isResending() {
         return isResending;
     }
@@ -188,7 +205,7 @@ final class Transcript implements SessionHost {
     }
 
     @Override
-    public void restartSession(LogonRequest logon) {
+    public void restartSession(LogonRequest logon, byte[] logonBytes) {
         outputLines.add("restart reset=" + logon.reset());
     }
 

@@ -51,7 +51,9 @@ public final class BrokerSocket implements ConnectionHandler {
         connection.setSendBufferSize(SEND_BUFFER_SIZE);
     }
 
+    /** Releases the bytes that the previous listener has reserved. */
     public void setListener(SocketListener listener) {
+        releaseBytes(reservedBytes);
         this.listener = listener;
     }
 

@@ -15,6 +15,11 @@ public final class OutputQueue {
     private static final long SLOW_READER_BALANCE_NS = 500_000_000L;
     private static final long MAX_BALANCE_NS = 2_000_000_000L;
 
+    /** The rate that a broker is allowed for the output in the kernel's buffers, whose progress cannot be observed. */
+    private static final long READ_NS_PER_BYTE = 1_000_000_000L / (8 * 1024);
+
+    private static final long MAX_UNREAD_BYTES = 1024 * 1024;
+
     private final BrokerSocket socket;
     private final ByteQueue messages;
     private final ByteQueue resentMessages;
@@ -26,6 +31,11 @@ public final class OutputQueue {
     private boolean blocked;
     private boolean failed;
     private long progressNs;
+    private long stallStartNs;
+    private long readDeadlineNs;
+
+    /** The last write was short. Unlike {@code blocked}, this outlasts the permission to write again. */
+    private boolean isStalled;
     /** The time spent blocked less the time spent unblocked, as of {@code progressNs}. */
     private long blockedBalanceNs;
 
@@ -36,6 +46,7 @@ public final class OutputQueue {
         resentMessages = new ByteQueue(0, budget);
         holds = new ByteQueue(HOLD_LENGTH * 2, budget);
         progressNs = nowNs;
+        readDeadlineNs = nowNs;
         socket.setOutput(this);
     }
 
@@ -81,7 +92,22 @@ public final class OutputQueue {
 
     /** Returns how long the socket has accepted nothing while output waited. */
     public long getStalledNs(long nowNs) {
-        return blocked ? nowNs - progressNs : 0;
+        return blocked ? nowNs - stallStartNs : 0;
+    }
+
+    /**
+     * Lets the next flush try a full socket, which the kernel reports as writable only once a third of its buffer is free.
+     * Returns false if the socket is not full.
+     */
+    public boolean allowRetry(long nowNs) {
+        boolean wasBlocked = blocked;
+        setBlocked(false, nowNs);
+        return wasBlocked;
+    }
+
+    /** Tells whether a slow reader may not yet have reached the end of the output. */
+    public boolean mayBeUnread(long nowNs) {
+        return !isEmpty() || nowNs - readDeadlineNs < 0;
     }
 
     /** Holds back all that is queued from now on until {@code streamPosition} is released. */
@@ -136,7 +162,15 @@ public final class OutputQueue {
         int byteCount = socket.write(queue.getBuffer(), queue.getHeadOffset(), length);
         failed = byteCount < 0;
         setBlocked(byteCount < length, nowNs);
-        queue.consume(Math.max(0, byteCount));
+        if (byteCount > 0 || !isStalled) {
+            stallStartNs = nowNs;
+        }
+        isStalled = blocked;
+        if (byteCount > 0) {
+            queue.consume(byteCount);
+            long unreadNs = Math.max(0, readDeadlineNs - nowNs) + byteCount * READ_NS_PER_BYTE;
+            readDeadlineNs = nowNs + Math.min(unreadNs, MAX_UNREAD_BYTES * READ_NS_PER_BYTE);
+        }
         return !blocked;
     }
 

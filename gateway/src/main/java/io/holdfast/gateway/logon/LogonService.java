@@ -23,10 +23,13 @@ import io.holdfast.gateway.session.SessionMove;
 import io.holdfast.gateway.session.SessionScheduler;
 import io.holdfast.platform.Connection;
 import io.holdfast.platform.ConnectionHandler;
+import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.Flag;
 import io.holdfast.protocol.sbe.LogonEncoder;
 import io.holdfast.protocol.sbe.LogonOutcome;
+import io.holdfast.protocol.sbe.LogonResolution;
+import io.holdfast.protocol.sbe.LogonStep;
 import io.holdfast.protocol.sbe.MessageHeaderEncoder;
 import io.holdfast.protocol.sbe.SessionStateDecoder;
 import java.util.ArrayDeque;
@@ -34,11 +37,14 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SequencedSet;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
+import org.agrona.DirectBuffer;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -58,6 +64,9 @@ public final class LogonService {
 
     /** A later Logon is accepted, because its broker has had the time to try its other address. */
     private static final long MOVE_REFUSAL_NS = 10_000_000_000L;
+
+    /** Leaves a stopping gateway the time to store its closing records. */
+    private static final long MAX_STOP_LOGOUT_WAIT_NS = 1_250_000_000L;
 
     private static final long SCAN_INTERVAL_NS = 10_000_000L;
 
@@ -129,7 +138,8 @@ public final class LogonService {
     /** Logs every session out at once, and refuses the Logons in progress. */
     public void stopSessions(String logoutText) {
         SessionMove drain = scheduler.getDrain();
-        scheduler.setDrain(new SessionMove(logoutText, drain == null ? 0 : drain.reconnectTimeoutS()));
+        scheduler.setDrain(
+                new SessionMove(logoutText, drain == null ? 0 : drain.reconnectTimeoutS(), MAX_STOP_LOGOUT_WAIT_NS));
         List.copyOf(authenticated).forEach(pending -> refuseLogon(pending, DisconnectReason.DRAINING));
         scheduler.getMover().logOutAll();
     }
@@ -168,6 +178,7 @@ public final class LogonService {
             PendingLogon pending = transmitQueue.remove();
             // A connection that waited in the backlog of a paused gateway is usually closed by now.
             pending.socket.onReadable();
+            refuseIfRevoked(pending);
             if (!pending.done && pending.claim != null) {
                 submitLogon(pending, pending.claim);
             }
@@ -177,9 +188,12 @@ public final class LogonService {
     /** Handles the state of a session that has no newer active epoch here. */
     public void onSessionState(SessionEntry entry, SessionStateDecoder state) {
         PendingLogon pending = claims.get(entry.getSessionId());
+        if (pending != null) {
+            refuseIfRevoked(pending);
+        }
         boolean isOwner = state.ownerClientId() == client.getClientId();
         boolean isAccepted = state.logonOutcome() == LogonOutcome.ACCEPTED && isOwner;
-        if (pending == null || pending.claim == null || pending.logonId != state.logonId()) {
+        if (pending == null || pending.done || pending.claim == null || pending.logonId != state.logonId()) {
             if (isAccepted && isOwnLogonId(state.logonId()) && entry.claimEpoch(state.sessionEpoch())) {
                 recordWriter.closeUnusedEpoch(entry.getSessionId(), LogonGrant.decodeGrant(state));
             }
@@ -197,8 +211,13 @@ public final class LogonService {
                     new AcceptedLogon(entry, pending.socket, pending.claim.request(), LogonGrant.decodeGrant(state)));
         } else if (state.logonOutcome() == LogonOutcome.HANDOVER_PENDING) {
             continueHandover(pending, state);
+        } else if (state.logonOutcome() == LogonOutcome.RESUBMIT) {
+            resubmitLogon(pending);
         } else if (state.logonOutcome() == LogonOutcome.REFUSED_INVALID) {
-            refuseWithLogout(pending, pending.claim, state.nextInboundSeqNum(), state.replySeqNum());
+            String problem = pending.claim.request().findProblem(state.nextInboundSeqNum(), state.replySeqNum());
+            refuseWithLogout(pending, entry, problem, state.replySeqNum());
+        } else if (state.logonOutcome() == LogonOutcome.REFUSED_RESET_DUE) {
+            refuseWithLogout(pending, entry, "A scheduled reset is due; log on with MsgSeqNum=1", state.replySeqNum());
         } else {
             refuseLogon(pending, DisconnectReason.REFUSED_BY_CLUSTER);
         }
@@ -231,6 +250,13 @@ public final class LogonService {
         if (pending.requestNumber != 0) {
             client.abandonRequest(pending.requestNumber);
         }
+        if (pending.step == LogonStep.OPEN && client.getActiveVersion() >= ClusterVersion.V4) {
+            // A transmission that a matcher already has may still commit.
+            recordWriter.appendResolution(
+                    Objects.requireNonNull(pending.claim).entry().getSessionId(),
+                    pending.logonId,
+                    LogonResolution.ABANDONED);
+        }
         metrics.recordDisconnect(reason);
         if (pending.received && loggedRefusalCount++ < MAX_LOGGED_REFUSALS_PER_SCAN) {
             LOG.info("Refused a Logon of {} from {}: {}", pending.sessionName, pending.socket.getRemoteHost(), reason);
@@ -238,10 +264,32 @@ public final class LogonService {
         pending.socket.close();
     }
 
-    private void restartLogon(BrokerSocket socket, SessionEntry entry, LogonRequest logon) {
+    private void restartLogon(BrokerSocket socket, SessionEntry entry, LogonRequest logon, byte[] logonBytes) {
         PendingLogon pending = new PendingLogon(this, socket);
         startCommitWait(pending);
-        claimSession(pending, new PendingLogon.Claim(entry, logon));
+        PendingLogon.Claim claim = new PendingLogon.Claim(entry, logon, new UnsafeBuffer(logonBytes));
+        if (authenticateLogon(pending, entry, claim.bytes())) {
+            claimSession(pending, claim);
+        }
+    }
+
+    /** Returns false after refusing the Logon. */
+    private boolean authenticateLogon(PendingLogon pending, SessionEntry entry, DirectBuffer bytes) {
+        logonMessage.parse(bytes, 0, bytes.capacity());
+        pending.sessionName = entry.getDefinition().senderCompId();
+        pending.directoryVersion = directory.getVersion();
+        DisconnectReason refusal =
+                authenticator.findRefusal(logonMessage, entry, pending.socket.getRemoteHost(), clock.getNowNs());
+        if (refusal != null) {
+            refuseLogon(pending, refusal);
+        }
+        return refusal == null;
+    }
+
+    private void refuseIfRevoked(PendingLogon pending) {
+        if (!pending.done && pending.claim != null && pending.directoryVersion != directory.getVersion()) {
+            authenticateLogon(pending, pending.claim.entry(), pending.claim.bytes());
+        }
     }
 
     private void startCommitWait(PendingLogon pending) {
@@ -271,35 +319,31 @@ public final class LogonService {
 
     private void verifyLogon(PendingLogon pending, byte[] bytes) {
         pending.unverifiedLogon = null;
-        logonMessage.parse(new UnsafeBuffer(bytes), 0, bytes.length);
+        DirectBuffer buffer = new UnsafeBuffer(bytes);
+        logonMessage.parse(buffer, 0, bytes.length);
         SessionEntry entry = directory.findEntry(logonMessage.getString(Tags.SENDER_COMP_ID));
         if (entry == null) {
             refuseLogon(pending, DisconnectReason.INVALID_LOGON);
             return;
         }
-        pending.sessionName = entry.getDefinition().senderCompId();
-        DisconnectReason refusal =
-                authenticator.findRefusal(logonMessage, entry, pending.socket.getRemoteHost(), clock.getNowNs());
-        if (refusal != null) {
-            refuseLogon(pending, refusal);
+        if (!authenticateLogon(pending, entry, buffer)) {
             return;
         }
         LogonRequest logon =
                 LogonRequest.decodeLogon(logonMessage, entry.getDefinition().fixVersion(), rules, clock.getEpochNs());
-        PendingLogon.Claim claim = new PendingLogon.Claim(entry, logon);
+        PendingLogon.Claim claim = new PendingLogon.Claim(entry, logon, buffer);
         if (logon.problem() != null && logonMessage.getFlag(Tags.RESET_SEQ_NUM_FLAG)) {
             // The broker expects number 1, so its Logout takes none of the session's numbers.
-            refuseWithLogout(pending, claim, 1, 1);
+            refuseWithLogout(pending, entry, logon.problem(), 1);
         } else {
             claimSession(pending, claim);
         }
     }
 
     private void refuseWithLogout(
-            PendingLogon pending, PendingLogon.Claim claim, long nextInboundSeqNum, long replySeqNum) {
-        String problem = claim.request().findProblem(nextInboundSeqNum, replySeqNum);
+            PendingLogon pending, SessionEntry entry, @Nullable String problem, long replySeqNum) {
         if (problem != null) {
-            logoutWriter.writeLogout(pending.socket, claim.entry(), replySeqNum, problem, clock.getEpochNs());
+            logoutWriter.writeLogout(pending.socket, entry, replySeqNum, problem, clock.getEpochNs());
         }
         refuseLogon(pending, DisconnectReason.INVALID_LOGON);
     }
@@ -321,11 +365,16 @@ public final class LogonService {
                 || state.ownerReachable() != Flag.TRUE
                 || clock.getNowNs() - pending.receivedNs >= HANDOVER_TIMEOUT_NS) {
             pending.awaitsHandover = isClosed;
-            pending.requestNumber = 0;
-            inFlightCount--;
-            pending.logonId = ++lastLogonId;
-            transmitQueue.addFirst(pending);
+            resubmitLogon(pending);
         }
+    }
+
+    private void resubmitLogon(PendingLogon pending) {
+        pending.step = LogonStep.OPEN;
+        pending.requestNumber = 0;
+        inFlightCount--;
+        pending.logonId = ++lastLogonId;
+        transmitQueue.addFirst(pending);
     }
 
     private void claimSession(PendingLogon pending, PendingLogon.Claim claim) {
@@ -367,6 +416,8 @@ public final class LogonService {
                 .invalid(Messages.toFlag(claim.request().problem() != null))
                 .awaitsHandover(Messages.toFlag(pending.awaitsHandover))
                 .awaitsHeldRequests(Messages.toFlag(pending.awaitsHeldRequests))
+                .step(pending.step)
+                .directoryVersion(pending.directoryVersion)
                 .reset(Messages.toFlag(claim.request().reset()));
         pending.requestNumber = client.submit(request, 0, HEADER_LENGTH + logon.encodedLength());
         inFlightCount++;

@@ -9,6 +9,8 @@ import io.holdfast.gateway.broker.InputScheduler;
 import io.holdfast.gateway.broker.SocketListener;
 import io.holdfast.gateway.session.SessionEntry;
 import io.holdfast.platform.Connection;
+import io.holdfast.protocol.sbe.LogonStep;
+import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
 /** A connection whose Logon is not yet committed. {@link LogonService} drives it. */
@@ -30,6 +32,10 @@ final class PendingLogon implements SocketListener {
     /** For log lines. Never text from the broker. */
     String sessionName = "an unknown session";
 
+    /** The version of the definitions with which the claim was last authenticated. */
+    long directoryVersion;
+
+    LogonStep step = LogonStep.CHECK;
     long logonId;
     long requestNumber;
     boolean awaitsHandover = true;
@@ -39,7 +45,7 @@ final class PendingLogon implements SocketListener {
     private final LogonService service;
 
     /** An authenticated Logon. */
-    record Claim(SessionEntry entry, LogonRequest request) {}
+    record Claim(SessionEntry entry, LogonRequest request, DirectBuffer bytes) {}
 
     PendingLogon(LogonService service, Connection connection, InputScheduler inputScheduler) {
         this.service = service;

@@ -19,6 +19,7 @@ import io.holdfast.gateway.metrics.GatewayMetrics;
 import io.holdfast.gateway.order.PendingAmendments;
 import io.holdfast.gateway.order.RequestSubmitter;
 import io.holdfast.protocol.sbe.Flag;
+import io.holdfast.protocol.sbe.LogonResolution;
 import io.holdfast.protocol.sbe.Reason;
 import io.holdfast.protocol.sbe.ReportDecoder;
 import io.holdfast.protocol.sbe.SessionStateDecoder;
@@ -37,6 +38,9 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
 
     /** Keeps the subscriptions of sessions that wait for nothing out of a new leader's first milliseconds. */
     private static final long CONFIRMATION_DELAY_NS = 30_000_000L;
+
+    /** Lets a slow reader reach the Logout of a scheduled reset, after which no resend recovers what it missed. */
+    private static final long MAX_RESET_LOGOUT_WAIT_NS = 300_000_000_000L;
 
     /** Membership of the scheduler's queues. */
     boolean queuedForWork;
@@ -63,12 +67,14 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
     private final RequestGate gate;
     private final Runnable removeSkippedHead;
     private final LogonReplyGate logonGate;
+    private final LogonResolver logonResolver;
     private final Resender resender;
     private final FixSession protocol;
     private final RequiredLogout requiredLogout = new RequiredLogout();
     private State state = State.CONNECTED;
     private @Nullable DisconnectReason closeReason;
     private @Nullable LogonRequest restartLogon;
+    private byte[] restartLogonBytes = {};
     private long nextWatermarkNs;
     private int reconnectTimeoutS;
 
@@ -100,7 +106,7 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
         long nowNs = clock.getNowNs();
         identity = entry.createIdentity();
         OutputQueue queue = new OutputQueue(socket, nowNs);
-        delivery = new DeliveryTracker(grant, nowNs);
+        delivery = new DeliveryTracker(grant);
         flow = factory.createOrderFlow(logon);
         orders = factory.loadOrders(this, logon);
         protocol = factory.createProtocol(this, identity, logon);
@@ -110,10 +116,11 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
         gate = factory.createGate(entry, orders, flow, outbound);
         removeSkippedHead = () -> lateResponder.removeSkippedHead(flow, outbound);
         logonGate = factory.createLogonGate();
+        logonResolver = factory.createLogonResolver(logon, outbound);
         output = factory.createOutput(logon, queue, outbound, delivery, resender, logonGate);
         nextWatermarkNs = nowNs + WATERMARK_INTERVAL_NS;
-        if (logon.request().nextExpectedSeqNum() == grant.replySeqNum()) {
-            delivery.onRecovered(grant.replyReportIndex());
+        if (logon.request().nextExpectedSeqNum() <= grant.replySeqNum()) {
+            delivery.onRecovered(1, logon.request().nextExpectedSeqNum(), /* lastReportIndex= */ 0);
         }
     }
 
@@ -159,7 +166,7 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
     }
 
     void logOutForMove(SessionMove move) {
-        if (isConnected() && protocol.logOutForMove(move.logoutText())) {
+        if (isConnected() && protocol.logOutForMove(move.logoutText(), move.maxLogoutWaitNs())) {
             reconnectTimeoutS = move.reconnectTimeoutS();
             scheduler.scheduleWork(this);
         }
@@ -174,12 +181,12 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
 
     /** Handles a SessionState of this epoch. */
     public void onSessionState(SessionStateDecoder sessionState) {
-        if (sessionState.handoverRequired() == Flag.TRUE) {
-            // The broker has left, and its new Logon waits for this epoch's closing record.
-            disconnect(DisconnectReason.TAKEN_OVER, false);
-        } else {
+        if (sessionState.handoverRequired() != Flag.TRUE) {
             requiredLogout.onSessionState(sessionState);
             scheduler.scheduleWork(this);
+        } else if (isConnected() && !logonResolver.tryDeclineHandover(sessionState, protocol.getNextInboundSeqNum())) {
+            // The broker has left, and its new Logon waits for this epoch's closing record.
+            disconnect(DisconnectReason.TAKEN_OVER, false);
         }
     }
 
@@ -241,12 +248,15 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
             return continueSettling();
         }
         if (requiredLogout.isDue(outbound.getReportIndex())) {
-            protocol.logOut("The venue requires a new Logon", DisconnectReason.LOGOUT_BY_VENUE);
+            protocol.logOutForMove("The venue requires a new Logon", MAX_RESET_LOGOUT_WAIT_NS);
         }
         if (protocol.canSendMessage()) {
             logonGate.openIfDue(orders, outbound.getReportIndex(), output.isBacklogged());
         } else {
             logonGate.open();
+        }
+        if (!logonGate.isClosed()) {
+            logonResolver.resolveOwnLogon(LogonResolution.ANSWERED);
         }
         if (socket.isInputSuspended()) {
             socket.processInput();
@@ -281,6 +291,10 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
             disconnect(DisconnectReason.NO_MAJORITY, false);
             return;
         }
+        if (logonGate.isClosed()) {
+            // The record of a Heartbeat would complete a reset whose reply may never leave.
+            protocol.onMessageSent(nowNs);
+        }
         protocol.onTimer(nowNs, socket.isInputSuspended() || logonGate.isClosed());
         orders.loadOlderOrders();
         if (requiredLogout.awaitsExpiries()) {
@@ -295,6 +309,9 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
         if (nowNs - nextWatermarkNs >= 0) {
             nextWatermarkNs = nowNs + WATERMARK_INTERVAL_NS;
             output.recordProgress(client.getLeaderLink() != null, nowNs);
+            if (output.allowWriteRetry(nowNs) || isResending()) {
+                scheduler.scheduleWork(this);
+            }
             flow.shrink();
             socket.shrink();
         }
@@ -310,7 +327,9 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
 
     @Override
     public void onMessage(FixMessage message, int offset, int length) {
-        delivery.onBrokerMessage();
+        if (message.getMsgType() != MsgTypes.LOGOUT) {
+            delivery.onBrokerMessage();
+        }
         admission.onMessage(length, clock.getNowNs());
         protocol.onMessage(message, offset, length, clock.getNowNs(), clock.getEpochNs());
         logOutIfFlooding();
@@ -358,6 +377,13 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
     @Override
     public void sendMessage() {
         outbound.finishSessionMessage();
+        if (outbound.trySkipRenumberedMessages()) {
+            resender.addRange(
+                    grant.replySeqNum() + 1,
+                    outbound.getNextSeqNum() - 1,
+                    /* watermarkPosition= */ 0,
+                    clock.getNowNs());
+        }
         onOutputQueued();
     }
 
@@ -408,8 +434,14 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
     }
 
     @Override
-    public void restartSession(LogonRequest logon) {
+    public void restartSession(LogonRequest logon, byte[] logonBytes) {
         restartLogon = logon;
+        restartLogonBytes = logonBytes;
+    }
+
+    @Override
+    public boolean mayHaveUnreadOutput() {
+        return output.mayBeUnread(clock.getNowNs());
     }
 
     @Override
@@ -468,12 +500,13 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
             disconnect(closeReason, false);
         } else if (restartLogon != null) {
             startSettling();
-            scheduler.restartLogon(socket, entry, restartLogon);
+            scheduler.restartLogon(socket, entry, restartLogon, restartLogonBytes);
         }
     }
 
     private void startSettling() {
         state = State.SETTLING;
+        logonResolver.resolveOwnLogon(LogonResolution.ABANDONED);
         logonGate.open();
         output.pauseReports();
         scheduler.onSessionDisconnected();

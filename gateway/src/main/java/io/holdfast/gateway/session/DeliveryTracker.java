@@ -1,63 +1,96 @@
 package io.holdfast.gateway.session;
 
 /**
- * Tracks through which report the broker's socket has received everything, which is all that a sequence reset may
- * waive. Reports that were numbered before the Logon reply form a gap until a resend has written them. Stored local
- * messages are tracked too, because a close reclaims only the delivered ones.
+ * Tracks through which stored message the broker's socket has received everything, which is all that a sequence reset
+ * may waive and a close may reclaim. The messages that the cluster numbered for this connection form a gap, until a resend
+ * has written them or NextExpectedMsgSeqNum(789) has confirmed them.
  */
 final class DeliveryTracker {
-    /** An engine asks for what it missed right after the Logon; one that has not asked by now missed nothing. */
-    private static final long RESEND_REQUEST_TIMEOUT_NS = 5_000_000_000L;
+    private final long grantedReportIndex;
+    private long gapBeginSeqNum;
+    private long gapEndSeqNum;
 
-    private static final long NEVER = Long.MAX_VALUE;
+    // The latest contiguous range of resent numbers that starts inside the gap.
+    private long resentBeginSeqNum;
+    private long resentEndSeqNum;
 
-    private final LogonGrant grant;
-    private final long logonNs;
-    private boolean hasGap;
-    private boolean hasBrokerResponded;
+    // The last report and the last stored message before the gap.
+    private long recoveredReportIndex;
+    private long recoveredSeqNum;
+
     private long writtenReportIndex;
     private long writtenSeqNum;
-    private boolean mayRequestResend = true;
-    private long idleSinceNs = NEVER;
+    private boolean hasBrokerResponded;
 
-    DeliveryTracker(LogonGrant grant, long nowNs) {
-        this.grant = grant;
-        logonNs = nowNs;
-        hasGap = grant.deliveredReportIndex() < grant.replyReportIndex();
-        writtenReportIndex = grant.replyReportIndex();
+    DeliveryTracker(LogonGrant grant) {
+        grantedReportIndex = grant.deliveredReportIndex();
+        recoveredReportIndex = grantedReportIndex;
+        boolean isBehindReply = grant.renumberedCount() > 0;
+        gapBeginSeqNum = isBehindReply ? grant.replySeqNum() + 1 : grant.firstUndeliveredSeqNum();
+        gapEndSeqNum = isBehindReply ? gapBeginSeqNum + grant.renumberedCount() : grant.replySeqNum();
+        writtenReportIndex = grant.replyReportIndex() + grant.renumberedReportCount();
+        writtenSeqNum = hasGap() ? gapEndSeqNum - 1 : 0;
     }
 
     long getDeliveredReportIndex() {
-        return hasGap || !hasBrokerResponded ? grant.deliveredReportIndex() : writtenReportIndex;
+        if (!hasBrokerResponded) {
+            return grantedReportIndex;
+        }
+        return hasGap() ? recoveredReportIndex : writtenReportIndex;
     }
 
-    /** Returns the MsgSeqNum through which every stored local message is delivered, or 0 if that is unknown. */
+    /** Returns a MsgSeqNum through which every stored message is delivered, or 0. */
     long getDeliveredSeqNum() {
-        return hasGap || mayRequestResend ? 0 : Math.max(grant.replySeqNum(), writtenSeqNum);
+        if (!hasBrokerResponded) {
+            return 0;
+        }
+        return hasGap() ? recoveredSeqNum : writtenSeqNum;
     }
 
-    /** Until a message follows its Logon, the broker may have given up on the reply, and would then reset again. */
+    boolean hasGap() {
+        return gapBeginSeqNum < gapEndSeqNum;
+    }
+
+    long getGapBeginSeqNum() {
+        return gapBeginSeqNum;
+    }
+
+    /** Returns the number after the gap. */
+    long getGapEndSeqNum() {
+        return gapEndSeqNum;
+    }
+
+    /** Until a message other than a Logout follows its Logon, the broker may have discarded the reply and all behind it. */
     void onBrokerMessage() {
         hasBrokerResponded = true;
     }
 
     void onWritten(long reportIndex, long lastStoredSeqNum) {
-        writtenSeqNum = lastStoredSeqNum;
+        writtenSeqNum = Math.max(writtenSeqNum, lastStoredSeqNum);
         writtenReportIndex = reportIndex;
     }
 
-    /** The broker holds every report through {@code reportIndex}, by a resend or by its own word. */
-    void onRecovered(long reportIndex) {
-        hasGap &= reportIndex < grant.replyReportIndex();
-        idleSinceNs = NEVER;
-    }
-
-    /** Called while no resend is in progress. After a crash, reports above the last watermark were often written. */
-    void onIdle(long nowNs) {
-        hasGap &= !(grant.deliveryUncertain() && nowNs - logonNs >= RESEND_REQUEST_TIMEOUT_NS);
-        if (hasBrokerResponded) {
-            idleSinceNs = Math.min(idleSinceNs, nowNs);
-            mayRequestResend &= nowNs - idleSinceNs < RESEND_REQUEST_TIMEOUT_NS;
+    /**
+     * The broker has the numbers from {@code beginSeqNum} and below {@code endSeqNum}.
+     *
+     * @param lastReportIndex the last report among them, or 0 if it is unknown
+     */
+    void onRecovered(long beginSeqNum, long endSeqNum, long lastReportIndex) {
+        if (beginSeqNum <= gapBeginSeqNum) {
+            if (endSeqNum > gapBeginSeqNum) {
+                gapBeginSeqNum = endSeqNum;
+                recoveredSeqNum = endSeqNum - 1;
+                recoveredReportIndex = Math.max(recoveredReportIndex, lastReportIndex);
+            }
+            return;
+        }
+        if (beginSeqNum < resentBeginSeqNum || beginSeqNum > resentEndSeqNum) {
+            resentBeginSeqNum = beginSeqNum;
+            resentEndSeqNum = endSeqNum;
+        }
+        resentEndSeqNum = Math.max(resentEndSeqNum, endSeqNum);
+        if (resentEndSeqNum >= gapEndSeqNum) {
+            gapEndSeqNum = Math.min(gapEndSeqNum, resentBeginSeqNum);
         }
     }
 }

@@ -16,7 +16,11 @@ public record LogonGrant(
         boolean deliveryUncertain,
         boolean wasMoving,
         long nextInboundSeqNum,
-        BitSet appliedSeqNums) {
+        BitSet appliedSeqNums,
+        boolean provisional,
+        long firstUndeliveredSeqNum,
+        long renumberedCount,
+        long renumberedReportCount) {
     public static LogonGrant decodeGrant(SessionStateDecoder state) {
         byte[] appliedSeqNums = new byte[state.sbeRewind().appliedSeqNumsLength()];
         state.getAppliedSeqNums(appliedSeqNums, 0, appliedSeqNums.length);
@@ -31,6 +35,15 @@ public record LogonGrant(
                 state.deliveryUncertain() == Flag.TRUE,
                 state.wasMoving() == Flag.TRUE,
                 state.nextInboundSeqNum(),
-                BitSet.valueOf(appliedSeqNums));
+                BitSet.valueOf(appliedSeqNums),
+                state.provisional() == Flag.TRUE,
+                decodeFirstUndeliveredSeqNum(state),
+                Math.max(0, state.renumberedCount()),
+                Math.max(0, state.renumberedReportCount()));
+    }
+
+    /** A matcher of an earlier release does not send the field, so any number may be undelivered. */
+    private static long decodeFirstUndeliveredSeqNum(SessionStateDecoder state) {
+        return Math.max(1, state.firstUndeliveredSeqNum());
     }
 }

@@ -1,6 +1,7 @@
 package io.holdfast.gateway.session;
 
 import io.holdfast.fix.codec.FixWriter;
+import io.holdfast.fix.codec.MsgTypes;
 import io.holdfast.gateway.broker.OutputQueue;
 import io.holdfast.gateway.order.PendingAmendments;
 import io.holdfast.protocol.sbe.Flag;
@@ -26,6 +27,7 @@ final class OutboundSequence {
     private long recordedProgress;
     private long lastHeldSeqNum;
     private long lastStoredSeqNum;
+    private boolean hasSentLogout;
 
     OutboundSequence(
             RecordWriter recordWriter,
@@ -55,7 +57,7 @@ final class OutboundSequence {
         return reportIndex;
     }
 
-    /** Returns the MsgSeqNum of this epoch's last local message that a resend reproduces, or 0. */
+    /** Returns the MsgSeqNum of this epoch's last message before the Logout that a resend reproduces, or 0. */
     long getLastStoredSeqNum() {
         return lastStoredSeqNum;
     }
@@ -89,11 +91,13 @@ final class OutboundSequence {
             beginRecord().pendingStatus(pendingStatus);
             output.holdUntil(recordWriter.appendRecord());
         }
+        lastStoredSeqNum = nextSeqNum;
         encoder.writeStoredMessage(
                 output.getMessages(), nextSeqNum++, buffer, offset, pendingStatus, false, possResend);
     }
 
     FixWriter beginSessionMessage(int msgType) {
+        hasSentLogout |= msgType == MsgTypes.LOGOUT;
         // The Logon entry is itself the record of the reply.
         if (nextSeqNum != grant.replySeqNum()) {
             beginLocalRecord();
@@ -106,11 +110,21 @@ final class OutboundSequence {
         encoder.finishMessage(output.getMessages());
     }
 
+    /** Right after the Logon reply, passes the messages that a reset has numbered behind it. Returns false if none are next. */
+    boolean trySkipRenumberedMessages() {
+        if (grant.renumberedCount() == 0 || nextSeqNum != grant.replySeqNum() + 1) {
+            return false;
+        }
+        nextSeqNum += grant.renumberedCount();
+        reportIndex += grant.renumberedReportCount();
+        return true;
+    }
+
     /** Sends the PendingNotice or BusinessReject at the start of {@code body}, which a resend will reproduce. */
     void sendLocalMessage(DirectBuffer body, int length) {
         beginLocalRecord();
         output.holdUntil(recordWriter.appendRecord(body, length));
-        if (length > 0) {
+        if (length > 0 && !hasSentLogout) {
             lastStoredSeqNum = nextSeqNum;
         }
         encoder.writeStoredMessage(

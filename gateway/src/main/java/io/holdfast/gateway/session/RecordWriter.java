@@ -4,7 +4,9 @@ import io.holdfast.gateway.journal.RecordStream;
 import io.holdfast.gateway.order.PendingAmendments;
 import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.Flag;
+import io.holdfast.protocol.sbe.LogonResolution;
 import io.holdfast.protocol.sbe.MessageHeaderEncoder;
+import io.holdfast.protocol.sbe.ResolveLogonEncoder;
 import io.holdfast.protocol.sbe.SequenceRecordEncoder;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -24,6 +26,17 @@ public final class RecordWriter {
     public void closeUnusedEpoch(int sessionId, LogonGrant grant) {
         beginRecord(sessionId, grant.sessionEpoch(), grant.replyReportIndex()).closesSession(Flag.TRUE);
         appendRecord();
+    }
+
+    /** Requires cluster version 4. Like any record, it is journaled if its commit is late. */
+    public void appendResolution(int sessionId, long logonId, LogonResolution resolution) {
+        int length = new ResolveLogonEncoder()
+                .wrapAndApplyHeader(buffer, 0, headerEncoder)
+                .sessionId(sessionId)
+                .logonId(logonId)
+                .resolution(resolution)
+                .limit();
+        records.append(buffer, 0, length);
     }
 
     /** Starts a watermark, whose other fields the caller may then set. */

@@ -8,6 +8,8 @@ import io.holdfast.gateway.broker.OutputQueue;
 import io.holdfast.gateway.buffer.ByteQueue;
 import io.holdfast.gateway.cluster.Fetch;
 import io.holdfast.gateway.cluster.FetchScheduler;
+import io.holdfast.protocol.Messages;
+import io.holdfast.protocol.sbe.BusinessRejectDecoder;
 import io.holdfast.protocol.sbe.FetchResendEncoder;
 import io.holdfast.protocol.sbe.FetchStatus;
 import io.holdfast.protocol.sbe.Flag;
@@ -30,6 +32,11 @@ final class Resender implements Fetch {
     /** New messages pass between a resend's batches after this long, so that a late response is still within 2 s. */
     private static final long MAX_BARRIER_NS = 600_000_000L;
 
+    /** Long enough for every broker to have asked for what it lacks. */
+    static final long UNREQUESTED_RESEND_DELAY_NS = 300_000_000_000L;
+
+    private static final long NEVER = Long.MAX_VALUE;
+
     private final FetchScheduler fetches;
     private final Metrics.Counter resentMessages;
     private final MessageHeaderDecoder headerDecoder = new MessageHeaderDecoder();
@@ -43,10 +50,11 @@ final class Resender implements Fetch {
     private final ResendBatchDecoder batch = new ResendBatchDecoder();
     private final ResendItemDecoder item = new ResendItemDecoder();
     private boolean fetching;
-    private long lastReportIndex;
+    private long idleSinceNs = NEVER;
 
     /** One request. It starts when the output before it is written and its watermark is released. */
     private static final class Range {
+        private long beginSeqNum;
         private long nextSeqNum;
 
         /** Numbers from {@code nextSeqNum} up to this one wait for their gap fill, which may span batches. */
@@ -56,6 +64,10 @@ final class Resender implements Fetch {
         private long outputPosition;
         private long watermarkPosition;
         private long requestedNs;
+        private long lastReportIndex;
+
+        /** The broker waits for nothing, so it gets no gap fill and new messages are not delayed. */
+        private boolean isUnrequested;
     }
 
     Resender(
@@ -83,6 +95,7 @@ final class Resender implements Fetch {
 
     void addRange(long beginSeqNum, long endSeqNum, long watermarkPosition, long nowNs) {
         Range range = new Range();
+        range.beginSeqNum = beginSeqNum;
         range.nextSeqNum = beginSeqNum;
         range.fetchSeqNum = beginSeqNum;
         range.endSeqNum = endSeqNum;
@@ -90,12 +103,32 @@ final class Resender implements Fetch {
         range.watermarkPosition = watermarkPosition;
         range.requestedNs = nowNs;
         ranges.add(range);
+        if (beginSeqNum < delivery.getGapEndSeqNum()) {
+            idleSinceNs = NEVER;
+        }
+    }
+
+    /**
+     * Writes the undelivered messages that the broker has not asked for. It usually has them from a connection that ended
+     * before its watermark, but only this proves it, and until then no later report can be reclaimed.
+     */
+    void resendGapIfDue(long nowNs) {
+        if (!isIdle() || !delivery.hasGap()) {
+            return;
+        }
+        idleSinceNs = Math.min(idleSinceNs, nowNs);
+        if (nowNs - idleSinceNs >= UNREQUESTED_RESEND_DELAY_NS) {
+            addRange(delivery.getGapBeginSeqNum(), delivery.getGapEndSeqNum() - 1, /* watermarkPosition= */ 0, nowNs);
+            ranges.getLast().isUnrequested = true;
+        }
     }
 
     /** Returns the output position from which new messages must wait for the resend. */
     long getBarrierPosition(long nowNs) {
         Range range = ranges.peek();
-        return range == null || nowNs - range.requestedNs >= MAX_BARRIER_NS ? Long.MAX_VALUE : range.outputPosition;
+        return range == null || range.isUnrequested || nowNs - range.requestedNs >= MAX_BARRIER_NS
+                ? Long.MAX_VALUE
+                : range.outputPosition;
     }
 
     /** Moves on once the socket has taken the current batch. Returns true if a range was completed. */
@@ -104,7 +137,7 @@ final class Resender implements Fetch {
         if (range == null || fetching || !output.getResentMessages().isEmpty()) {
             return false;
         }
-        delivery.onRecovered(lastReportIndex);
+        delivery.onRecovered(range.beginSeqNum, range.nextSeqNum, range.lastReportIndex);
         if (range.nextSeqNum > range.endSeqNum) {
             ranges.remove();
             return true;
@@ -173,8 +206,11 @@ final class Resender implements Fetch {
 
     private void resendItem(Range range, DirectBuffer buffer, int offset) {
         item.wrapAndApplyHeader(buffer, offset, headerDecoder);
-        fillGap(range, item.seqNum());
         int messageOffset = item.limit() + ResendItemDecoder.messageHeaderLength();
+        if (isOmitted(range, Messages.getTemplateId(buffer, messageOffset))) {
+            return;
+        }
+        fillGap(range, item.seqNum());
         ByteQueue queue = output.getResentMessages();
         encoder.writeStoredMessage(
                 queue,
@@ -184,14 +220,21 @@ final class Resender implements Fetch {
                 item.pendingStatus(),
                 true,
                 item.possResend() == Flag.TRUE);
-        lastReportIndex = Math.max(lastReportIndex, item.reportIndex());
+        range.lastReportIndex = Math.max(range.lastReportIndex, item.reportIndex());
         resentMessages.increment();
     }
 
+    /** After a reset, the RefSeqNum(45) of an earlier BusinessMessageReject would name another request. */
+    private boolean isOmitted(Range range, int templateId) {
+        return item.reportIndex() == 0
+                ? templateId == BusinessRejectDecoder.TEMPLATE_ID && item.possResend() == Flag.TRUE
+                : range.isUnrequested && item.reportIndex() <= delivery.getDeliveredReportIndex();
+    }
+
     private void fillGap(Range range, long newSeqNum) {
-        if (newSeqNum > range.nextSeqNum) {
+        if (newSeqNum > range.nextSeqNum && !range.isUnrequested) {
             encoder.writeGapFill(output.getResentMessages(), range.nextSeqNum, newSeqNum);
-            range.nextSeqNum = newSeqNum;
         }
+        range.nextSeqNum = Math.max(range.nextSeqNum, newSeqNum);
     }
 }

@@ -149,6 +149,10 @@ public final class SessionFactory {
         return new Resender(fetches.resends(), metrics.resentMessages, session, encoder, queue, delivery);
     }
 
+    LogonResolver createLogonResolver(AcceptedLogon logon, OutboundSequence outbound) {
+        return new LogonResolver(recordWriter, logon.entry().getSessionId(), logon.grant(), outbound);
+    }
+
     LogonReplyGate createLogonGate() {
         return new LogonReplyGate(clock, totalLogonBacklog);
     }

@@ -4,5 +4,13 @@ package io.holdfast.gateway.session;
  * A Logout after which the broker is expected at its other address.
  *
  * @param reconnectTimeoutS how long cancel-on-disconnect waits for that Logon
+ * @param maxLogoutWaitNs for how long after the Logout the broker's requests are read at most
  */
-public record SessionMove(String logoutText, int reconnectTimeoutS) {}
+public record SessionMove(String logoutText, int reconnectTimeoutS, long maxLogoutWaitNs) {
+    /** Below the minute for which {@code drain-gateway} waits. */
+    private static final long DEFAULT_MAX_LOGOUT_WAIT_NS = 40_000_000_000L;
+
+    public SessionMove(String logoutText, int reconnectTimeoutS) {
+        this(logoutText, reconnectTimeoutS, DEFAULT_MAX_LOGOUT_WAIT_NS);
+    }
+}

@@ -73,6 +73,16 @@ final class SessionOutput {
         return queue.getStalledNs(nowNs) >= slowReaderTimeoutNs;
     }
 
+    /** See {@link OutputQueue#allowRetry}. */
+    boolean allowWriteRetry(long nowNs) {
+        return queue.allowRetry(nowNs);
+    }
+
+    /** See {@link OutputQueue#mayBeUnread}. */
+    boolean mayBeUnread(long nowNs) {
+        return queue.mayBeUnread(nowNs);
+    }
+
     boolean isPaused() {
         return !subscription.isOpen();
     }
@@ -121,10 +131,8 @@ final class SessionOutput {
 
     /** Appends a watermark if delivery has advanced, and frees unused buffer capacity. */
     void recordProgress(boolean hasLeader, long nowNs) {
-        if (resender.isIdle()) {
-            delivery.onIdle(nowNs);
-        }
-        if (hasLeader) {
+        if (hasLeader && !logonGate.isClosed()) {
+            resender.resendGapIfDue(nowNs);
             outbound.appendWatermarkIfChanged();
         }
         queue.shrink();

@@ -42,7 +42,7 @@ public final class SessionScheduler {
 
     /** Takes over a connection whose broker has asked for a sequence reset while logged on. */
     public interface LogonRestarter {
-        void restartLogon(BrokerSocket socket, SessionEntry entry, LogonRequest logon);
+        void restartLogon(BrokerSocket socket, SessionEntry entry, LogonRequest logon, byte[] logonBytes);
     }
 
     public SessionScheduler(
@@ -150,8 +150,8 @@ public final class SessionScheduler {
         }
     }
 
-    void restartLogon(BrokerSocket socket, SessionEntry entry, LogonRequest logon) {
-        restarter.restartLogon(socket, entry, logon);
+    void restartLogon(BrokerSocket socket, SessionEntry entry, LogonRequest logon, byte[] logonBytes) {
+        restarter.restartLogon(socket, entry, logon, logonBytes);
     }
 
     private boolean hasReleasedSession() {

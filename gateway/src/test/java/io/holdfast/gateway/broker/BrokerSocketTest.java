@@ -24,6 +24,22 @@ class BrokerSocketTest {
     private final Peer peer = new Peer();
 
     @Test
+    void countsAStallFromTheLastAcceptedByteWithoutAWritableEvent() {
+        OutputQueue output = new OutputQueue(peer.socket, 0);
+        output.getMessages().reserve(1000);
+        output.getMessages().commit(1000);
+        output.flush(0, Long.MAX_VALUE, 0);
+
+        for (int timeNs = 1; timeNs <= 10; timeNs++) {
+            peer.writableByteCount = timeNs == 7 ? 100 : 0;
+            assertThat(output.allowRetry(timeNs)).isTrue();
+            output.flush(0, Long.MAX_VALUE, timeNs);
+        }
+
+        assertThat(output.getStalledNs(10)).isEqualTo(3);
+    }
+
+    @Test
     void datesABurstByItsReadAlthoughItIsParsedInLaterIterations() {
         peer.sendMessages(4000);
         runIteration(peer);
@@ -120,6 +136,7 @@ class BrokerSocketTest {
         private final List<Long> arrivalsNs = new ArrayList<>();
         private final BrokerSocket socket = new BrokerSocket(this, scheduler, this);
         private int sentCount;
+        private int writableByteCount;
         private int maxMessageCount = Integer.MAX_VALUE;
         private int messageCountAtClose;
         private boolean isReadEnabled = true;
@@ -141,7 +158,9 @@ class BrokerSocketTest {
 
         @Override
         public int write(DirectBuffer buffer, int offset, int length) {
-            return length;
+            int byteCount = Math.min(length, writableByteCount);
+            writableByteCount -= byteCount;
+            return byteCount;
         }
 
         @Override

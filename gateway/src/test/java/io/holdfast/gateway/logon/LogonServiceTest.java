@@ -3,6 +3,7 @@ package io.holdfast.gateway.logon;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.holdfast.config.GatewaySettings;
+import io.holdfast.config.SessionDefinition;
 import io.holdfast.gateway.fixture.BrokerConnection;
 import io.holdfast.gateway.fixture.GatewayFixture;
 import io.holdfast.gateway.fixture.ScriptedMatcher;
@@ -11,6 +12,8 @@ import io.holdfast.protocol.sbe.LogonDecoder;
 import io.holdfast.protocol.sbe.NoOperationDecoder;
 import io.holdfast.protocol.sbe.QuerySessionDecoder;
 import io.holdfast.protocol.sbe.SequenceRecordDecoder;
+import io.holdfast.protocol.sbe.SessionDefinitionEncoder;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 
 class LogonServiceTest {
@@ -130,6 +133,52 @@ class LogonServiceTest {
 
         assertThat(logon.reset()).isEqualTo(Flag.TRUE);
         broker.expectMessage("35=A|34=1|141=Y");
+    }
+
+    @Test
+    void closesALoggedOnSessionWhoseResetHasAWrongPassword() {
+        BrokerConnection broker = fixture.logOn(0);
+
+        broker.setNextSeqNum(1).sendMessage("A", "98=0|108=30|141=Y|553=S0|554=wrong");
+
+        broker.expectDisconnect();
+        assertThat(fixture.log.listRequests(LogonDecoder::new)).hasSize(1);
+    }
+
+    @Test
+    void refusesALogonWhoseSessionIsDisabledBeforeTheOutcomeArrives() {
+        BrokerConnection broker = fixture.connectBroker(0).sendLogon("108=30");
+        LogonDecoder logon = fixture.takeLogon();
+        SessionDefinition session = GatewayFixture.createSession(0);
+        UnsafeBuffer row = new UnsafeBuffer(new byte[SessionDefinition.MAX_ENCODED_LENGTH]);
+        int rowLength = session.withAccess(false, session.passwordHash()).encodeCommand(row, 0);
+
+        fixture.getLeader()
+                .sendMessage(
+                        new SessionDefinitionEncoder(),
+                        message -> message.version(9).putDefinition(row, 0, rowLength));
+        fixture.answerLogon(logon, _ -> {});
+
+        broker.expectDisconnect();
+    }
+
+    @Test
+    void releasesTheMessagesAheadOfAGapAtAReset() {
+        BrokerConnection broker = fixture.logOn(0);
+
+        for (int resetCount = 0; resetCount < 10; resetCount++) {
+            broker.setNextSeqNum(5);
+            for (int messageCount = 0; messageCount < 50; messageCount++) {
+                broker.sendMessage("0", "112=" + "x".repeat(4000));
+            }
+            broker.expectMessage("35=2");
+            broker.setNextSeqNum(1).sendLogon("108=30|141=Y");
+            fixture.answerLogon(fixture.takeLogon(), _ -> {});
+            broker.expectMessage("35=A|34=1");
+        }
+        fixture.runFor(5000);
+
+        assertThat(fixture.getGateway().getMetrics().bufferBytes.getValue()).isLessThan(100_000);
     }
 
     @Test

@@ -75,6 +75,10 @@ final class TlsConnection implements Connection, ConnectionHandler {
     @Override
     public int write(DirectBuffer buffer, int offset, int length) {
         int acceptedBytes = 0;
+        if (state == State.ESTABLISHED && codec.hasOutput()) {
+            // The socket may accept bytes long before it is reported as writable.
+            flushOutput();
+        }
         try {
             while (state == State.ESTABLISHED && acceptedBytes < length && !codec.hasOutput()) {
                 acceptedBytes += codec.encrypt(buffer, offset + acceptedBytes, length - acceptedBytes);

@@ -1,0 +1,213 @@
+package io.holdfast.engine.session;
+
+import static io.holdfast.engine.session.SessionColumns.CLOSED;
+import static io.holdfast.engine.session.SessionColumns.EPOCH;
+import static io.holdfast.engine.session.SessionColumns.IS_FROZEN;
+import static io.holdfast.engine.session.SessionColumns.IS_HANDOVER_DUE;
+import static io.holdfast.engine.session.SessionColumns.IS_JOURNAL_REPLAYED;
+import static io.holdfast.engine.session.SessionColumns.IS_REPLY_PRESET;
+import static io.holdfast.engine.session.SessionColumns.IS_RESET_DUE;
+import static io.holdfast.engine.session.SessionColumns.IS_UNTRUSTED;
+import static io.holdfast.engine.session.SessionColumns.LOGON_ID;
+import static io.holdfast.engine.session.SessionColumns.LOGON_SENDING_TIME_NS;
+import static io.holdfast.engine.session.SessionColumns.NEXT_SEQ_NUM;
+import static io.holdfast.engine.session.SessionColumns.OPEN;
+import static io.holdfast.engine.session.SessionColumns.OWNER_CLIENT_ID;
+import static io.holdfast.engine.session.SessionColumns.REFUSED_CLIENT_ID;
+import static io.holdfast.engine.session.SessionColumns.REFUSED_LOGON_ID;
+import static io.holdfast.engine.session.SessionColumns.REFUSED_OUTCOME;
+import static io.holdfast.engine.session.SessionColumns.REFUSED_SEQ_NUM;
+import static io.holdfast.engine.session.SessionColumns.WAS_DELIVERY_UNCERTAIN;
+
+import io.holdfast.engine.memory.LongTable;
+import io.holdfast.protocol.ClusterVersion;
+import io.holdfast.protocol.sbe.Flag;
+import io.holdfast.protocol.sbe.LogonDecoder;
+import io.holdfast.protocol.sbe.LogonOutcome;
+import io.holdfast.protocol.sbe.LogonStep;
+import io.holdfast.protocol.sbe.ResolveLogonDecoder;
+
+/**
+ * Applies the steps of a Logon. The check changes nothing. The opening starts a provisional epoch, whose reset and end of
+ * a move take effect only once the reply is released. See docs/sequence-numbers.md.
+ */
+public final class LogonApplier {
+    private final SessionDirectory directory;
+    private final SessionTable table;
+    private final LongTable rows;
+    private final LogonRules rules;
+    private final SessionNumbering numbering;
+    private final MovingSessions movingSessions;
+    private final SessionListener listener;
+
+    public LogonApplier(
+            SessionDirectory directory,
+            SessionTable table,
+            SessionNumbering numbering,
+            MovingSessions movingSessions,
+            SessionListener listener) {
+        this.directory = directory;
+        this.table = table;
+        this.rows = table.rows;
+        this.rules = new LogonRules(directory, table);
+        this.numbering = numbering;
+        this.movingSessions = movingSessions;
+        this.listener = listener;
+    }
+
+    public void applyLogon(int clientId, LogonDecoder logon, long sequenceLease, long timestampNs) {
+        int sessionId = logon.sessionId();
+        if (!directory.hasSession(sessionId)) {
+            return;
+        }
+        if (rules.getStep(logon) == LogonStep.CHECK) {
+            table.brokerClocks.detectClockStep(sessionId, logon.sendingTimeNs(), timestampNs);
+        }
+        long replySeqNum = rules.computeReplySeqNum(clientId, logon, sequenceLease);
+        LogonOutcome outcome = rules.decideLogon(clientId, logon, replySeqNum, timestampNs);
+        if (outcome == LogonOutcome.ACCEPTED) {
+            acceptLogon(clientId, logon, replySeqNum, timestampNs);
+            return;
+        }
+        if (outcome == LogonOutcome.HANDOVER_PENDING) {
+            requestHandover(clientId, logon);
+        } else if (outcome == LogonOutcome.REFUSED_INVALID || outcome == LogonOutcome.REFUSED_RESET_DUE) {
+            numberLogout(clientId, logon, replySeqNum);
+        }
+        recordOutcome(sessionId, clientId, logon.logonId(), outcome, replySeqNum);
+    }
+
+    /** A repeat from a journal replay changes nothing. */
+    public void resolveLogon(int clientId, ResolveLogonDecoder message) {
+        int sessionId = message.sessionId();
+        if (!table.version.isAtLeast(ClusterVersion.V4) || !directory.hasSession(sessionId)) {
+            return;
+        }
+        switch (message.resolution()) {
+            case ANSWERED -> confirmLogon(sessionId, message.logonId());
+            case ABANDONED -> abandonLogon(clientId, sessionId, message.logonId());
+            case DECLINED -> declineHandover(sessionId, message.logonId());
+            case NULL_VAL, SBE_UNKNOWN -> {}
+        }
+    }
+
+    /** Makes the Logon final if it is provisional. A copy of one of its connection's requests proves the reply too. */
+    public void confirmLogon(int sessionId, long logonId) {
+        if (isProvisional(sessionId, logonId)) {
+            numbering.finalizeLogon(sessionId);
+            if (movingSessions.finishMove(sessionId)) {
+                numbering.cancelOrdersIfDisconnected(sessionId);
+            }
+        }
+    }
+
+    private boolean isProvisional(int sessionId, long logonId) {
+        return directory.hasSession(sessionId)
+                && table.provisionalLogons.isProvisional(sessionId)
+                && rows.getValue(sessionId, LOGON_ID) == logonId;
+    }
+
+    private void abandonLogon(int clientId, int sessionId, long logonId) {
+        numbering.withdrawHandoverRequest(clientId, sessionId);
+        if (!isProvisional(sessionId, logonId)) {
+            return;
+        }
+        boolean wasReset = table.isResetDeferred(sessionId);
+        table.provisionalLogons.restoreRow(sessionId);
+        if (wasReset && rows.getFlag(sessionId, WAS_DELIVERY_UNCERTAIN) && !rows.getFlag(sessionId, IS_UNTRUSTED)) {
+            // A closed session has a number for every report that may have been written.
+            numbering.numberAllReports(sessionId);
+        }
+        numbering.endConnection(sessionId, CLOSED);
+    }
+
+    private void requestHandover(int clientId, LogonDecoder logon) {
+        if (table.version.isAtLeast(ClusterVersion.V4)) {
+            table.handoverRequests.setRequest(clientId, logon, rules.isReset(logon));
+        }
+        rows.setFlag(logon.sessionId(), IS_HANDOVER_DUE, true);
+        numbering.notifyIfLogoutRequired(logon.sessionId());
+    }
+
+    /** The owner has committed its exact numbers just before. */
+    private void declineHandover(int sessionId, long logonId) {
+        if (table.isHandoverRequired(sessionId) && table.handoverRequests.getLogonId(sessionId) == logonId) {
+            int clientId = table.handoverRequests.getClientId(sessionId);
+            numbering.withdrawHandoverRequest(clientId, sessionId);
+            recordOutcome(sessionId, clientId, logonId, LogonOutcome.REFUSED_INVALID, table.getNextSeqNum(sessionId));
+        }
+    }
+
+    /** The broker's engine counts a Logout that is in sequence, so no other message may take its number. */
+    private void numberLogout(int clientId, LogonDecoder logon, long logoutSeqNum) {
+        int sessionId = logon.sessionId();
+        if (rules.continuesExactly(clientId, logon)) {
+            if (!table.isLoggedOn(sessionId)) {
+                numbering.finalizeLogon(sessionId);
+                numbering.numberAllReports(sessionId);
+                rows.setValue(sessionId, NEXT_SEQ_NUM, logoutSeqNum + 1);
+            }
+        } else if (table.version.isAtLeast(ClusterVersion.V4) && logon.reset() != Flag.TRUE) {
+            if (rows.getFlag(sessionId, IS_RESET_DUE) ? rules.isReset(logon) : rules.skipsLease(clientId, logon)) {
+                table.logoutCounts.addValue(sessionId, 0, 1);
+            } else if (rows.getFlag(sessionId, IS_REPLY_PRESET)) {
+                rows.setValue(sessionId, NEXT_SEQ_NUM, logoutSeqNum + 1);
+            }
+        }
+    }
+
+    private void recordOutcome(int sessionId, int clientId, long logonId, LogonOutcome outcome, long replySeqNum) {
+        rows.setValue(sessionId, REFUSED_SEQ_NUM, replySeqNum);
+        rows.setValue(sessionId, REFUSED_OUTCOME, outcome.value());
+        rows.setValue(sessionId, REFUSED_CLIENT_ID, clientId);
+        rows.setValue(sessionId, REFUSED_LOGON_ID, logonId);
+        listener.onLogonApplied(sessionId, clientId, SessionListener.NO_CLIENT);
+    }
+
+    private void acceptLogon(int clientId, LogonDecoder logon, long replySeqNum, long timestampNs) {
+        int sessionId = logon.sessionId();
+        int previousOwnerClientId = table.getOwnerClientId(sessionId);
+        // The end of the previous epoch can lower the inbound number, on which these depend.
+        boolean isReset = rules.isReset(logon);
+        boolean isExact = rules.continuesExactly(clientId, logon);
+        boolean skipsLease = rules.skipsLease(clientId, logon);
+        numbering.endEpoch(sessionId);
+        if (rules.getStep(logon) == LogonStep.OPEN) {
+            table.provisionalLogons.saveRow(sessionId, isReset, rules.mayLackRecords(clientId, sessionId));
+            table.brokerClocks.onLogonAccepted(sessionId, logon.sendingTimeNs(), timestampNs);
+        }
+        if (isReset) {
+            numbering.startReset(sessionId);
+        } else if (isExact) {
+            numbering.numberAllReports(sessionId);
+        } else if (skipsLease) {
+            numbering.skipLease(sessionId);
+        }
+        numbering.numberReply(sessionId, replySeqNum);
+        openConnection(clientId, logon);
+        listener.onLogonApplied(sessionId, clientId, previousOwnerClientId);
+    }
+
+    private void openConnection(int clientId, LogonDecoder logon) {
+        int sessionId = logon.sessionId();
+        rows.setFlag(sessionId, SessionColumns.WAS_MOVING, movingSessions.isMoving(sessionId));
+        if (!table.provisionalLogons.isProvisional(sessionId)) {
+            movingSessions.finishMove(sessionId);
+        }
+        numbering.endConnection(sessionId, OPEN);
+        rows.raiseValue(sessionId, EPOCH, table.epochFloor.getValue(0, 0));
+        rows.addValue(sessionId, EPOCH, 1);
+        rows.setValue(sessionId, OWNER_CLIENT_ID, clientId);
+        rows.setValue(sessionId, LOGON_ID, logon.logonId());
+        rows.raiseValue(sessionId, LOGON_SENDING_TIME_NS, logon.sendingTimeNs());
+        rows.setFlag(sessionId, IS_UNTRUSTED, false);
+        rows.setFlag(sessionId, IS_FROZEN, false);
+        rows.setFlag(sessionId, IS_HANDOVER_DUE, false);
+        rows.setFlag(sessionId, IS_JOURNAL_REPLAYED, false);
+        rows.setFlag(sessionId, IS_RESET_DUE, false);
+        rows.setFlag(sessionId, IS_REPLY_PRESET, false);
+        if (rows.getValue(sessionId, REFUSED_CLIENT_ID) == clientId) {
+            rows.setValue(sessionId, REFUSED_OUTCOME, LogonOutcome.NONE.value());
+        }
+    }
+}

@@ -1,0 +1,10 @@
+package io.holdfast.engine.session;
+
+/**
+ * The runs that a reset numbers again, because an undelivered pending notice must keep its position among the reports.
+ *
+ * @param endRun the run after the last such notice
+ */
+record UndeliveredRuns(long firstRun, long endRun, long reportCount, long localMessageCount) {
+    static final UndeliveredRuns NONE = new UndeliveredRuns(0, 0, 0, 0);
+}

@@ -1,0 +1,42 @@
+package io.holdfast.fix.session;
+
+import org.junit.jupiter.api.Test;
+
+/** The venue has sent the Logout of a move, and waits at most 10 s for the answer. */
+class FixSessionMoveTest {
+    private final Transcript transcript =
+            Transcript.startLoggedOn().logOutForMove(10_000).expectOutput("35=5|34=2|58=Moving|");
+
+    @Test
+    void readsOnWhileItHasSuspendedTheInput() {
+        transcript
+                .setInputSuspended(true)
+                .advanceClockMs(3000)
+                .setInputSuspended(false)
+                .receiveOrder(2, "")
+                .receiveMessage("35=5|34=3|")
+                .expectOutput("request 2", "disconnect LOGOUT_BY_VENUE");
+    }
+
+    @Test
+    void disconnectsOneSecondAfterTheLastRequest() {
+        transcript
+                .advanceClockMs(900)
+                .receiveOrder(2, "")
+                .advanceClockMs(990)
+                .expectOutput("request 2")
+                .advanceClockMs(10)
+                .expectOutput("disconnect LOGOUT_BY_VENUE");
+    }
+
+    @Test
+    void disconnectsAtTheLowestBound() {
+        transcript
+                .setInputSuspended(true)
+                .logOutForMove(2000)
+                .advanceClockMs(1990)
+                .expectOutput()
+                .advanceClockMs(10)
+                .expectOutput("disconnect LOGOUT_BY_VENUE");
+    }
+}

@@ -1,0 +1,46 @@
+package io.holdfast.gateway.session;
+
+import io.holdfast.protocol.sbe.LogonResolution;
+import io.holdfast.protocol.sbe.SessionStateDecoder;
+
+/** Tells the cluster whether an epoch's Logon got its reply, and whether another gateway's Logon must be refused. */
+final class LogonResolver {
+    private final RecordWriter recordWriter;
+    private final int sessionId;
+    private final LogonGrant grant;
+    private final OutboundSequence outbound;
+    private boolean isResolved;
+    private long declinedLogonId;
+
+    LogonResolver(RecordWriter recordWriter, int sessionId, LogonGrant grant, OutboundSequence outbound) {
+        this.recordWriter = recordWriter;
+        this.sessionId = sessionId;
+        this.grant = grant;
+        this.outbound = outbound;
+        isResolved = !grant.provisional();
+    }
+
+    /** Only the first call has an effect. */
+    void resolveOwnLogon(LogonResolution resolution) {
+        if (!isResolved) {
+            isResolved = true;
+            recordWriter.appendResolution(sessionId, grant.logonId(), resolution);
+        }
+    }
+
+    /** Returns true if the Logon that asks for a handover would be refused after it, so that the connection must stay. */
+    boolean tryDeclineHandover(SessionStateDecoder state, long nextInboundSeqNum) {
+        long logonId = state.handoverLogonId();
+        if (logonId <= 0) {
+            return false;
+        }
+        long replySeqNum = outbound.getNextSeqNum() + Math.max(0, state.lastReportIndex() - outbound.getReportIndex());
+        boolean isTooLow = state.handoverInboundSeqNum() != 0 && state.handoverInboundSeqNum() < nextInboundSeqNum;
+        if (logonId != declinedLogonId && (isTooLow || state.handoverExpectedSeqNum() > replySeqNum)) {
+            declinedLogonId = logonId;
+            outbound.appendWatermark();
+            recordWriter.appendResolution(sessionId, logonId, LogonResolution.DECLINED);
+        }
+        return logonId == declinedLogonId;
+    }
+}

@@ -1,0 +1,112 @@
+package io.holdfast.simulation;
+
+import static io.holdfast.simulation.Durations.MILLISECOND_NS;
+import static io.holdfast.simulation.Durations.SECOND_NS;
+import static io.holdfast.simulation.SessionVenue.BACKUP;
+import static io.holdfast.simulation.SessionVenue.PRIMARY;
+import static io.holdfast.simulation.SessionVenue.getSeqNum;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.holdfast.config.PasswordHash;
+import io.holdfast.simulation.SessionVenue.Policy;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A Logon is checked against the committed definition and the exact numbers before it has any effect. */
+class RefusedLogonScenarioTest {
+    private final SessionVenue venue = new SessionVenue(Policy.CANCEL_ON_DISCONNECT);
+    private final ScriptedBroker standby = venue.createStandby();
+
+    @Test
+    void refusesTheOldPasswordAtAGatewayThatMissedTheRekey() {
+        venue.cluster.matchers.forEach(matcher -> venue.simulator.getNetwork().partition(venue.backup, matcher.node));
+        venue.defineSession(
+                venue.definition.withAccess(true, PasswordHash.hashPassword("new", new SplittableRandom(1))));
+        standby.tryLogOn(BACKUP, 1, "141=Y");
+        venue.runForMs(100);
+
+        venue.endFaults();
+
+        assertClosedWithoutEffect();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3, 789=8, NextExpectedMsgSeqNum too high", "3, 141=N, MsgSeqNum too low"})
+    void keepsTheLiveConnectionIfTheLogonContradictsItsNumbers(int seqNum, String fields, String expectedText) {
+        if (!fields.startsWith("789")) {
+            // No record has this number until the next watermark.
+            venue.broker.sendMessage("0", "112=none");
+            venue.runForMs(1);
+        }
+
+        standby.tryLogOn(BACKUP, seqNum, fields);
+        venue.runForMs(3000);
+
+        assertThat(standby.listMessages("56=S0")).singleElement().asString().contains("|35=5|", expectedText);
+        assertThat(venue.broker.isClosed()).isFalse();
+        assertThat(venue.requestOrdStatus()).isEqualTo("0");
+    }
+
+    @Test
+    void keepsTheLiveConnectionIfALogonCommitsAfterItsTimeout() {
+        venue.runForMs(10);
+        venue.cluster.matchers.forEach(
+                matcher -> venue.simulator.getNetwork().blockDirection(matcher.node, venue.backup));
+        standby.tryLogOn(BACKUP, 3, "141=N");
+        venue.runForMs(2500);
+
+        venue.endFaults();
+
+        assertClosedWithoutEffect();
+    }
+
+    @Test
+    void refusesADelayedResetWithTheSendingTimeOfTheAcceptedLogon() {
+        venue.runForMs(10);
+        venue.backup.pause();
+        // The broker takes this long to close its connection.
+        standby.setClockOffsetNs(MILLISECOND_NS);
+        standby.tryLogOn(BACKUP, 1, "141=Y");
+        venue.logOnWithReset(PRIMARY);
+        venue.runForMs(2000);
+
+        venue.endFaults();
+        venue.runForMs(3000);
+
+        assertThat(standby.listMessages("56=S0")).isEmpty();
+        assertThat(venue.broker.isClosed()).isFalse();
+    }
+
+    @Test
+    void refusesOlderResetsThatArriveTogether() {
+        ScriptedBroker secondStandby = venue.createStandby();
+        standby.setClockOffsetNs(-10 * SECOND_NS);
+        secondStandby.setClockOffsetNs(-5 * SECOND_NS);
+
+        standby.tryLogOn(BACKUP, 1, "141=Y");
+        secondStandby.tryLogOn(BACKUP, 1, "141=Y");
+
+        assertClosedWithoutEffect();
+    }
+
+    @Test
+    void acceptsTheSecondResetOfABrokerWhoseClockHasSteppedBack() {
+        venue.broker.setClockOffsetNs(-60 * SECOND_NS);
+        venue.broker.tryLogOn(PRIMARY, 1, "141=Y");
+        venue.runForMs(1000);
+
+        venue.broker.tryLogOn(PRIMARY, 1, "141=Y");
+
+        assertThat(getSeqNum(venue.waitForMessage("35=A"))).isOne();
+    }
+
+    private void assertClosedWithoutEffect() {
+        venue.runForMs(3000);
+        assertThat(standby.listMessages("56=S0")).isEmpty();
+        assertThat(standby.isClosed()).isTrue();
+        assertThat(venue.broker.isClosed()).isFalse();
+        assertThat(venue.requestOrdStatus()).isEqualTo("0");
+    }
+}

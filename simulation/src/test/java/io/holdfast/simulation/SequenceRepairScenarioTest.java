@@ -1,0 +1,138 @@
+package io.holdfast.simulation;
+
+import static io.holdfast.simulation.SessionVenue.BACKUP;
+import static io.holdfast.simulation.SessionVenue.PRIMARY;
+import static io.holdfast.simulation.SessionVenue.getSeqNum;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.holdfast.platform.simulation.SimulatedDisk;
+import io.holdfast.simulation.SessionVenue.Policy;
+import io.holdfast.testsupport.KnownIssue;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The two sides of a session disagree on its numbers, or an operator sets them. */
+class SequenceRepairScenarioTest {
+    @Test
+    void numbersTheReplyAboveTheLogoutAfterAnOperatorHasSetTheNumbers() {
+        SessionVenue venue = new SessionVenue(Policy.NONE);
+        venue.broker.closeConnection();
+        venue.runForMs(100);
+        assertThat(venue.trySetSequenceNumbers(100, 50)).isTrue();
+
+        venue.broker.tryLogOn(PRIMARY, 99, "141=N");
+
+        assertThat(getSeqNum(venue.waitForMessage("35=5"))).isEqualTo(50);
+        assertThat(getSeqNum(venue.logOn(PRIMARY))).isEqualTo(51);
+    }
+
+    @Test
+    void numbersTheReplyAboveTheLogoutWhileAResetIsDue() {
+        SessionVenue venue = new SessionVenue(Policy.SCHEDULED_RESET);
+        venue.broker.closeConnection();
+        venue.closeDay();
+
+        venue.broker.tryLogOn(PRIMARY, 1, "789=9");
+
+        assertThat(getSeqNum(venue.waitForMessage("35=5"))).isOne();
+        assertThat(getSeqNum(venue.logOn(PRIMARY))).isEqualTo(2);
+    }
+
+    @Test
+    void answersATooLowLogonWhileTheSessionsGatewayIsDown() {
+        SessionVenue venue = new SessionVenue(Policy.NONE);
+        venue.primary.powerOff();
+        venue.runForMs(1000);
+
+        venue.broker.tryLogOn(BACKUP, 2, "141=N");
+
+        String logout = venue.waitForMessage("35=5");
+        assertThat(logout).contains("MsgSeqNum too low, expecting 3");
+        assertThat(getSeqNum(venue.logOn(BACKUP))).isGreaterThan(getSeqNum(logout));
+    }
+
+    @Test
+    void setsTheNumbersOfASessionWhoseGatewayIsLostAndFencesThatGateway() {
+        SessionVenue venue = new SessionVenue(Policy.NONE);
+        cutOffPrimary(venue);
+        venue.broker.sendMessage("F", "11=C|41=X|55=SYM0|54=1");
+        int noticeSeqNum = getSeqNum(venue.waitForMessage("150=6"));
+
+        assertThat(venue.trySetSequenceNumbers(2, 0)).isTrue();
+
+        venue.endFaults();
+        venue.cluster.waitUntil("the fenced connection is closed", venue.broker::isClosed);
+        venue.broker.tryLogOn(PRIMARY, 2, "141=N");
+        assertThat(getSeqNum(venue.waitForMessage("35=A"))).isGreaterThan(noticeSeqNum);
+        assertThat(venue.requestOrdStatus()).isEqualTo("4");
+        assertThat(venue.broker.listMessages("150=4")).hasSize(1);
+        assertThat(venue.broker.listMessages("35=9")).isEmpty();
+    }
+
+    @Test
+    void refusesToSetTheNumbersOnceTheGatewayIsBack() {
+        SessionVenue venue = new SessionVenue(Policy.NONE);
+        cutOffPrimary(venue);
+        venue.endFaults();
+        venue.runForMs(500);
+
+        assertThat(venue.trySetSequenceNumbers(2, 0)).isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void endsSubscriptionsOnlyAtAReset(boolean isReset) {
+        SessionVenue venue = new SessionVenue(Policy.NONE);
+        venue.broker.sendMessage("e", "324=R|55=SYM0|263=1");
+        venue.waitForMessage("35=f");
+        venue.broker.closeConnection();
+        venue.runForMs(100);
+        assertThat(venue.trySetSequenceNumbers(20, 0)).isTrue();
+        venue.broker.tryLogOn(PRIMARY, isReset ? 1 : 20, isReset ? "141=Y" : "141=N");
+        venue.runForMs(100);
+
+        venue.haltInstrument();
+
+        assertThat(venue.broker.listMessages("326=2")).hasSize(isReset ? 0 : 1);
+    }
+
+    @Test
+    void reusesNoNumberAfterAGatewayDiskFromAnOutageIsRestored() {
+        SessionVenue venue = new SessionVenue(Policy.NONE);
+        venue.pauseMatchers();
+        venue.runForMs(2000);
+        SimulatedDisk.Image image = venue.primary.getDisk().captureImage();
+        venue.broker.sendMessage("1", "112=outage");
+        int heartbeatSeqNum = getSeqNum(venue.waitForMessage("112=outage"));
+        venue.primary.powerOff();
+        venue.primary.getDisk().restoreImage(image);
+        venue.endFaults();
+
+        int replySeqNum = getSeqNum(venue.logOn(PRIMARY));
+
+        KnownIssue.expectFailure(
+                "the MsgSeqNum of the reply",
+                () -> assertThat(replySeqNum).as("the MsgSeqNum of the reply").isGreaterThan(heartbeatSeqNum));
+    }
+
+    @Test
+    void skipsLessThanOneResendChunkInATakeover() {
+        SessionVenue venue = new SessionVenue(Policy.NONE);
+        venue.primary.powerOff();
+        venue.runForMs(1000);
+
+        int replySeqNum = getSeqNum(venue.logOn(BACKUP));
+
+        KnownIssue.expectFailure(
+                "the MsgSeqNum of the reply",
+                () -> assertThat(replySeqNum).as("the MsgSeqNum of the reply").isLessThan(2500));
+    }
+
+    private static void cutOffPrimary(SessionVenue venue) {
+        venue.cluster.members.stream()
+                .filter(member -> !member.node.equals(venue.primary))
+                .forEach(member -> venue.simulator.getNetwork().partition(venue.primary, member.node));
+        venue.runForMs(5000);
+    }
+}
