@@ -11,7 +11,9 @@ import java.time.DayOfWeek;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
 
@@ -36,8 +38,8 @@ public record TradingCalendar(List<Period> periods, List<UtcOffset> utcOffsets) 
     private static final int PERIOD_LENGTH = 3 * Integer.BYTES;
     private static final int UTC_OFFSET_LENGTH = 2 * Integer.BYTES;
 
-    /** A week, and the days by which a local date can differ from that in UTC. */
-    private static final int SEARCHED_DAY_COUNT = 10;
+    /** Two weeks, because a change of the offset can skip a weekly open or close, and the days by which a local date can differ from that in UTC. */
+    private static final int SEARCHED_DAY_COUNT = 17;
 
     /**
      * The local times from {@code openSecond} up to {@code closeSecond}, which are equal for a holiday.
@@ -103,12 +105,18 @@ public record TradingCalendar(List<Period> periods, List<UtcOffset> utcOffsets) 
 
     /** Returns the phase at {@code epochNs}. Adjacent periods are one phase, also across midnight. */
     public Phase findPhase(long epochNs) {
+        return findPhase(epochNs, SEARCHED_DAY_COUNT);
+    }
+
+    /** Takes a phase for endless if it lasts {@code searchedDayCount} days beyond {@code epochNs} and the last dated period. */
+    public Phase findPhase(long epochNs, int searchedDayCount) {
+        Map<Integer, List<Period>> periodsByDay = periods.stream().collect(Collectors.groupingBy(Period::day));
         long endSecond = TimeUnit.NANOSECONDS.toSeconds(epochNs);
         int today = (int) (endSecond / SECONDS_PER_DAY);
-        int lastDay = periods.stream().mapToInt(Period::day).reduce(today, Math::max) + SEARCHED_DAY_COUNT;
+        int lastDay = periods.stream().mapToInt(Period::day).reduce(today, Math::max) + searchedDayCount;
         boolean isOpen = false;
         for (int day = Math.max(0, today - 1); day <= lastDay; day++) {
-            for (Period period : listPeriodsOfDate(day)) {
+            for (Period period : listPeriodsOfDate(periodsByDay, day)) {
                 long openSecond = toEpochSecond(day, period.openSecond);
                 long closeSecond = toEpochSecond(day, period.closeSecond);
                 if (closeSecond <= Math.max(openSecond, endSecond)) {
@@ -125,15 +133,9 @@ public record TradingCalendar(List<Period> periods, List<UtcOffset> utcOffsets) 
         return new Phase(isOpen, hasEnd ? TimeUnit.SECONDS.toNanos(endSecond) : NEVER);
     }
 
-    private List<Period> listPeriodsOfDate(int epochDay) {
-        List<Period> datedPeriods = listPeriods(epochDay);
-        return datedPeriods.isEmpty()
-                ? listPeriods(toDay(LocalDate.ofEpochDay(epochDay).getDayOfWeek()))
-                : datedPeriods;
-    }
-
-    private List<Period> listPeriods(int day) {
-        return periods.stream().filter(period -> period.day == day).toList();
+    private static List<Period> listPeriodsOfDate(Map<Integer, List<Period>> periodsByDay, int epochDay) {
+        int weekday = toDay(LocalDate.ofEpochDay(epochDay).getDayOfWeek());
+        return periodsByDay.getOrDefault(epochDay, periodsByDay.getOrDefault(weekday, List.of()));
     }
 
     /** A local time that a change of the offset skips or repeats takes the earlier offset. */

@@ -160,7 +160,7 @@ final class FillOrKillCheck {
     /** {@code availableQuantity} lies before the point at which {@code stopReason} would kill the taker. */
     private Reason decide(BookDepth depth, long availableQuantity, Reason stopReason) {
         long tradedQuantity = Math.min(availableQuantity, taker.getQuantity());
-        if (taker.isMarketOrder && tradedQuantity > 0 && exceedsNotionalLimit(depth, tradedQuantity)) {
+        if (taker.checksNotionalAtFills && tradedQuantity > 0 && exceedsNotionalLimit(depth, tradedQuantity)) {
             return Reason.NOTIONAL_LIMIT;
         }
         return tradedQuantity == taker.getQuantity() ? Reason.NONE : stopReason;

@@ -43,6 +43,9 @@ final class OrderMatcher {
     private int nextMakerToCount;
     private int countedMakers;
 
+    /** The index includes the makers beyond the band, so it cannot decide a fill-or-kill order that has skipped some. */
+    private boolean hasSkippedMakers;
+
     /** A fill-or-kill order counts up to {@code maxCountedMakers} live makers before it uses the index. */
     OrderMatcher(
             MatchingState state,
@@ -70,11 +73,22 @@ final class OrderMatcher {
     /** {@code order} is open and in no book. */
     void setTaker(int sessionId, int order, Instrument instrument) {
         taker.setOrder(sessionId, order, instrument);
-        if (taker.hasBand) {
-            phase = Phase.CLEARING;
-        } else {
+        taker.checksNotionalAtFills = taker.isMarketOrder || state.isVersion4Active();
+        if (!taker.hasBand) {
             startMatching();
+        } else if (orders.isFillOrKill(order) && state.isVersion4Active() && findMakerBeyondBand() != 0) {
+            startCountingWithinBand(instrument);
+        } else {
+            phase = Phase.CLEARING;
         }
+    }
+
+    /** A killed order cancels no maker, so CLEARING follows only if the makers within the band suffice. */
+    private void startCountingWithinBand(Instrument instrument) {
+        startMatching();
+        hasSkippedMakers = true;
+        long firstKey = instrument.toLevelKey(taker.isMakerBuy, state.bands.getLimit(instrument, taker.isMakerBuy));
+        nextMakerToCount = books.getFirstOrderAbove(taker.makerBook, firstKey - 1, taker.maxMakerKey);
     }
 
     private void startMatching() {
@@ -84,6 +98,7 @@ final class OrderMatcher {
             unconfirmedQuantity = taker.getQuantity();
             nextMakerToCount = books.getFirstOrder(taker.makerBook, taker.maxMakerKey);
             countedMakers = 0;
+            hasSkippedMakers = false;
         }
     }
 
@@ -106,9 +121,15 @@ final class OrderMatcher {
         }
     }
 
-    private void clearNextMaker() {
+    /** Returns the taker's first maker if it is beyond the band, or 0. */
+    private int findMakerBeyondBand() {
         int maker = books.getFirstOrder(taker.makerBook, taker.maxMakerKey);
-        if (maker == 0 || !isBeyondBand(maker)) {
+        return maker != 0 && isBeyondBand(maker) ? maker : 0;
+    }
+
+    private void clearNextMaker() {
+        int maker = findMakerBeyondBand();
+        if (maker == 0) {
             startMatching();
         } else if (state.barriers.isCancelled(orders.getSessionId(maker), maker)) {
             removeCancelledMakers(maker);
@@ -143,8 +164,8 @@ final class OrderMatcher {
             unconfirmedQuantity -= orders.getLeavesQuantity(maker);
         }
         if (unconfirmedQuantity <= 0) {
-            phase = Phase.MATCHING;
-        } else if (++countedMakers == maxCountedMakers) {
+            phase = hasSkippedMakers ? Phase.CLEARING : Phase.MATCHING;
+        } else if (++countedMakers == maxCountedMakers && !hasSkippedMakers) {
             phase = Phase.CHECKING;
         }
     }
@@ -291,9 +312,9 @@ final class OrderMatcher {
         taker.order = 0;
     }
 
-    /** A market order has no price to validate on entry, so it is checked at each price that it reaches. */
+    /** A market order has no price to validate on entry, and a sell order may trade above its own. */
     private boolean exceedsNotionalLimit(int maker) {
-        return taker.isMarketOrder
+        return taker.checksNotionalAtFills
                 && state.policies.exceedsNotionalLimit(taker.sessionId, orders.getPrice(maker), taker.getQuantity());
     }
 }

@@ -96,7 +96,8 @@ final class RequestValidator {
             return Reason.TIME_IN_FORCE_MISMATCH;
         }
         if (endsOrder) {
-            return instrument.isValidPrice(request.price) ? Reason.NONE : Reason.INVALID_PRICE;
+            boolean keepsPrice = request.price == orders.getPrice(order) && state.isVersion4Active();
+            return keepsPrice || instrument.isValidPrice(request.price) ? Reason.NONE : Reason.INVALID_PRICE;
         }
         Reason reason = validateTerms(request, instrument);
         if (reason != Reason.NONE) {

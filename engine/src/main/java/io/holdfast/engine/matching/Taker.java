@@ -12,6 +12,7 @@ final class Taker {
     int sessionId;
     int firmId;
     boolean isMarketOrder;
+    boolean checksNotionalAtFills;
     SelfTradePolicy selfTradePolicy = SelfTradePolicy.ALLOW;
     boolean isMakerBuy;
     int makerBook;

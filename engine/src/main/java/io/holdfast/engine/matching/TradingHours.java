@@ -3,6 +3,8 @@ package io.holdfast.engine.matching;
 import io.holdfast.engine.memory.LongTable;
 import io.holdfast.engine.memory.PagedRegion;
 import io.holdfast.engine.memory.StateMemory;
+import io.holdfast.engine.version.ActiveVersion;
+import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.TradingCalendar;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -16,6 +18,10 @@ final class TradingHours {
     /** A DefineCalendar. */
     private static final int CALENDAR = 8;
 
+    /** Too few for a weekly close that a change of the UTC offset skips. */
+    private static final int VERSION_3_SEARCHED_DAY_COUNT = 10;
+
+    private final ActiveVersion version;
     private final PagedRegion region;
 
     /** The end of the phase that the subscribers were last told of. */
@@ -29,14 +35,20 @@ final class TradingHours {
     // The log times for which isOpen is known to hold. After a restore there are none.
     private long checkedNs = Long.MIN_VALUE;
     private long nextChangeNs = TradingCalendar.NEVER;
+    private boolean wasCheckedUnderVersion4;
 
     TradingHours(StateMemory memory) {
+        version = new ActiveVersion(memory);
         region = memory.getRegion("matching.calendar");
         phaseEnd = new LongTable(memory, "matching.calendar.phaseEnd", 1);
         dataLossTime = new LongTable(memory, "matching.dataLossTime", 1);
         updateOpenState();
         if (region.getInt(CALENDAR_LENGTH) != 0) {
             loadCalendar();
+        }
+        if (isOpen && phaseEnd.getValue(0, 0) == TradingCalendar.NEVER) {
+            // The replicas that keep running do not search again, so a later search must not find an end here.
+            nextChangeNs = TradingCalendar.NEVER;
         }
     }
 
@@ -63,10 +75,15 @@ final class TradingHours {
 
     /** Returns whether the venue has opened or closed, or will do so at another time than before. The log time may also step back. */
     boolean advanceTime(long timestampNs) {
-        if (calendar == null || (timestampNs >= checkedNs && timestampNs < nextChangeNs)) {
+        boolean isVersion4 = version.isAtLeast(ClusterVersion.V4);
+        if (calendar == null
+                || (timestampNs >= checkedNs && timestampNs < nextChangeNs && wasCheckedUnderVersion4 == isVersion4)) {
             return false;
         }
-        TradingCalendar.Phase phase = calendar.findPhase(timestampNs);
+        TradingCalendar.Phase phase = isVersion4
+                ? calendar.findPhase(timestampNs)
+                : calendar.findPhase(timestampNs, VERSION_3_SEARCHED_DAY_COUNT);
+        wasCheckedUnderVersion4 = isVersion4;
         checkedNs = timestampNs;
         nextChangeNs = phase.endNs();
         boolean hasSameEnd = phaseEnd.getValue(0, 0) == nextChangeNs;

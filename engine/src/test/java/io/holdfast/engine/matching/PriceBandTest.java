@@ -4,12 +4,14 @@ import static io.holdfast.engine.matching.MatchingFixture.assertReports;
 import static io.holdfast.engine.matching.TestRequest.createBuy;
 import static io.holdfast.engine.matching.TestRequest.createReplace;
 import static io.holdfast.engine.matching.TestRequest.createSell;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.sbe.TimeInForce;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class PriceBandTest {
@@ -73,6 +75,30 @@ class PriceBandTest {
                 "old 4/4 OUTSIDE_PRICE_BAND",
                 "m F/2 1@200",
                 "new F/2 1@200");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 2, 1, 200", "100, 2, 1, 200", "1, 1, 2, 50", "100, 1, 2, 50"})
+    void fillOrKillCancelsOrdersBeyondTheBandOnlyIfItFills(
+            int makerCount, char makerSide, char takerSide, long referencePrice) {
+        long bandLimit = referencePrice * (makerSide == '1' ? 11 : 9) / 10;
+        fixture.submitRequests(createBuy(1, "old", 1000, 100).withSide(makerSide));
+        for (int index = 0; index < makerCount; index++) {
+            fixture.submitRequests(createBuy(1, "new" + index, 1, bandLimit).withSide(makerSide));
+        }
+        defineBand(1000, referencePrice);
+        assertReports(
+                fixture.submitRequests(createBuy(0, "k", makerCount + 1, referencePrice)
+                        .withSide(takerSide)
+                        .withTimeInForce(TimeInForce.FILL_OR_KILL)),
+                "k 0/0",
+                "k 4/4 UNFILLED_REMAINDER");
+        assertThat(fixture.submitRequests(createBuy(0, "f", makerCount, referencePrice)
+                        .withSide(takerSide)
+                        .withTimeInForce(TimeInForce.FILL_OR_KILL)))
+                .map(TestReport::formatSummary)
+                .startsWith("f 0/0", "old 4/4 OUTSIDE_PRICE_BAND")
+                .contains("f F/2 1@" + bandLimit);
     }
 
     @Test

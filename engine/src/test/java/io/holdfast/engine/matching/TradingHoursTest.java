@@ -7,12 +7,18 @@ import static io.holdfast.engine.matching.TestRequest.createReplace;
 import static io.holdfast.engine.matching.TestRequest.createSell;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.TradingCalendar;
 import io.holdfast.protocol.sbe.RequestType;
+import java.time.DayOfWeek;
+import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class TradingHoursTest {
     private final MatchingFixture fixture = new MatchingFixture(4);
@@ -86,9 +92,47 @@ class TradingHoursTest {
                 .containsExactly("0 list CCC o");
     }
 
+    @ParameterizedTest
+    @CsvSource({"4,false", "4,true", "3,false", "3,true"})
+    void weeklyCloseFollowsOneThatSummerTimeSkipped(int clusterVersion, boolean isRestored) {
+        MatchingFixture venue = new MatchingFixture(WorkLimits.PRODUCTION, clusterVersion);
+        List<TradingCalendar.Period> periods = new ArrayList<>();
+        for (DayOfWeek weekday : DayOfWeek.values()) {
+            int day = TradingCalendar.toDay(weekday);
+            periods.add(new TradingCalendar.Period(day, 0, weekday == DayOfWeek.SUNDAY ? 3600 : 7200));
+            periods.add(new TradingCalendar.Period(day, 7200, TradingCalendar.SECONDS_PER_DAY));
+        }
+        venue.defineCalendar(new TradingCalendar(
+                periods,
+                List.of(
+                        new TradingCalendar.UtcOffset(0, 0),
+                        new TradingCalendar.UtcOffset(parseSecond("2027-03-28T01:00:00Z"), 3600))));
+        advanceToSecond(venue, parseSecond("2027-03-21T02:00:00Z"));
+        if (isRestored) {
+            venue.restoreFromSnapshot();
+        }
+
+        long closedSecond = parseSecond("2027-04-04T00:30:00Z");
+        advanceToSecond(venue, closedSecond);
+        assertReports(
+                venue.submitRequests(createBuy(0, "a", 1, 5)),
+                clusterVersion == ClusterVersion.V3 ? "a 0/0" : "a 8/8 VENUE_CLOSED");
+        venue.activateVersion(ClusterVersion.V4);
+        advanceToSecond(venue, closedSecond + 1);
+        assertReports(venue.submitRequests(createBuy(0, "b", 1, 5)), "b 8/8 VENUE_CLOSED");
+    }
+
+    private static long parseSecond(String time) {
+        return Instant.parse(time).getEpochSecond();
+    }
+
     private void advanceToSecond(int second) {
-        fixture.timestampNs = TimeUnit.SECONDS.toNanos(second);
-        fixture.engine.getControls().advanceTime(fixture.timestampNs);
+        advanceToSecond(fixture, second);
+    }
+
+    private static void advanceToSecond(MatchingFixture venue, long second) {
+        venue.timestampNs = TimeUnit.SECONDS.toNanos(second);
+        venue.engine.getControls().advanceTime(venue.timestampNs);
     }
 
     private static TestRequest createRequest(RequestType type, int sessionId, String requestId, char subscriptionType) {

@@ -61,7 +61,9 @@ public final class FixValidator {
         maxTag = Dictionary.getMaxTag(version);
         enumerationsByTag = dictionary.getEnumerations(version);
         acceptsUserDefinedTags = msgType == MsgTypes.LOGON || !MsgTypes.isSessionMessage(msgType);
-        Layout supportedLayout = dictionary.getLayout(msgType);
+        // Later versions have SecurityListRequest in its place.
+        boolean isSuperseded = msgType == MsgTypes.SECURITY_DEFINITION_REQUEST && version != FixVersion.FIX_4_2;
+        Layout supportedLayout = isSuperseded ? null : dictionary.getLayout(msgType);
         Layout layout = supportedLayout != null ? supportedLayout : dictionary.getHeaderLayout();
         SessionRejectReason reason = validateFields(message, layout, supportedLayout != null);
         return reason != null ? reason : validateRequiredTags(message, layout);
@@ -108,7 +110,9 @@ public final class FixValidator {
         if (isIgnoredTag(tag)) {
             return null;
         }
-        if (!message.hasFormatAt(field, dictionary.getType(tag))) {
+        // It is the one integer that reports echo and no enumeration bounds, and stock engines parse it into 32 bits.
+        boolean overflows = tag == Tags.PARTY_SUB_ID_TYPE && message.getLongAt(field) != (int) message.getLongAt(field);
+        if (overflows || !message.hasFormatAt(field, dictionary.getType(tag))) {
             return rejectTag(tag, SessionRejectReason.INCORRECT_DATA_FORMAT);
         }
         Enumeration enumeration = enumerationsByTag[tag];

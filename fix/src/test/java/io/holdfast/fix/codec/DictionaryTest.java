@@ -14,15 +14,15 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** Checks the dictionary against those of QuickFIX/J, with messages that hold every field and group defined there. */
 class DictionaryTest {
     private static final Set<String> SUPPORTED_MSG_TYPES =
-            Set.of("0", "1", "2", "3", "4", "5", "A", "D", "F", "G", "H", "q", "AF", "e", "g", "x");
+            Set.of("0", "1", "2", "3", "4", "5", "A", "D", "F", "G", "H", "q", "AF", "c", "e", "g", "x");
     private static final Set<Integer> FRAME_TAGS = Set.of(8, 9, 35, 10);
 
     @ParameterizedTest
     @CsvSource({
-        "FIX_4_2, FIX42.xml, 13",
-        "FIX_4_4, FIX44.xml, 16",
+        "FIX_4_2, FIX42.xml, 14",
+        "FIX_4_4, FIX44.xml, 17",
         "FIX_5_0_SP2, FIXT11.xml, 7",
-        "FIX_5_0_SP2, FIX50SP2.xml, 9"
+        "FIX_5_0_SP2, FIX50SP2.xml, 10"
     })
     void acceptsEveryStandardField(FixVersion version, String resource, int expectedMessageCount) throws Exception {
         StandardDictionary standard = new StandardDictionary(resource);

@@ -85,6 +85,20 @@ class FixValidatorTest {
                 .isEqualTo(SessionRejectReason.VALUE_IS_INCORRECT);
     }
 
+    @ParameterizedTest
+    @CsvSource(textBlock = """
+                    g, 335=A|263=7|,                                  VALUE_IS_INCORRECT,         263
+                    e, 324=A|55=S|263=Y|,                             VALUE_IS_INCORRECT,         263
+                    c, 321=3|55=S|,                                   REQUIRED_TAG_MISSING,       320
+                    c, 320=A|320=B|321=3|,                            TAG_APPEARS_MORE_THAN_ONCE, 320
+                    D, 453=1|448=P|802=1|523=S|803=2147483648|,       INCORRECT_DATA_FORMAT,      803
+                    """)
+    void namesFaultAndTagInFix42(String msgType, String fields, SessionRejectReason expectedReason, int expectedTag) {
+        assertThat(validator.validate(parseMessage(msgType, fields), FixVersion.FIX_4_2))
+                .isEqualTo(expectedReason);
+        assertThat(validator.getRefTag()).isEqualTo(expectedTag);
+    }
+
     @Test
     void requiresHeaderFields() {
         FixMessage message = parseBody("35=0|49=A|34=2|52=20270107-14:30:00|");
