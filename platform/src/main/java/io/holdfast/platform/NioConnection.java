@@ -7,6 +7,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.SelectionKey;
 import java.nio.channels.Selector;
 import java.nio.channels.SocketChannel;
+import java.nio.channels.UnsupportedAddressTypeException;
 import java.util.Objects;
 import org.agrona.CloseHelper;
 import org.agrona.DirectBuffer;
@@ -71,7 +72,7 @@ final class NioConnection implements Connection {
             if (newChannel.connect(address)) {
                 finishConnect();
             }
-        } catch (IOException e) {
+        } catch (IOException | UnsupportedAddressTypeException e) {
             failSetup(e);
         }
     }
@@ -225,8 +226,8 @@ final class NioConnection implements Connection {
         handler.onConnected();
     }
 
-    private void failSetup(IOException cause) {
-        LOG.debug("cannot set up the connection with {}: {}", remoteHost, cause.getMessage());
+    private void failSetup(Exception cause) {
+        LOG.debug("cannot set up the connection with {}: {}", remoteHost, cause.toString());
         state = State.SETUP_FAILED;
         CloseHelper.quietClose(channel);
         loop.execute(this::notifyReadable);

@@ -25,6 +25,9 @@ import org.jspecify.annotations.Nullable;
 final class TlsCodec {
     private static final int CHANNEL_BINDING_LENGTH = 32;
 
+    /** Between two writes. For each KeyUpdate, the engine queues a reply and a cipher until the next write. */
+    private static final int MAX_CONTROL_RECORD_COUNT = 64;
+
     /** What the handshake needs after a step. */
     enum HandshakeResult {
         NEEDS_INPUT,
@@ -40,6 +43,7 @@ final class TlsCodec {
     private @Nullable SSLEngine engine;
     private boolean isRecordIncomplete;
     private boolean hasFilledInput;
+    private int controlRecordCount;
 
     TlsCodec(SSLContext sslContext, boolean isClient, boolean requiresClientCertificate, TlsBuffers.Pool pool) {
         this.pool = pool;
@@ -137,7 +141,10 @@ final class TlsCodec {
     int decrypt(MutableDirectBuffer target, int offset, int length) throws SSLException {
         ByteBuffer plainInput = getBuffers().plainInput;
         if (!plainInput.hasRemaining()) {
-            unwrapRecord();
+            if (unwrapRecord() && !plainInput.hasRemaining() && ++controlRecordCount > MAX_CONTROL_RECORD_COUNT) {
+                throw new SSLException(
+                        "more than " + MAX_CONTROL_RECORD_COUNT + " records without data since the last write");
+            }
             if (requireNonNull(engine).getHandshakeStatus() == NEED_TASK) {
                 throw new SSLException("renegotiation is not supported");
             }
@@ -164,6 +171,9 @@ final class TlsCodec {
         if (!hasOutput()) {
             throw new SSLException("the engine accepts no data in state "
                     + requireNonNull(engine).getHandshakeStatus());
+        }
+        if (consumedBytes > 0) {
+            controlRecordCount = 0;
         }
         return consumedBytes;
     }

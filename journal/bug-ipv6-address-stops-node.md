@@ -1,0 +1,13 @@
+# An IPv6 address stopped a node without IPv6
+
+Found by a model that checked assumptions about outside systems.
+
+**How it showed.** The event loop died with `UnsupportedAddressTypeException` when it dialled the address.
+
+**Cause.** `NioConnection` caught only `IOException`.
+
+**Fix.** It is a failed connection like any other.
+
+**Test.** `Ipv4OnlyHostTest`.
+
+**Cost.** None.
