@@ -825,6 +825,10 @@
   <!-- Opens the recovery gate of a matcher. -->
   <sbe:message name="ForceRecovery" id="104">
     <field name="commandId" id="1" type="int64"/>
+    <field name="operatorTimeNs" id="2" type="int64" sinceVersion="4"
+           description="By the command's clock. A lower bound for recoveryTimeNs of RecordDataLoss"/>
+    <field name="reachedMatcherSet" id="3" type="int32" sinceVersion="4"
+           description="One bit for each matcher that has answered the command, and whose log therefore counts"/>
   </sbe:message>
 
   <!-- States that the data directory of a matcher was not restored from a backup. -->
@@ -958,6 +962,8 @@
     <field name="position" id="1" type="int64"/>
     <field name="endPosition" id="2" type="int64"/>
     <field name="reclaimPass" id="3" type="int64"/>
+    <field name="isHistoryForked" id="4" type="Flag" sinceVersion="4"
+           description="After a forced recovery: the receiver leaves out the records that lie beyond its own state"/>
   </sbe:message>
 
   <!-- Answers FetchRecords with at most 64 KiB. -->

@@ -207,7 +207,7 @@ class RunningClusterTest {
     @Test
     void refusesForcedRecoveryOfLeader() {
         runAdminCommand("force-recovery", cluster.getClient().findLeader(), "--accept-data-loss")
-                .assertFailure(REFUSED, "conflicts with the current state");
+                .assertFailure(REFUSED, "the cluster has a leader");
     }
 
     private static CommandResult runAdminCommand(Object... arguments) {

@@ -123,8 +123,13 @@ public interface ReplicatedLog extends Agent, LinkHandler {
     /** Takes an operator's statement that this replica's disk was not restored. It holds until the process ends. */
     default void confirmDisk() {}
 
-    /** Opens the recovery gate on an operator's command, which accepts the loss of entries that only absent disks hold. */
-    void forceRecovery();
+    /**
+     * Opens the recovery gate on an operator's command, which accepts the loss of entries that only absent disks hold.
+     * A log that a member has reported to this process is given up only by a second call.
+     *
+     * @param reachedSet the members that the command has reached, whose logs this replica learns before it votes
+     */
+    void forceRecovery(int reachedSet);
 
     /** Makes a snapshot due now instead of at the next size threshold. */
     void requestSnapshot();

@@ -71,7 +71,7 @@ public interface StateMachine {
 
     /**
      * Precedes the download of a peer's {@code snapshot}. {@code onPrepared} receives those of its extents that are durable
-     * at their paths already, and the download leaves them out.
+     * at their paths already. The download leaves out each one that ends with the same bytes as the peer's.
      */
     default void prepareDownload(List<FileExtent> snapshot, Consumer<List<FileExtent>> onPrepared) {
         onPrepared.accept(List.of());

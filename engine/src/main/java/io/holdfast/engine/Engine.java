@@ -145,8 +145,9 @@ public final class Engine implements Agent {
     }
 
     /** Reads what a peer's repair asks for. */
-    public void readRecords(PositionRange range, long reclaimPass, Consumer<RecordSource.Response> onRead) {
-        lifecycle.getRecordSource().readRecords(getState().store, range, reclaimPass, onRead);
+    public void readRecords(
+            PositionRange range, long reclaimPass, boolean isHistoryForked, Consumer<RecordSource.Response> onRead) {
+        lifecycle.getRecordSource().readRecords(getState().store, range, reclaimPass, isHistoryForked, onRead);
     }
 
     /** Returns for how long a read has waited for the local disk to repair one record. */

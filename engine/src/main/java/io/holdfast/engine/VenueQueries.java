@@ -115,6 +115,11 @@ public final class VenueQueries {
         return getState().matching.getControls().getDataLossTimeNs();
     }
 
+    /** Tells whether the log has ever been through a forced recovery. */
+    public boolean hasRecordedDataLoss() {
+        return getState().matching.getControls().hasSkippedIds();
+    }
+
     public long getUsedStateBytes() {
         getState().flushStages();
         return getState().memory.getUsedBytes();

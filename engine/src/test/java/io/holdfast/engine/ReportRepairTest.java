@@ -293,6 +293,59 @@ class ReportRepairTest {
         assertThat(peer.installFrom(damaged, snapshot)).isEqualTo(SnapshotCheck.INTACT);
     }
 
+    @Test
+    void fillsNoDamagedRecordOfADownloadFromAnotherHistory() {
+        List<FileExtent> commonSnapshot = damaged.fixture.takeSnapshot();
+        damaged.busy.sendOrders(1000, TestSession.BUY, 1);
+        damaged.fixture.scrubFiles();
+        assertThat(damaged.fixture.restoreSnapshot(commonSnapshot)).isTrue();
+        peer.busy.sendOrders(1000, TestSession.BUY, 2);
+        List<FileExtent> snapshot = peer.fixture.takeSnapshot();
+        peer.disk.flipBit(snapshot.get(commonSnapshot.size()).path(), 100, 0);
+
+        assertThat(damaged.installFrom(peer, snapshot)).isEqualTo(SnapshotCheck.INTACT);
+
+        assertThat(damaged.fixture.scrubFiles()).isOne();
+    }
+
+    @Test
+    void syncsEachSegmentBeforeClosingIt() {
+        FileExtent segment = peer.fixture.takeSnapshot().get(1);
+        damaged.fixture.scrubFiles();
+
+        damaged.disk.syncDirectory(SegmentFormat.DIRECTORY);
+        damaged.fixture.node.powerOff();
+
+        assertThat(damaged.readFile(segment)).isEqualTo(peer.readFile(segment));
+    }
+
+    @Test
+    void servesNoRecordBeyondOwnStateAfterForcedRecovery() {
+        peer.fixture.takeSnapshot();
+        peer.restart(List.of());
+        damaged.disk.flipBit(damaged.fixture.takeSnapshot().get(1).path(), 100, 0);
+        damaged.fixture.scrubFiles();
+        MissingRecord missing = damaged.fixture.engine.getStoreRepairer().getMissingRecord();
+
+        assertThat(peer.readRecords(missing).encodedRecords()).isNotEmpty();
+        assertThat(peer.readRecords(missing, /* isHistoryForked= */ true).encodedRecords())
+                .isEmpty();
+    }
+
+    @Test
+    void installsCompactedFileOnceItsDamagedRecordIsKnownAsLost() {
+        damaged.reclaimDay();
+        List<FileExtent> snapshot = damaged.fixture.takeSnapshot();
+        damaged.disk.flipBit(snapshot.get(1).path(), snapshot.get(1).length() - 10, 0);
+        damaged.fixture.scrubFiles();
+
+        StoreRepairer repairer = damaged.fixture.engine.getStoreRepairer();
+        repairer.skipLostRecord();
+        damaged.fixture.waitUntil(() -> repairer.getMissingRecord() != null);
+
+        assertThat(peer.installFrom(damaged, snapshot)).isEqualTo(SnapshotCheck.INTACT);
+    }
+
     /** An engine with several segments, over which the undelivered reports of one session are spread. */
     private static final class Member {
         final EngineFixture fixture = new EngineFixture(4);
@@ -414,8 +467,12 @@ class ReportRepairTest {
         }
 
         RecordSource.Response readRecords(MissingRecord missing) {
+            return readRecords(missing, /* isHistoryForked= */ false);
+        }
+
+        RecordSource.Response readRecords(MissingRecord missing, boolean isHistoryForked) {
             CompletableFuture<RecordSource.Response> response = new CompletableFuture<>();
-            fixture.engine.readRecords(missing.range(), missing.reclaimPass(), response::complete);
+            fixture.engine.readRecords(missing.range(), missing.reclaimPass(), isHistoryForked, response::complete);
             return fixture.waitFor(response);
         }
 

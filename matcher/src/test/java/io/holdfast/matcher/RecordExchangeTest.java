@@ -5,14 +5,20 @@ import static io.holdfast.matcher.TestCluster.SECOND_NS;
 import static io.holdfast.matcher.TestCluster.listRange;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.holdfast.config.StorageSettings;
+import io.holdfast.consensus.raft.RaftLog;
 import io.holdfast.platform.DiskFile;
 import io.holdfast.platform.simulation.DiskFaults;
 import io.holdfast.platform.simulation.DiskOperation;
 import io.holdfast.platform.simulation.SimulatedNode;
+import io.holdfast.protocol.sbe.NodeState;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Damaged reports from before the snapshot, which no log can regenerate. */
 class RecordExchangeTest {
@@ -117,6 +123,25 @@ class RecordExchangeTest {
         for (SimulatedNode node : cluster.getNodes()) {
             assertThat(node.getStopReason()).get().asString().contains("no matcher has an intact copy", SEGMENT);
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void downloadsSnapshotWhoseSegmentIsLostOnEveryMatcher(boolean isLossKnownBefore) {
+        TestCluster tolerant = new TestCluster(
+                null, RaftLog::new, new StorageSettings(Duration.ofDays(4), /* stopsOnLostReport= */ false, 0, 0));
+        ScriptedGateway client = tolerant.addRegisteredGateway(0);
+        client.submitOrders(0, client.logOn(0, 1), 2, ORDER_COUNT);
+        tolerant.simulator.runFor(5 * SECOND_NS);
+        tolerant.getNodes().forEach(node -> node.getDisk().removeFiles(SEGMENT));
+        tolerant.simulator.runFor(isLossKnownBefore ? 5 * SECOND_NS : 0);
+
+        tolerant.getNode(2).kill();
+        tolerant.getNode(2).getDisk().wipe();
+        tolerant.getNode(2).start();
+
+        tolerant.waitUntil(() -> tolerant.getMatcher(2).getMetrics().getNodeState() == NodeState.FOLLOWER);
+        assertThat(tolerant.getNodes()).allMatch(SimulatedNode::isRunning);
     }
 
     private void assertRepairedDurably() {

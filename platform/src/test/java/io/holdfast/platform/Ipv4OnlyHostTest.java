@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.holdfast.platform.simulation.ScriptedPeer;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
@@ -14,8 +15,8 @@ import org.junit.jupiter.api.Timeout;
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 final class Ipv4OnlyHostTest {
     public static void main(String[] arguments) throws IOException {
-        InetSocketAddress address =
-                new InetSocketAddress("::1", EventLoopTest.findFreeAddress().getPort());
+        InetSocketAddress address = new InetSocketAddress(
+                InetAddress.ofLiteral("::1"), EventLoopTest.findFreeAddress().getPort());
         ScriptedPeer client = new ScriptedPeer();
         try (EventLoop loop = new EventLoop(EventLoop.Options.BLOCKING)) {
             client.attachConnection(loop.getNetwork().connect(address, client));

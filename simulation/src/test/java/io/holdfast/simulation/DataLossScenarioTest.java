@@ -78,7 +78,7 @@ class DataLossScenarioTest {
         long lastIndex = survivor.getLog().getLastIndex();
         cluster.matchers.stream()
                 .skip(seed % 2)
-                .forEach(matcher -> matcher.getLog().forceRecovery());
+                .forEach(matcher -> matcher.getLog().forceRecovery(0));
         assertThat(simulator.runUntil(
                         () -> cluster.matchers.getLast().getLog().getLastIndex() > lastIndex, 10 * SECOND_NS))
                 .isTrue();

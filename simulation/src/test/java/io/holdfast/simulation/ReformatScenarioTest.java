@@ -167,7 +167,7 @@ class ReformatScenarioTest {
         members.forEach(ClusterMember::startIfStopped);
         simulator.runFor(SECOND_NS);
 
-        matchers.forEach(matcher -> matcher.getLog().forceRecovery());
+        matchers.forEach(matcher -> matcher.getLog().forceRecovery(0));
 
         runCluster(1);
         assertThat(gateways).allMatch(gateway -> gateway.hasState(NodeState.READY));

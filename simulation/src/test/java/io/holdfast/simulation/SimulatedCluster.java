@@ -199,7 +199,7 @@ final class SimulatedCluster {
             report.printTrace(() -> "the operator forces the recovery: " + matchers);
             report.addCount("forced recoveries", 1);
             matchers.forEach(
-                    matcher -> matcher.node.execute(() -> matcher.getLog().forceRecovery()));
+                    matcher -> matcher.node.execute(() -> matcher.getLog().forceRecovery(0)));
         }
     }
 }

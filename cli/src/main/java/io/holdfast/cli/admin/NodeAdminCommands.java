@@ -9,6 +9,7 @@ import io.holdfast.cli.operator.NodeStatus;
 import io.holdfast.cli.operator.OperatorClient;
 import io.holdfast.cli.operator.Requests;
 import io.holdfast.config.file.ClusterFile;
+import io.holdfast.consensus.Membership;
 import io.holdfast.platform.NodeId;
 import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.sbe.NodeState;
@@ -19,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -29,11 +31,26 @@ import picocli.CommandLine.Parameters;
 public final class NodeAdminCommands {
     private NodeAdminCommands() {}
 
-    private static List<NodeId> listRecoveringMatchers(OperatorClient client) {
+    private static ClusterStatus queryLeaderlessCluster(OperatorClient client) {
         ClusterStatus status = client.queryMatchers();
         if (status.findLeader().isPresent()) {
             throw new CommandException(CommandException.REFUSED, "the cluster has a leader; nothing was changed");
         }
+        return status;
+    }
+
+    private static void requireLossRecording(ClusterStatus status) {
+        for (NodeStatus node : status.nodes()) {
+            if (node.state() != null && node.maxVersion() < ClusterVersion.V3) {
+                throw new CommandException(
+                        CommandException.REFUSED,
+                        node.node() + " supports only cluster version " + node.maxVersion()
+                                + ", which would issue OrderIDs and ExecIDs again; start it on this release first. Nothing was changed");
+            }
+        }
+    }
+
+    private static List<NodeId> listRecoveringMatchers(ClusterStatus status) {
         List<NodeId> matchers = status.nodes().stream()
                 .filter(node -> node.state() == NodeState.RECOVERING)
                 .map(NodeStatus::node)
@@ -97,8 +114,8 @@ public final class NodeAdminCommands {
 
         @Override
         void runCommand(ClusterFile file, OperatorClient client) {
-            Broadcast broadcast =
-                    Broadcast.sendToNodes(client, listRecoveringMatchers(client), Requests.createConfirmDisk());
+            Broadcast broadcast = Broadcast.sendToNodes(
+                    client, listRecoveringMatchers(queryLeaderlessCluster(client)), Requests.createConfirmDisk());
             output.printResult("Confirmed the disks of " + broadcast.describeNodes() + ".", broadcast.toRow());
             broadcast.checkFailures();
             ClusterStatus status = Polling.pollUntil(
@@ -131,8 +148,18 @@ public final class NodeAdminCommands {
                 throw new IllegalArgumentException("force-recovery can lose acknowledged orders; start the absent "
                         + "matchers instead, or confirm with --accept-data-loss");
             }
-            List<NodeId> matchers = namedMatcher == null ? listRecoveringMatchers(client) : List.of(namedMatcher);
-            Broadcast broadcast = Broadcast.sendToNodes(client, matchers, Requests.createForceRecovery());
+            ClusterStatus status = queryLeaderlessCluster(client);
+            requireLossRecording(status);
+            List<NodeId> matchers = namedMatcher == null ? listRecoveringMatchers(status) : List.of(namedMatcher);
+            int reachedMatcherSet = status.nodes().stream()
+                    .filter(node -> node.state() != null)
+                    .mapToInt(node -> Membership.toSet(node.node().index()))
+                    .sum();
+            Broadcast broadcast = Broadcast.sendToNodes(
+                    client,
+                    matchers,
+                    Requests.createForceRecovery(
+                            reachedMatcherSet, TimeUnit.MILLISECONDS.toNanos(System.currentTimeMillis())));
             // The first matchers can elect a leader, after which the last one is no longer recovering.
             if (broadcast.confirmedNodes().size() <= file.config().matchers().size() / 2) {
                 broadcast.checkFailures();
@@ -152,7 +179,7 @@ public final class NodeAdminCommands {
                             Duration.ofSeconds(isMajorityForced ? 60 : 5))
                     .orElse(null);
             if (leader == null) {
-                return "there is no leader yet; its note in `holdfast status` will give the time of the last entry that survived";
+                return "there is no leader yet; `holdfast status` says what the matchers wait for, and later the time of the last entry that survived";
             }
             return Objects.requireNonNullElse(
                     leader.note(),

@@ -166,10 +166,12 @@ public final class Requests {
                 .limit());
     }
 
-    public static NodeRequest createForceRecovery() {
+    public static NodeRequest createForceRecovery(int reachedMatcherSet, long operatorTimeNs) {
         return commandId -> encodeMessage((buffer, header) -> new ForceRecoveryEncoder()
                 .wrapAndApplyHeader(buffer, 0, header)
                 .commandId(commandId)
+                .operatorTimeNs(operatorTimeNs)
+                .reachedMatcherSet(reachedMatcherSet)
                 .limit());
     }
 

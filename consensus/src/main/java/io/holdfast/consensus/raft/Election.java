@@ -290,7 +290,11 @@ final class Election {
         long voteDelayNs = replica.getVoteDelayNs();
         if (majoritySinceNs == NEVER) {
             majoritySinceNs = nowNs;
-            long delayNs = detector.getTimeoutNs() + voteDelayNs;
+            // A distant member hears of a near one's campaign only a round trip after its own offer.
+            long distanceNs = isFitToLead
+                    ? 0
+                    : Math.min(replica.cost.majorityDelayNs, config.timing().getStallTimeoutNs() / 4);
+            long delayNs = detector.getTimeoutNs() + Math.max(voteDelayNs, distanceNs);
             fallbackDelayNs = delayNs + random.nextLong(2 * delayNs);
         }
         boolean isBest = isFitToLead;

@@ -89,8 +89,8 @@ public final class RaftLog implements ReplicatedLog {
         applier = new Applier(log, stateMachine, clock);
 
         Worker worker = environment.createWorker("raft-snapshot");
-        snapshots =
-                new SnapshotManager(log, applier, stateMachine, environment, worker, sizes.snapshotThresholdBytes());
+        snapshots = new SnapshotManager(
+                log, applier, stateMachine, environment, worker, sizes.snapshotThresholdBytes(), sizes.segmentBytes());
         server = new SnapshotServer(log, snapshots, outbox, environment.getDisk(), worker, limits, memberCount);
         installer = new SnapshotInstaller(
                 environment, log, snapshots, outbox, worker, limits, memberCount, sizes.snapshotBytesPerSecond());
@@ -262,6 +262,7 @@ public final class RaftLog implements ReplicatedLog {
             if (peer.isHeard(nowNs)
                     && peer.leaderIndex == config.selfIndex()
                     && !peer.isGated
+                    && peer.last.getIndex() >= log.getBaseIndex()
                     && peer.durable.getIndex() >= log.getCommitIndex() - MAX_HEALTHY_LAG_ENTRIES) {
                 followingSet |= Membership.toSet(peer.index);
             }
@@ -312,9 +313,9 @@ public final class RaftLog implements ReplicatedLog {
     }
 
     @Override
-    public void forceRecovery() {
+    public void forceRecovery(int reachedSet) {
         repair.acceptDataLoss();
-        gate.forceRecovery();
+        gate.forceRecovery(reachedSet);
     }
 
     @Override

@@ -108,6 +108,16 @@ final class RecoveryEvidence {
         return "Too few matchers with an intact log are reachable: " + remedies + FORCE_ADVICE + ".";
     }
 
+    /** Returns which of {@code survivingLogs} a forced recovery waits for, as advice to an operator, or null. */
+    @Nullable
+    String describeMissingLogs(SurvivingLogs survivingLogs) {
+        int missingSet = survivingLogs.findMissingSet(longestLog);
+        return missingSet == 0
+                ? null
+                : "The forced recovery waits for the log of " + Membership.formatSet(missingSet)
+                        + ": start or repair that, or stop it and again " + FORCE_ADVICE + ".";
+    }
+
     boolean hasLogCovering(LogPosition position) {
         return longestLog.covers(position) || replica.getLastPosition().covers(position);
     }

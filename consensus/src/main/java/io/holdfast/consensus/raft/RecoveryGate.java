@@ -19,6 +19,7 @@ final class RecoveryGate {
     private final Replica replica;
     private final ClientWitnesses witnesses;
     private final RecoveryEvidence evidence;
+    private final SurvivingLogs survivingLogs;
     private final LogPosition proven = new LogPosition();
     private final LogPosition required = new LogPosition();
 
@@ -35,6 +36,7 @@ final class RecoveryGate {
         this.replica = replica;
         this.witnesses = witnesses;
         evidence = new RecoveryEvidence(replica, witnesses, nowNs);
+        survivingLogs = new SurvivingLogs(replica);
     }
 
     boolean isClosed() {
@@ -52,7 +54,7 @@ final class RecoveryGate {
     /** Tells whether this replica may vote in {@code term}, for a log that covers {@link #getRequiredPosition}. */
     boolean canVote(long term) {
         // It may have voted in any term up to the one that it learned.
-        return hasEvidence && term > learnedTerm;
+        return hasEvidence && term > learnedTerm && (!isForced || survivingLogs.areAllKnown());
     }
 
     LogPosition getRequiredPosition() {
@@ -60,7 +62,9 @@ final class RecoveryGate {
             return replica.getLastPosition();
         }
         required.set(proven.getTerm(), proven.getIndex()).raiseTo(replica.getLastPosition());
-        if (!isForced) {
+        if (isForced) {
+            survivingLogs.raiseToLongest(required);
+        } else {
             required.raiseTo(witnesses.getPosition());
         }
         return required;
@@ -75,9 +79,13 @@ final class RecoveryGate {
         return isDiskConfirmed;
     }
 
-    void forceRecovery() {
+    void forceRecovery(int reachedSet) {
         if (isClosed) {
             LOG.warn("Recovery is forced: entries that only absent or replaced disks hold are lost");
+            if (isForced) {
+                survivingLogs.clearPositions();
+            }
+            survivingLogs.awaitMembers(reachedSet);
             isForced = true;
             hasUnrecordedLoss = true;
         }
@@ -133,6 +141,7 @@ final class RecoveryGate {
                     && peer.term == targetTerm
                     && peer.appliedIndex >= targetIndex);
         }
+        survivingLogs.updatePositions(nowNs);
         LogPosition position = evidence.findPosition(classifyOwnDisk(), nowNs);
         if (position == null) {
             if (!hasEvidence) {
@@ -153,6 +162,9 @@ final class RecoveryGate {
     /** Returns what keeps this replica from voting for any member present, or null. */
     @Nullable
     String findWaitReason() {
+        if (isForced) {
+            return evidence.describeMissingLogs(survivingLogs);
+        }
         return !isClosed || (hasEvidence && evidence.hasLogCovering(getRequiredPosition()))
                 ? null
                 : evidence.describeMissingEvidence();

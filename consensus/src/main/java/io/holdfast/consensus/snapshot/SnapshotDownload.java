@@ -10,6 +10,7 @@ import io.holdfast.platform.FileExtent;
 import io.holdfast.platform.Worker;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -17,7 +18,10 @@ import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
-/** One transfer of a snapshot's extents into the staging area, with a window of chunks in flight and a rate limit. */
+/**
+ * One transfer of a snapshot's extents into the staging area, with a window of chunks in flight and a rate limit.
+ * Of a held file it fetches only the end, and compares it: a forced recovery leaves valid files of another history behind.
+ */
 final class SnapshotDownload {
     static final int BUFFER_COUNT = SnapshotServer.WINDOW_CHUNKS / SnapshotServer.CHUNKS_PER_DISK_ACCESS;
 
@@ -29,7 +33,7 @@ final class SnapshotDownload {
     private final ArrayDeque<WriteTask> freeTasks = new ArrayDeque<>();
     private final ArrayDeque<WriteTask> requestedTasks = new ArrayDeque<>();
     private final Set<FileExtent> heldFiles;
-    private int nextExtentIndex;
+    private final ArrayDeque<Integer> pendingExtentIndexes = new ArrayDeque<>();
     private long nextPosition;
     private boolean hasFailed;
 
@@ -44,7 +48,7 @@ final class SnapshotDownload {
             StagingArea stagingArea,
             Worker worker,
             List<ByteBuffer> buffers) {
-        this.heldFiles = heldFiles;
+        this.heldFiles = new HashSet<>(heldFiles);
         this.transferId = transferId;
         this.snapshot = snapshot;
         this.stagingArea = stagingArea;
@@ -53,7 +57,7 @@ final class SnapshotDownload {
         for (ByteBuffer bytes : buffers) {
             freeTasks.add(new WriteTask(bytes));
         }
-        skipHeldFiles();
+        IntStream.range(0, snapshot.extents().size()).forEach(pendingExtentIndexes::add);
     }
 
     /** Returns where each extent lies once the download is complete. */
@@ -77,18 +81,23 @@ final class SnapshotDownload {
     }
 
     boolean isComplete() {
-        return nextExtentIndex == snapshot.extents().size() && freeTasks.size() == BUFFER_COUNT;
+        return pendingExtentIndexes.isEmpty() && freeTasks.size() == BUFFER_COUNT;
     }
 
     boolean canRequestChunks() {
-        return nextExtentIndex < snapshot.extents().size() && !freeTasks.isEmpty();
+        return !pendingExtentIndexes.isEmpty() && !freeTasks.isEmpty();
     }
 
     /** Requests the chunks of the next write and returns their length. An empty extent has one empty chunk. */
     int requestChunks(Outbox outbox, int source) {
-        long extentLength = snapshot.extents().get(nextExtentIndex).length();
+        int extentIndex = pendingExtentIndexes.element();
+        long extentLength = snapshot.extents().get(extentIndex).length();
         WriteTask task = freeTasks.remove();
-        task.extentIndex = nextExtentIndex;
+        task.extentIndex = extentIndex;
+        task.isComparison = isHeld(extentIndex);
+        if (task.isComparison) {
+            nextPosition = Math.max(0, extentLength / DiskFile.BLOCK_SIZE - 1) * DiskFile.BLOCK_SIZE;
+        }
         task.position = nextPosition;
         task.length = (int) Math.min(task.bytes.capacity(), extentLength - nextPosition);
         task.receivedChunkCount = 0;
@@ -99,9 +108,8 @@ final class SnapshotDownload {
         }
         nextPosition += task.length;
         if (nextPosition == extentLength) {
-            nextExtentIndex++;
+            pendingExtentIndexes.remove();
             nextPosition = 0;
-            skipHeldFiles();
         }
         return task.length;
     }
@@ -130,12 +138,6 @@ final class SnapshotDownload {
         }
     }
 
-    private void skipHeldFiles() {
-        while (nextExtentIndex < snapshot.extents().size() && isHeld(nextExtentIndex)) {
-            nextExtentIndex++;
-        }
-    }
-
     private boolean isHeld(int extentIndex) {
         return heldFiles.contains(snapshot.extents().get(extentIndex));
     }
@@ -149,6 +151,8 @@ final class SnapshotDownload {
         private final int[] expectedChecksums = new int[SnapshotServer.CHUNKS_PER_DISK_ACCESS];
         private int receivedChunkCount;
         private boolean isIntact;
+        private boolean isComparison;
+        private boolean isHeldFileEqual;
 
         WriteTask(ByteBuffer bytes) {
             this.bytes = bytes;
@@ -176,6 +180,13 @@ final class SnapshotDownload {
                 isIntact &= checksum.computeChecksum(bytes, start, start + getChunkLength(index))
                         == expectedChecksums[index];
             }
+            if (isComparison) {
+                isHeldFileEqual = stagingArea.hasContent(
+                        snapshot.extents().get(extentIndex).path(),
+                        position,
+                        bytes.clear().limit(length));
+                return;
+            }
             if (openFile == null) {
                 openFile = stagingArea.openFile(transferId, extentIndex);
             }
@@ -190,6 +201,10 @@ final class SnapshotDownload {
         @Override
         public void onComplete() {
             hasFailed |= !isIntact;
+            if (isComparison && !isHeldFileEqual) {
+                heldFiles.remove(snapshot.extents().get(extentIndex));
+                pendingExtentIndexes.add(extentIndex);
+            }
             freeTasks.add(this);
         }
     }

@@ -32,6 +32,12 @@ public final class SnapshotManager {
     /** During a recovery, a snapshot is due only once the log has grown by this many thresholds. */
     private static final int RECOVERY_CYCLES = 2;
 
+    /** A member that is restarted again and again keeps the progress of a replay that has run for this long. */
+    private static final long MAX_UNSAVED_REPLAY_NS = 8_000_000_000L;
+
+    /** The log's spare segments, and those that fill between two measurements of the free space. */
+    private static final int RESERVED_SEGMENT_COUNT = 5;
+
     /** The wait after a snapshot that failed its read-back. */
     private static final long RETRY_DELAY_NS = 1_000_000_000;
 
@@ -52,14 +58,20 @@ public final class SnapshotManager {
     private final Environment environment;
     private final Worker worker;
     private final StagingArea stagingArea;
+    private final FreeSpaceProbe freeSpace;
     private final long minThresholdBytes;
+    private final long segmentBytes;
     private Phase phase = Phase.UNLOADED;
     private long thresholdBytes;
+    private long imageBytes;
+    private long loadedIndex;
+    private long trimmedIndex;
     private long retryNs;
     private long loadStartNs;
     private long writeDurationNs;
     private boolean isSnapshotRequested;
     private boolean isRecovering;
+    private boolean isSpaceLow;
     private boolean isDownloading;
     private boolean isVerifying;
     private Snapshot written = Snapshot.EMPTY;
@@ -73,13 +85,16 @@ public final class SnapshotManager {
             StateMachine stateMachine,
             Environment environment,
             Worker worker,
-            long minThresholdBytes) {
+            long minThresholdBytes,
+            long segmentBytes) {
         this.log = log;
         this.applier = applier;
         this.stateMachine = stateMachine;
         this.environment = environment;
         this.worker = worker;
         this.minThresholdBytes = minThresholdBytes;
+        this.segmentBytes = segmentBytes;
+        freeSpace = new FreeSpaceProbe(environment, worker);
         stagingArea = new StagingArea(environment.getDisk());
         retryNs = environment.getClock().getNanoTime();
         updateThreshold(log.getSnapshot());
@@ -112,6 +127,11 @@ public final class SnapshotManager {
     /** Tells whether the files of the log's snapshot are verified and at their paths. */
     boolean isStateLoaded() {
         return phase != Phase.UNLOADED && phase != Phase.DAMAGED && !isLoading();
+    }
+
+    /** Tells whether a new snapshot waits to become the current one. */
+    boolean hasUnpublishedSnapshot() {
+        return phase == Phase.SNAPSHOT_WRITTEN;
     }
 
     /** Finds the extents that need no download. No snapshot starts until {@link #endDownload}: it would be a third image. */
@@ -156,6 +176,10 @@ public final class SnapshotManager {
      * @param hasTurn whether a snapshot may start
      */
     public void doWork(long neededIndex, boolean isServing, boolean hasTurn) {
+        isSpaceLow = isStateLoaded() && exceedsLogBudget() && freeSpace.pollUsableBytes() < getReservedBytes();
+        if (isSpaceLow) {
+            dropRetainedLog();
+        }
         if (replacement != null) {
             startReplacement(replacement);
         } else if (phase == Phase.UNLOADED && !log.isAwaitingRepair() && !isVerifying) {
@@ -164,15 +188,43 @@ public final class SnapshotManager {
         } else if (phase == Phase.DAMAGED && log.getBaseIndex() == 0 && log.getGap() == null && !isVerifying) {
             LOG.info("The log holds every entry, so a replay replaces the damaged snapshot");
             replaceState(Snapshot.EMPTY, 0);
-        } else if (hasTurn && isSnapshotDue() && applier.isBetweenEntries()) {
+        } else if ((hasTurn || isSpaceLow) && isSnapshotDue() && applier.isBetweenEntries()) {
             startSnapshot();
         } else if (phase == Phase.SNAPSHOT_WRITTEN && log.getDurableIndex() >= written.index()) {
-            if (log.getBytesBetween(log.getBaseIndex(), log.getLastIndex()) > getMaxRetainedBytes()) {
+            if (isSpaceLow || getLogBytes() > getMaxRetainedBytes()) {
                 compactLog(Long.MAX_VALUE);
             } else if (!isServing) {
                 compactLog(neededIndex);
             }
         }
+    }
+
+    private long getLogBytes() {
+        return log.getBytesBetween(log.getBaseIndex(), log.getLastIndex());
+    }
+
+    /** The storage budget counts one cycle of log and the quarter that outlasts a snapshot. More needs free space. */
+    private boolean exceedsLogBudget() {
+        return getLogBytes() > thresholdBytes + thresholdBytes / 4;
+    }
+
+    /** Returns the space for the next image, and for what the log and the state grow by while that is written. */
+    private long getReservedBytes() {
+        return imageBytes + thresholdBytes / 2 + RESERVED_SEGMENT_COUNT * segmentBytes;
+    }
+
+    /** Drops the entries before the current snapshot that were kept for another member. */
+    private void dropRetainedLog() {
+        Snapshot current = log.getSnapshot();
+        if (trimmedIndex != current.index()) {
+            trimmedIndex = current.index();
+            log.compact(current, log.getTransferId(), Long.MAX_VALUE, getReusedLogBytes(), () -> {});
+        }
+    }
+
+    /** Returns how much dropped log stays allocated for the next cycle. */
+    private long getReusedLogBytes() {
+        return isSpaceLow ? thresholdBytes / 4 : thresholdBytes;
     }
 
     private long getMaxRetainedBytes() {
@@ -196,16 +248,23 @@ public final class SnapshotManager {
 
     public boolean isSnapshotDue() {
         long snapshotIndex = log.getSnapshot().index();
-        // Without any snapshot, every member would replay the whole log after a restart.
-        long dueBytes = snapshotIndex == 0 ? thresholdBytes / 2 : thresholdBytes;
-        if (isRecovering) {
-            dueBytes = RECOVERY_CYCLES * thresholdBytes;
-        }
         return phase == Phase.IDLE
                 && !isDownloading
                 && applier.getAppliedIndex() > 0
-                && (isSnapshotRequested || log.getBytesBetween(snapshotIndex, applier.getAppliedIndex()) >= dueBytes)
+                && (isSnapshotRequested
+                        || log.getBytesBetween(snapshotIndex, applier.getAppliedIndex()) >= getDueBytes(snapshotIndex))
                 && environment.getClock().getNanoTime() - retryNs >= 0;
+    }
+
+    private long getDueBytes(long snapshotIndex) {
+        boolean isFirstAfterLoad = snapshotIndex == loadedIndex;
+        if (isRecovering
+                && !isSpaceLow
+                && !(isFirstAfterLoad && environment.getClock().getNanoTime() - loadStartNs >= MAX_UNSAVED_REPLAY_NS)) {
+            return RECOVERY_CYCLES * thresholdBytes;
+        }
+        // Otherwise the next restart would repeat this one's replay, and add to it.
+        return isFirstAfterLoad ? thresholdBytes / 2 : thresholdBytes;
     }
 
     private void startSnapshot() {
@@ -229,7 +288,7 @@ public final class SnapshotManager {
     private void compactLog(long neededIndex) {
         phase = Phase.COMPACTING;
         updateThreshold(written);
-        log.compact(written, 0, neededIndex, thresholdBytes, () -> {
+        log.compact(written, 0, neededIndex, getReusedLogBytes(), () -> {
             phase = Phase.IDLE;
             stateMachine.retainSnapshot(written.extents());
             LOG.info(
@@ -275,6 +334,7 @@ public final class SnapshotManager {
         switch (check) {
             case SnapshotCheck.Intact _ -> {
                 phase = Phase.IDLE;
+                loadedIndex = snapshot.index();
                 applier.start(snapshot);
                 if (snapshot.index() > 0) {
                     LOG.info(
@@ -296,7 +356,7 @@ public final class SnapshotManager {
 
     private void updateThreshold(Snapshot snapshot) {
         // The largest file stands for the cost of a snapshot, since the others are appended to and not written again.
-        long imageBytes =
+        imageBytes =
                 snapshot.extents().stream().mapToLong(FileExtent::length).max().orElse(0);
         thresholdBytes = Math.max(minThresholdBytes, imageBytes);
     }

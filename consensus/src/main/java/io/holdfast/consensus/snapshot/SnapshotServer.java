@@ -87,7 +87,10 @@ public final class SnapshotServer {
     }
 
     public void onSnapshotRequest(int member, SnapshotRequestDecoder request, long nowNs) {
-        Snapshot snapshot = leaseSnapshot(request.minIndex(), nowNs).orElse(null);
+        // Transfers that follow one another would keep a damaged snapshot current for ever.
+        Snapshot snapshot = manager.hasUnpublishedSnapshot()
+                ? null
+                : leaseSnapshot(request.minIndex(), nowNs).orElse(null);
         if (snapshot == null) {
             outbox.sendSnapshotRefusal(member, request.transferId());
             return;

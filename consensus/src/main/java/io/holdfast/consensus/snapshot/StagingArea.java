@@ -3,6 +3,8 @@ package io.holdfast.consensus.snapshot;
 import io.holdfast.consensus.storage.Snapshot;
 import io.holdfast.platform.Disk;
 import io.holdfast.platform.DiskFile;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.util.Set;
 import java.util.TreeSet;
 
@@ -18,6 +20,17 @@ final class StagingArea {
 
     DiskFile openFile(long transferId, int extentIndex) {
         return disk.openDirectFile(getPath(transferId, extentIndex));
+    }
+
+    /** Tells whether the file at {@code path} holds {@code expected} at {@code position}. An unreadable one does not. */
+    boolean hasContent(String path, long position, ByteBuffer expected) {
+        ByteBuffer actual = ByteBuffer.allocate(expected.remaining());
+        try (DiskFile file = disk.openFile(path)) {
+            file.read(actual, position);
+            return actual.flip().equals(expected);
+        } catch (UncheckedIOException e) {
+            return false;
+        }
     }
 
     void sync() {

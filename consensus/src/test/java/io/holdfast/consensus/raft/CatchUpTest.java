@@ -3,6 +3,8 @@ package io.holdfast.consensus.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.holdfast.consensus.Role;
+import io.holdfast.platform.FileExtent;
+import io.holdfast.platform.simulation.DiskOperation;
 import io.holdfast.platform.simulation.SimulatedNode;
 import java.util.stream.IntStream;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -148,6 +150,101 @@ class CatchUpTest {
 
         node.getDisk().setFull(false);
         node.start();
+
+        cluster.waitForConvergence();
+    }
+
+    @Test
+    void replacesDamagedSnapshotsThatAFollowerKeepsDownloading() {
+        node.kill();
+        cluster.runFor(1000 * MS);
+        cluster.setLoadIntervalNs(0);
+        cluster.runFor(500 * MS);
+        int[] sources =
+                IntStream.range(0, 5).filter(member -> member != follower).toArray();
+        IntStream.of(sources).forEach(member -> cluster.getLog(member).requestSnapshot());
+        cluster.runFor(500 * MS);
+        for (int source : sources) {
+            cluster.getNode(source)
+                    .getDisk()
+                    .corruptByte("state/snapshot-" + cluster.getLog(source).getSnapshotIndex(), 100);
+        }
+        node.start();
+        cluster.runFor(1000 * MS);
+        assertThat(cluster.getLog(follower).getRole()).isEqualTo(Role.RECOVERING);
+
+        IntStream.of(sources).forEach(member -> cluster.getLog(member).requestSnapshot());
+
+        cluster.waitForConvergence();
+    }
+
+    @Test
+    void countsFollowerThatNeedsSnapshotAsUnhealthy() {
+        node.getDisk().getFaults().hangOperations("incoming", DiskOperation.SYNC);
+        node.pause();
+        cluster.runFor(4000 * MS);
+        node.resume();
+        cluster.runFor(1000 * MS);
+
+        assertThat(cluster.getLog(follower).getLastIndex()).isLessThan(cluster.history.getLastIndex() - 1000);
+        assertThat(cluster.getLog(leader).getHealthySet()).isEqualTo(0b11111 & ~(1 << follower));
+    }
+
+    @Test
+    void dropsLogOfHungFollowerBeforeOtherDisksFill() {
+        long capacityBytes = 4 * RaftConfig.Sizes.SMALL.snapshotThresholdBytes();
+        cluster.simulator.getNodes().forEach(member -> member.getDisk().setCapacityBytes(capacityBytes));
+        cluster.setLoadIntervalNs(10 * MS);
+        node.getDisk().getFaults().hangOperations("", DiskOperation.SYNC);
+
+        cluster.runFor(30_000 * MS);
+
+        assertThat(cluster.simulator.getNodes()).allMatch(SimulatedNode::isRunning);
+        node.kill();
+        node.getDisk().getFaults().releaseOperations();
+        node.start();
+        cluster.waitForConvergence();
+    }
+
+    @Test
+    void keepsProgressOfReplayThatEveryRestartInterrupts() {
+        cluster.runFor(1000 * MS);
+        cluster.getLog(follower).requestSnapshot();
+        long previousIndex = cluster.getLog(follower).getSnapshotIndex();
+        cluster.waitUntil("it has a snapshot", () -> cluster.getLog(follower).getSnapshotIndex() > previousIndex);
+        cluster.getStateMachine(follower).isStuck = true;
+        cluster.runFor(200 * MS);
+        cluster.setLoadIntervalNs(0);
+
+        // Each process applies 6 entries a second, and is killed after 19 s.
+        for (int restartCount = 0; restartCount < 4; restartCount++) {
+            node.kill();
+            node.start();
+            HashStateMachine stateMachine = cluster.getStateMachine(follower);
+            stateMachine.maxAppliedIndex = cluster.getLog(follower).getSnapshotIndex();
+            for (int second = 0; second < 19; second++) {
+                stateMachine.maxAppliedIndex += 6;
+                cluster.runFor(1000 * MS);
+            }
+        }
+
+        assertThat(cluster.getLog(follower).getRole()).isEqualTo(Role.FOLLOWER);
+    }
+
+    @Test
+    void replacesHeldFileOfAnotherHistory() {
+        node.kill();
+        cluster.runFor(1000 * MS);
+        cluster.setLoadIntervalNs(0);
+        cluster.runFor(100 * MS);
+        IntStream.range(0, 5)
+                .filter(member -> member != follower)
+                .forEach(member -> cluster.getLog(member).requestSnapshot());
+        cluster.runFor(500 * MS);
+        FileExtent extent =
+                cluster.getLog(leader).leaseSnapshot(0).orElseThrow().extents().getFirst();
+        node.start();
+        cluster.getStateMachine(follower).foreignFile = extent;
 
         cluster.waitForConvergence();
     }

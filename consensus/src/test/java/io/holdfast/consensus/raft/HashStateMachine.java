@@ -35,6 +35,9 @@ final class HashStateMachine implements StateMachine {
     private long hash;
     boolean isStuck;
 
+    /** A download finds this file in the state directory, with the right length and other content. */
+    FileExtent foreignFile;
+
     /** A snapshot that starts while this is set never ends. */
     boolean holdsSnapshot;
 
@@ -121,6 +124,18 @@ final class HashStateMachine implements StateMachine {
                 onLoaded.accept(check);
             });
         });
+    }
+
+    @Override
+    public void prepareDownload(List<FileExtent> snapshot, Consumer<List<FileExtent>> onPrepared) {
+        List<FileExtent> heldFiles =
+                snapshot.stream().filter(extent -> extent.equals(foreignFile)).toList();
+        for (FileExtent extent : heldFiles) {
+            try (DiskFile file = disk.openFile(extent.path())) {
+                file.write(ByteBuffer.allocate((int) extent.length()), 0);
+            }
+        }
+        onPrepared.accept(heldFiles);
     }
 
     @Override

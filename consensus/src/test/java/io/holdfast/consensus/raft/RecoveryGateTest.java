@@ -301,7 +301,7 @@ class RecoveryGateTest {
         assertNoLeader(cluster);
         assertThat(cluster.getLog(4).findWaitReason()).contains("(matcher-0, matcher-1, matcher-2)", "force-recovery");
 
-        IntStream.range(0, 5).forEach(member -> cluster.getLog(member).forceRecovery());
+        IntStream.range(0, 5).forEach(member -> cluster.getLog(member).forceRecovery(0));
 
         cluster.waitForConvergence();
     }
@@ -329,7 +329,7 @@ class RecoveryGateTest {
         startMembers(cluster, 0, 1, 2);
         assertNoLeader(cluster);
 
-        IntStream.range(0, 3).forEach(member -> cluster.getLog(member).forceRecovery());
+        IntStream.range(0, 3).forEach(member -> cluster.getLog(member).forceRecovery(0));
 
         cluster.waitForCommits();
         assertThat(cluster.history.getLastTerm()).isGreaterThan(1000);
@@ -460,6 +460,71 @@ class RecoveryGateTest {
 
         cluster.waitForConvergence();
         assertThat(leader.getTerm()).isEqualTo(term);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {-300, 0, 1, 2, 3, 4, 6, 8, 12})
+    void keepsSurvivingLogWhoseMemberStallsInForcedRecovery(int stallDelayMs) {
+        SimulatedCluster cluster = startWithOneSurvivor();
+        SimulatedNode survivor = cluster.getNode(0);
+        cluster.getLog(0).forceRecovery(0);
+        if (stallDelayMs < 0) {
+            survivor.pause();
+            cluster.runFor(-stallDelayMs * MS);
+        }
+        IntStream.of(1, 2).forEach(member -> cluster.getLog(member).forceRecovery(0));
+        if (stallDelayMs >= 0) {
+            cluster.runFor(stallDelayMs * MS);
+            survivor.pause();
+        }
+        cluster.runFor(5000 * MS);
+        survivor.resume();
+
+        cluster.waitForCommits();
+        cluster.waitForConvergence();
+        assertThat(cluster.simulator.getNodes()).allMatch(SimulatedNode::isRunning);
+    }
+
+    @Test
+    void givesUpSurvivingLogOnlyAtSecondCommand() {
+        SimulatedCluster cluster = startWithOneSurvivor();
+        cluster.getNode(0).powerOff();
+        IntStream.of(1, 2).forEach(member -> cluster.getStateMachine(member).isStuck = true);
+
+        IntStream.of(1, 2).forEach(member -> cluster.getLog(member).forceRecovery(0));
+        cluster.runFor(2000 * MS);
+        assertThat(cluster.getLog(1).getLastIndex()).isZero();
+        assertThat(cluster.getLog(1).findWaitReason()).contains("the log of matcher-0", "force-recovery");
+
+        IntStream.of(1, 2).forEach(member -> cluster.getLog(member).forceRecovery(0));
+        cluster.waitUntil("an entry commits", () -> cluster.getLog(1).getCommitIndex() > 0);
+    }
+
+    @Test
+    void waitsInForcedRecoveryForMemberThatOnlyTheCommandHasReached() {
+        SimulatedCluster cluster = startWithOneSurvivor();
+        cluster.simulator.getNetwork().isolate(cluster.getNode(0));
+        IntStream.of(1, 2).forEach(member -> cluster.getNode(member).kill());
+        startMembers(cluster, 1, 2);
+
+        IntStream.range(0, 3).forEach(member -> cluster.getLog(member).forceRecovery(0b111));
+        assertNoLeader(cluster);
+
+        cluster.simulator.getNetwork().healAll();
+        cluster.waitForConvergence();
+    }
+
+    /** Returns a recovering cluster of three in which only member 0 has a disk, with a snapshot. */
+    private static SimulatedCluster startWithOneSurvivor() {
+        SimulatedCluster cluster = SimulatedCluster.startLoaded(1, 3);
+        cluster.runFor(1000 * MS);
+        cluster.setLoadIntervalNs(0);
+        cluster.runFor(20 * MS);
+        cluster.simulator.getNodes().forEach(SimulatedNode::powerOff);
+        IntStream.of(1, 2).forEach(cluster::wipeDisk);
+        startMembers(cluster, 0, 1, 2);
+        assertNoLeader(cluster);
+        return cluster;
     }
 
     /** Kills the leader while the gateways run, waits for the next one's commits, and returns the killed member. */

@@ -36,6 +36,10 @@ public final class VenueControls {
         }
     }
 
+    public boolean hasSkippedIds() {
+        return state.counters.getSkippedOrderIdCount() > 0;
+    }
+
     public CommandOutcome resumeTrading() {
         setDataLossTimeNs(0);
         return CommandOutcome.OK;

@@ -64,8 +64,9 @@ final class DamagedSlices {
         return slicesWithLostRecord.contains(slice);
     }
 
-    void markLostRecord(long slice) {
-        slicesWithLostRecord.add(slice);
+    /** Returns whether the loss is new. */
+    boolean markLostRecord(long slice) {
+        return slicesWithLostRecord.add(slice);
     }
 
     void removeSlice(long slice, boolean isSparse) {

@@ -2,6 +2,7 @@ package io.holdfast.engine.store;
 
 import io.holdfast.platform.DiskFile;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -46,6 +47,17 @@ final class RecordSet implements RecordHandler {
 
     boolean hasRecord(long locator) {
         return recordsByLocator.containsKey(locator);
+    }
+
+    /** Tells whether a record of {@code other} overlaps a different one of this set. */
+    boolean conflictsWith(RecordSet other) {
+        return other.recordsByLocator.entrySet().stream().anyMatch(record -> {
+            Map.Entry<Long, byte[]> own =
+                    recordsByLocator.lowerEntry(Locator.packLocator(RecordFormat.getEndPosition(record.getKey()), 0));
+            return own != null
+                    && RecordFormat.getEndPosition(own.getKey()) > Locator.getPosition(record.getKey())
+                    && !Arrays.equals(own.getValue(), record.getValue());
+        });
     }
 
     boolean hasRecordAfter(long position) {

@@ -27,8 +27,25 @@ public final class RecordSource {
         this.scanner = new SegmentScanner(disk, config);
     }
 
-    /** Serves a peer's {@link MissingRecord}. {@code onRead} runs after this call. */
-    public void readRecords(ReportStore store, PositionRange range, long reclaimPass, Consumer<Response> onRead) {
+    /**
+     * Serves a peer's {@link MissingRecord}. {@code onRead} runs after this call.
+     *
+     * @param isHistoryForked whether a forced recovery may have given up what the files hold beyond the store's end
+     */
+    public void readRecords(
+            ReportStore store,
+            PositionRange requestedRange,
+            long reclaimPass,
+            boolean isHistoryForked,
+            Consumer<Response> onRead) {
+        long endPosition = isHistoryForked
+                ? Math.min(requestedRange.end(), store.getSegments().getEndPosition())
+                : requestedRange.end();
+        if (endPosition <= requestedRange.start()) {
+            worker.submit(new CallbackTask(() -> {}, () -> onRead.accept(new Response(new byte[0], null))));
+            return;
+        }
+        PositionRange range = new PositionRange(requestedRange.start(), endPosition);
         // A replica that is behind will still compute the record, and one that is ahead may have reclaimed it.
         boolean mustHaveRecord = range.start() < store.getSegments().getEndPosition()
                 && store.getSegments().countFreeingPasses() <= reclaimPass;

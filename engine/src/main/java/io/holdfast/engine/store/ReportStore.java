@@ -4,6 +4,7 @@ import io.holdfast.engine.memory.ChunkAllocator;
 import io.holdfast.engine.memory.PrefetchQueue;
 import io.holdfast.engine.memory.StateMemory;
 import io.holdfast.engine.pipeline.Stage;
+import io.holdfast.platform.CallbackTask;
 import io.holdfast.platform.Disk;
 import io.holdfast.platform.DiskFile;
 import io.holdfast.platform.FileExtent;
@@ -325,12 +326,28 @@ public final class ReportStore {
         String path = SegmentFormat.getPath(range.start() / config.segmentSize());
         Supplier<Boolean> writeSlice = () -> {
             // If the open segment was deleted, later appends must go to the file that replaces it.
-            writer.closeFile();
+            writer.syncAndCloseFile();
             writer.onRangeRewritten(range);
             return patcher.writeBlocks(path, range.start() % config.segmentSize(), blocks);
         };
         writeWorker.submit(new ResultTask<>(writeSlice, onWritten));
         return true;
+    }
+
+    /** Gives a missing or short segment the length under which a snapshot lists it, and changes none of its bytes. */
+    void extendSegment(long segmentIndex, Runnable onExtended) {
+        long length = Math.min(config.segmentSize(), getReadablePosition() - segmentIndex * config.segmentSize());
+        Runnable extendFile = () -> {
+            try (DiskFile file = disk.openFile(SegmentFormat.getPath(segmentIndex))) {
+                if (file.getSize() < length) {
+                    writer.syncAndCloseFile();
+                    file.write(ByteBuffer.allocate(1), length - 1);
+                    file.sync();
+                    disk.syncDirectory(SegmentFormat.DIRECTORY);
+                }
+            }
+        };
+        writeWorker.submit(new CallbackTask(extendFile, onExtended));
     }
 
     private List<FileExtent> getExtents(long endPosition) {

@@ -36,7 +36,6 @@ final class SegmentWriter implements Worker.Task {
     // Only the worker thread uses these.
     private @Nullable DiskFile file;
     private long fileSegmentIndex;
-    private long firstUnsyncedSegmentIndex;
     private long deferredPosition = NO_POSITION;
     private final ByteBuffer deferredBlock =
             ByteBuffer.allocate(DiskFile.BLOCK_SIZE).limit(0);
@@ -47,7 +46,6 @@ final class SegmentWriter implements Worker.Task {
         this.allocator = allocator;
         this.config = config;
         this.tail = tail;
-        this.firstUnsyncedSegmentIndex = tail.getStartPosition() / config.segmentSize();
     }
 
     /** Makes all that the tail holds now durable. One request runs at a time. */
@@ -149,22 +147,29 @@ final class SegmentWriter implements Worker.Task {
         }
     }
 
+    /** Runs on the worker thread. A write error can go unreported to a descriptor that is opened after it. */
+    void syncAndCloseFile() {
+        if (file != null) {
+            file.sync();
+        }
+        closeFile();
+    }
+
     private void syncSegments() {
         if (deferredPosition != NO_POSITION) {
             openSegment(deferredPosition / config.segmentSize())
                     .write(deferredBlock, deferredPosition % config.segmentSize());
             deferredPosition = NO_POSITION;
         }
-        for (long index = firstUnsyncedSegmentIndex; index * config.segmentSize() < taskEndPosition; index++) {
-            openSegment(index).sync();
+        if (file != null) {
+            file.sync();
         }
-        firstUnsyncedSegmentIndex = taskEndPosition / config.segmentSize();
         disk.syncDirectory(SegmentFormat.DIRECTORY);
     }
 
     private DiskFile openSegment(long segmentIndex) {
         if (file == null || fileSegmentIndex != segmentIndex) {
-            closeFile();
+            syncAndCloseFile();
             file = allocator.openFile(disk, SegmentFormat.getPath(segmentIndex));
             fileSegmentIndex = segmentIndex;
         }

@@ -24,6 +24,11 @@ final class SliceRepair {
     private long[] missingLocators = {};
     private int foundLocatorCount;
 
+    /** The records that are still missing before it are lost on every member. */
+    private long searchPosition;
+
+    private boolean hasFetchedRecord;
+
     SliceRepair(ReportStore store, StoreConfig config, long slice, RetainedRecords.Factory scanFactory) {
         SegmentTable segments = store.getSegments();
         long segmentStart = slice - slice % config.segmentSize();
@@ -71,20 +76,36 @@ final class SliceRepair {
                     : Arrays.binarySearch(missingLocators, locator) >= 0
                             || (Locator.getPosition(locator) >= denseRange.start()
                                     && Arrays.binarySearch(purgedLocators, locator) < 0)) {
+                hasFetchedRecord |= !records.hasRecord(locator);
                 records.onRecord(locator, buffer, offset);
             }
         });
     }
 
+    /** Continues after {@code lostRange}, of which every peer has supplied all that it has. */
+    void skipRange(PositionRange lostRange) {
+        searchPosition = lostRange.end();
+    }
+
+    boolean hasLostRecord() {
+        return searchPosition > 0;
+    }
+
+    boolean hasFetchedRecord() {
+        return hasFetchedRecord;
+    }
+
     @Nullable
     MissingRecord findMissingRecord() {
-        while (foundLocatorCount < missingLocators.length && records.hasRecord(missingLocators[foundLocatorCount])) {
+        while (foundLocatorCount < missingLocators.length
+                && (records.hasRecord(missingLocators[foundLocatorCount])
+                        || Locator.getPosition(missingLocators[foundLocatorCount]) < searchPosition)) {
             foundLocatorCount++;
         }
         if (foundLocatorCount < missingLocators.length) {
             return describeRecord(Locator.getPosition(missingLocators[foundLocatorCount]));
         }
-        long gapPosition = denseRange.start();
+        long gapPosition = Math.max(denseRange.start(), searchPosition);
         for (long previousPosition = -1; previousPosition < gapPosition; ) {
             previousPosition = gapPosition;
             gapPosition = PurgedRecords.skipRecords(purgedLocators, records.findGap(gapPosition));

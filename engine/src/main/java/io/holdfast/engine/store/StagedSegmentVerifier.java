@@ -5,6 +5,7 @@ import io.holdfast.platform.FileExtent;
 import java.io.IOException;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 
 /** Makes sure that a segment from a peer can replace the local one without the loss of an intact record. It blocks. */
 public final class StagedSegmentVerifier {
@@ -35,15 +36,17 @@ public final class StagedSegmentVerifier {
         if (!SegmentFormat.isCompacted(extent.path()) && !localIndexes.contains(segmentStart / config.segmentSize())) {
             return;
         }
-        for (long offset = 0; offset < extent.length(); offset += config.writeSize()) {
-            if (scanner.isSliceIntact(extent, stagedPath, offset)) {
-                continue;
-            }
-            if (SegmentFormat.isCompacted(extent.path())) {
-                throw new IOException(extent.path() + " is damaged");
-            }
-            long endOffset = Math.min(offset + config.writeSize(), extent.length());
-            PositionRange range = new PositionRange(segmentStart + offset, segmentStart + endOffset);
+        long[] damagedOffsets = streamSliceOffsets(extent)
+                .filter(offset -> !scanner.isSliceIntact(extent, stagedPath, offset))
+                .toArray();
+        if (damagedOffsets.length > 0 && SegmentFormat.isCompacted(extent.path())) {
+            throw new IOException(extent.path() + " is damaged");
+        }
+        if (damagedOffsets.length == 0 || hasOtherHistory(extent, stagedPath)) {
+            return;
+        }
+        for (long offset : damagedOffsets) {
+            PositionRange range = getSliceRange(extent, offset);
             RecordSet records = new RecordSet();
             long failureCount = scanner.getReadFailureCount();
             scanner.readRecords(stagedPath, range, records);
@@ -54,5 +57,26 @@ public final class StagedSegmentVerifier {
                 throw new IOException(stagedPath + " is unreadable at offset " + offset);
             }
         }
+    }
+
+    /** Tells whether some local records are those of a history that a forced recovery has given up. */
+    private boolean hasOtherHistory(FileExtent extent, String stagedPath) {
+        return streamSliceOffsets(extent).anyMatch(offset -> {
+            RecordSet stagedRecords = new RecordSet();
+            RecordSet localRecords = new RecordSet();
+            scanner.readRecords(stagedPath, getSliceRange(extent, offset), stagedRecords);
+            scanner.readLocalRecords(getSliceRange(extent, offset), localRecords);
+            return stagedRecords.conflictsWith(localRecords);
+        });
+    }
+
+    private LongStream streamSliceOffsets(FileExtent extent) {
+        return LongStream.iterate(0, offset -> offset < extent.length(), offset -> offset + config.writeSize());
+    }
+
+    private PositionRange getSliceRange(FileExtent extent, long offset) {
+        long segmentStart = SegmentFormat.parseSegmentIndex(extent.path()) * config.segmentSize();
+        return new PositionRange(
+                segmentStart + offset, segmentStart + Math.min(offset + config.writeSize(), extent.length()));
     }
 }

@@ -18,7 +18,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Repairs a store's damaged slices, one at a time. It collects the intact local records, lets its caller fetch the others,
- * and writes the slice only once it has every needed one.
+ * and writes the slice only once it has every needed one that is not lost.
  */
 public final class StoreRepairer {
     private static final Logger LOG = LoggerFactory.getLogger(StoreRepairer.class);
@@ -86,10 +86,31 @@ public final class StoreRepairer {
         }
     }
 
-    /** Notes that no matcher has the missing record, so its day is archived without it. */
-    public void markRecordLost() {
-        if (target != null && repair != null) {
-            target.store.damagedSlices.markLostRecord(repair.slice);
+    /** Continues without the missing record, which no matcher has. The slice stays damaged, and is archived without it. */
+    public void skipLostRecord() {
+        if (target != null && repair != null && missingRecord != null) {
+            repair.skipRange(missingRecord.range());
+            fetchOrWrite(target.store, repair);
+        }
+    }
+
+    /** Like {@link #postponeRepair}, but first gives the file its full length, so that a peer can download the snapshot. */
+    public void extendFileAndPostpone() {
+        SliceRepair current = repair;
+        if (target == null || current == null) {
+            return;
+        }
+        Runnable postpone = () -> {
+            if (current.equals(repair)) {
+                postponeRepair(environment.getClock().getNanoTime());
+            }
+        };
+        missingRecord = null;
+        phase = Phase.WRITING;
+        if (current.compactedFile == null && !current.records.hasReadFailure()) {
+            target.store.extendSegment(current.slice / config.segmentSize(), postpone);
+        } else {
+            postpone.run();
         }
     }
 
@@ -132,13 +153,21 @@ public final class StoreRepairer {
 
     private void fetchOrWrite(ReportStore store, SliceRepair current) {
         missingRecord = current.findMissingRecord();
-        store.damagedSlices.setWaitingForPeers(current.slice, missingRecord != null);
+        store.damagedSlices.setWaitingForPeers(current.slice, missingRecord != null || current.hasLostRecord());
         phase = missingRecord == null ? Phase.WRITING : Phase.FETCHING;
         if (missingRecord != null) {
             return;
         }
         Consumer<Boolean> onWritten = isReadable -> finishRepair(store, current, isReadable);
         FileExtent compactedFile = current.compactedFile;
+        if (current.hasLostRecord()) {
+            // A peer accepts a compacted file only without damage, so that is written once in any case.
+            boolean isFirstLoss = store.damagedSlices.markLostRecord(current.slice);
+            if (!current.hasFetchedRecord() && !(isFirstLoss && compactedFile != null)) {
+                extendFileAndPostpone();
+                return;
+            }
+        }
         if (compactedFile != null) {
             compactionWorker.submit(new ResultTask<>(() -> replaceFile(compactedFile, current.records), onWritten));
         } else if (!store.tryRewriteSlice(current.range, current.records, patcher, onWritten)) {
@@ -156,7 +185,7 @@ public final class StoreRepairer {
                     store.describePosition(finished.slice));
         }
         hasReadBackFailed = !isReadable;
-        if (hasReadBackFailed) {
+        if (hasReadBackFailed || finished.hasLostRecord()) {
             postponeRepair(environment.getClock().getNanoTime());
         } else {
             store.damagedSlices.removeSlice(finished.slice, finished.isSparse());

@@ -40,6 +40,7 @@ public final class EngineProxy implements StateMachine {
 
     private @Nullable Listener listener;
     private Role role = Role.RECOVERING;
+    private long minRecoveryTimeNs;
     private long sentCount;
     private long sentBytes;
     private long finishedCount;
@@ -132,7 +133,14 @@ public final class EngineProxy implements StateMachine {
 
     @Override
     public DirectBuffer createDataLossEntry(long lastTimestampNs) {
-        return DataLossEntry.encodeEntry(lastTimestampNs, environment.getClock().getEpochNanos());
+        return DataLossEntry.encodeEntry(
+                lastTimestampNs,
+                Math.max(minRecoveryTimeNs, environment.getClock().getEpochNanos()));
+    }
+
+    /** Keeps a clock that is behind from deriving IDs that an earlier forced recovery has issued. */
+    public void setMinRecoveryTimeNs(long timeNs) {
+        minRecoveryTimeNs = timeNs;
     }
 
     @Override

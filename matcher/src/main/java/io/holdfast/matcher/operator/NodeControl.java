@@ -60,12 +60,16 @@ public final class NodeControl {
         return CommandOutcome.OK;
     }
 
-    CommandOutcome forceRecovery() {
+    /** Both arguments are negative for the command of an earlier release. */
+    CommandOutcome forceRecovery(int reachedMatcherSet, long operatorTimeNs) {
         if (replica.getRole() != Role.RECOVERING) {
             return CommandOutcome.CONFLICT;
         }
         LOG.warn("an operator opens the recovery gate");
-        log.executeCommand(ReplicatedLog::forceRecovery);
+        log.executeCommand(replicatedLog -> {
+            log.getEngineProxy().setMinRecoveryTimeNs(operatorTimeNs);
+            replicatedLog.forceRecovery(Math.max(0, reachedMatcherSet));
+        });
         return CommandOutcome.OK;
     }
 

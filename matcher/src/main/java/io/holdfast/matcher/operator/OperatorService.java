@@ -232,7 +232,7 @@ public final class OperatorService implements LinkHandler {
                 OperatorReplies.sendResult(
                         link,
                         forceRecovery.wrapAndApplyHeader(buffer, offset, header).commandId(),
-                        control.forceRecovery());
+                        control.forceRecovery(forceRecovery.reachedMatcherSet(), forceRecovery.operatorTimeNs()));
             case TakeSnapshotDecoder.TEMPLATE_ID ->
                 OperatorReplies.sendResult(
                         link,

@@ -9,6 +9,7 @@ import io.holdfast.platform.NodeId;
 import io.holdfast.platform.link.Link;
 import io.holdfast.platform.link.LinkHandler;
 import io.holdfast.platform.link.MalformedMessageException;
+import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.FetchRecordsDecoder;
 import io.holdfast.protocol.sbe.FetchRecordsEncoder;
@@ -131,6 +132,12 @@ public final class RecordExchange implements LinkHandler {
         }
         boolean isResponseExpected = false;
         for (Peer peer : connectedPeers.values()) {
+            // A stalled engine drops messages. An earlier release closes the link at a repeated request.
+            if (peer.pendingRound != null
+                    && nowNs - peer.pendingRound.deadlineNs >= ROUND_TIMEOUT_NS
+                    && peer.link.getPeerMaxVersion() >= ClusterVersion.V4) {
+                peer.pendingRound = null;
+            }
             if (peer.pendingRound == null && !round.askedMembers.get(peer.index)) {
                 sendRequest(peer, round);
             }
@@ -147,6 +154,7 @@ public final class RecordExchange implements LinkHandler {
                 .position(current.missing.range().start())
                 .endPosition(current.missing.range().end())
                 .reclaimPass(current.missing.reclaimPass())
+                .isHistoryForked(Messages.toFlag(engine.getVenue().hasRecordedDataLoss()))
                 .limit();
         if (peer.link.offer(output, 0, length)) {
             peer.pendingRound = current;
@@ -157,9 +165,11 @@ public final class RecordExchange implements LinkHandler {
     private void applyResponse(Peer peer, StoredRecordsDecoder response) {
         Round answered = peer.pendingRound;
         if (answered == null || answered.missing.range().start() != response.position()) {
-            throw new MalformedMessageException("StoredRecords answers no request: position=" + response.position());
+            // The second answer to a repeated request.
+            return;
         }
         peer.pendingRound = null;
+        answered.answerCount++;
         answered.membersWithoutCopy.set(peer.index, response.isFinal() == Flag.TRUE);
         byte[] records = new byte[response.recordsLength()];
         response.getRecords(records, 0, records.length);
@@ -173,9 +183,13 @@ public final class RecordExchange implements LinkHandler {
                 .filter(member -> !ended.membersWithoutCopy.get(member.index()))
                 .toList();
         if (awaitedMembers.isEmpty() && !stopsOnLoss) {
-            repairer.markRecordLost();
+            repairer.skipLostRecord();
+        } else if (!awaitedMembers.isEmpty() && ended.answerCount >= members.size() / 2) {
+            // An awaited member may need this one's snapshot before it can tell.
+            repairer.extendFileAndPostpone();
+        } else {
+            repairer.postponeRepair(nowNs);
         }
-        repairer.postponeRepair(nowNs);
         String reason = awaitedMembers.isEmpty()
                 ? describeLoss(ended.missing.description())
                 : "the repair of " + ended.missing.description() + " waits for an intact copy from " + awaitedMembers;
@@ -200,11 +214,14 @@ public final class RecordExchange implements LinkHandler {
 
     private void serveRequest(Peer peer, FetchRecordsDecoder request) {
         PositionRange range = new PositionRange(request.position(), request.endPosition());
-        if (peer.isBeingServed || !MissingRecord.isValidRange(range)) {
-            throw new MalformedMessageException("FetchRecords is unexpected or has an invalid range: " + range);
+        if (!MissingRecord.isValidRange(range)) {
+            throw new MalformedMessageException("FetchRecords has an invalid range: " + range);
+        }
+        if (peer.isBeingServed) {
+            return;
         }
         peer.isBeingServed = true;
-        engine.readRecords(range, request.reclaimPass(), response -> {
+        engine.readRecords(range, request.reclaimPass(), request.isHistoryForked() == Flag.TRUE, response -> {
             peer.isBeingServed = false;
             servedLosses.put(peer.index, new ServedLoss(range.start(), response.loss()));
             int length = new StoredRecordsEncoder()
@@ -246,6 +263,7 @@ public final class RecordExchange implements LinkHandler {
         final long deadlineNs;
         final BitSet askedMembers = new BitSet();
         final BitSet membersWithoutCopy = new BitSet();
+        int answerCount;
 
         Round(MissingRecord missing, long deadlineNs) {
             this.missing = missing;

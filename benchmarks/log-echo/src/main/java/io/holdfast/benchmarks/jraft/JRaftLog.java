@@ -175,7 +175,7 @@ public final class JRaftLog implements ReplicatedLog {
     }
 
     @Override
-    public void forceRecovery() {
+    public void forceRecovery(int reachedSet) {
         throw new UnsupportedOperationException("JRaftLog has no recovery gate");
     }
 
