@@ -8,7 +8,10 @@ public interface Connection {
     /** Returns the byte count read, 0 if none is available, or -1 at end of stream or on an error. */
     int read(MutableDirectBuffer buffer, int offset, int length);
 
-    /** Returns the byte count accepted, or -1 on an error. A short write causes one later {@code onWritable}. */
+    /**
+     * Returns the byte count accepted, or -1 on an error. A short write causes one later {@code onWritable}, and the next
+     * write must start with the first byte that was not accepted. After a full write, the kernel has every byte.
+     */
     int write(DirectBuffer buffer, int offset, int length);
 
     /** Turns the level-triggered {@code onReadable} calls on or off. They start on. */

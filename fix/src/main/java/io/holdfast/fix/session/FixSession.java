@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 public final class FixSession {
     private static final long LOGOUT_REPLY_TIMEOUT_NS = 1_000_000_000L;
 
+    /** After this long without input, a resend that has filled its gap will not bring the messages dropped behind it. */
+    private static final long RESEND_IDLE_TIMEOUT_NS = 250_000_000L;
+
     private final SessionHost host;
     private final SessionIdentity identity;
     private final SessionRules rules;
@@ -38,6 +41,7 @@ public final class FixSession {
     private long logoutAnswerableNs;
 
     private long maxLogoutWaitNs = LOGOUT_REPLY_TIMEOUT_NS;
+    private long lastInputNs;
     private long nowNs;
 
     private enum State {
@@ -120,6 +124,7 @@ public final class FixSession {
     /** Handles {@code message}, parsed from the {@code length} bytes at {@code offset} of its buffer. */
     public void onMessage(FixMessage message, int offset, int length, long nowNs, long epochNs) {
         this.nowNs = nowNs;
+        lastInputNs = nowNs;
         timer.onReceived(nowNs);
         if (state == State.AWAITING_LOGOUT) {
             onMessageAfterLogout(message, epochNs);
@@ -224,6 +229,10 @@ public final class FixSession {
         }
         if (resendRequest.isRetryDue(nextSeqNum, nowNs, isSuspended)) {
             sendResendRequest();
+        } else if (nextSeqNum <= inbound.getHighestEarlySeqNum()
+                && !inputSuspended
+                && nowNs - lastInputNs >= RESEND_IDLE_TIMEOUT_NS) {
+            requestResend(inbound.getHighestEarlySeqNum() + 1);
         }
         return true;
     }
@@ -310,7 +319,11 @@ public final class FixSession {
     private void onResetLogon(LogonRequest request) {
         if (request.problem() != null) {
             logOut(request.problem(), DisconnectReason.INVALID_LOGON);
-        } else {
+            return;
+        }
+        // No resend can fill a gap any more, so the requests behind it count as gap-filled.
+        skipTo(Math.max(inbound.getNextSeqNum(), inbound.getHighestEarlySeqNum() + 1));
+        if (state == State.ACTIVE) {
             resetLogon = request;
             state = State.ENDING;
         }
@@ -364,6 +377,12 @@ public final class FixSession {
     }
 
     private void processMessage(FixMessage message) {
+        if (message.getMsgType() == MsgTypes.SEQUENCE_RESET
+                && message.getLong(Tags.NEW_SEQ_NO) == inbound.getNextSeqNum()) {
+            // The gap fill says that its own number is still to come, and QuickFIX/J gives that to its next request.
+            messages.sendReject(message, VALUE_IS_INCORRECT, Tags.NEW_SEQ_NO);
+            return;
+        }
         inbound.advanceTo(inbound.getNextSeqNum() + 1);
         if (!validateMessage(message) || (message.getFlag(Tags.POSS_DUP_FLAG) && !checkOrigSendingTime(message))) {
             return;

@@ -22,6 +22,7 @@ final class InboundSequence {
     private int queuedBytes;
     private long nextSeqNum;
     private long requestedThrough;
+    private long highestEarlySeqNum;
     private long progressSeqNum;
     private long progressNs;
 
@@ -84,7 +85,13 @@ final class InboundSequence {
         }
     }
 
+    /** Returns the highest number that has arrived ahead of a gap, whether its message was kept or dropped. */
+    long getHighestEarlySeqNum() {
+        return highestEarlySeqNum;
+    }
+
     private boolean tryReserveEntry(long seqNum, int length) {
+        highestEarlySeqNum = Math.max(highestEarlySeqNum, seqNum);
         if (queuedBytes >= MAX_QUEUED_BYTES
                 || queued.containsKey(seqNum)
                 || !budget.tryReserveBytes(length + QUEUE_ENTRY_OVERHEAD)) {

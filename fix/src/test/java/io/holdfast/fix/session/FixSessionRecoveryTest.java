@@ -157,6 +157,34 @@ class FixSessionRecoveryTest {
                 .expectOutput("stale request 11", "stale request 13", "request 14");
     }
 
+    @Test
+    void leavesTheNumberOfAnEmptyGapFillToTheNextMessage() {
+        Transcript.startLoggedOn()
+                .receiveGapFill(2, 2)
+                .expectOutput("35=3|34=2|45=2|371=36|372=4|373=5|58=Value is incorrect (out of range) for this tag|")
+                .receiveOrder(2, "")
+                .expectOutput("request 2");
+    }
+
+    @Test
+    void asksForMessagesThatItDroppedBehindAGapWithoutFurtherInput() {
+        Transcript transcript = logOnWithGap();
+        for (int seqNum = 11; seqNum < 3000; seqNum++) {
+            transcript.receiveOrder(seqNum, "");
+        }
+        int keptCount = transcript.receiveGapFill(2, 10).takeOutput().size();
+
+        transcript.advanceClockMs(1000).expectOutput("35=2|34=22|7=" + (11 + keptCount) + "|16=0|");
+    }
+
+    @Test
+    void passesRequestsBehindAGapAsStaleBeforeAReset() {
+        logOnWithGap()
+                .receiveOrder(11, "")
+                .receiveMessage("35=A|34=1|98=0|108=30|141=Y|")
+                .expectOutput("stale request 11", "restart reset=true");
+    }
+
     /** The venue expects 2 and the broker logs on at 10. */
     private static Transcript logOnWithGap() {
         return new Transcript(2, 20)

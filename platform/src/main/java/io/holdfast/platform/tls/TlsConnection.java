@@ -36,6 +36,13 @@ final class TlsConnection implements Connection, ConnectionHandler {
     private @Nullable String handshakeFailure;
     private boolean isReadEnabled = true;
     private boolean isWriteBlocked;
+
+    /**
+     * The caller's next byte is already encrypted. It counts as accepted only once the kernel has its whole record,
+     * because accepted output must survive a crash of this process.
+     */
+    private boolean isLastByteWithheld;
+
     private boolean isDispatching;
     private boolean isNotificationPending;
     private long readByteCount;
@@ -79,10 +86,18 @@ final class TlsConnection implements Connection, ConnectionHandler {
             // The socket may accept bytes long before it is reported as writable.
             flushOutput();
         }
+        if (isLastByteWithheld && length > 0 && !codec.hasOutput()) {
+            isLastByteWithheld = false;
+            acceptedBytes++;
+        }
         try {
             while (state == State.ESTABLISHED && acceptedBytes < length && !codec.hasOutput()) {
                 acceptedBytes += codec.encrypt(buffer, offset + acceptedBytes, length - acceptedBytes);
                 flushOutput();
+                if (acceptedBytes > 0 && codec.hasOutput()) {
+                    isLastByteWithheld = true;
+                    acceptedBytes--;
+                }
             }
         } catch (SSLException e) {
             setState(State.FAILED);
@@ -109,6 +124,7 @@ final class TlsConnection implements Connection, ConnectionHandler {
         DetachedConnection detachedSocket = getSocket().detach();
         return (target, acceptor) -> {
             TlsConnection successor = ((TlsNetwork) target).adoptSocket(detachedSocket, codec);
+            successor.isLastByteWithheld = isLastByteWithheld;
             successor.setState(detachedState);
             successor.flushOutput();
             successor.setHandler(acceptor.apply(successor));

@@ -73,6 +73,31 @@ final class TlsNetworkTest {
                 .isEqualTo(PAYLOAD_BYTES);
     }
 
+    @Test
+    void completesAWriteOnlyOnceTheSocketHasItsWholeRecord() {
+        Simulator simulator = createSimulator(100, 0);
+        SSLContext context = TestCertificates.createTrustedContext("TLSv1.3");
+        ScriptedPeer server = new ScriptedPeer();
+        List<Connection> connections = new ArrayList<>();
+        ScriptedPeer client = new ScriptedPeer();
+        startNode(simulator, "server", context, network -> network.listen(ADDRESS, server::attachConnection));
+        startNode(simulator, "client", context, network -> {
+            connections.add(network.connect(ADDRESS, client));
+            client.attachConnection(connections.getFirst());
+        });
+        simulator.runFor(TIMEOUT_NS);
+        UnsafeBuffer payload = new UnsafeBuffer(new byte[1000]);
+
+        int byteCount = connections.getFirst().write(payload, 0, payload.capacity());
+
+        assertThat(byteCount).isLessThan(payload.capacity());
+        simulator.runFor(TIMEOUT_NS);
+        int restLength = payload.capacity() - byteCount;
+        assertThat(connections.getFirst().write(payload, byteCount, restLength)).isEqualTo(restLength);
+        simulator.runFor(TIMEOUT_NS);
+        assertThat(server.getReceivedBytes()).isEqualTo(payload.byteArray());
+    }
+
     private static Simulator createSimulator(int socketBufferBytes, double shortTransferProbability) {
         Options base = Options.DEFAULT;
         return new Simulator(
