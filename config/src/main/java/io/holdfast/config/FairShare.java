@@ -5,6 +5,9 @@ public final class FairShare {
     /** From here on every firm is restricted. */
     public static final double EXHAUSTED_FRACTION = 0.95;
 
+    /** From here on the refused cancels and replaces of a restricted firm are stored only within its reserve. */
+    public static final double CRITICAL_FRACTION = 0.85;
+
     /** From here on every firm above its equal share is restricted. */
     private static final double FULL_FRACTION = 0.9;
 

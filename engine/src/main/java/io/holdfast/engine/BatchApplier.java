@@ -16,6 +16,7 @@ import io.holdfast.protocol.sbe.JournalMarkDecoder;
 import io.holdfast.protocol.sbe.LogonDecoder;
 import io.holdfast.protocol.sbe.MessageHeaderDecoder;
 import io.holdfast.protocol.sbe.NoOperationDecoder;
+import io.holdfast.protocol.sbe.OrderRateStateDecoder;
 import io.holdfast.protocol.sbe.OrderRequestDecoder;
 import io.holdfast.protocol.sbe.RequestBatchDecoder;
 import io.holdfast.protocol.sbe.ResolveLogonDecoder;
@@ -175,6 +176,8 @@ final class BatchApplier {
                     state.failoverDelays.addDelay(buffer, offset);
                 }
             }
+            case OrderRateStateDecoder.TEMPLATE_ID ->
+                state.orderRates.storeState(new OrderRateStateDecoder().wrapAndApplyHeader(buffer, offset, header));
             case NoOperationDecoder.TEMPLATE_ID -> {}
             default -> state.venue.recordMalformedMessage();
         }

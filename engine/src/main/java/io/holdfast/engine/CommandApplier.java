@@ -19,6 +19,7 @@ import io.holdfast.protocol.sbe.MessageHeaderDecoder;
 import io.holdfast.protocol.sbe.OperatorCommandDecoder;
 import io.holdfast.protocol.sbe.PurgeFirmReportsDecoder;
 import io.holdfast.protocol.sbe.RecordDataLossDecoder;
+import io.holdfast.protocol.sbe.RefuseStatusJobsDecoder;
 import io.holdfast.protocol.sbe.RegisterClientDecoder;
 import io.holdfast.protocol.sbe.RemoveArchivedDaysDecoder;
 import io.holdfast.protocol.sbe.ResumeTradingDecoder;
@@ -83,6 +84,10 @@ final class CommandApplier {
                 applyClientLoss(new ClientLostDecoder().wrapAndApplyHeader(buffer, offset, header));
             case SetStorageQuotaDecoder.TEMPLATE_ID ->
                 setStorageQuota(new SetStorageQuotaDecoder().wrapAndApplyHeader(buffer, offset, header));
+            case RefuseStatusJobsDecoder.TEMPLATE_ID ->
+                state.matching.refuseStatusJobs(new RefuseStatusJobsDecoder()
+                        .wrapAndApplyHeader(buffer, offset, header)
+                        .sessionId());
             case RecordDataLossDecoder.TEMPLATE_ID -> {
                 DataLossRecovery.recordLoss(
                         state, new RecordDataLossDecoder().wrapAndApplyHeader(buffer, offset, header), timestampNs);

@@ -57,6 +57,9 @@ final class DefinitionApplier {
         int knownId = state.directory.findSessionId(senderCompId);
         boolean isNew = knownId == SessionDirectory.NOT_FOUND;
         if (isNew || !state.directory.hasFingerprint(knownId, session.fileFingerprint())) {
+            if (!isNew) {
+                state.dropCopyScopes.prepareRedefinition(knownId, session);
+            }
             int sessionId = state.directory.defineSession(senderCompId, session.firm(), buffer, offset, length);
             if (isNew) {
                 state.numbering.initializeSession(sessionId);

@@ -129,6 +129,6 @@ final class DefinitionChecker {
         }
         return changesIdentity && state.sessions.isLoggedOn(sessionId)
                 ? DefinitionConflict.IDENTITY_WHILE_LOGGED_ON
-                : DefinitionConflict.NONE;
+                : state.dropCopyScopes.findConflict(sessionId, session, firm);
     }
 }

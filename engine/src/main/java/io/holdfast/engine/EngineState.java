@@ -6,9 +6,11 @@ import io.holdfast.engine.matching.MatchingEngine;
 import io.holdfast.engine.memory.StateMemory;
 import io.holdfast.engine.pipeline.PipelineConfig;
 import io.holdfast.engine.session.DayReclaimer;
+import io.holdfast.engine.session.DropCopyScopes;
 import io.holdfast.engine.session.HeldRequestTable;
 import io.holdfast.engine.session.LogonApplier;
 import io.holdfast.engine.session.MovingSessions;
+import io.holdfast.engine.session.OrderRateStates;
 import io.holdfast.engine.session.ReportPurger;
 import io.holdfast.engine.session.ReportStreams;
 import io.holdfast.engine.session.RunRecorder;
@@ -42,6 +44,8 @@ final class EngineState {
     final LogonApplier logons;
     final DayReclaimer reclaimer;
     final ReportPurger purger;
+    final DropCopyScopes dropCopyScopes;
+    final OrderRateStates orderRates;
     final ArchivedSessions archivedSessions;
     final ClosedDays closedDays;
     final FailoverDelays failoverDelays;
@@ -91,6 +95,8 @@ final class EngineState {
         this.logons = new LogonApplier(directory, sessions, numbering, movingSessions, listener);
         this.purger = new ReportPurger(memory, directory, sessions, streams, store.getSegments());
         store.setPurgedRecords(purger);
+        this.dropCopyScopes = new DropCopyScopes(memory, directory, sessions, streams);
+        this.orderRates = new OrderRateStates(memory, directory);
         this.reclaimer = new DayReclaimer(memory, directory, sessions, streams, runs, store.getSegments());
         this.archivedSessions = new ArchivedSessions(memory, directory);
         this.closedDays = new ClosedDays(

@@ -23,9 +23,11 @@ import io.holdfast.protocol.sbe.LogonDecoder;
 import io.holdfast.protocol.sbe.MessageHeaderDecoder;
 import io.holdfast.protocol.sbe.NoOperationDecoder;
 import io.holdfast.protocol.sbe.OperatorCommandDecoder;
+import io.holdfast.protocol.sbe.OrderRateStateDecoder;
 import io.holdfast.protocol.sbe.OrderRequestDecoder;
 import io.holdfast.protocol.sbe.PurgeFirmReportsDecoder;
 import io.holdfast.protocol.sbe.RecordDataLossDecoder;
+import io.holdfast.protocol.sbe.RefuseStatusJobsDecoder;
 import io.holdfast.protocol.sbe.RegisterClientDecoder;
 import io.holdfast.protocol.sbe.RemoveArchivedDaysDecoder;
 import io.holdfast.protocol.sbe.RequestBatchDecoder;
@@ -68,6 +70,7 @@ public final class MessageValidator {
                 ResolveLogonDecoder.class,
                 SequenceRecordDecoder.class,
                 JournalMarkDecoder.class,
+                OrderRateStateDecoder.class,
                 NoOperationDecoder.class,
                 FailoverDelayDecoder.class,
                 HeldRequestDecoder.class);
@@ -77,6 +80,7 @@ public final class MessageValidator {
                 RegisterClientDecoder.class,
                 ClientLostDecoder.class,
                 TickDecoder.class,
+                RefuseStatusJobsDecoder.class,
                 OperatorCommandDecoder.class,
                 VerifyChecksumDecoder.class,
                 AdvanceArchiveDecoder.class,

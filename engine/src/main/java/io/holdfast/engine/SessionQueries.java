@@ -80,6 +80,16 @@ public final class SessionQueries {
                 + LOCAL_MESSAGE_BYTES * getState().runs.countRuns(sessionId);
     }
 
+    /** Tells whether a mass status or SecurityList request of the session is queued or being answered. */
+    public boolean hasStatusJobs(int sessionId) {
+        return getState().matching.hasStatusJobs(sessionId);
+    }
+
+    /** Returns the emptyTimeNs of the session's last OrderRateState, or 0. */
+    public long getOrderRateEmptyTimeNs(int sessionId) {
+        return getState().orderRates.getEmptyTimeNs(sessionId);
+    }
+
     public int getSessionCount() {
         return getState().directory.getSessionCount();
     }

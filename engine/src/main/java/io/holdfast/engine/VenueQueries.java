@@ -93,6 +93,11 @@ public final class VenueQueries {
         return getState().matching.getStorageQuota();
     }
 
+    /** Returns the disk space that purged reports take until their segments are compacted. */
+    public long getPurgedStoreBytes() {
+        return getState().store.getPurgedBytes();
+    }
+
     /** Returns the expected length of a snapshot image of the present state. */
     public long estimateImageBytes() {
         EngineState state = getState();

@@ -4,9 +4,13 @@ import static io.holdfast.engine.EngineFixture.PRIMARY;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.holdfast.protocol.ClusterVersion;
+import io.holdfast.protocol.sbe.CommandOutcome;
 import io.holdfast.protocol.sbe.Flag;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DropCopyTest {
     @Test
@@ -63,6 +67,81 @@ class DropCopyTest {
                         .toList());
         assertThat(copy.resendAll()).containsExactly("1=1", "2=2", "3=3");
         assertThat(fixture.engine.getVenue().getCounters().storeBytes()).isLessThanOrEqualTo(storeBytes * 3 / 2);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"FALSE, G, FALSE, CONFLICT", "TRUE, F, FALSE, CONFLICT", "FALSE, G, TRUE, OK", "TRUE, G, TRUE, OK"})
+    void keepsItsCopiesWithinItsScope(
+            Flag wasVenueWide, String newFirm, Flag isVenueWide, CommandOutcome expectedOutcome) {
+        EngineFixture fixture = new EngineFixture(1);
+        TestSession trader = fixture.addSession("F");
+        TestSession copy = fixture.addSession(
+                "F", definition -> definition.dropCopy(Flag.TRUE).venueWide(wasVenueWide));
+        trader.logOn(PRIMARY);
+        trader.sendOrders(1);
+
+        assertThat(fixture.applyOperatorCommand(TestMessages.encodeSession(
+                        "S1",
+                        newFirm,
+                        definition -> definition.dropCopy(Flag.TRUE).venueWide(isVenueWide))))
+                .isEqualTo(expectedOutcome);
+        assertThat(copy.readStoredReports()).isEqualTo(trader.getReports());
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void discardsItsCopiesWhenItIsRetired(boolean isReset) {
+        EngineFixture fixture = new EngineFixture(1);
+        TestSession trader = fixture.addSession("F");
+        TestSession copy = fixture.addSession("F", definition -> definition.dropCopy(Flag.TRUE));
+        trader.logOn(PRIMARY);
+        copy.logOn(PRIMARY);
+        trader.sendOrders(3);
+        byte[] tradingSession = TestMessages.encodeSession("S1", "G", _ -> {});
+        assertThat(fixture.applyOperatorCommand(tradingSession)).isEqualTo(CommandOutcome.CONFLICT);
+
+        copy.close(2, 1);
+        assertThat(fixture.applyOperatorCommand(tradingSession)).isEqualTo(CommandOutcome.OK);
+        assertThat(fixture.restoreSnapshot(fixture.takeSnapshot())).isTrue();
+
+        assertThat(fixture.engine.getReports().getFirstReportIndex(copy.sessionId))
+                .isEqualTo(4);
+        assertThat(copy.logOn(PRIMARY, isReset).replyReportIndex()).isEqualTo(3);
+        assertThat(copy.resendAll()).isEmpty();
+        copy.sendOrders(1);
+        assertThat(copy.readStoredReports()).containsExactly(copy.getReports().getLast());
+        assertThat(trader.readStoredReports()).hasSize(3);
+    }
+
+    @Test
+    void discardsNoUndeliveredReportOfItsOwnOrders() {
+        EngineFixture fixture = new EngineFixture(1);
+        TestSession trader = fixture.addSession("F");
+        TestSession formerTrader = fixture.addSession("F");
+        trader.logOn(PRIMARY);
+        formerTrader.logOn(PRIMARY);
+        formerTrader.sendOrders(1);
+        formerTrader.close(1, 1);
+        trader.sendOrders(1, TestSession.SELL, 1);
+        assertThat(fixture.applyOperatorCommand(encodeDropCopy(Flag.TRUE))).isEqualTo(CommandOutcome.OK);
+        trader.sendOrders(1);
+
+        assertThat(fixture.applyOperatorCommand(TestMessages.encodeSession("S1", "F", _ -> {})))
+                .isEqualTo(CommandOutcome.CONFLICT);
+        assertThat(formerTrader.readStoredReports()).hasSize(3);
+    }
+
+    @Test
+    void keepsItsCopiesInAReplayOfVersion3() {
+        EngineFixture fixture = new EngineFixture(1, EngineConfig.forSimulation(), ClusterVersion.V3);
+        TestSession trader = fixture.addSession("F");
+        TestSession copy = fixture.addSession("F", definition -> definition.dropCopy(Flag.TRUE));
+        trader.logOn(PRIMARY);
+        trader.sendOrders(1);
+
+        assertThat(fixture.applyOperatorCommand(TestMessages.encodeSession("S1", "G", _ -> {})))
+                .isEqualTo(CommandOutcome.OK);
+        assertThat(copy.readStoredReports()).hasSize(1);
     }
 
     private static byte[] encodeDropCopy(Flag enabled) {

@@ -193,6 +193,7 @@ public final class GatewayNode implements Agent {
     public int doWork(long nowNs) {
         int workCount = transport.doWork(nowNs);
         directory.getLimits().setFirmWorkRate(client.getFirmWorkRate(), client.getLeaderlessNs());
+        directory.getLimits().updateRestrictions(records.getUncommittedBytes(), client.getLeaderlessNs(), nowNs);
         workCount += inputScheduler.doWork();
         logons.doWork(nowNs);
         records.doWork(nowNs);

@@ -14,6 +14,7 @@ import io.holdfast.protocol.sbe.BudgetStateDecoder;
 import io.holdfast.protocol.sbe.FirmSpreadDecoder;
 import io.holdfast.protocol.sbe.MessageHeaderDecoder;
 import io.holdfast.protocol.sbe.OpenOrdersDecoder;
+import io.holdfast.protocol.sbe.OrderRateStateDecoder;
 import io.holdfast.protocol.sbe.ReportDecoder;
 import io.holdfast.protocol.sbe.ReportDeliveryDecoder;
 import io.holdfast.protocol.sbe.ResendBatchDecoder;
@@ -56,6 +57,7 @@ final class MatcherMessageRouter {
         switch (Messages.getTemplateId(buffer, offset)) {
             case ReportDeliveryDecoder.TEMPLATE_ID -> onReport(buffer, offset);
             case SessionStateDecoder.TEMPLATE_ID -> onSessionState(buffer, offset);
+            case OrderRateStateDecoder.TEMPLATE_ID -> onOrderRateState(buffer, offset);
             case SessionDefinitionDecoder.TEMPLATE_ID -> onSessionDefinition(buffer, offset);
             case BudgetStateDecoder.TEMPLATE_ID ->
                 directory
@@ -113,6 +115,14 @@ final class MatcherMessageRouter {
         session = entry.getActive();
         if (session != null && state.sessionEpoch() == session.getEpoch()) {
             session.onSessionState(state);
+        }
+    }
+
+    private void onOrderRateState(DirectBuffer buffer, int offset) {
+        OrderRateStateDecoder rateState = new OrderRateStateDecoder().wrapAndApplyHeader(buffer, offset, header);
+        SessionEntry entry = directory.findEntry(rateState.sessionId());
+        if (entry != null && entry.getActive() == null) {
+            entry.getAdmission().limitOrderRefill(clock.getEpochNs() - rateState.emptyTimeNs(), clock.getNowNs());
         }
     }
 

@@ -46,7 +46,11 @@ class StorageBudgetTest {
 
         assertThat(submitOrders(LIGHT_SESSION, 50)).isEqualTo(Reason.NONE);
         assertThat(cluster.getNodes()).allMatch(SimulatedNode::isRunning);
-        BudgetStateDecoder state = gateway.client.waitForMessage(leader, new BudgetStateDecoder(), _ -> true);
+        BudgetStateDecoder state = TestMessages.decodeMessage(
+                new BudgetStateDecoder(),
+                gateway.client
+                        .getMessages(leader, BudgetStateDecoder.TEMPLATE_ID)
+                        .getLast());
         assertThat(readRestrictedSessions(state).cardinality()).isEqualTo(TestCluster.SESSION_COUNT - 1);
         assertThat(state.exhausted()).isEqualTo(Flag.FALSE);
 

@@ -83,11 +83,12 @@ public final class Messages {
 
     /** Tells whether the matchers store the answer to a request with these fields only if it cancels an order. */
     public static boolean hasUnstoredAnswer(RequestType type, Reason refusal) {
-        return refusal == Reason.STORAGE_BUDGET && (type == RequestType.STATUS || type == RequestType.CANCEL);
+        return refusal == Reason.STORAGE_REJECTED
+                || (refusal == Reason.STORAGE_BUDGET && (type == RequestType.STATUS || type == RequestType.CANCEL));
     }
 
-    /** Tells whether {@code refusal} marks a replace that its gateway has answered with a BusinessMessageReject. */
-    public static boolean isAnsweredByGateway(Reason refusal) {
+    /** Tells whether {@code refusal} marks a replace that never executes, gets no stored report and leaves its ClOrdID reusable. */
+    public static boolean isRefusedByGateway(Reason refusal) {
         return refusal == Reason.BUSINESS_REJECTED || refusal == Reason.STORAGE_REJECTED;
     }
 

@@ -62,11 +62,12 @@ class FloodScenarioTest {
     }
 
     @Test
-    void slowsASessionThatIgnoresItsRateLimitWithoutALogout() {
+    void answersASessionThatIgnoresItsRateLimitWithinItsShare() {
         FloodRun run = runUndisturbed(Flood.THROTTLED_ORDERS, 2500 * MILLISECOND_NS);
 
         assertThat(run.firm.getAnswerCount(Answer.LOGOUT)).isZero();
-        assertThat(run.firm.getAnswerCount(Answer.REFUSAL)).isBetween(10_000L, 10_250L);
+        assertThat(run.firm.getAnswerCount(Answer.REFUSAL))
+                .isBetween(100_000L, FloodRun.REPORTS_PER_SECOND * 2500L / 1000 * 3 / 4);
     }
 
     @Test

@@ -11,13 +11,17 @@ import java.net.InetSocketAddress;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /** One FIX 4.4 session that sends what a test tells it and records what it receives. Fields are separated by '|'. */
 final class ScriptedBroker implements ConnectionHandler {
     private static final char SEPARATOR = '\u0001';
+    private static final Pattern TRAILER_PATTERN = Pattern.compile(SEPARATOR + "10=\\d{3}" + SEPARATOR);
     private static final DateTimeFormatter TIMESTAMP_FORMAT =
             DateTimeFormatter.ofPattern("yyyyMMdd-HH:mm:ss.SSS").withZone(ZoneOffset.UTC);
 
@@ -122,6 +126,12 @@ final class ScriptedBroker implements ConnectionHandler {
 
     /** Adds the header, the trailer and, to an order request, TransactTime. */
     void sendMessage(String msgType, String fields) {
+        queueMessage(msgType, fields);
+        flushOutput();
+    }
+
+    /** Like {@link #sendMessage}, for a message that leaves at the next {@link #flushOutput}. */
+    void queueMessage(String msgType, String fields) {
         String timestamp = TIMESTAMP_FORMAT.format(
                 Instant.EPOCH.plusNanos(SimulatedNode.START_EPOCH_NS + simulator.getNowNs() + clockOffsetNs));
         String body = "35=%s|49=%s|56=%s|34=%d|52=%s|%s|"
@@ -133,6 +143,9 @@ final class ScriptedBroker implements ConnectionHandler {
         output.append(message)
                 .append("10=%03d".formatted(message.chars().sum() % 256))
                 .append(SEPARATOR);
+    }
+
+    void flushOutput() {
         node.execute(this::onWritable);
     }
 
@@ -141,6 +154,18 @@ final class ScriptedBroker implements ConnectionHandler {
         return Arrays.stream(input.toString().replace(SEPARATOR, '|').split("(?=8=FIX)"))
                 .filter(message -> message.contains("|" + field + "|"))
                 .toList();
+    }
+
+    /** Removes and returns the complete messages that have arrived. */
+    List<String> takeMessages() {
+        List<String> messages = new ArrayList<>();
+        Matcher trailer = TRAILER_PATTERN.matcher(input);
+        int start = 0;
+        for (; trailer.find(); start = trailer.end()) {
+            messages.add(input.substring(start, trailer.end()).replace(SEPARATOR, '|'));
+        }
+        input.delete(0, start);
+        return messages;
     }
 
     @Override

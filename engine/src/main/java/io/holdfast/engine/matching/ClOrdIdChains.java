@@ -74,6 +74,13 @@ final class ClOrdIdChains extends RegionView {
         }
     }
 
+    /** Removes the ClOrdID after {@code previous}, which must not be its order's only one. */
+    void unlinkNext(int previous) {
+        int clOrdId = getNextClOrdId(previous);
+        setNextClOrdId(previous, getNextClOrdId(clOrdId));
+        clearLink(clOrdId);
+    }
+
     /** Returns {@code clOrdId} if its order has no other. */
     int getNextClOrdId(int clOrdId) {
         int next = getInt(toAddress(clOrdId));

@@ -145,6 +145,24 @@ final class ClOrdIds {
         index.removeHandle(toReusableHash(hash), clOrdId);
     }
 
+    /** Frees the ClOrdID that joined the chain of {@code order} last, unless a request has used it up. */
+    void freeLatestIfReusable(int order) {
+        int accepted = orders.getClOrdId(order);
+        int clOrdId = chains.getNextClOrdId(accepted);
+        int sessionId = texts.getSessionId(clOrdId);
+        if (clOrdId == accepted
+                || findClOrdId(sessionId, loadText(clOrdId, storedText), computeHash(sessionId, storedText))
+                        == clOrdId) {
+            return;
+        }
+        bytesBySession.setValue(
+                sessionId, 0, Math.max(0, getSessionBytes(sessionId) - OVERHEAD_BYTES - texts.getLength(clOrdId)));
+        removeFromIndex(clOrdId);
+        chains.unlinkNext(accepted);
+        positions.removeClOrdId(clOrdId);
+        texts.freeText(clOrdId);
+    }
+
     /**
      * Frees the ClOrdID after {@code cursor} if it is released. Returns the next cursor; 0 is the start and the end.
      */

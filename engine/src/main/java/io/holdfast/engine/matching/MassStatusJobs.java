@@ -3,6 +3,7 @@ package io.holdfast.engine.matching;
 import io.holdfast.engine.matching.table.RecordPool;
 import io.holdfast.engine.matching.table.RecordTable;
 import io.holdfast.engine.matching.table.TextPool;
+import io.holdfast.engine.memory.LongTable;
 import io.holdfast.engine.memory.StateMemory;
 import io.holdfast.protocol.sbe.RequestType;
 
@@ -42,12 +43,17 @@ final class MassStatusJobs extends RecordPool {
     private static final int ABORTED_JOB_COUNT = 12;
 
     private final RecordTable queues;
+
+    /** By session: how many of its first jobs a storage budget has refused. */
+    private final LongTable refusedJobCounts;
+
     private final MatchingState state;
     private final TextPool texts;
 
     MassStatusJobs(StateMemory memory, MatchingState state) {
         super(memory, "matching.statusJobs", JOB_SIZE);
         this.queues = new RecordTable(memory, "matching.statusQueues", QUEUE_SIZE);
+        this.refusedJobCounts = new LongTable(memory, "matching.statusQueues.refused", 1);
         this.state = state;
         this.texts = state.texts;
     }
@@ -91,6 +97,9 @@ final class MassStatusJobs extends RecordPool {
         queues.putInt(sessionId, FIRST_JOB, getInt(job, NEXT_JOB));
         queues.addInt(sessionId, JOB_COUNT, -1);
         queues.addInt(sessionId, ABORTED_JOB_COUNT, isFirstJobAborted(sessionId) ? -1 : 0);
+        if (isFirstJobRefused(sessionId)) {
+            refusedJobCounts.addValue(sessionId, 0, -1);
+        }
         texts.freeText(getInt(job, REQUEST_ID));
         texts.freeText(getInt(job, SYMBOL));
         texts.freeText(getInt(job, ACCOUNT));
@@ -104,6 +113,14 @@ final class MassStatusJobs extends RecordPool {
 
     boolean isFirstJobAborted(int sessionId) {
         return queues.getInt(sessionId, ABORTED_JOB_COUNT) != 0;
+    }
+
+    void markJobsRefused(int sessionId) {
+        refusedJobCounts.setValue(sessionId, 0, getJobCount(sessionId));
+    }
+
+    boolean isFirstJobRefused(int sessionId) {
+        return refusedJobCounts.getValue(sessionId, 0) != 0;
     }
 
     boolean isSecurityList(int job) {

@@ -27,6 +27,7 @@ final class MassStatusSweeper {
     private static final long REFILL_INTERVAL_NS = 5_000;
 
     private final MassStatusJobs jobs;
+
     private final WorkCredits credits;
     private final MatchingState state;
     private final SessionPolicies policies;
@@ -63,6 +64,11 @@ final class MassStatusSweeper {
         }
     }
 
+    /** Like {@link #abortJobs}, with the storage limit as the reason. */
+    void refuseJobs(int sessionId) {
+        jobs.markJobsRefused(sessionId);
+    }
+
     /** Returns the next order that the session's first job visits, or 0. */
     int getCursor(int sessionId) {
         return hasWork(sessionId) ? jobs.getInt(jobs.getFirstJob(sessionId), CURSOR) : 0;
@@ -80,6 +86,8 @@ final class MassStatusSweeper {
             advanceJob(sessionId, job, sessionId);
         } else if (!policies.isEnabled(sessionId) || jobs.isFirstJobAborted(sessionId)) {
             finishWithoutOrder(sessionId, Reason.MASS_STATUS_ABORTED);
+        } else if (jobs.isFirstJobRefused(sessionId)) {
+            finishWithoutOrder(sessionId, Reason.STORAGE_BUDGET);
         } else if (jobs.getInt(job, LISTED_SESSION) == 0 && !startJob(sessionId, job)) {
             finishWithoutOrder(sessionId, Reason.THROTTLED);
         } else if (jobs.isSecurityList(job)) {

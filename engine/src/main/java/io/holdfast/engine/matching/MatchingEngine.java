@@ -306,6 +306,17 @@ public final class MatchingEngine {
         }
     }
 
+    public boolean hasStatusJobs(int sessionId) {
+        return sweeps.hasStatusJobs(sessionId);
+    }
+
+    /** Ends each of the session's mass status and SecurityList answers with one report that names the storage limit. */
+    public void refuseStatusJobs(int sessionId) {
+        if (state.policies.isDefined(sessionId)) {
+            sweeps.refuseStatusJobs(sessionId);
+        }
+    }
+
     public void cancelFirmOrders(int firmId) {
         state.policies.forEachSession(firmId, sessionId -> {
             if (hasRestingOrders(sessionId)) {

@@ -1,6 +1,7 @@
 package io.holdfast.engine.matching;
 
 import io.holdfast.engine.matching.table.Text;
+import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.Reason;
 import io.holdfast.protocol.sbe.RequestType;
 
@@ -68,6 +69,12 @@ class RequestHandler {
             }
             clOrdIds.removeFromIndex(previous);
         }
+        if (request.refusal == Reason.STORAGE_REJECTED) {
+            if (order == 0) {
+                return;
+            }
+            clOrdIds.freeLatestIfReusable(order);
+        }
         storeClOrdId(request, request.clOrdIdHash, order);
     }
 
@@ -77,7 +84,10 @@ class RequestHandler {
     }
 
     private void handleUpdate(Request request) {
-        if (request.refusal == Reason.BUSINESS_REJECTED) {
+        if (Messages.isRefusedByGateway(request.refusal)) {
+            if (request.refusal == Reason.STORAGE_REJECTED && !request.isHeld) {
+                refuseUpdate(request, request.isTruncated ? 0 : findAmendedOrder(request), Reason.STORAGE_BUDGET);
+            }
             handleRefusedReplace(request);
             return;
         }
@@ -232,7 +242,7 @@ class RequestHandler {
 
     /** Returns the ClOrdID's handle. One of an earlier day is reusable, and yields to a reusable one of today. */
     int storeClOrdId(Request request, int hash, int order) {
-        boolean isReusable = request.isFromEarlierDay || request.refusal == Reason.BUSINESS_REJECTED;
+        boolean isReusable = request.isFromEarlierDay || Messages.isRefusedByGateway(request.refusal);
         int storedHash = isReusable ? ClOrdIds.toReusableHash(hash) : hash;
         boolean isHidden = request.isFromEarlierDay
                 && (order == 0 || findClOrdId(request.sessionId, request.clOrdId, storedHash) != 0);

@@ -63,6 +63,14 @@ final class SweepScheduler {
         startSweep(request.sessionId);
     }
 
+    boolean hasStatusJobs(int sessionId) {
+        return statusSweeper.hasWork(sessionId);
+    }
+
+    void refuseStatusJobs(int sessionId) {
+        statusSweeper.refuseJobs(sessionId);
+    }
+
     void abortMassStatus(int sessionId) {
         statusSweeper.abortJobs(sessionId);
     }

@@ -16,7 +16,6 @@ import io.holdfast.protocol.sbe.HeldRequestDecoder;
 import io.holdfast.protocol.sbe.MessageHeaderDecoder;
 import io.holdfast.protocol.sbe.OrderRequestDecoder;
 import io.holdfast.protocol.sbe.OrderRequestEncoder;
-import io.holdfast.protocol.sbe.Reason;
 import java.util.BitSet;
 import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
@@ -153,7 +152,7 @@ public final class HeldRequestTable {
                 return SETTLED;
             }
         }
-        if (request.refusalRaw() == Reason.BUSINESS_REJECTED.value()) {
+        if (Messages.isRefusedByGateway(request.refusal())) {
             // Its reject may be lost with its gateway, so a resend still needs an answer.
             return maxOrderId;
         }

@@ -212,12 +212,22 @@ public final class ReportStore {
     }
 
     public long getLiveBytes() {
+        return segments.streamLiveSegments().map(this::getFileLength).sum();
+    }
+
+    /** Returns the part of {@link #getLiveBytes} that purged records take until their segments are compacted. */
+    public long getPurgedBytes() {
         return segments.streamLiveSegments()
-                .map(index -> {
-                    FileExtent compacted = findCompactedFile(index);
-                    return compacted == null ? segments.getSegmentLength(index) : compacted.length();
-                })
+                .map(index -> Math.clamp(
+                        getFileLength(index) - segments.getSegmentLength(index) + segments.getPurgedBytes(index),
+                        0,
+                        segments.getPurgedBytes(index)))
                 .sum();
+    }
+
+    private long getFileLength(long segmentIndex) {
+        FileExtent compacted = findCompactedFile(segmentIndex);
+        return compacted == null ? segments.getSegmentLength(segmentIndex) : compacted.length();
     }
 
     /** Returns {@code extents} with each segment that is compacted by now in its new file. */

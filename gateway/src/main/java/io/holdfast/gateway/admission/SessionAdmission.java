@@ -5,6 +5,7 @@ import io.holdfast.platform.TokenBucket;
 import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.Reason;
 import io.holdfast.protocol.sbe.ReportDecoder;
+import io.holdfast.protocol.sbe.ReportKind;
 import io.holdfast.protocol.sbe.RequestType;
 
 /** One session's part in its firm's costs, and its own limits. It outlives the session's connections. */
@@ -14,9 +15,6 @@ public final class SessionAdmission {
 
     private static final int BYTES_PER_REPORT = 256;
     private static final long SECOND_NS = 1_000_000_000L;
-
-    /** The wait after an answer that must be stored although the session's reserve is used up. */
-    private static final long UNRESERVED_ANSWER_NS = SECOND_NS / 10;
 
     // The costs of protocol abuse, in pieces of garbled input.
     private static final int ABUSE_PER_SECOND = 2500;
@@ -31,17 +29,19 @@ public final class SessionAdmission {
     private final TokenBucket orderLimit = new TokenBucket(SECOND_NS);
     private final TokenBucket cancelLimit = new TokenBucket(SECOND_NS);
     private final TokenBucket abuse = new TokenBucket(ABUSE_PER_SECOND, 100 * SECOND_NS);
-    private final TokenBucket storedRefusals = new TokenBucket(100, 100 * SECOND_NS);
-    private final TokenBucket unreservedReplaces = new TokenBucket(100, SECOND_NS / 10);
+    private final RequestAllowance allowance = new RequestAllowance();
     private FirmAccount firm;
     private long creditNs = Long.MIN_VALUE;
 
     /** The order of the request that was answered last. Its fills follow that answer directly. */
     private long takerOrderId;
 
+    /** The TransactTime of that answer. In a later fill, the order is the maker. */
+    private long takerTimeNs;
+
     private int takerFillCount;
 
-    /** Cancels that were read without credit or during a restriction, less the cancels that have succeeded since. */
+    /** Cancels that were read without credit, less the cancels that have succeeded since. */
     private int unconfirmedCancelCount;
 
     private boolean isAtOrderLimit;
@@ -60,6 +60,10 @@ public final class SessionAdmission {
     /** Tells whether the firm has paid for all that this session has caused. */
     public boolean hasCredit(long nowNs) {
         return nowNs >= creditNs;
+    }
+
+    public RequestAllowance getAllowance() {
+        return allowance;
     }
 
     public boolean canCancelWithoutCredit() {
@@ -106,13 +110,36 @@ public final class SessionAdmission {
         if (unconfirmedCancelCount > 0 && report.execType() == EXEC_TYPE_CANCELED) {
             unconfirmedCancelCount--;
         }
+        if (report.execType() == EXEC_TYPE_CANCELED && report.kind() == ReportKind.EXECUTION) {
+            allowance.onOrderCanceled();
+        }
         if (report.inboundSeqNum() > 0) {
             takerOrderId = report.orderId();
+            takerTimeNs = report.transactTimeNs();
             takerFillCount = 0;
-        } else if (report.orderId() == takerOrderId || Messages.isQuery(report.requestType())) {
+        } else if ((report.orderId() == takerOrderId && report.transactTimeNs() == takerTimeNs)
+                || Messages.isQuery(report.requestType())) {
             // The taker pays for the maker's fill too.
             boolean isFill = report.execType() == EXEC_TYPE_TRADE;
             waitUntil(firm.chargeReports(isFill ? 2 : 1, isFill ? ++takerFillCount : 0, nowNs));
+        }
+    }
+
+    /** Keeps the tokens of the {@code inputDelayNs} for which the gateway has left the session's messages unread. */
+    public void setInputDelayNs(long inputDelayNs) {
+        orderLimit.setCapacityNs(SECOND_NS + inputDelayNs);
+        cancelLimit.setCapacityNs(SECOND_NS + inputDelayNs);
+    }
+
+    /** Returns for how long the bucket of {@code max_orders_per_second} has refilled. It is full after one second. */
+    public long getOrderRefillNs(long nowNs) {
+        return orderLimit.countTokens(nowNs);
+    }
+
+    /** Takes the tokens that the session has used at another gateway. That gateway's clock can make {@code refillNs} negative. */
+    public void limitOrderRefill(long refillNs, long nowNs) {
+        if (refillNs < SECOND_NS) {
+            orderLimit.setEmptyNs(Math.max(orderLimit.getEmptyNs(), nowNs - Math.max(0, refillNs)));
         }
     }
 
@@ -122,51 +149,31 @@ public final class SessionAdmission {
             return Reason.RESENT_UNSEEN;
         }
         if (!isStale && !tryAcquire(orderLimit, limits.maxOrdersPerSecond(), nowNs)) {
-            chargeStoredRefusal(nowNs);
             return Reason.THROTTLED;
         }
         if (isRestricted(nowNs)) {
             return Reason.STORAGE_BUDGET;
         }
         firm.restoreReserve();
+        allowance.restoreAllowance();
         return Reason.NONE;
     }
 
     /** Returns the reason to refuse a cancel or mass cancel if it has no live order, or NONE. */
     public Reason admitCancel(boolean isStale, SessionLimits limits, long nowNs) {
-        boolean isRestricted = isRestricted(nowNs);
-        if (isRestricted || (!hasCredit(nowNs) && canCancelWithoutCredit())) {
+        if (!hasCredit(nowNs) && canCancelWithoutCredit()) {
             unconfirmedCancelCount++;
         }
-        if (isRestricted) {
+        if (isRestricted(nowNs)) {
             return Reason.STORAGE_BUDGET;
         }
+        allowance.restoreAllowance();
         return isStale || tryAcquire(cancelLimit, limits.maxCancelsPerSecond(), nowNs) ? Reason.NONE : Reason.THROTTLED;
     }
 
-    /** Follows a STORAGE_BUDGET from {@link #admitCancel}. Each open order can have one successful cancel. */
-    public void onRestrictedCancel(boolean mayCancelOrder, long openOrderCount, long nowNs) {
-        if (!mayCancelOrder) {
-            unconfirmedCancelCount--;
-        } else if (unconfirmedCancelCount > openOrderCount + FirmAccount.RESERVED_ANSWER_COUNT) {
-            onUnreservedAnswer(nowNs);
-        }
-    }
-
-    /** Charges a refusal beyond the session's rate limit, or a refused cancel beyond its firm's reserve. */
-    public void chargeStoredRefusal(long nowNs) {
-        storedRefusals.takeTokens(1, nowNs);
-        waitUntil(storedRefusals.getEmptyNs());
-    }
-
-    /** Charges a refused replace beyond the firm's reserve. The small burst keeps a replace flood within the budget. */
-    public void chargeUnreservedReplace(long nowNs) {
-        unreservedReplaces.takeTokens(1, nowNs);
-        waitUntil(unreservedReplaces.getEmptyNs());
-    }
-
-    public void onUnreservedAnswer(long nowNs) {
-        waitUntil(nowNs + UNRESERVED_ANSWER_NS);
+    /** See {@link VenueLimits#isCritical}. */
+    public boolean isStorageCritical() {
+        return venue.isCritical();
     }
 
     /** Tells whether an answer that changes no order may be stored. */

@@ -9,13 +9,16 @@ public final class VenueLimits {
     /** How many answers that change no order all firms together may have stored once the budget is exhausted. */
     private static final int RESERVED_ANSWER_COUNT = 100_000;
 
-    /** The leader repeats a BudgetState for as long as it holds, and sends nothing to end it. */
+    /** A leader repeats a restriction for as long as it holds. One of an earlier release sends nothing to end it. */
     private static final long VALIDITY_NS = 1_000_000_000L;
 
     /** The reports per second that one firm may cause, or 0 for no limit. */
     int firmWorkRate;
 
     private boolean isExhausted;
+    private boolean isCritical;
+    private long maxBacklogBytes = Long.MAX_VALUE;
+    private boolean isBacklogExceeded;
     private int reserveUseCount;
     private BitSet restrictedSessions = new BitSet();
     private long expiryNs = Long.MIN_VALUE;
@@ -25,10 +28,20 @@ public final class VenueLimits {
         firmWorkRate = rate == 0 && leaderlessNs < VALIDITY_NS ? firmWorkRate : rate;
     }
 
+    /** Only a leader ends a restriction. {@code backlogBytes} of uncommitted records will take storage once they commit. */
+    public void updateRestrictions(long backlogBytes, long leaderlessNs, long nowNs) {
+        isBacklogExceeded = backlogBytes > maxBacklogBytes;
+        if (leaderlessNs > 0 && nowNs - leaderlessNs < expiryNs) {
+            expiryNs = nowNs + VALIDITY_NS;
+        }
+    }
+
     public void onBudgetState(BudgetStateDecoder state, long nowNs) {
         reserveUseCount = isExhausted && nowNs < expiryNs ? reserveUseCount : 0;
         expiryNs = nowNs + VALIDITY_NS;
         isExhausted = state.exhausted() == Flag.TRUE;
+        isCritical = state.critical() == Flag.TRUE;
+        maxBacklogBytes = state.maxBacklogBytes() > 0 ? state.maxBacklogBytes() : Long.MAX_VALUE;
         byte[] bitmap = new byte[state.restrictedSessionsLength()];
         state.getRestrictedSessions(bitmap, 0, bitmap.length);
         restrictedSessions = BitSet.valueOf(bitmap);
@@ -40,6 +53,11 @@ public final class VenueLimits {
     }
 
     public boolean isRestricted(int sessionId, long nowNs) {
-        return nowNs < expiryNs && restrictedSessions.get(sessionId);
+        return isBacklogExceeded || (nowNs < expiryNs && restrictedSessions.get(sessionId));
+    }
+
+    /** Tells whether a restricted firm's refused cancels and replaces are stored only within its reserve. */
+    boolean isCritical() {
+        return isCritical || isBacklogExceeded;
     }
 }

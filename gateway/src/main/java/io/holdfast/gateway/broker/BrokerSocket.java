@@ -75,6 +75,11 @@ public final class BrokerSocket implements ConnectionHandler {
         return isBackPressureRecent() ? backPressureEndNs - backPressureStartNs : 0;
     }
 
+    /** Adds a pause of the whole gateway to {@link #getBackPressureNs}. */
+    public long getReadDelayNs() {
+        return getBackPressureNs() + scheduler.getRecentPauseNs(BACK_PRESSURE_GAP_NS);
+    }
+
     @Override
     public void onReadable() {
         if (closed || !readEnabled) {

@@ -12,6 +12,9 @@ import java.util.function.LongSupplier;
 public final class InputScheduler {
     static final int MAX_TURNS_PER_STEP = 16;
 
+    /** A longer time between two steps is a pause of the gateway, during which input has waited in the sockets. */
+    private static final long MIN_PAUSE_NS = 250_000_000L;
+
     /** Scratch space for all sockets. */
     final FixMessage message = new FixMessage();
 
@@ -19,20 +22,31 @@ public final class InputScheduler {
 
     private final LongSupplier timeSource;
     private final ArrayDeque<BrokerSocket> sockets = new ArrayDeque<>();
+    private long lastStepNs;
+    private long pauseStartNs;
+    private long pauseEndNs;
 
     /** Creates the scheduler. {@code timeSource} returns the monotonic time in nanoseconds. */
     public InputScheduler(LongSupplier timeSource, ByteBudget budget) {
         this.budget = budget;
         this.timeSource = timeSource;
+        lastStepNs = getNowNs();
     }
 
     /** Returns the count of turns given. */
     public int doWork() {
+        detectPause();
         int turnCount = 0;
         for (; turnCount < MAX_TURNS_PER_STEP && !sockets.isEmpty(); turnCount++) {
             sockets.remove().runScheduledTurn();
         }
         return turnCount;
+    }
+
+    /** Returns the length of the gateway's last pause if that has ended within {@code maxAgeNs}, else 0. */
+    long getRecentPauseNs(long maxAgeNs) {
+        detectPause();
+        return lastStepNs - pauseEndNs < maxAgeNs ? pauseEndNs - pauseStartNs : 0;
     }
 
     long getNowNs() {
@@ -42,5 +56,14 @@ public final class InputScheduler {
     /** Queues {@code socket}, which must not be queued already. */
     void scheduleTurn(BrokerSocket socket) {
         sockets.add(socket);
+    }
+
+    private void detectPause() {
+        long nowNs = getNowNs();
+        if (nowNs - lastStepNs >= MIN_PAUSE_NS) {
+            pauseStartNs = lastStepNs;
+            pauseEndNs = nowNs;
+        }
+        lastStepNs = nowNs;
     }
 }

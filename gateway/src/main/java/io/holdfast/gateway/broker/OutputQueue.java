@@ -1,7 +1,10 @@
 package io.holdfast.gateway.broker;
 
+import io.holdfast.fix.codec.FixMessage;
 import io.holdfast.gateway.buffer.ByteBudget;
 import io.holdfast.gateway.buffer.ByteQueue;
+import org.agrona.DirectBuffer;
+import org.agrona.ExpandableArrayBuffer;
 
 /**
  * The encoded output of one connection. New messages leave in the order in which they were numbered, and a <em>hold</em>
@@ -11,6 +14,7 @@ import io.holdfast.gateway.buffer.ByteQueue;
 public final class OutputQueue {
     public static final long NO_HOLD = Long.MAX_VALUE;
 
+    private static final byte SOH = 1;
     private static final int HOLD_LENGTH = 2 * Long.BYTES;
     private static final long SLOW_READER_BALANCE_NS = 500_000_000L;
     private static final long MAX_BALANCE_NS = 2_000_000_000L;
@@ -24,6 +28,9 @@ public final class OutputQueue {
     private final ByteQueue messages;
     private final ByteQueue resentMessages;
     private final ByteQueue holds;
+    private final ExpandableArrayBuffer lastMessage = new ExpandableArrayBuffer();
+    private int lastMessageLength;
+    private long lastReleaseNs;
 
     /** The message boundary up to which {@code messages} is being written. */
     private long writeLimit;
@@ -118,6 +125,20 @@ public final class OutputQueue {
         holds.commit(HOLD_LENGTH);
     }
 
+    /** Returns for how long no new message has been released, if the socket has taken all but held ones. Otherwise returns 0. */
+    public long getHeldNs(long nowNs) {
+        boolean isHeld = lastMessageLength > 0
+                && messages.getHead() == writeLimit
+                && resentMessages.isEmpty()
+                && !holds.isEmpty();
+        return isHeld ? nowNs - lastReleaseNs : 0;
+    }
+
+    /** Parses the last new message that was released into {@code target}. Returns false if there is none. */
+    public boolean parseLastMessage(FixMessage target) {
+        return lastMessageLength > 0 && target.parse(lastMessage, 0, lastMessageLength);
+    }
+
     public void onWritable(long nowNs) {
         setBlocked(false, nowNs);
     }
@@ -126,7 +147,11 @@ public final class OutputQueue {
     public void flush(long releasedStreamPosition, long barrierPosition, long nowNs) {
         long limit = Math.min(releaseHolds(releasedStreamPosition), barrierPosition);
         if (!blocked && write(messages, writeLimit, nowNs) && write(resentMessages, resentMessages.getTail(), nowNs)) {
-            writeLimit = Math.max(writeLimit, limit);
+            if (limit > writeLimit) {
+                writeLimit = limit;
+                lastReleaseNs = nowNs;
+                copyLastMessage();
+            }
             write(messages, writeLimit, nowNs);
         }
     }
@@ -141,6 +166,21 @@ public final class OutputQueue {
         messages.releaseBudget();
         resentMessages.releaseBudget();
         holds.releaseBudget();
+    }
+
+    /** No value from the venue contains SOH, so BeginString(8) marks the start of a message. */
+    private void copyLastMessage() {
+        DirectBuffer buffer = messages.getBuffer();
+        int end = messages.getOffset(writeLimit);
+        int start = end - 2;
+        while (start > messages.getHeadOffset()
+                && !(buffer.getByte(start) == '8'
+                        && buffer.getByte(start + 1) == '='
+                        && buffer.getByte(start - 1) == SOH)) {
+            start--;
+        }
+        lastMessageLength = end - start;
+        lastMessage.putBytes(0, buffer, start, lastMessageLength);
     }
 
     /** Drops the holds that are released and returns the position of the first that is not. */

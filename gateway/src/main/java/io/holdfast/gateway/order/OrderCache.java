@@ -1,5 +1,6 @@
 package io.holdfast.gateway.order;
 
+import java.util.function.LongSupplier;
 import org.agrona.DirectBuffer;
 
 /**
@@ -15,10 +16,17 @@ public final class OrderCache {
     private final OrderTable table;
     private final OrderOwner owner;
     private final long seed;
+    private final LongSupplier firmOrderCount;
     private boolean isReleased;
 
-    /** The orders take space in {@code table} until {@link #releaseOrders}. */
+    /** Creates the cache of a firm's only session. */
     public OrderCache(OrderTable table) {
+        this(table, () -> 0);
+    }
+
+    /** The orders take space in {@code table} until {@link #releaseOrders}. {@code firmOrderCount} supplies the open orders of all of the firm's connections. */
+    public OrderCache(OrderTable table, LongSupplier firmOrderCount) {
+        this.firmOrderCount = firmOrderCount;
         this.table = table;
         owner = table.addOwner();
         seed = mixWord(table.getSeed(), owner.id);
@@ -117,8 +125,10 @@ public final class OrderCache {
     }
 
     private boolean isWithinShare() {
-        return owner.openOrderCount
-                < (table.getMaxOpenOrderCount() - table.getOpenOrderCount()) * STORED_ORDERS_PER_FREE_ENTRY;
+        long maxFirmOrderCount =
+                (table.getMaxOpenOrderCount() - table.getOpenOrderCount()) * STORED_ORDERS_PER_FREE_ENTRY;
+        return table.getOpenOrderCount() < maxFirmOrderCount
+                || Math.max(owner.openOrderCount, firmOrderCount.getAsLong()) < maxFirmOrderCount;
     }
 
     private static long mixWord(long hash, long word) {

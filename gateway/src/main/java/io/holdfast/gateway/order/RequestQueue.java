@@ -60,6 +60,19 @@ public final class RequestQueue {
         transmitPosition += ENTRY_HEADER_LENGTH + length;
     }
 
+    /** Returns the offset of the transmitted request with {@code seqNum}, or -1. */
+    public int findTransmittedRequest(long seqNum) {
+        for (long position = entries.getHead(); position < transmitPosition; ) {
+            int offset = entries.getOffset(position);
+            long entrySeqNum = getBuffer().getLong(offset + SEQ_NUM_OFFSET);
+            if (entrySeqNum >= seqNum) {
+                return entrySeqNum == seqNum ? offset + ENTRY_HEADER_LENGTH : -1;
+            }
+            position += ENTRY_HEADER_LENGTH + getBuffer().getInt(offset + LENGTH_OFFSET);
+        }
+        return -1;
+    }
+
     public long getHeadArrivalNs() {
         return getBuffer().getLong(entries.getHeadOffset() + ARRIVAL_OFFSET);
     }

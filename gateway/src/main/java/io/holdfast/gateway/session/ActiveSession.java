@@ -18,6 +18,7 @@ import io.holdfast.gateway.cluster.ClusterClient;
 import io.holdfast.gateway.metrics.GatewayMetrics;
 import io.holdfast.gateway.order.PendingAmendments;
 import io.holdfast.gateway.order.RequestSubmitter;
+import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.sbe.Flag;
 import io.holdfast.protocol.sbe.LogonResolution;
 import io.holdfast.protocol.sbe.Reason;
@@ -61,6 +62,8 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
     private final BrokerSocket socket;
     private final SessionOutput output;
     private final DeliveryTracker delivery;
+    private final MessageEncoder encoder;
+    private final KeepAliveSender keepAlive;
     private final OutboundSequence outbound;
     private final OrderFlow flow;
     private final ReportedOrders orders;
@@ -110,11 +113,12 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
         flow = factory.createOrderFlow(logon);
         orders = factory.loadOrders(this, logon);
         protocol = factory.createProtocol(this, identity, logon);
-        MessageEncoder encoder = factory.createEncoder(entry.getSessionId(), identity);
+        encoder = factory.createEncoder(entry.getSessionId(), identity);
         outbound = factory.createOutbound(logon, encoder, queue, delivery, this::getDurableInboundSeqNum);
         resender = factory.createResender(this, encoder, queue, delivery);
+        keepAlive = factory.createKeepAliveSender(logon, queue, encoder);
         gate = factory.createGate(entry, orders, flow, outbound);
-        removeSkippedHead = () -> lateResponder.removeSkippedHead(flow, outbound);
+        removeSkippedHead = () -> lateResponder.removeSkippedHead(flow, orders, outbound);
         logonGate = factory.createLogonGate();
         logonResolver = factory.createLogonResolver(logon, outbound);
         output = factory.createOutput(logon, queue, outbound, delivery, resender, logonGate);
@@ -203,13 +207,17 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
     public void onReport(long reportIndex, ReportDecoder report) {
         if (output.isRepeatedReport(reportIndex)) {
             if (output.isNextReport(-reportIndex) && canSendReports()) {
-                lateResponder.sendUnstoredAnswer(flow, outbound, report);
+                lateResponder.sendUnstoredAnswer(flow, orders, outbound, report);
                 onOutputQueued();
             }
             return;
         }
         if (!output.isNextReport(reportIndex) || !canSendReports()) {
             confirmSubscription();
+            return;
+        }
+        if (!encoder.isOwnerKnown(report.buffer(), report.offset() - HEADER_LENGTH)) {
+            output.pauseReports();
             return;
         }
         outbound.sendReport(report.buffer(), report.offset() - HEADER_LENGTH, findPendingStatus(reportIndex, report));
@@ -221,7 +229,7 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
         onOutputQueued();
         if (output.isBacklogged()) {
             flushOutput();
-            if (output.isBacklogged()) {
+            if (output.isBacklogged() && !(flow.awaitsUnstoredAnswer() && output.canDeferPause())) {
                 output.pauseReports();
             }
         }
@@ -297,6 +305,9 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
         }
         protocol.onTimer(nowNs, socket.isInputSuspended() || logonGate.isClosed());
         orders.loadOlderOrders();
+        if (!isResending() && keepAlive.repeatMessageIfDue(nowNs)) {
+            scheduler.scheduleWork(this);
+        }
         if (requiredLogout.awaitsExpiries()) {
             client.querySession(entry.getSessionId());
         }
@@ -322,7 +333,8 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
         return protocol.canAcceptMessage()
                 && !flow.isFull()
                 && output.canAcceptResponse(client.getSequenceLease())
-                && (hasCredit() || gate.isExempt(socket.peekMessage()));
+                && (hasCredit() || gate.isExempt(socket.peekMessage()))
+                && (!admission.getAllowance().isUsedUp() || gate.canReadWithoutAllowance(socket.peekMessage()));
     }
 
     @Override
@@ -394,6 +406,7 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
 
     @Override
     public void onApplicationMessage(FixMessage message) {
+        admission.setInputDelayNs(socket.getReadDelayNs());
         Reason refusal = gate.admitMessage(message, protocol.isStaleRequest(message));
         if (refusal == null) {
             onOutputQueued();
@@ -517,6 +530,9 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
         lateResponder.removeCommitted(flow, orders);
         if (!flow.isEmpty()) {
             return true;
+        }
+        if (entry.getDefinition().limits().maxOrdersPerSecond() > 0 && client.getActiveVersion() >= ClusterVersion.V4) {
+            outbound.appendOrderRateState(clock.getEpochNs() - admission.getOrderRefillNs(clock.getNowNs()));
         }
         outbound.appendClosingRecord(protocol.canSendMessage() ? 0 : reconnectTimeoutS);
         orders.releaseOrders();

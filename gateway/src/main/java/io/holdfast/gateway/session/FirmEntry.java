@@ -14,11 +14,16 @@ record FirmEntry(FirmAccount account, List<SessionEntry> sessions, IntSupplier f
         if (table.getOpenOrderCount() < FairShare.FIRST_RESTRICTION_FRACTION * capacity) {
             return true;
         }
+        return !FairShare.isExceeded(
+                countOpenOrders() / capacity, table.getOpenOrderCount() / capacity, firmCount.getAsInt());
+    }
+
+    long countOpenOrders() {
         long orderCount = 0;
         for (int index = 0; index < sessions.size(); index++) {
             ActiveSession active = sessions.get(index).getActive();
             orderCount += active == null ? 0 : active.getOpenOrderCount();
         }
-        return !FairShare.isExceeded(orderCount / capacity, table.getOpenOrderCount() / capacity, firmCount.getAsInt());
+        return orderCount;
     }
 }

@@ -10,6 +10,7 @@ import io.holdfast.gateway.order.OrderTracker;
 import io.holdfast.gateway.order.RequestQueue;
 import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.Messages;
+import io.holdfast.protocol.Receipt;
 import io.holdfast.protocol.sbe.Flag;
 import io.holdfast.protocol.sbe.HeldRequestEncoder;
 import io.holdfast.protocol.sbe.MessageHeaderDecoder;
@@ -70,11 +71,15 @@ final class LateResponder {
             OutboundSequence outbound,
             SessionOutput output,
             boolean isConnected) {
+
         RequestQueue queue = flow.getQueue();
         for (int count = 0; count < MAX_RESPONSES_PER_STEP && flow.isResponseDue() && !records.isFull(); count++) {
             wrapHead(queue, orders);
             if (hasUnstoredAnswer()) {
-                removeSkippedHead(flow, outbound);
+                if (request.refusal() == Reason.STORAGE_REJECTED && !flow.isHeadCommitted()) {
+                    holdRefusedReplace(orders, outbound, isConnected);
+                }
+                removeSkippedHead(flow, orders, outbound);
             } else if (flow.isHeadCommitted() && client.getLeaderLink() != null && !isReportOverdue(output)) {
                 removeUnreportedHead(flow, orders);
             } else if (request.refusal() == Reason.BUSINESS_REJECTED) {
@@ -105,27 +110,41 @@ final class LateResponder {
         }
     }
 
-    /** Ignores an answer that a new leader repeats, or whose request has been refused as late. */
-    void sendUnstoredAnswer(OrderFlow flow, OutboundSequence outbound, ReportDecoder answer) {
-        while (flow.getFirstSeqNum(Long.MAX_VALUE) < answer.inboundSeqNum()) {
-            removeSkippedHead(flow, outbound);
+    /** Ignores an answer that a new leader repeats, also from before a reset, or whose request has been refused as late. */
+    void sendUnstoredAnswer(OrderFlow flow, ReportedOrders orders, OutboundSequence outbound, ReportDecoder answer) {
+        RequestQueue queue = flow.getQueue();
+        int requestOffset = queue.findTransmittedRequest(answer.inboundSeqNum());
+        if (requestOffset < 0
+                || Receipt.getTimeNs(request.wrapAndApplyHeader(queue.getBuffer(), requestOffset, headerDecoder)
+                                .receipt())
+                        != Receipt.getTimeNs(Receipt.readReceipt(answer))) {
+            return;
         }
-        if (flow.getFirstSeqNum(Long.MAX_VALUE) == answer.inboundSeqNum()) {
-            requestBytes.wrap(
-                    answer.buffer(), answer.offset() - HEADER_LENGTH, HEADER_LENGTH + answer.sbeDecodedLength());
-            flow.removeHead();
-            outbound.sendUnstoredMessage(requestBytes);
+        while (queue.getHeadSeqNum() < answer.inboundSeqNum()) {
+            removeSkippedHead(flow, orders, outbound);
         }
+        requestBytes.wrap(answer.buffer(), answer.offset() - HEADER_LENGTH, HEADER_LENGTH + answer.sbeDecodedLength());
+        removeUnstoredHead(flow, orders);
+        outbound.sendUnstoredMessage(requestBytes);
     }
 
     /** Removes a request that gets no report. One whose unstored answer was lost has changed nothing, and is refused. */
-    void removeSkippedHead(OrderFlow flow, OutboundSequence outbound) {
+    void removeSkippedHead(OrderFlow flow, ReportedOrders orders, OutboundSequence outbound) {
         RequestQueue queue = flow.getQueue();
         request.wrapAndApplyHeader(queue.getBuffer(), queue.getHeadOffset(), headerDecoder);
         if (hasUnstoredAnswer()) {
             metrics.unavailableRejects.increment();
             rejects.encodeUnavailableReject(request, clock.getEpochNs());
             outbound.sendUnstoredMessage(rejects.getBuffer());
+        }
+        removeUnstoredHead(flow, orders);
+    }
+
+    /** No stored report tells the cache where the ClOrdID of a STORAGE_REJECTED replace leads. */
+    private void removeUnstoredHead(OrderFlow flow, ReportedOrders orders) {
+        request.wrapAndApplyHeader(flow.getQueue().getBuffer(), flow.getQueue().getHeadOffset(), headerDecoder);
+        if (request.refusal() == Reason.STORAGE_REJECTED) {
+            orderTracker.trackRefusedReplace(orders.getCache(), request, clock.getNowNs());
         }
         flow.removeHead();
     }
@@ -155,9 +174,13 @@ final class LateResponder {
         request.wrapAndApplyHeader(requestBytes, 0, headerDecoder);
     }
 
-    /** A repeat or a refused replace has no report, and a notice would only add to a slow reader's backlog. */
+    /**
+     * A repeat or a refused replace has no report, a mass status or SecurityList waits for its turn, and a notice would only add to a slow reader's backlog.
+     */
     private boolean isReportOverdue(SessionOutput output) {
-        return request.possDup() != Flag.TRUE
+        return request.requestType() != RequestType.MASS_STATUS
+                && request.requestType() != RequestType.SECURITY_LIST
+                && request.possDup() != Flag.TRUE
                 && request.refusal() != Reason.BUSINESS_REJECTED
                 && !output.isBrokerBehind(clock.getNowNs());
     }
@@ -205,7 +228,9 @@ final class LateResponder {
             orders.addRefusedReplace(request.sbeRewind().clOrdId(), request.origClOrdId());
             return;
         }
-        requestEditor.wrap(requestBytes, HEADER_LENGTH).refusal(Reason.BUSINESS_REJECTED);
+        if (request.refusal() != Reason.STORAGE_REJECTED) {
+            requestEditor.wrap(requestBytes, HEADER_LENGTH).refusal(Reason.BUSINESS_REJECTED);
+        }
         int length = encodeHeldRequest(orderTracker.findOrderId(orders.getCache(), request), outbound);
         if (isConnected) {
             copySender.holdRequest(heldBytes, length, clock.getNowNs());

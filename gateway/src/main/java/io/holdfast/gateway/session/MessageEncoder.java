@@ -1,5 +1,6 @@
 package io.holdfast.gateway.session;
 
+import io.holdfast.fix.codec.FixMessage;
 import io.holdfast.fix.codec.FixWriter;
 import io.holdfast.fix.codec.MsgTypes;
 import io.holdfast.fix.codec.Tags;
@@ -10,9 +11,9 @@ import io.holdfast.gateway.order.PendingAmendments;
 import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.MessageHeaderDecoder;
 import io.holdfast.protocol.sbe.ReportDecoder;
+import java.util.Objects;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
-import org.jspecify.annotations.Nullable;
 
 /** Writes one session's FIX messages into a queue. An original and its resend share this code, hence their body. */
 final class MessageEncoder {
@@ -50,6 +51,12 @@ final class MessageEncoder {
         queue.commit(writer.finish());
     }
 
+    /** A drop copy names its order's session, so it must wait until this gateway has that session's definition. */
+    boolean isOwnerKnown(DirectBuffer stored, int storedOffset) {
+        int ownerId = readOwnerId(stored, storedOffset);
+        return ownerId == sessionId || directory.findEntry(ownerId) != null;
+    }
+
     /** Writes the Report, PendingNotice or BusinessReject at {@code storedOffset}, with a {@code pendingStatus} if any. */
     void writeStoredMessage(
             ByteQueue queue,
@@ -70,9 +77,37 @@ final class MessageEncoder {
         if (possResend) {
             writer.putFlag(Tags.POSS_RESEND, true);
         }
-        SessionEntry origin = findDropCopyOrigin(buffer, offset);
-        String originCompId = origin == null ? null : origin.getDefinition().senderCompId();
+        int ownerId = readOwnerId(buffer, offset);
+        String originCompId = ownerId == sessionId
+                ? null
+                : Objects.requireNonNull(directory.findEntry(ownerId))
+                        .getDefinition()
+                        .senderCompId();
         reportEncoder.writeFields(writer, buffer, offset, identity.getVersion(), originCompId);
+        finishMessage(queue);
+    }
+
+    /** Resends {@code original}, which this encoder has written without PossDupFlag. */
+    void writeDuplicate(ByteQueue queue, FixMessage original) {
+        long seqNum = original.getLong(Tags.MSG_SEQ_NUM);
+        if (MsgTypes.isSessionMessage(original.getMsgType())) {
+            writeGapFill(queue, seqNum, seqNum + 1);
+            return;
+        }
+        beginMessage(queue, original.getMsgType(), seqNum);
+        writePossDup(original.getTimestampNs(Tags.SENDING_TIME));
+        // SendingTime is the last field of beginMessage, and CheckSum the last of all.
+        int field = FixMessage.FIRST_FIELD_INDEX;
+        while (original.getTagAt(field) != Tags.SENDING_TIME) {
+            field++;
+        }
+        for (field++; field < original.getFieldLimit() - 1; field++) {
+            writer.putBytes(
+                    original.getTagAt(field),
+                    original.getBuffer(),
+                    original.getOffsetAt(field),
+                    original.getLengthAt(field));
+        }
         finishMessage(queue);
     }
 
@@ -99,11 +134,9 @@ final class MessageEncoder {
         writer.putTimestamp(Tags.ORIG_SENDING_TIME, Math.min(origSendingTimeNs, clock.getEpochNs()));
     }
 
-    private @Nullable SessionEntry findDropCopyOrigin(DirectBuffer buffer, int offset) {
-        if (Messages.getTemplateId(buffer, offset) != ReportDecoder.TEMPLATE_ID) {
-            return null;
-        }
-        int ownerId = report.wrapAndApplyHeader(buffer, offset, headerDecoder).sessionId();
-        return ownerId == sessionId ? null : directory.findEntry(ownerId);
+    private int readOwnerId(DirectBuffer buffer, int offset) {
+        return Messages.getTemplateId(buffer, offset) == ReportDecoder.TEMPLATE_ID
+                ? report.wrapAndApplyHeader(buffer, offset, headerDecoder).sessionId()
+                : sessionId;
     }
 }

@@ -49,6 +49,9 @@ final class OrderFlow {
 
     private long lastAnsweredSeqNum;
 
+    /** The inbound number of the last request whose answer the matchers send only once. */
+    private long lastUnstoredSeqNum;
+
     OrderFlow(
             LoopClock clock,
             ClusterClient client,
@@ -84,6 +87,10 @@ final class OrderFlow {
         return lastOrderSeqNum > lastAnsweredSeqNum;
     }
 
+    boolean awaitsUnstoredAnswer() {
+        return getFirstSeqNum(Long.MAX_VALUE) <= lastUnstoredSeqNum;
+    }
+
     boolean hasUntransmitted() {
         return queue.hasUntransmitted();
     }
@@ -117,7 +124,10 @@ final class OrderFlow {
                         Receipt.packReceipt(clock.getEpochNs() - (clock.getNowNs() - arrivalNs), client.getClientId()));
         int sizeBefore = queue.getSizeBytes();
         long seqNum = message.getLong(Tags.MSG_SEQ_NUM);
-        if (message.getMsgType() == MsgTypes.NEW_ORDER_SINGLE
+        if (refusal != Reason.NONE
+                && Messages.hasUnstoredAnswer(RequestTranslator.getRequestType(message.getMsgType()), refusal)) {
+            lastUnstoredSeqNum = seqNum;
+        } else if (message.getMsgType() == MsgTypes.NEW_ORDER_SINGLE
                 || message.getMsgType() == MsgTypes.ORDER_CANCEL_REPLACE_REQUEST) {
             lastOrderSeqNum = seqNum;
         }

@@ -148,6 +148,10 @@ final class OutboundSequence {
         }
     }
 
+    void appendOrderRateState(long emptyTimeNs) {
+        recordWriter.appendOrderRateState(sessionId, emptyTimeNs);
+    }
+
     void appendClosingRecord(int reconnectTimeoutS) {
         beginRecord().closesSession(Flag.TRUE).reconnectTimeoutS(reconnectTimeoutS);
         recordWriter.appendRecord();

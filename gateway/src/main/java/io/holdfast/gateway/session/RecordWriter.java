@@ -6,6 +6,7 @@ import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.Flag;
 import io.holdfast.protocol.sbe.LogonResolution;
 import io.holdfast.protocol.sbe.MessageHeaderEncoder;
+import io.holdfast.protocol.sbe.OrderRateStateEncoder;
 import io.holdfast.protocol.sbe.ResolveLogonEncoder;
 import io.holdfast.protocol.sbe.SequenceRecordEncoder;
 import org.agrona.DirectBuffer;
@@ -62,5 +63,13 @@ public final class RecordWriter {
     long appendRecord(DirectBuffer body, int bodyLength) {
         encoder.putBody(body, 0, bodyLength);
         return records.append(buffer, 0, Messages.HEADER_LENGTH + encoder.encodedLength());
+    }
+
+    void appendOrderRateState(int sessionId, long emptyTimeNs) {
+        OrderRateStateEncoder state = new OrderRateStateEncoder()
+                .wrapAndApplyHeader(buffer, 0, headerEncoder)
+                .sessionId(sessionId)
+                .emptyTimeNs(emptyTimeNs);
+        records.append(buffer, 0, state.limit());
     }
 }

@@ -4,6 +4,7 @@ import io.holdfast.fix.codec.FixMessage;
 import io.holdfast.fix.codec.MsgTypes;
 import io.holdfast.fix.codec.Tags;
 import io.holdfast.fix.venue.RequestTranslator;
+import io.holdfast.gateway.admission.RequestAllowance;
 import io.holdfast.gateway.admission.SessionAdmission;
 import io.holdfast.gateway.cluster.ClusterClient;
 import io.holdfast.gateway.metrics.GatewayMetrics;
@@ -25,7 +26,11 @@ record RequestGate(
         SessionEntry entry,
         ReportedOrders orders,
         OrderFlow flow,
-        OutboundSequence outbound) {
+        OutboundSequence outbound,
+        UnansweredClOrdIds unansweredIds) {
+
+    /** After this long without a commit, a cancel no longer waits for earlier answers. */
+    private static final long OUTAGE_STALL_NS = 500_000_000L;
 
     /** Returns the refusal for the matchers to apply, which may be NONE, or null after a BusinessMessageReject. */
     @Nullable
@@ -40,7 +45,9 @@ record RequestGate(
         if (isCancel(message)) {
             Reason refusal =
                     admission.admitCancel(isStale, entry.getDefinition().limits(), clock.getNowNs());
-            return refusal == Reason.NONE ? refusal : refuseCancel(message, refusal);
+            return refusal == Reason.NONE && entry.getDefinition().limits().maxCancelsPerSecond() == 0
+                    ? refusal
+                    : limitCancel(message, refusal);
         }
         RequestType type = RequestTranslator.getRequestType(message.getMsgType());
         Reason refusal =
@@ -68,22 +75,39 @@ record RequestGate(
                 && mayCancelOrder(message);
     }
 
-    private @Nullable Reason refuseCancel(FixMessage message, Reason refusal) {
+    /** Tells whether a session whose {@link RequestAllowance} is used up may send {@code message} now. */
+    boolean canReadWithoutAllowance(@Nullable FixMessage message) {
+        return message == null || !isCancel(message) || flow.isEmpty() || isOutage();
+    }
+
+    /** {@code refusal}, which may be NONE, applies only to a cancel that has no live order. */
+    private @Nullable Reason limitCancel(FixMessage message, Reason refusal) {
         boolean mayCancel = mayCancelOrder(message);
         if (refusal == Reason.THROTTLED) {
             metrics.throttledRequests.increment();
-            return mayCancel ? Reason.NONE : refusal;
+        } else if (refusal == Reason.STORAGE_BUDGET && !tryStoreCancel(message, mayCancel)) {
+            return sendReject(message, refusal, /* isStored= */ false);
         }
-        long openOrderCount = orders.isComplete() ? orders.getCache().getOpenOrderCount() : Integer.MAX_VALUE;
-        entry.getAdmission().onRestrictedCancel(mayCancel, openOrderCount, clock.getNowNs());
-        if (mayCancel || entry.getAdmission().tryReserveAnswer(clock.getNowNs())) {
-            return Reason.NONE;
+        if (mayCancel) {
+            addUnansweredId(message);
         }
-        if (message.getMsgType() == MsgTypes.ORDER_MASS_CANCEL_REQUEST) {
-            return sendReject(message, refusal, false);
+        return refusal == Reason.THROTTLED && !mayCancel ? refusal : Reason.NONE;
+    }
+
+    private boolean tryStoreCancel(FixMessage message, boolean mayCancel) {
+        SessionAdmission admission = entry.getAdmission();
+        if (!mayCancel) {
+            return admission.tryReserveAnswer(clock.getNowNs())
+                    || (!admission.isStorageCritical() && message.getMsgType() == MsgTypes.ORDER_CANCEL_REQUEST);
         }
-        entry.getAdmission().chargeStoredRefusal(clock.getNowNs());
-        return Reason.NONE;
+        if (!admission.isStorageCritical() || admission.tryReserveAnswer(clock.getNowNs())) {
+            return true;
+        }
+        RequestAllowance allowance = admission.getAllowance();
+        return namesOpenOrder(message) && !isFilteredMassCancel(message)
+                ? allowance.tryAdmitOpenOrderCancel(
+                        isOutage(), orders.getCache().getOpenOrderCount())
+                : allowance.tryAdmitUncertainRequest();
     }
 
     private @Nullable Reason refuseRequest(FixMessage message, RequestType type, Reason refusal) {
@@ -91,8 +115,9 @@ record RequestGate(
         if (refusal == Reason.THROTTLED) {
             metrics.throttledRequests.increment();
         }
-        // Only the matchers know whether a request with PossResend was executed before.
-        boolean mayBeRepeat = message.getFlag(Tags.POSS_RESEND) && !Messages.isQuery(type);
+        // Only the matchers know whether a resent request, or one with PossResend, was executed before.
+        boolean mayBeRepeat =
+                (message.getFlag(Tags.POSS_RESEND) || refusal == Reason.RESENT_UNSEEN) && !Messages.isQuery(type);
         boolean isStored = admission.tryReserveAnswer(clock.getNowNs());
         if (refusal == Reason.THROTTLED && Messages.isQuery(type)) {
             // The matchers could refuse it only with 39=8, which is false for a live order.
@@ -101,19 +126,23 @@ record RequestGate(
         if (canAnswerUnstored(type)) {
             return isStored ? Reason.NONE : refusal;
         }
-        if (isStored) {
-            return refusal;
-        }
-        if (mayBeRepeat) {
-            admission.onUnreservedAnswer(clock.getNowNs());
+        if (isStored
+                || (mayBeRepeat
+                        && (!admission.isStorageCritical()
+                                || admission.getAllowance().tryAdmitUncertainRequest()))) {
             return refusal;
         }
         if (type != RequestType.REPLACE) {
             return sendReject(message, refusal, false);
         }
-        // The matchers must record that the ClOrdID leads to the order.
-        admission.chargeUnreservedReplace(clock.getNowNs());
-        return refusal;
+        if (!admission.isStorageCritical() || client.getActiveVersion() < ClusterVersion.V4) {
+            return refusal;
+        }
+        if (mayCancelOrder(message)) {
+            addUnansweredId(message);
+        }
+        // The matchers must still record that the ClOrdID leads to the order.
+        return Reason.STORAGE_REJECTED;
     }
 
     private @Nullable Reason sendReject(FixMessage message, Reason refusal, boolean isStored) {
@@ -124,16 +153,40 @@ record RequestGate(
         return null;
     }
 
-    /** Returns false only if the cancel or mass cancel is certain to find no live order, and has had no outcome before. */
+    /** Returns false only if the cancel, mass cancel or replace is certain to find no live order, and has had no outcome before. */
     private boolean mayCancelOrder(FixMessage message) {
-        boolean namesClOrdId =
-                message.getMsgType() == MsgTypes.ORDER_CANCEL_REQUEST && message.getLength(Tags.ORIG_CL_ORD_ID) > 0;
+        unansweredIds.removeKeysBelow(flow.getFirstSeqNum(Long.MAX_VALUE));
         return message.getFlag(Tags.POSS_DUP_FLAG)
                 || flow.hasUnreportedOrders()
                 || !orders.hasAllOpenOrders(outbound.getReportIndex())
-                || (namesClOrdId
-                        ? orders.mayLeadToOpenOrder(computeKey(message, Tags.ORIG_CL_ORD_ID))
-                        : orders.getCache().getOpenOrderCount() > 0);
+                || (message.getLength(Tags.ORIG_CL_ORD_ID) == 0
+                        ? orders.getCache().getOpenOrderCount() > 0
+                        : namesOpenOrder(message)
+                                || unansweredIds.containsKey(computeKey(message, Tags.ORIG_CL_ORD_ID)));
+    }
+
+    private boolean namesOpenOrder(FixMessage message) {
+        if (message.getMsgType() == MsgTypes.ORDER_MASS_CANCEL_REQUEST) {
+            return orders.getCache().getOpenOrderCount() > 0;
+        }
+        return orders.mayLeadToOpenOrder(
+                message.getLength(Tags.ORIG_CL_ORD_ID) > 0
+                        ? computeKey(message, Tags.ORIG_CL_ORD_ID)
+                        : OrderTable.toOrderIdKey(Math.max(1, message.getLong(Tags.ORDER_ID))));
+    }
+
+    private void addUnansweredId(FixMessage message) {
+        unansweredIds.addKey(computeKey(message, Tags.CL_ORD_ID), message.getLong(Tags.MSG_SEQ_NUM));
+    }
+
+    private boolean isOutage() {
+        return client.getStallNs() >= OUTAGE_STALL_NS;
+    }
+
+    /** The cache has neither symbols nor sides. */
+    private static boolean isFilteredMassCancel(FixMessage message) {
+        return message.getMsgType() == MsgTypes.ORDER_MASS_CANCEL_REQUEST
+                && (message.hasField(Tags.SYMBOL) || message.hasField(Tags.SIDE));
     }
 
     private boolean canAnswerUnstored(RequestType type) {

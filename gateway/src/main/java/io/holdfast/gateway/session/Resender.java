@@ -194,7 +194,10 @@ final class Resender implements Fetch {
         int position = batch.limit() + ResendBatchDecoder.itemsHeaderLength();
         int limit = position + batch.itemsLength();
         for (; position < limit; position += LENGTH_PREFIX_SIZE + buffer.getInt(position)) {
-            resendItem(range, buffer, position + LENGTH_PREFIX_SIZE);
+            if (!tryResendItem(range, buffer, position + LENGTH_PREFIX_SIZE)) {
+                range.fetchSeqNum = item.seqNum();
+                return false;
+            }
         }
         range.fetchSeqNum = batch.nextSeqNum();
         if (range.fetchSeqNum > range.endSeqNum) {
@@ -204,13 +207,16 @@ final class Resender implements Fetch {
         return true;
     }
 
-    private void resendItem(Range range, DirectBuffer buffer, int offset) {
+    private boolean tryResendItem(Range range, DirectBuffer buffer, int offset) {
         item.wrapAndApplyHeader(buffer, offset, headerDecoder);
         int messageOffset = item.limit() + ResendItemDecoder.messageHeaderLength();
         if (isOmitted(range, Messages.getTemplateId(buffer, messageOffset))) {
-            return;
+            return true;
         }
         fillGap(range, item.seqNum());
+        if (!encoder.isOwnerKnown(buffer, messageOffset)) {
+            return false;
+        }
         ByteQueue queue = output.getResentMessages();
         encoder.writeStoredMessage(
                 queue,
@@ -222,6 +228,7 @@ final class Resender implements Fetch {
                 item.possResend() == Flag.TRUE);
         range.lastReportIndex = Math.max(range.lastReportIndex, item.reportIndex());
         resentMessages.increment();
+        return true;
     }
 
     /** After a reset, the RefSeqNum(45) of an earlier BusinessMessageReject would name another request. */

@@ -50,6 +50,12 @@ public final class SessionDirectory {
         return entry == null ? null : entry.getActive();
     }
 
+    /** Returns how many open orders the active sessions of the firm of {@code sessionId} have in the order table. */
+    long countFirmOrders(int sessionId) {
+        SessionEntry entry = entriesById.get(sessionId);
+        return entry == null ? 0 : entry.getFirm().countOpenOrders();
+    }
+
     /** Stores {@code definition}, unless a later version is already held, and logs out a session that it disables. */
     public void defineSession(int sessionId, long definitionVersion, SessionDefinition definition) {
         if (definitionVersion <= version) {

@@ -1,6 +1,7 @@
 package io.holdfast.gateway.session;
 
 import io.holdfast.config.GatewaySettings;
+import io.holdfast.fix.codec.FixMessage;
 import io.holdfast.fix.codec.FixWriter;
 import io.holdfast.fix.session.FixSession;
 import io.holdfast.fix.session.SessionHost;
@@ -47,6 +48,7 @@ public final class SessionFactory {
     private final BusinessRejectWriter rejects = new BusinessRejectWriter();
     private final ReportEncoder reportEncoder = new ReportEncoder();
     private final FixWriter writer = new FixWriter();
+    private final FixMessage keepAliveMessage = new FixMessage();
 
     public SessionFactory(
             GatewaySettings settings,
@@ -98,7 +100,8 @@ public final class SessionFactory {
     }
 
     RequestGate createGate(SessionEntry entry, ReportedOrders orders, OrderFlow flow, OutboundSequence outbound) {
-        return new RequestGate(clock, client, rejects, metrics, orderTable, entry, orders, flow, outbound);
+        return new RequestGate(
+                clock, client, rejects, metrics, orderTable, entry, orders, flow, outbound, new UnansweredClOrdIds());
     }
 
     /** Returns the session's preloaded orders, or starts to load them. */
@@ -115,18 +118,24 @@ public final class SessionFactory {
     }
 
     private ReportedOrders createOrders(FetchOwner session, ByteBudget bufferBudget) {
+        int sessionId = session.getSessionId();
         return new ReportedOrders(
                 clock,
                 fetches.openOrders(),
                 orderTracker,
                 session,
-                new OrderCache(orderTable),
+                new OrderCache(orderTable, () -> directory.countFirmOrders(sessionId)),
                 new PendingAmendments(bufferBudget),
                 totalRefusedReplaces);
     }
 
     MessageEncoder createEncoder(int sessionId, SessionIdentity identity) {
         return new MessageEncoder(clock, writer, reportEncoder, directory, sessionId, identity);
+    }
+
+    KeepAliveSender createKeepAliveSender(AcceptedLogon logon, OutputQueue queue, MessageEncoder encoder) {
+        return new KeepAliveSender(
+                queue, encoder, keepAliveMessage, logon.request().heartbeatSeconds());
     }
 
     OutboundSequence createOutbound(

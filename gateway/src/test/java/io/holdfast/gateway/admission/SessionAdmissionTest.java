@@ -136,7 +136,7 @@ class SessionAdmissionTest {
     }
 
     @Test
-    void restoresNoAllowanceForRefusalsAndTestRequestsAtALogon() {
+    void restoresNeitherTheRateLimitNorTheCreditAtALogon() {
         IntStream.range(0, 10_200).forEach(_ -> admission.admitRequest(RequestType.NEW_ORDER, false, LIMITS, nowNs));
         readMessages(sibling);
 
@@ -144,7 +144,8 @@ class SessionAdmissionTest {
         sibling.onLogon(nowNs);
 
         assertThat(readMessages(sibling)).isZero();
-        assertThat(measureWaitMs()).isEqualTo(1000);
+        assertThat(admission.admitRequest(RequestType.NEW_ORDER, false, LIMITS, nowNs))
+                .isEqualTo(Reason.THROTTLED);
     }
 
     @Test
@@ -184,12 +185,25 @@ class SessionAdmissionTest {
     }
 
     @Test
-    void readsAHundredStoredRefusalsPerSecondAfterTheirBurst() {
-        IntStream.range(0, 10_100).forEach(_ -> admission.chargeStoredRefusal(nowNs));
-        assertThat(measureWaitMs()).isEqualTo(1000);
+    void chargesNothingForLaterFillsOfTheLastAnsweredOrder() {
+        admission.onReport(createReport(report -> report.inboundSeqNum(2).transactTimeNs(1)), nowNs);
+        ReportDecoder fill = createReport(report -> report.execType((byte) 'F').transactTimeNs(2));
+        IntStream.range(0, 20_000).forEach(_ -> admission.onReport(fill, nowNs));
 
-        IntStream.range(0, 110).forEach(_ -> admission.chargeUnreservedReplace(nowNs));
-        assertThat(measureWaitMs()).isEqualTo(1000);
+        assertThat(measureWaitMs()).isZero();
+        assertThat(readForOneSecond()).isGreaterThanOrEqualTo(WORK_RATE);
+    }
+
+    @Test
+    void keepsARestrictionUntilALeaderHasBeenSilentAboutIt() {
+        restrictSession(false);
+        for (long leaderlessNs = SECOND_NS / 2; leaderlessNs < 60 * SECOND_NS; leaderlessNs += SECOND_NS / 2) {
+            nowNs += SECOND_NS / 2;
+            venue.updateRestrictions(0, leaderlessNs, nowNs);
+            assertThat(admission.isRestricted(nowNs)).isTrue();
+        }
+        venue.updateRestrictions(0, 0, nowNs + SECOND_NS);
+        assertThat(admission.isRestricted(nowNs + SECOND_NS)).isFalse();
     }
 
     private int countUntilFlooding(boolean isGarbled) {

@@ -106,6 +106,7 @@ class FloodTranscriptTest {
         broker.sendMessage("H", "11=LIVE|55=SYM0|54=1");
         assertThat(fixture.waitForOrder(2).clOrdId()).isEqualTo("LIVE");
         assertThat(fixture.waitForOrder(2).refusal()).isEqualTo(Reason.STORAGE_BUDGET);
+        long receipt = fixture.waitForOrder(2).receipt();
         for (int count = 0; count < 2; count++) {
             fixture.getLeader()
                     .sendReport(
@@ -114,12 +115,33 @@ class FloodTranscriptTest {
                             report -> report.requestType(RequestType.STATUS)
                                     .execType((byte) 'I')
                                     .execId(7)
+                                    .lastPrice(receipt)
                                     .inboundSeqNum(10_005));
         }
 
         broker.expectMessage("35=j|45=10003|380=4");
         broker.expectMessage("35=8|11=LIVE|150=I|39=0|151=100");
         broker.expectSilence(2000);
+    }
+
+    @Test
+    void ignoresAnUnstoredAnswerToAnotherRequestWithTheSameMsgSeqNum() {
+        BrokerConnection broker = fixture.logOn(0);
+        fixture.getLeader().setCommitsOnReceipt(false);
+        broker.sendOrder("X");
+        broker.sendOrder("Y");
+        fixture.runFor(10);
+
+        fixture.getLeader()
+                .sendReport(
+                        -1,
+                        "BEFORE-RESET",
+                        report -> report.requestType(RequestType.STATUS)
+                                .execType((byte) 'I')
+                                .inboundSeqNum(3));
+
+        broker.expectMessage("11=X|150=A");
+        broker.expectMessage("11=Y|150=A");
     }
 
     @Test

@@ -11,6 +11,7 @@ import io.holdfast.protocol.sbe.FetchResendDecoder;
 import io.holdfast.protocol.sbe.FetchStatus;
 import io.holdfast.protocol.sbe.ResendBatchEncoder;
 import io.holdfast.protocol.sbe.ResendItemEncoder;
+import io.holdfast.protocol.sbe.SubscribeDecoder;
 import java.util.Arrays;
 import java.util.List;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -119,6 +120,38 @@ class ResenderTest {
         answerFetch(expectFetch(5, 5), 6, encodeItem(5, 2));
 
         broker.expectMessage("35=8|34=5|43=Y");
+    }
+
+    @Test
+    void sendsNoDropCopyBeforeItHasTheDefinitionOfItsSession() {
+        fixture.getLeader().sendReport(3, "COPY", report -> report.sessionId(2));
+        broker.expectSilence(200);
+
+        fixture.defineSession(2, GatewayFixture.createSession(2));
+        fixture.runFor(100);
+        assertThat(fixture.getLeader()
+                        .listMessages(SubscribeDecoder::new)
+                        .getLast()
+                        .nextReportIndex())
+                .isEqualTo(3);
+        fixture.getLeader().sendReport(3, "COPY", report -> report.sessionId(2));
+        broker.expectMessage("34=6|11=COPY|115=S2");
+    }
+
+    @Test
+    void resendsNoDropCopyBeforeItHasTheDefinitionOfItsSession() {
+        UnsafeBuffer copy = ScriptedMatcher.encodeReport(2, "COPY", report -> report.sessionId(2));
+        UnsafeBuffer copyItem = SbeMessages.encodeMessage(
+                new ResendItemEncoder(), item -> item.seqNum(5).reportIndex(2).putMessage(copy, 0, copy.capacity()));
+        broker.sendMessage("2", "7=2|16=0");
+        answerFetch(expectFetch(2, 5), 6, encodeItem(2, 1), copyItem);
+        broker.expectMessage("34=2|43=Y");
+
+        long fetchId = expectFetch(5, 5);
+        fixture.defineSession(2, GatewayFixture.createSession(2));
+        answerFetch(fetchId, 6, copyItem);
+        broker.expectMessage("35=4|34=3|36=5");
+        broker.expectMessage("34=5|43=Y|11=COPY|115=S2");
     }
 
     @Test

@@ -17,16 +17,11 @@ final class SessionAudit {
     private static final int MAX_SCAN_COUNT = 2048;
     private static final long BARRIER_RETRY_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(200);
 
-    /** A gateway refuses only 100 requests per second of a session that has long exceeded its rate limit. */
-    private static final int RATE_LIMITED_BATCH_SIZE = 100;
-
     private final BrokerSession session;
     private final SessionHistory history;
     private final GroupContext context;
     private final AuditSettings settings;
-    private final int maxBatchSize;
-    private int batchSize;
-    private int lastStatusIndex;
+
     private int barrierIndex;
     private int scanIndex;
     private int scanLimit;
@@ -34,12 +29,11 @@ final class SessionAudit {
     /** The Logon in whose connection the replay was requested, or 0. */
     private int replayLogonCount;
 
-    SessionAudit(BrokerSession session, boolean hasOrderRateLimit, GroupContext context) {
+    SessionAudit(BrokerSession session, GroupContext context) {
         this.session = session;
         this.history = session.getTrader().history();
         this.context = context;
         this.settings = context.options.audit();
-        this.maxBatchSize = hasOrderRateLimit ? RATE_LIMITED_BATCH_SIZE : Integer.MAX_VALUE;
     }
 
     void startAudit() {
@@ -69,18 +63,14 @@ final class SessionAudit {
 
     /** Sends the next status requests, and returns how many events it scanned. */
     int requestStatuses(long nowNs) {
-        if (batchSize == maxBatchSize && !isInFlight(history.getEvent(lastStatusIndex, context.requestEvent))) {
-            batchSize = 0;
-        }
+
         int firstIndex = scanIndex;
         int limit = session.isActive() ? Math.min(scanLimit, scanIndex + MAX_SCAN_COUNT) : scanIndex;
-        while (scanIndex < limit && batchSize < maxBatchSize && context.isWindowOpen()) {
+        while (scanIndex < limit && context.isWindowOpen()) {
             Event request = history.getEvent(scanIndex++, context.requestEvent);
             if (request.getType().isOrderRequest() && needsStatus(request)) {
                 int clOrdId = request.getType() == EventType.NEW_ORDER ? request.getIndex() : request.getOrigClOrdId();
                 OrderGenerator.generateStatusRequest(session.getTrader(), history.getEvent(clOrdId, request), nowNs);
-                lastStatusIndex = history.getEventCount() - 1;
-                batchSize++;
             }
         }
         return scanIndex - firstIndex;

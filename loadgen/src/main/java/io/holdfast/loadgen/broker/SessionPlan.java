@@ -27,7 +27,7 @@ record SessionPlan(
         BrokerEntry entry,
         FixVersion version,
         boolean resetsAtEndOfDay,
-        boolean hasOrderRateLimit,
+
         SessionProfile profile,
         Role role,
         double flowShare,
@@ -77,7 +77,6 @@ record SessionPlan(
                     entry,
                     version,
                     definition != null && definition.resetAtEndOfDay(),
-                    definition != null && definition.limits().maxOrdersPerSecond() > 0,
                     profile,
                     role,
                     isDropCopy ? 0 : shares[rank++],

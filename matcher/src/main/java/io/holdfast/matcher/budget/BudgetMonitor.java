@@ -13,6 +13,7 @@ import io.holdfast.matcher.replica.Proposer;
 import io.holdfast.matcher.replica.Replica;
 import io.holdfast.platform.Environment;
 import io.holdfast.platform.link.LinkHandler;
+import io.holdfast.protocol.GatewaySet;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.concurrent.TimeUnit;
@@ -45,6 +46,7 @@ public final class BudgetMonitor {
     private final BudgetMetrics metrics;
     private final RaftConfig.Sizes logSizes;
     private final LongSupplier archiveBytes;
+    private final GatewaySet configuredGateways;
     private final long maxAllocatedBytes;
     private final BitSet restrictedSessions = new BitSet();
 
@@ -67,6 +69,7 @@ public final class BudgetMonitor {
         this.engine = engine;
         this.replica = replica;
         this.metrics = new BudgetMetrics(metrics);
+        configuredGateways = config.getGatewaySet();
         logSizes = limits.logSizes();
         archiveBytes = limits.archiveBytes();
         maxAllocatedBytes = Math.max(memoryBudgetBytes, share.deriveMemoryBudget(limits.hostMemoryBytes()));
@@ -88,7 +91,7 @@ public final class BudgetMonitor {
             return;
         }
         diskProbe.pollTimer(nowNs);
-        if (!replica.isServing() || sampleUsage()) {
+        if (!replica.isServing() || sampleUsage(nowNs)) {
             nextSampleNs = nowNs + SAMPLE_INTERVAL_NS;
         }
     }
@@ -109,7 +112,7 @@ public final class BudgetMonitor {
     }
 
     /** Returns false if it must be repeated at once. */
-    private boolean sampleUsage() {
+    private boolean sampleUsage(long nowNs) {
         EngineCounters counters = engine.getVenue().getCounters();
         long excessBytes = Math.max(0, counters.stateBytes() - maxAllocatedBytes);
         usage = StorageSize.estimateUsage(
@@ -124,20 +127,25 @@ public final class BudgetMonitor {
         if (!replica.isLeader() || !engine.isVersionServed()) {
             return true;
         }
-        boolean isExhausted = usage.computeFractionOf(budget) >= FairShare.EXHAUSTED_FRACTION;
-        publisher.broadcastRestrictions(restrictedSessions, isExhausted);
-        return publisher.proposeQuota(isExhausted);
+        double usedFraction = usage.computeFractionOf(budget);
+        int gatewayCount =
+                configuredGateways.mergeWith(engine.getSessions().getGateways()).countMembers();
+        publisher.broadcastRestrictions(
+                restrictedSessions, usedFraction, usage.computeMaxBacklogBytes(budget, gatewayCount), nowNs);
+        publisher.refuseStatusJobs(restrictedSessions);
+        return publisher.proposeQuota(usedFraction >= FairShare.EXHAUSTED_FRACTION);
     }
 
     private void updateRestrictedSessions(StorageSize budget) {
         boolean wasEmpty = restrictedSessions.isEmpty();
         restrictedSessions.clear();
         SessionQueries sessions = engine.getSessions();
-        restrictFirms(usage.computeMemoryFractionOf(budget), sessions::estimateMemoryBytes);
+        restrictFirms(usage.computeMemoryFractionOf(budget), sessions::estimateMemoryBytes, () -> 0);
         // The disk holds two images of the memory.
         restrictFirms(
                 usage.computeDiskFractionOf(budget),
-                id -> sessions.estimateStoreBytes(id) + 2 * sessions.estimateMemoryBytes(id));
+                id -> sessions.estimateStoreBytes(id) + 2 * sessions.estimateMemoryBytes(id),
+                engine.getVenue()::getPurgedStoreBytes);
         if (wasEmpty && !restrictedSessions.isEmpty()) {
             LOG.warn("the majority's storage budget is nearly used up: new orders of the heaviest firms are refused");
         } else if (!wasEmpty && restrictedSessions.isEmpty()) {
@@ -145,8 +153,8 @@ public final class BudgetMonitor {
         }
     }
 
-    /** Divides {@code usedFraction} of one resource among the firms, in proportion to their sessions' bytes. */
-    private void restrictFirms(double usedFraction, IntToLongFunction sessionBytes) {
+    /** Divides {@code usedFraction} of one resource among the firms, in proportion to their sessions' bytes. No firm pays for the {@code purgedBytes}. */
+    private void restrictFirms(double usedFraction, IntToLongFunction sessionBytes, LongSupplier purgedBytes) {
         if (usedFraction < FairShare.FIRST_RESTRICTION_FRACTION) {
             return;
         }
@@ -156,7 +164,7 @@ public final class BudgetMonitor {
             firmBytes[sessions.getFirmId(sessionId)] += sessionBytes.applyAsLong(sessionId);
         }
         double fractionPerByte =
-                usedFraction / Math.max(1, Arrays.stream(firmBytes).sum());
+                usedFraction / Math.max(1, Arrays.stream(firmBytes).sum() + purgedBytes.getAsLong());
         for (int sessionId = 0; sessionId < sessions.getSessionCount(); sessionId++) {
             double firmFraction = firmBytes[sessions.getFirmId(sessionId)] * fractionPerByte;
             if (FairShare.isExceeded(firmFraction, usedFraction, firmBytes.length)) {

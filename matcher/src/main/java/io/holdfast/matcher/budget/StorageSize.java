@@ -1,5 +1,6 @@
 package io.holdfast.matcher.budget;
 
+import io.holdfast.config.FairShare;
 import io.holdfast.consensus.raft.RaftConfig;
 import io.holdfast.engine.EngineCounters;
 
@@ -10,6 +11,12 @@ record StorageSize(long memoryBytes, long diskBytes) {
     // What the cancel of one resting order adds: a ClOrdID with its index entries, and a report.
     private static final long CANCEL_MEMORY_BYTES = 64;
     private static final long CANCEL_REPORT_BYTES = 176;
+
+    /** A byte of a gateway's records takes up to this many of disk, with its outcome and the log, and the inverse of memory. */
+    private static final int BACKLOG_FACTOR = 3;
+
+    /** A gateway of a healthy cluster has fewer uncommitted bytes. */
+    private static final long MIN_BACKLOG_BYTES = 4 << 20;
 
     /** The spare segments, and the unused parts of the first and the last one. */
     private static final long EXTRA_LOG_SEGMENT_COUNT = 5;
@@ -34,6 +41,14 @@ record StorageSize(long memoryBytes, long diskBytes) {
     /** Returns the higher of the two fractions that this takes of {@code budget}. */
     double computeFractionOf(StorageSize budget) {
         return Math.max(computeMemoryFractionOf(budget), computeDiskFractionOf(budget));
+    }
+
+    /** Returns the uncommitted bytes that each of {@code gatewayCount} gateways may have before {@code budget} becomes critical. */
+    long computeMaxBacklogBytes(StorageSize budget, int gatewayCount) {
+        double freeMemoryBytes = budget.memoryBytes * FairShare.CRITICAL_FRACTION - memoryBytes;
+        double freeDiskBytes = budget.diskBytes * FairShare.CRITICAL_FRACTION - diskBytes;
+        double backlogBytes = Math.min(freeMemoryBytes * BACKLOG_FACTOR, freeDiskBytes / BACKLOG_FACTOR);
+        return Math.max(MIN_BACKLOG_BYTES, (long) (backlogBytes / Math.max(1, gatewayCount)));
     }
 
     double computeMemoryFractionOf(StorageSize budget) {

@@ -5,6 +5,7 @@ import io.holdfast.matcher.replica.Replica;
 import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.MatcherStatusEncoder;
 import io.holdfast.protocol.sbe.MessageHeaderEncoder;
+import io.holdfast.protocol.sbe.OrderRateStateEncoder;
 import io.holdfast.protocol.sbe.SessionStateEncoder;
 import java.util.concurrent.TimeUnit;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -71,6 +72,7 @@ final class StateSender {
                 && gateway.hasCapacityForSessionState()
                 && sentCount < MAX_SESSION_STATES_PER_STEP) {
             int sessionId = gateway.takePendingSessionId();
+            sendOrderRateState(gateway, sessionId);
             int length = engine.getSessions().encodeSessionState(sessionId, gateway.clientId, message, 0);
             int ownerClientId =
                     message.getInt(Messages.HEADER_LENGTH + SessionStateEncoder.ownerClientIdEncodingOffset());
@@ -94,6 +96,17 @@ final class StateSender {
             sentBytes += length;
         }
         return sentBytes;
+    }
+
+    private void sendOrderRateState(GatewayLink gateway, int sessionId) {
+        long emptyTimeNs = engine.getSessions().getOrderRateEmptyTimeNs(sessionId);
+        if (emptyTimeNs != 0) {
+            OrderRateStateEncoder state = new OrderRateStateEncoder()
+                    .wrapAndApplyHeader(message, 0, header)
+                    .sessionId(sessionId)
+                    .emptyTimeNs(emptyTimeNs);
+            gateway.sendOrClose(message, 0, state.limit());
+        }
     }
 
     private boolean needsDefinition(GatewayLink gateway) {

@@ -1,0 +1,81 @@
+package io.holdfast.engine.session;
+
+import io.holdfast.engine.memory.LongTable;
+import io.holdfast.engine.memory.StateMemory;
+import io.holdfast.protocol.ClusterVersion;
+import io.holdfast.protocol.sbe.DefineSessionDecoder;
+import io.holdfast.protocol.sbe.DefinitionConflict;
+import io.holdfast.protocol.sbe.Flag;
+
+/**
+ * Keeps the copies in a session's stream within its scope. A drop copy that holds copies cannot narrow or move its scope. It
+ * can only be retired, by clearing {@code drop_copy}, which discards them. Both rules start with cluster version 4.
+ */
+public final class DropCopyScopes {
+    /** By session: its last report index when it became a drop copy. */
+    private final LongTable lastOwnReportIndexes;
+
+    private final SessionDirectory directory;
+    private final SessionTable table;
+    private final ReportStreams streams;
+
+    public DropCopyScopes(StateMemory memory, SessionDirectory directory, SessionTable table, ReportStreams streams) {
+        this.lastOwnReportIndexes = new LongTable(memory, "drop-copies.own-reports", 1);
+        this.directory = directory;
+        this.table = table;
+        this.streams = streams;
+    }
+
+    /** Checks the new {@code definition} of an existing session, whose firm is {@code firm}. */
+    public DefinitionConflict findConflict(int sessionId, DefineSessionDecoder definition, String firm) {
+        if (!hasCopies(sessionId)) {
+            return DefinitionConflict.NONE;
+        }
+        if (definition.dropCopy() == Flag.TRUE) {
+            boolean coversCopies = definition.venueWide() == Flag.TRUE
+                    || (!directory.getVenueDropCopies().containsInt(sessionId)
+                            && directory.findFirmId(firm) == directory.getFirmId(sessionId));
+            return coversCopies ? DefinitionConflict.NONE : DefinitionConflict.SCOPE_WITH_COPIES;
+        }
+        if (mayStillNumberReports(sessionId)) {
+            return DefinitionConflict.DROP_COPY_LOGGED_ON;
+        }
+        return table.getDeliveredReportIndex(sessionId) < lastOwnReportIndexes.getValue(sessionId, 0)
+                ? DefinitionConflict.DROP_COPY_WITH_OWN_REPORTS
+                : DefinitionConflict.NONE;
+    }
+
+    /** Must precede the directory's update with a {@code definition} that has no conflict. */
+    public void prepareRedefinition(int sessionId, DefineSessionDecoder definition) {
+        long lastReportIndex = streams.getLastReportIndex(sessionId);
+        if (definition.dropCopy() != Flag.TRUE && hasCopies(sessionId)) {
+            if (table.getEpoch(sessionId) > 0) {
+                // A gateway that crashed may have sent these reports, so their numbers stay used.
+                table.rows.setValue(sessionId, SessionColumns.NEXT_SEQ_NUM, table.getNextOutboundSeqNum(sessionId));
+            }
+            table.waiveReports(sessionId, lastReportIndex);
+            streams.trimStream(sessionId, lastReportIndex + 1);
+        } else if (definition.dropCopy() == Flag.TRUE && !directory.isDropCopy(sessionId) && isActive()) {
+            lastOwnReportIndexes.setValue(sessionId, 0, lastReportIndex);
+        }
+    }
+
+    private boolean hasCopies(int sessionId) {
+        return isActive()
+                && directory.isDropCopy(sessionId)
+                && streams.countReports(sessionId) > 0
+                && streams.getLastReportIndex(sessionId) > lastOwnReportIndexes.getValue(sessionId, 0);
+    }
+
+    /** The records of an untrusted session's gateway are lost, and its next Logon skips their numbers. */
+    private boolean mayStillNumberReports(int sessionId) {
+        return table.isLoggedOn(sessionId)
+                || table.provisionalLogons.isProvisional(sessionId)
+                || (table.mayHaveUncommittedRecords(sessionId)
+                        && !table.rows.getFlag(sessionId, SessionColumns.IS_UNTRUSTED));
+    }
+
+    private boolean isActive() {
+        return table.version.isAtLeast(ClusterVersion.V4);
+    }
+}

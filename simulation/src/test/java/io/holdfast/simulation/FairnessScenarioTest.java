@@ -1,0 +1,79 @@
+package io.holdfast.simulation;
+
+import static io.holdfast.simulation.Durations.MILLISECOND_NS;
+import static io.holdfast.simulation.Durations.SECOND_NS;
+import static io.holdfast.simulation.LimitedVenue.formatOrder;
+import static io.holdfast.simulation.LimitedVenue.sendRequests;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.holdfast.config.SessionLimits;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class FairnessScenarioTest {
+    @Test
+    void refusesNoMassStatusRequestThatWaitsForItsTurn() {
+        LimitedVenue venue = new LimitedVenue(0, 0, SessionLimits.NONE);
+        ScriptedBroker broker = venue.logOn(0);
+        venue.exchangeMessages(broker, 20_000, index -> formatOrder("A" + index));
+        long startNs = venue.simulator.getNowNs();
+
+        assertThat(venue.exchangeMessages(broker, 80, index -> "AF|584=R" + index + "|585=1|55=SYM1"))
+                .allMatch(response -> response.contains("|912=Y|"));
+        assertThat(venue.simulator.getNowNs() - startNs).isGreaterThan(1200 * MILLISECOND_NS);
+    }
+
+    @Test
+    void refusesNoOrderThatWaitedForItsFirmsShare() {
+        int ordersPerSecond = 5000;
+        LimitedVenue venue = new LimitedVenue(0, 0, new SessionLimits(ordersPerSecond, 0, 0, 0, 0));
+        ScriptedBroker steady = venue.logOn(2);
+        startSlowPeriod(venue);
+
+        // Each costs three reports, so the firm's share during the slow period is a third of their rate.
+        int batchCount = 400;
+        for (int batch = 0; batch < batchCount; batch++) {
+            String prefix = "B" + batch + "-";
+            sendRequests(steady, 40, index -> formatOrder(prefix + index) + "|58=" + "t".repeat(400));
+            venue.simulator.runFor(10 * MILLISECOND_NS);
+        }
+
+        assertThat(venue.receiveMessages(steady, 40 * batchCount).stream()
+                        .filter(response -> !response.contains("|150=0|"))
+                        .limit(1))
+                .isEmpty();
+    }
+
+    @Test
+    void leavesRoomInTheOrderTableWhenAFirmsSessionsLogOnAgain() {
+        LimitedVenue venue = new LimitedVenue(0, 0, SessionLimits.NONE);
+        GatewayMember gateway = venue.cluster.gateways.getFirst();
+        gateway.node.kill();
+        gateway.node.setMaxHeapBytes(4 << 20);
+        gateway.node.start();
+        venue.cluster.waitUntilLive();
+        int capacity = (int) gateway.getGauge("gateway_open_order_budget");
+        for (int sessionIndex : List.of(0, 2, 4)) {
+            ScriptedBroker broker = venue.logOn(sessionIndex);
+            venue.exchangeMessages(broker, capacity * 7 / 10, index -> formatOrder("A" + index));
+            venue.logOut(broker);
+        }
+
+        List.of(0, 2, 4).forEach(venue::logOn);
+
+        assertThat(venue.exchangeMessage(venue.logOn(1), formatOrder("B"))).contains("|150=0|");
+        assertThat(gateway.getGauge("gateway_open_orders")).isBetween(capacity * 7L / 10, capacity * 8L / 10);
+    }
+
+    /** Session 0 sweeps a book of another firm, which slows its own for about 3 s. */
+    private static void startSlowPeriod(LimitedVenue venue) {
+        ScriptedBroker maker = venue.logOn(1);
+        for (String prefix : List.of("M", "N")) {
+            venue.exchangeMessages(maker, 4000, index -> formatOrder(prefix + index));
+            venue.simulator.runFor(SECOND_NS);
+        }
+        ScriptedBroker taker = venue.logOn(0);
+        sendRequests(taker, 1, _ -> "D|11=SWEEP|55=SYM0|54=2|38=80000|40=2|44=5");
+        venue.receiveMessages(taker, 8001);
+    }
+}

@@ -1,0 +1,220 @@
+package io.holdfast.simulation;
+
+import static io.holdfast.simulation.Durations.MILLISECOND_NS;
+import static io.holdfast.simulation.Durations.SECOND_NS;
+import static io.holdfast.simulation.LimitedVenue.BATCH_SIZE;
+import static io.holdfast.simulation.LimitedVenue.addRoutingField;
+import static io.holdfast.simulation.LimitedVenue.formatCancel;
+import static io.holdfast.simulation.LimitedVenue.formatOrder;
+import static io.holdfast.simulation.LimitedVenue.formatReplace;
+import static io.holdfast.simulation.LimitedVenue.formatStatus;
+import static io.holdfast.simulation.LimitedVenue.sendRequests;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.holdfast.config.SessionLimits;
+import io.holdfast.protocol.sbe.MessageHeaderEncoder;
+import io.holdfast.protocol.sbe.PurgeFirmReportsEncoder;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.agrona.ExpandableArrayBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** One firm fills a disk budget, and another holds almost nothing. */
+class StorageLimitScenarioTest {
+    private static final long DISK_BUDGET_BYTES = 200 << 20;
+    private static final int RESERVED_ANSWER_COUNT = 10_000;
+    private static final int LIVE_ORDER_COUNT = 3000;
+
+    private final LimitedVenue venue = new LimitedVenue(0, DISK_BUDGET_BYTES, SessionLimits.NONE);
+    private final ScriptedBroker heavy = venue.logOn(0);
+    private int lastId;
+
+    @Test
+    void endsMassStatusAnswersOnceTheirFirmIsRestricted() {
+        venue.exchangeMessages(heavy, 130_000, index -> addRoutingField(formatOrder("A" + index)));
+        assertThat(isRestricted()).isFalse();
+
+        sendRequests(heavy, 3, index -> "AF|584=R" + index + "|585=7");
+        List<String> lastReports = new ArrayList<>();
+        while (lastReports.size() < 3) {
+            venue.receiveMessages(heavy, 1).stream()
+                    .filter(message -> message.contains("|912=Y|"))
+                    .forEach(lastReports::add);
+        }
+
+        assertThat(lastReports.getLast()).contains("|37=NONE|", "storage limit");
+        assertOtherFirmTrades();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void storesNoMoreOfAnOutageThanFits(boolean isRestrictedBefore) {
+        venue.exchangeMessages(heavy, LIVE_ORDER_COUNT, index -> formatOrder("A" + index));
+        if (isRestrictedBefore) {
+            floodUntilRestricted();
+        }
+        venue.cluster.matchers.subList(1, 3).forEach(matcher -> matcher.node.pause());
+        venue.simulator.runFor(11 * SECOND_NS);
+
+        for (int batch = 0; batch < 40; batch++) {
+            sendRequests(
+                    heavy,
+                    5000,
+                    index -> addRoutingField(
+                            index % 2 == 0 ? formatStatus("A0") : formatCancel(allocateId(), "UNKNOWN")));
+            venue.receiveMessages(heavy, 5000);
+        }
+        assertThat(venue.exchangeMessages(heavy, LIVE_ORDER_COUNT, index -> formatCancel("C" + index, "A" + index)))
+                .allMatch(response -> response.contains("|150=6|"));
+        venue.cluster.repairAll();
+        venue.cluster.waitUntilLive();
+
+        venue.cluster.waitUntil(
+                "the held cancels are applied",
+                () -> venue.cluster.matchers.getFirst().getGauge("resting_orders") == 0);
+        assertOtherFirmTrades();
+    }
+
+    @Test
+    void answersEveryUnstoredStatusRequestBetweenCancels() {
+        venue.exchangeMessages(heavy, LIVE_ORDER_COUNT, index -> formatOrder("A" + index));
+        floodUntilRestricted();
+
+        sendRequests(
+                heavy,
+                2 * LIVE_ORDER_COUNT,
+                index -> index % 2 == 0
+                        ? addRoutingField(formatStatus("A" + index / 2))
+                        : formatCancel(allocateId(), "A" + index / 2));
+
+        assertThat(venue.receiveMessages(heavy, 2 * LIVE_ORDER_COUNT).stream()
+                        .filter(response -> !response.contains("|35=8|"))
+                        .limit(1))
+                .isEmpty();
+    }
+
+    @Test
+    void restrictsNoOtherFirmWhileAPurgeIsCompacted() {
+        ScriptedBroker other = venue.logOn(1);
+        venue.exchangeMessages(other, 20_000, index -> formatOrder("A" + index));
+        floodUntilRestricted();
+        venue.simulator.runFor(SECOND_NS);
+        venue.logOut(heavy);
+        venue.disableFirm("F0");
+        long storeBytes = venue.getLeaderGauge("report_store_bytes");
+        venue.cluster.matchers.forEach(
+                matcher -> matcher.node.getDisk().getFaults().hangOperations("state/compacted"));
+
+        PurgeFirmReportsEncoder purge = new PurgeFirmReportsEncoder()
+                .wrapAndApplyHeader(new ExpandableArrayBuffer(), 0, new MessageHeaderEncoder())
+                .firm("F0");
+        venue.commitCommand(new UnsafeBuffer(purge.buffer(), 0, purge.limit()));
+
+        for (int count = 0; count < 20; count++) {
+            assertThat(venue.exchangeMessage(other, formatOrder(allocateId()))).contains("|150=0|");
+            venue.simulator.runFor(50 * MILLISECOND_NS);
+        }
+        venue.cluster.repairAll();
+        venue.cluster.waitUntil("the compaction", () -> venue.getLeaderGauge("report_store_bytes") < storeBytes / 2);
+    }
+
+    /** Whatever a restricted firm sends, its storage is bounded, and it can cancel each order by the ClOrdID that it sent last. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void boundsTheStorageOfRefusalsAndCancelsLiveOrdersInTime(int seed) {
+        SplittableRandom random = new SplittableRandom(seed);
+        String[] lastIds = IntStream.range(0, LIVE_ORDER_COUNT)
+                .mapToObj(index -> "A" + index)
+                .toArray(String[]::new);
+        venue.exchangeMessages(heavy, LIVE_ORDER_COUNT, index -> formatOrder(lastIds[index]));
+        floodUntilRestricted();
+        IntFunction<String> replaceOrder = index -> {
+            String origClOrdId = lastIds[index];
+            lastIds[index] = allocateId();
+            return formatReplace(lastIds[index], origClOrdId);
+        };
+        IntFunction<String> drawRequest = _ -> addRoutingField(
+                switch (random.nextInt(8)) {
+                    case 0 -> formatOrder(allocateId());
+                    case 1 -> formatOrder(allocateId()).replace("D|", "D|97=Y|");
+                    case 2 -> formatCancel(allocateId(), "UNKNOWN");
+                    case 3 -> "q|11=" + allocateId() + "|530=1|55=SYM1";
+                    case 4 -> formatStatus("A0");
+                    default -> replaceOrder.apply(random.nextInt(LIVE_ORDER_COUNT));
+                });
+
+        long reportCount = -1;
+        for (int round = 0; reportCount < countStoredReports(); round++) {
+            assertThat(round).as("rounds in which refusals were stored").isLessThan(30);
+            reportCount = countStoredReports();
+            exchangeInTime(5000, drawRequest);
+        }
+        exchangeInTime(LIVE_ORDER_COUNT, replaceOrder);
+        long clOrdIdCount = countClOrdIds();
+        exchangeInTime(10_000, drawRequest);
+        assertThat(countClOrdIds()).isEqualTo(clOrdIdCount);
+
+        int halfCount = LIVE_ORDER_COUNT / 2;
+        assertThat(exchangeInTime(
+                        2 * halfCount,
+                        index -> index < halfCount
+                                ? replaceOrder.apply(index)
+                                : formatCancel(allocateId(), lastIds[index - halfCount])))
+                .filteredOn(response -> response.contains("|150=4|"))
+                .hasSize(halfCount);
+        venue.logOut(heavy);
+        assertThat(venue.exchangeMessages(
+                        venue.logOn(0, seed % 2),
+                        halfCount,
+                        index -> formatCancel(allocateId(), lastIds[halfCount + index])))
+                .allMatch(response -> response.contains("|150=4|"));
+        assertOtherFirmTrades();
+        venue.cluster.compareReplicas();
+    }
+
+    private List<String> exchangeInTime(int requestCount, IntFunction<String> formatRequest) {
+        long startNs = venue.simulator.getNowNs();
+        sendRequests(heavy, requestCount, formatRequest);
+        List<String> responses = venue.receiveMessages(heavy, requestCount);
+        assertThat(venue.simulator.getNowNs() - startNs).isLessThan(2 * SECOND_NS);
+        assertThat(responses.size()).isEqualTo(requestCount);
+        return responses;
+    }
+
+    /** Also uses up the firm's reserve. */
+    private void floodUntilRestricted() {
+        while (!isRestricted()) {
+            venue.exchangeMessages(heavy, BATCH_SIZE, _ -> addRoutingField(formatStatus("UNKNOWN")));
+        }
+        venue.exchangeMessages(heavy, RESERVED_ANSWER_COUNT + BATCH_SIZE, _ -> formatStatus("UNKNOWN"));
+    }
+
+    private void assertOtherFirmTrades() {
+        venue.simulator.runFor(SECOND_NS);
+        assertThat(venue.exchangeMessage(venue.logOn(1), formatOrder("B"))).contains("|150=0|");
+    }
+
+    private boolean isRestricted() {
+        return venue.getLeaderGauge("restricted_sessions") > 0;
+    }
+
+    private long countStoredReports() {
+        venue.simulator.runFor(SECOND_NS);
+        return venue.cluster.findLeader().orElseThrow().getCounter("reports");
+    }
+
+    private long countClOrdIds() {
+        venue.simulator.runFor(SECOND_NS);
+        return venue.getLeaderGauge("cl_ord_ids");
+    }
+
+    private String allocateId() {
+        return "ID" + ++lastId;
+    }
+}
