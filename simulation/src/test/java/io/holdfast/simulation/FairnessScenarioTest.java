@@ -2,11 +2,13 @@ package io.holdfast.simulation;
 
 import static io.holdfast.simulation.Durations.MILLISECOND_NS;
 import static io.holdfast.simulation.Durations.SECOND_NS;
+import static io.holdfast.simulation.LimitedVenue.formatCancel;
 import static io.holdfast.simulation.LimitedVenue.formatOrder;
 import static io.holdfast.simulation.LimitedVenue.sendRequests;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.holdfast.config.SessionLimits;
+import io.holdfast.testsupport.KnownIssue;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -42,6 +44,25 @@ class FairnessScenarioTest {
                         .filter(response -> !response.contains("|150=0|"))
                         .limit(1))
                 .isEmpty();
+    }
+
+    @Test
+    void answersACancelInTimeDuringASlowPeriod() {
+        LimitedVenue venue = new LimitedVenue(0, 0, SessionLimits.NONE);
+        ScriptedBroker broker = venue.logOn(2);
+        startSlowPeriod(venue);
+        int orderCount = 12_000;
+        long startNs = venue.simulator.getNowNs();
+
+        sendRequests(broker, orderCount, index -> formatOrder("A" + index));
+        sendRequests(broker, 1, _ -> formatCancel("C", "A0"));
+
+        assertThat(venue.receiveMessages(broker, orderCount + 1).getLast()).contains("|150=4|");
+        KnownIssue.expectFailure(
+                "the cancel's wait",
+                () -> assertThat(venue.simulator.getNowNs() - startNs)
+                        .as("the cancel's wait")
+                        .isLessThan(2 * SECOND_NS));
     }
 
     @Test

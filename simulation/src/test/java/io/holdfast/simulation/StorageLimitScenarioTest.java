@@ -14,6 +14,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.holdfast.config.SessionLimits;
 import io.holdfast.protocol.sbe.MessageHeaderEncoder;
 import io.holdfast.protocol.sbe.PurgeFirmReportsEncoder;
+import io.holdfast.testsupport.KnownIssue;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -97,6 +98,16 @@ class StorageLimitScenarioTest {
                         .filter(response -> !response.contains("|35=8|"))
                         .limit(1))
                 .isEmpty();
+    }
+
+    @Test
+    void resendsEveryAnswerOfARestrictedFirm() {
+        floodUntilRestricted();
+        String seqNum = venue.exchangeMessage(heavy, formatStatus("LAST")).replaceFirst(".*\\|34=(\\d+)\\|.*", "$1");
+
+        String resend = venue.exchangeMessage(heavy, "2|7=" + seqNum + "|16=" + seqNum);
+
+        KnownIssue.expectFailure("|123=Y|", () -> assertThat(resend).contains("|11=LAST|"));
     }
 
     @Test

@@ -104,7 +104,7 @@ record RequestGate(
             return true;
         }
         RequestAllowance allowance = admission.getAllowance();
-        return namesOpenOrder(message) && !isFilteredMassCancel(message)
+        return (namesOpenOrder(message) && !isFilteredMassCancel(message))
                 ? allowance.tryAdmitOpenOrderCancel(
                         isOutage(), orders.getCache().getOpenOrderCount())
                 : allowance.tryAdmitUncertainRequest();

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.holdfast.gateway.fixture.BrokerConnection;
 import io.holdfast.gateway.fixture.GatewayFixture;
+import io.holdfast.testsupport.KnownIssue;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -51,6 +52,13 @@ class KeepAliveSenderTest {
             broker.sendMessage("0", "");
             broker.expectMessage("35=0|43=|34=" + seqNum);
         }
+    }
+
+    @Test
+    void sendsNewHeartbeatsWhileNoRecordBecomesDurable() {
+        stallAllDisks();
+
+        KnownIssue.expectFailure("tag 43", () -> broker.expectMessage("43="));
     }
 
     private void stallAllDisks() {

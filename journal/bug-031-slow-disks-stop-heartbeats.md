@@ -1,0 +1,24 @@
+# Slow disks stopped heartbeats
+
+Found by a model that ran the venue at its full size.
+
+**How it showed.** At peak, with a paused leader and fsyncs of up to 0.9 s, 209 brokers saw nothing for 2.4 s and
+disconnected. With every fsync delayed by 0.9 s, sessions were silent for up to 4.5 s.
+
+**Cause.** A Heartbeat leaves only once its MsgSeqNum is committed or journaled. The journal can take 200 ms, two fsyncs of
+the write in progress and two of its own.
+
+**Fix.** `KeepAliveSender` resends the last message with 43=Y once output has been held for HeartBtInt plus 0.75 s. That
+takes no number, so it needs no disk. Rejected:
+
+- Reserving numbers ahead. After a crash nobody knows which reports lay before and behind the unrecorded Heartbeats, so every
+  restart would repeat reports.
+- Trusting the page cache, or the peers' memory. A power loss would reuse numbers.
+- Marking the journal as lost when it turns slow. That mark needs two slow fsyncs itself.
+- SequenceReset without GapFillFlag. A broker with an open gap would skip reports.
+
+By its source, QuickFIX C++ does not restart its timer for a duplicate. For such an engine the bug stays open.
+
+**Test.** `KeepAliveSenderTest`. Its `sendsNewHeartbeatsWhileNoRecordBecomesDurable` is expected to fail.
+
+**Cost.** Each write to a socket copies its last message. Responses are still late while all disks are slow.

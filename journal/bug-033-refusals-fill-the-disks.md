@@ -1,0 +1,23 @@
+# A restricted firm's refusals filled the disks and delayed its cancels
+
+Found by a model that read the project's history.
+
+**How it showed.** The documents stated it as a limit, after a run at the storage limit was ended with waits of 70 s.
+
+**Cause.** Every refused cancel and replace was stored, so that its ClOrdID led to its order. The only brake was to read the
+session at 100 of them a second.
+
+**Fix.** Three promises conflict: bounded storage, timely cancels, and a ClOrdID for every refused replace. A session can
+send any number of distinct ClOrdIDs ahead of a cancel, so one must give way, and now the last does. No session is slowed.
+Refusals are stored up to 85% of a budget. From there, beyond the firm's reserve:
+
+- A replace gets an unstored OrderCancelReject, and its ClOrdID frees its order's previous one of that kind. A broker names
+  the ClOrdID that it sent last or that was accepted last, and both work.
+- A cancel that certainly has no live order gets 380=0 from the gateway. An unstored answer of the matchers was rejected
+  here: if it is lost, the gateway cannot tell whether the order was cancelled.
+- A request of which the gateway cannot know that is stored, within a fixed `RequestAllowance`.
+
+**Test.** `StorageLimitScenarioTest.boundsTheStorageOfRefusalsAndCancelsLiveOrdersInTime`, with seeded random requests.
+
+**Cost.** A new Reason. At that level, the ClOrdIDs between the last accepted and the latest one are unknown, a replace
+cannot end its order, and a session that has sent 2,000 invalid cancels of open orders gets 380=0 for valid ones too.
