@@ -82,16 +82,21 @@ public final class InstrumentsCommand {
                 String verb,
                 Function<Optional<InstrumentDefinition>, InstrumentDefinition> change) {
             RowEditor.commitEdit(file, client, "the change of " + symbol, leader -> {
-                InstrumentDefinition instrument = change.apply(client.listInstruments(leader).stream()
+                Optional<InstrumentDefinition> current = client.listInstruments(leader).stream()
                         .filter(committed -> committed.symbol().equals(symbol))
-                        .findFirst());
+                        .findFirst();
+                InstrumentDefinition instrument = change.apply(current);
                 if (instrument.needsVersion3()) {
                     client.requireVersion3("a price band");
                 }
                 return new RowEditor.Edit(Requests.encodeDefinition(instrument::encodeCommand), () -> {
                     output.printResult(verb + " " + symbol + ".", createRow(instrument));
                     if (FileStatus.isPresent(file.instrumentsPath())) {
-                        InstrumentsFile.putInstrument(file.instrumentsPath(), instrument);
+                        if (current.isPresent()) {
+                            InstrumentsFile.putColumn(file.instrumentsPath(), instrument, "halted");
+                        } else {
+                            InstrumentsFile.putInstrument(file.instrumentsPath(), instrument);
+                        }
                     }
                 });
             });

@@ -106,6 +106,7 @@ public final class SessionsCommand {
                 SessionDefinition session,
                 String text,
                 Row result,
+                Consumer<Path> sessionsUpdate,
                 Consumer<Path> brokersUpdate) {
             if (session.needsVersion3()) {
                 client.requireVersion3("a setting of " + senderCompId);
@@ -116,7 +117,7 @@ public final class SessionsCommand {
                     brokersUpdate.accept(file.getBrokersPath());
                 }
                 if (FileStatus.isPresent(file.sessionsPath())) {
-                    SessionsFile.putSession(file.sessionsPath(), session);
+                    sessionsUpdate.accept(file.sessionsPath());
                 }
             });
         }
@@ -125,15 +126,17 @@ public final class SessionsCommand {
             commitEdit(file, client, leader -> {
                 SessionDefinition session =
                         client.findSession(leader, senderCompId).definition();
+                SessionDefinition changed = session.withAccess(isEnabled, session.passwordHash());
                 return defineSession(
                         file,
                         client,
-                        session.withAccess(isEnabled, session.passwordHash()),
+                        changed,
                         (isEnabled ? "Enabled " : "Disabled ") + senderCompId + "."
                                 + (session.dropCopy() && !isEnabled
                                         ? " It is a drop copy: its reports are kept for it until drop_copy is false."
                                         : ""),
                         new Row().addValue("enabled", isEnabled),
+                        path -> SessionsFile.putColumn(path, changed, "enabled"),
                         _ -> {});
             });
         }
@@ -181,7 +184,14 @@ public final class SessionsCommand {
             BrokersFile.toRow(broker).forEach(result::addValue);
             String text = "Added " + senderCompId + " at " + broker.host() + ":" + broker.port() + ", with username "
                     + broker.username() + " and password " + password.text();
-            return defineSession(file, client, session, text, result, path -> BrokersFile.putBroker(path, broker));
+            return defineSession(
+                    file,
+                    client,
+                    session,
+                    text,
+                    result,
+                    path -> SessionsFile.putSession(path, session),
+                    path -> BrokersFile.putBroker(path, broker));
         }
 
         private SessionDefinition createSession(Secret password) {
@@ -222,13 +232,15 @@ public final class SessionsCommand {
             commitEdit(file, client, leader -> {
                 SessionDefinition session =
                         client.findSession(leader, senderCompId).definition();
+                SessionDefinition changed = session.withAccess(
+                        session.enabled(), PasswordHash.hashPassword(password.text(), new SecureRandom()));
                 return defineSession(
                         file,
                         client,
-                        session.withAccess(
-                                session.enabled(), PasswordHash.hashPassword(password.text(), new SecureRandom())),
+                        changed,
                         "The new password of " + senderCompId + " is " + password.text(),
                         new Row().addValue("password", password.text()),
+                        path -> SessionsFile.putColumn(path, changed, "password_hash"),
                         path -> BrokersFile.readBrokers(path).stream()
                                 .filter(broker -> broker.senderCompId().equals(senderCompId))
                                 .forEach(broker -> BrokersFile.putBroker(path, broker.withPassword(password))));

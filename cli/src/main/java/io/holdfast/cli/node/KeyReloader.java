@@ -8,6 +8,7 @@ import io.holdfast.platform.NodeId;
 import io.holdfast.platform.link.Keyring;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -55,7 +56,7 @@ final class KeyReloader implements Supplier<Keyring> {
         lastFailure = null;
         try {
             KeyFiles.Content previousContent = lastContent;
-            lastContent = files.readContent(nodeId, this::keepPrivateKey);
+            lastContent = readUsableContent();
             if (!lastContent.equals(loadedContent) && lastContent.equals(previousContent)) {
                 keyring = files.createKeyring(lastContent);
                 loadedContent = lastContent;
@@ -70,6 +71,19 @@ final class KeyReloader implements Supplier<Keyring> {
         }
         if (lastFailure != null && !lastFailure.equals(previousFailure)) {
             LOG.warn("{}", lastFailure);
+        }
+    }
+
+    /** The peers would refuse each new link with a private key that credentials.csv does not list yet. */
+    private KeyFiles.Content readUsableContent() {
+        KeyFiles.Content content = files.readContent(nodeId, this::keepPrivateKey);
+        try {
+            if (!Objects.equals(content.privateKey(), loadedContent.privateKey())) {
+                files.requireListedKey(nodeId, content);
+            }
+            return content;
+        } catch (ConfigException e) {
+            return new KeyFiles.Content(content.sharedSecret(), keepPrivateKey(e), content.credentials());
         }
     }
 

@@ -14,6 +14,26 @@ import org.junit.jupiter.api.io.TempDir;
 
 class KeyReloaderTest {
     @Test
+    void keepsOwnKeyUntilNewOneIsListed(@TempDir Path directory) {
+        KeyFiles files = new KeyFiles(directory.resolve("credentials.csv"), directory.resolve("cluster.secret"), null);
+        files.generateCredentials(List.of(NodeId.ofMatcher(0)));
+        KeyReloader reloader = new KeyReloader(files, NodeId.ofMatcher(0));
+        List<Credential> oldCredentials = files.readCredentials();
+        files.addCredential("matcher-0", "node");
+        List<Credential> newCredentials = files.readCredentials();
+
+        files.writeCredentials(oldCredentials);
+        reloader.pollFiles();
+        reloader.pollFiles();
+        assertThat(reloader.get().findOwnCredential()).contains(oldCredentials.getFirst());
+
+        files.writeCredentials(newCredentials);
+        reloader.pollFiles();
+        reloader.pollFiles();
+        assertThat(reloader.get().findOwnCredential()).contains(newCredentials.getLast());
+    }
+
+    @Test
     void appliesRevocationWhileOwnKeyIsUnreadable(@TempDir Path directory) throws IOException {
         KeyFiles files = new KeyFiles(directory.resolve("credentials.csv"), directory.resolve("cluster.secret"), null);
         files.generateCredentials(List.of(NodeId.ofMatcher(0)));

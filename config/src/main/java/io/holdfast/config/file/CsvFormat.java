@@ -19,6 +19,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /** Reads, writes and edits one kind of CSV file. Columns are found by header name; the first required one is the key. */
@@ -73,6 +74,18 @@ record CsvFormat(List<String> requiredColumns, List<String> optionalColumns, Tex
 
     /** Replaces the row that has the key of {@code newRow}, or appends {@code newRow}. */
     void putRow(Path file, Map<String, String> newRow) {
+        mergeRow(file, newRow, _ -> newRow);
+    }
+
+    /** Like {@link #putRow}, but a row that exists keeps its other columns, whose edits may not be applied yet. */
+    void putCell(Path file, Map<String, String> newRow, String column) {
+        mergeRow(file, newRow, oldRow -> {
+            oldRow.put(column, newRow.getOrDefault(column, ""));
+            return oldRow;
+        });
+    }
+
+    private void mergeRow(Path file, Map<String, String> newRow, UnaryOperator<Map<String, String>> updateRow) {
         String keyColumn = requiredColumns.getFirst();
         String key = newRow.getOrDefault(keyColumn, "");
         if (!key.equals(stripCell(key))) {
@@ -81,7 +94,7 @@ record CsvFormat(List<String> requiredColumns, List<String> optionalColumns, Tex
         }
         Map<String, Map<String, String>> rowsByKey = new LinkedHashMap<>();
         readTable(file).forEach(row -> rowsByKey.put(row.values().getOrDefault(keyColumn, ""), row.values()));
-        rowsByKey.put(key, newRow);
+        rowsByKey.merge(key, newRow, (oldRow, _) -> updateRow.apply(oldRow));
         writeRows(file, List.copyOf(rowsByKey.values()));
     }
 

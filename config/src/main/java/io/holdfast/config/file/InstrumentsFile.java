@@ -56,6 +56,11 @@ public final class InstrumentsFile {
         FORMAT.putRow(file, toRow(instrument));
     }
 
+    /** Rewrites one column in the row of {@code instrument}, or appends the row. */
+    public static void putColumn(Path file, InstrumentDefinition instrument, String column) {
+        FORMAT.putCell(file, toRow(instrument), column);
+    }
+
     /**
      * Validates a row that comes from the command line.
      *

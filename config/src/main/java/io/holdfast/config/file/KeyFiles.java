@@ -70,16 +70,22 @@ public record KeyFiles(
     @Override
     public Supplier<Keyring> openKeyring(NodeId localId) {
         Content content = readContent(localId);
+        requireListedKey(localId, content);
         Keyring keyring = createKeyring(content);
+        return () -> keyring;
+    }
+
+    /** Throws if {@code content} has a private key that is none of {@code localId}. */
+    public void requireListedKey(NodeId localId, Content content) {
         String name = selectName(localId, content.credentials());
         if (content.privateKey() != null
-                && keyring.findOwnCredential()
+                && createKeyring(content)
+                        .findOwnCredential()
                         .filter(own -> own.name().equals(name))
                         .isEmpty()) {
             throw new ConfigException(
                     getPrivateKeyPath(name), 1, credentialsPath + " does not list this key for " + name);
         }
-        return () -> keyring;
     }
 
     public Content readContent(NodeId localId) {

@@ -77,6 +77,11 @@ public final class SessionsFile {
         FORMAT.putRow(file, toRow(session));
     }
 
+    /** Rewrites one column in the row of {@code session}, or appends the row. */
+    public static void putColumn(Path file, SessionDefinition session, String column) {
+        FORMAT.putCell(file, toRow(session), column);
+    }
+
     /**
      * Validates a row that comes from the command line.
      *

@@ -13,6 +13,7 @@ import io.holdfast.config.GatewayConfig;
 import io.holdfast.config.InstrumentDefinition;
 import io.holdfast.config.SessionDefinition;
 import io.holdfast.config.file.ClusterFile;
+import io.holdfast.config.file.InstrumentsFile;
 import io.holdfast.config.file.SessionsFile;
 import io.holdfast.platform.NodeId;
 import io.holdfast.protocol.ClusterVersion;
@@ -27,8 +28,10 @@ import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -127,6 +130,28 @@ class ConcurrentCommandsTest {
         assertThat(runCommand(master, "apply-config").assertExitCode(REFUSED)).contains("may undo a 'sessions rekey'");
         assertThat(operator.findSession(SESSION).definition().passwordHash().verifyPassword(password))
                 .isTrue();
+    }
+
+    @Test
+    void commandKeepsUnappliedEditsOfItsRow() {
+        SessionsFile.putSession(
+                master.sessionsPath(),
+                SessionsFile.replaceColumn(operator.findSession(SESSION).definition(), "max_order_quantity", "500"));
+        InstrumentsFile.putInstrument(
+                master.instrumentsPath(),
+                InstrumentsFile.parseRow(Map.of("symbol", "SYM0001", "tick_size", "0.01", "lot_size", "100")));
+
+        Stream.of(
+                        "sessions disable " + SESSION,
+                        "sessions rekey " + SESSION,
+                        "instruments halt SYM0001",
+                        "instruments resume SYM0001")
+                .forEach(command -> runCommand(master, command).assertExitCode(0));
+
+        assertThat(runCommand(master, "apply-config").assertExitCode(0))
+                .contains(
+                        "session " + SESSION + ": max_order_quantity default -> 500\n",
+                        "instrument SYM0001: lot_size 1 -> 100\n");
     }
 
     @Test
