@@ -1,5 +1,6 @@
 package io.holdfast.platform;
 
+import java.util.Optional;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
 
@@ -32,6 +33,15 @@ public interface Connection {
 
     /** Returns the peer's IP address as text. */
     String getRemoteHost();
+
+    /**
+     * Like {@link #close}, but ends only the output, because input to a closed socket makes the kernel discard what it has
+     * not yet sent. Returns the socket, which the caller must poll and close, or nothing if it is already closed.
+     */
+    default Optional<Connection> shutDownOutput() {
+        close();
+        return Optional.empty();
+    }
 
     /** Closes the connection after the bytes already accepted. No handler call follows. Idempotent. */
     void close();

@@ -9,6 +9,7 @@ import java.nio.channels.Selector;
 import java.nio.channels.SocketChannel;
 import java.nio.channels.UnsupportedAddressTypeException;
 import java.util.Objects;
+import java.util.Optional;
 import org.agrona.CloseHelper;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
@@ -158,6 +159,21 @@ final class NioConnection implements Connection {
     @Override
     public String getRemoteHost() {
         return remoteHost;
+    }
+
+    @Override
+    public Optional<Connection> shutDownOutput() {
+        if (state == State.CONNECTED && channel != null) {
+            try {
+                channel.shutdownOutput();
+                handler = null;
+                setReadEnabled(false);
+                return Optional.of(this);
+            } catch (IOException e) {
+                LOG.trace("connection to {} was reset before shutdownOutput", remoteHost, e);
+            }
+        }
+        return Connection.super.shutDownOutput();
     }
 
     @Override

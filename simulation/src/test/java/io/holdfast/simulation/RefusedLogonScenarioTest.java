@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.holdfast.config.PasswordHash;
 import io.holdfast.simulation.SessionVenue.Policy;
+import io.holdfast.testsupport.KnownIssue;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -60,6 +61,22 @@ class RefusedLogonScenarioTest {
         venue.endFaults();
 
         assertClosedWithoutEffect();
+    }
+
+    @Test
+    void keepsTheLiveConnectionIfAValidLogonFailsDuringTheHandover() {
+        standby.tryLogOn(BACKUP, 3, "141=N");
+        venue.simulator.runUntil(venue.broker::isClosed, SECOND_NS);
+
+        venue.backup.powerOff();
+        venue.runForMs(1000);
+
+        assertThat(standby.listMessages("56=S0")).isEmpty();
+        KnownIssue.expectFailure(
+                "the live connection is closed",
+                () -> assertThat(venue.broker.isClosed())
+                        .as("the live connection is closed")
+                        .isFalse());
     }
 
     @Test

@@ -72,6 +72,23 @@ class SequenceResetScenarioTest {
     }
 
     @Test
+    void advancesDeliveryAlthoughEveryConnectionIsShort() {
+        SessionVenue venue = new SessionVenue(Policy.NONE);
+        venue.logOn(PRIMARY);
+        venue.fillOrder(1);
+        venue.waitForMessage("150=F");
+
+        for (int elapsedS = 0; elapsedS < 420; elapsedS += 60) {
+            venue.logOn(PRIMARY);
+            venue.requestOrdStatus();
+            venue.runForMs(60_000);
+        }
+
+        venue.logOnWithReset(PRIMARY);
+        assertThat(venue.broker.listMessages("35=8")).isEmpty();
+    }
+
+    @Test
     void losesNoFillWhateverTheBrokerRequestsBetweenFaultsAndResets() {
         for (int seed = 1; seed <= SEED_COUNT; seed++) {
             RandomGenerator random = new SplittableRandom(seed);

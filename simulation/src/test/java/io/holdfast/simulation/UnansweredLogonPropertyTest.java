@@ -2,14 +2,17 @@ package io.holdfast.simulation;
 
 import static io.holdfast.simulation.Durations.MILLISECOND_NS;
 import static io.holdfast.simulation.SessionVenue.BACKUP;
+import static io.holdfast.simulation.SessionVenue.PRIMARY;
 import static io.holdfast.simulation.SessionVenue.getSeqNum;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.holdfast.simulation.SessionVenue.Policy;
+import io.holdfast.testsupport.KnownIssue;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -40,6 +43,25 @@ class UnansweredLogonPropertyTest {
                 .count();
 
         assertThat(unansweredCount).isBetween(SEED_COUNT / 3L, SEED_COUNT - 1L);
+    }
+
+    @Test
+    void resetsNothingIfTheGatewayIsLost() {
+        KnownIssue.expectFailure("the next inbound number", () -> {
+            for (long delayNs = 0; delayNs < MAX_FAULT_DELAY_NS; delayNs += MAX_FAULT_DELAY_NS / SEED_COUNT) {
+                SessionVenue venue = new SessionVenue(Policy.NONE);
+                venue.broker.tryLogOn(PRIMARY, 1, "141=Y");
+                venue.simulator.runFor(delayNs);
+                venue.primary.powerOff();
+                venue.runForMs(1000);
+                if (venue.listAllMessages().isEmpty()) {
+                    venue.broker.tryLogOn(BACKUP, 3, "789=3");
+                    assertThat(venue.waitForMessage("35=A"))
+                            .as("the next inbound number")
+                            .contains("|789=4|");
+                }
+            }
+        });
     }
 
     /** Returns false if the Logon got its reply. */

@@ -387,7 +387,12 @@ public final class FixSession {
         if (!validateMessage(message) || (message.getFlag(Tags.POSS_DUP_FLAG) && !checkOrigSendingTime(message))) {
             return;
         }
-        switch (message.getMsgType()) {
+        int msgType = message.getMsgType();
+        if ((msgType == MsgTypes.LOGON || msgType == MsgTypes.LOGOUT) && isStaleRequest(message)) {
+            // It belongs to an earlier connection, and the broker's engine has resent it instead of gap-filling it.
+            return;
+        }
+        switch (msgType) {
             case MsgTypes.HEARTBEAT, MsgTypes.REJECT, MsgTypes.BUSINESS_MESSAGE_REJECT -> {}
             case MsgTypes.TEST_REQUEST -> messages.sendHeartbeat(message);
             case MsgTypes.RESEND_REQUEST -> serveResendRequest(message);

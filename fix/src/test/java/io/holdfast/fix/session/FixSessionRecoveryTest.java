@@ -185,6 +185,16 @@ class FixSessionRecoveryTest {
                 .expectOutput("stale request 11", "restart reset=true");
     }
 
+    @Test
+    void onlyCountsAResentLogonOrLogoutOfAnEarlierConnection() {
+        logOnWithGap()
+                .receiveMessage("35=A|34=2|" + POSS_DUP + "98=0|108=30|")
+                .receiveMessage("35=5|34=3|" + POSS_DUP)
+                .receiveGapFill(4, 10)
+                .receiveOrder(11, "")
+                .expectOutput("request 11");
+    }
+
     /** The venue expects 2 and the broker logs on at 10. */
     private static Transcript logOnWithGap() {
         return new Transcript(2, 20)

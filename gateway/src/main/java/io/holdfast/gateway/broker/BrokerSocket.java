@@ -134,9 +134,26 @@ public final class BrokerSocket implements ConnectionHandler {
     }
 
     public void close() {
+        connection.close();
+        releaseResources();
+    }
+
+    /** Like {@link #close}, but a broker that is behind can still read all that was written, whatever it sends. */
+    public void closeAfterDelivery() {
+        if (output == null || !output.mayBeUnread(scheduler.getNowNs())) {
+            close();
+            return;
+        }
+        long deadlineNs = output.getReadDeadlineNs();
+        connection
+                .shutDownOutput()
+                .ifPresent(socket -> scheduler.getLingeringSockets().addSocket(socket, deadlineNs));
+        releaseResources();
+    }
+
+    private void releaseResources() {
         closed = true;
         suspended = false;
-        connection.close();
         input.releaseBudget();
         setOutput(null);
         releaseBytes(reservedBytes);

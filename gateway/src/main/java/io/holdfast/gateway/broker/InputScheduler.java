@@ -22,6 +22,7 @@ public final class InputScheduler {
 
     private final LongSupplier timeSource;
     private final ArrayDeque<BrokerSocket> sockets = new ArrayDeque<>();
+    private final LingeringSockets lingeringSockets = new LingeringSockets();
     private long lastStepNs;
     private long pauseStartNs;
     private long pauseEndNs;
@@ -33,8 +34,13 @@ public final class InputScheduler {
         lastStepNs = getNowNs();
     }
 
+    public LingeringSockets getLingeringSockets() {
+        return lingeringSockets;
+    }
+
     /** Returns the count of turns given. */
     public int doWork() {
+        lingeringSockets.pollSockets(getNowNs());
         detectPause();
         int turnCount = 0;
         for (; turnCount < MAX_TURNS_PER_STEP && !sockets.isEmpty(); turnCount++) {

@@ -162,6 +162,11 @@ public final class OutputQueue {
         holds.shrink();
     }
 
+    /** Returns when a slow reader has read all that was written. */
+    long getReadDeadlineNs() {
+        return readDeadlineNs;
+    }
+
     void releaseBudget() {
         messages.releaseBudget();
         resentMessages.releaseBudget();

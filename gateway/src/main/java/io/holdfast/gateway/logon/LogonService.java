@@ -165,6 +165,7 @@ public final class LogonService {
         pending.deadlineNs = clock.getNowNs() + settings.logonTimeout().toNanos();
         unauthenticated.add(pending);
         int freeCount = maxConnectionCount - scheduler.getConnectedCount() - authenticated.size();
+        inputScheduler.getLingeringSockets().limitCount(freeCount - unauthenticated.size());
         // Evicting the oldest keeps idle connections from locking out a broker that logs on at once.
         if (unauthenticated.size() > Math.min(settings.maxPendingLogons(), freeCount)) {
             refuseLogon(unauthenticated.getFirst(), DisconnectReason.TOO_MANY_PENDING_LOGONS);

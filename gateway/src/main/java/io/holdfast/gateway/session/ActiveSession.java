@@ -115,7 +115,7 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
         protocol = factory.createProtocol(this, identity, logon);
         encoder = factory.createEncoder(entry.getSessionId(), identity);
         outbound = factory.createOutbound(logon, encoder, queue, delivery, this::getDurableInboundSeqNum);
-        resender = factory.createResender(this, encoder, queue, delivery);
+        resender = factory.createResender(this, entry, encoder, queue, delivery);
         keepAlive = factory.createKeepAliveSender(logon, queue, encoder);
         gate = factory.createGate(entry, orders, flow, outbound);
         removeSkippedHead = () -> lateResponder.removeSkippedHead(flow, orders, outbound);
@@ -163,8 +163,9 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
         return state == State.FINISHED;
     }
 
-    /** Logs the broker out once its requests are answered. */
+    /** Ends the resends, and logs the broker out once its requests are answered. */
     public void logOut(String text) {
+        resender.cancelResends();
         protocol.logOut(text, DisconnectReason.LOGOUT_BY_VENUE);
         scheduler.scheduleWork(this);
     }
@@ -463,7 +464,11 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
         if (afterOutput) {
             closeReason = reason;
         } else if (state == State.CONNECTED) {
-            socket.close();
+            if (reason == closeReason && reason != DisconnectReason.FLOODING) {
+                socket.closeAfterDelivery();
+            } else {
+                socket.close();
+            }
             metrics.recordDisconnect(reason);
             LOG.info("{} disconnected: {}", entry.getDefinition().senderCompId(), reason);
             startSettling();

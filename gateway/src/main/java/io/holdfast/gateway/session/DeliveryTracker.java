@@ -47,6 +47,10 @@ final class DeliveryTracker {
         return hasGap() ? recoveredSeqNum : writtenSeqNum;
     }
 
+    boolean hasBrokerResponded() {
+        return hasBrokerResponded;
+    }
+
     boolean hasGap() {
         return gapBeginSeqNum < gapEndSeqNum;
     }

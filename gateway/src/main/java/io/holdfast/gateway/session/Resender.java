@@ -32,11 +32,6 @@ final class Resender implements Fetch {
     /** New messages pass between a resend's batches after this long, so that a late response is still within 2 s. */
     private static final long MAX_BARRIER_NS = 600_000_000L;
 
-    /** Long enough for every broker to have asked for what it lacks. */
-    static final long UNREQUESTED_RESEND_DELAY_NS = 300_000_000_000L;
-
-    private static final long NEVER = Long.MAX_VALUE;
-
     private final FetchScheduler fetches;
     private final Metrics.Counter resentMessages;
     private final MessageHeaderDecoder headerDecoder = new MessageHeaderDecoder();
@@ -45,12 +40,13 @@ final class Resender implements Fetch {
     private final MessageEncoder encoder;
     private final OutputQueue output;
     private final DeliveryTracker delivery;
+    private final DeliveryGapTimer gapTimer;
     private final ArrayDeque<Range> ranges = new ArrayDeque<>(1);
     private final FetchResendEncoder request = new FetchResendEncoder();
     private final ResendBatchDecoder batch = new ResendBatchDecoder();
     private final ResendItemDecoder item = new ResendItemDecoder();
     private boolean fetching;
-    private long idleSinceNs = NEVER;
+    private boolean isCancelled;
 
     /** One request. It starts when the output before it is written and its watermark is released. */
     private static final class Range {
@@ -76,13 +72,15 @@ final class Resender implements Fetch {
             FetchOwner session,
             MessageEncoder encoder,
             OutputQueue output,
-            DeliveryTracker delivery) {
+            DeliveryTracker delivery,
+            DeliveryGapTimer gapTimer) {
         this.fetches = fetches;
         this.resentMessages = resentMessages;
         this.session = session;
         this.encoder = encoder;
         this.output = output;
         this.delivery = delivery;
+        this.gapTimer = gapTimer;
     }
 
     boolean isIdle() {
@@ -94,6 +92,9 @@ final class Resender implements Fetch {
     }
 
     void addRange(long beginSeqNum, long endSeqNum, long watermarkPosition, long nowNs) {
+        if (isCancelled) {
+            return;
+        }
         Range range = new Range();
         range.beginSeqNum = beginSeqNum;
         range.nextSeqNum = beginSeqNum;
@@ -103,9 +104,6 @@ final class Resender implements Fetch {
         range.watermarkPosition = watermarkPosition;
         range.requestedNs = nowNs;
         ranges.add(range);
-        if (beginSeqNum < delivery.getGapEndSeqNum()) {
-            idleSinceNs = NEVER;
-        }
     }
 
     /**
@@ -113,14 +111,16 @@ final class Resender implements Fetch {
      * before its watermark, but only this proves it, and until then no later report can be reclaimed.
      */
     void resendGapIfDue(long nowNs) {
-        if (!isIdle() || !delivery.hasGap()) {
-            return;
-        }
-        idleSinceNs = Math.min(idleSinceNs, nowNs);
-        if (nowNs - idleSinceNs >= UNREQUESTED_RESEND_DELAY_NS) {
+        if (delivery.hasGap() && gapTimer.pollTimeout(delivery, nowNs) && delivery.hasBrokerResponded() && isIdle()) {
             addRange(delivery.getGapBeginSeqNum(), delivery.getGapEndSeqNum() - 1, /* watermarkPosition= */ 0, nowNs);
-            ranges.getLast().isUnrequested = true;
+            ranges.forEach(range -> range.isUnrequested = true);
         }
+    }
+
+    /** Serves no range any more. */
+    void cancelResends() {
+        isCancelled = true;
+        ranges.clear();
     }
 
     /** Returns the output position from which new messages must wait for the resend. */
@@ -158,14 +158,14 @@ final class Resender implements Fetch {
 
     @Override
     public boolean isNeeded() {
-        return session.isConnected();
+        return session.isConnected() && !isCancelled;
     }
 
     /** A gap after a reconnection is usually a few messages, and the broker takes nothing new until it is filled. */
     @Override
     public boolean isShort() {
-        Range range = ranges.element();
-        return range.endSeqNum - range.fetchSeqNum < MAX_SHORT_RANGE_LENGTH;
+        Range range = ranges.peek();
+        return range == null || range.endSeqNum - range.fetchSeqNum < MAX_SHORT_RANGE_LENGTH;
     }
 
     @Override

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 public final class SessionEntry {
     private final int sessionId;
     private final SessionAdmission admission;
+    private final DeliveryGapTimer gapTimer = new DeliveryGapTimer();
     private SessionDefinition definition;
     private FirmEntry firm;
     private @Nullable ActiveSession active;
@@ -42,6 +43,10 @@ public final class SessionEntry {
     /** Returns the epoch in progress, which may outlast its connection by the time that its requests take to settle. */
     public @Nullable ActiveSession getActive() {
         return active;
+    }
+
+    DeliveryGapTimer getGapTimer() {
+        return gapTimer;
     }
 
     FirmEntry getFirm() {

@@ -154,8 +154,14 @@ public final class SessionFactory {
                 durableInboundSeqNum);
     }
 
-    Resender createResender(FetchOwner session, MessageEncoder encoder, OutputQueue queue, DeliveryTracker delivery) {
-        return new Resender(fetches.resends(), metrics.resentMessages, session, encoder, queue, delivery);
+    Resender createResender(
+            FetchOwner session,
+            SessionEntry entry,
+            MessageEncoder encoder,
+            OutputQueue queue,
+            DeliveryTracker delivery) {
+        return new Resender(
+                fetches.resends(), metrics.resentMessages, session, encoder, queue, delivery, entry.getGapTimer());
     }
 
     LogonResolver createLogonResolver(AcceptedLogon logon, OutboundSequence outbound) {

@@ -3,7 +3,6 @@ package io.holdfast.gateway.logon;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.holdfast.config.GatewaySettings;
-import io.holdfast.config.SessionDefinition;
 import io.holdfast.gateway.fixture.BrokerConnection;
 import io.holdfast.gateway.fixture.GatewayFixture;
 import io.holdfast.gateway.fixture.ScriptedMatcher;
@@ -12,8 +11,6 @@ import io.holdfast.protocol.sbe.LogonDecoder;
 import io.holdfast.protocol.sbe.NoOperationDecoder;
 import io.holdfast.protocol.sbe.QuerySessionDecoder;
 import io.holdfast.protocol.sbe.SequenceRecordDecoder;
-import io.holdfast.protocol.sbe.SessionDefinitionEncoder;
-import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 
 class LogonServiceTest {
@@ -149,14 +146,8 @@ class LogonServiceTest {
     void refusesALogonWhoseSessionIsDisabledBeforeTheOutcomeArrives() {
         BrokerConnection broker = fixture.connectBroker(0).sendLogon("108=30");
         LogonDecoder logon = fixture.takeLogon();
-        SessionDefinition session = GatewayFixture.createSession(0);
-        UnsafeBuffer row = new UnsafeBuffer(new byte[SessionDefinition.MAX_ENCODED_LENGTH]);
-        int rowLength = session.withAccess(false, session.passwordHash()).encodeCommand(row, 0);
 
-        fixture.getLeader()
-                .sendMessage(
-                        new SessionDefinitionEncoder(),
-                        message -> message.version(9).putDefinition(row, 0, rowLength));
+        fixture.disableSession(0);
         fixture.answerLogon(logon, _ -> {});
 
         broker.expectDisconnect();

@@ -176,6 +176,17 @@ class ResenderTest {
         assertThat(listNewFetches()).isEmpty();
     }
 
+    @Test
+    void endsWhenTheSessionIsDisabled() {
+        broker.sendMessage("2", "7=1|16=0");
+        expectFetch(1, 5);
+
+        fixture.disableSession(0);
+
+        broker.expectMessage("35=5");
+        broker.expectDisconnect();
+    }
+
     private List<FetchResendDecoder> listNewFetches() {
         return fixture.matchers.stream()
                 .flatMap(matcher -> matcher.listMessages(FetchResendDecoder::new).stream())

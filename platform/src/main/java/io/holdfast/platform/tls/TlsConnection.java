@@ -6,6 +6,7 @@ import io.holdfast.platform.Connection;
 import io.holdfast.platform.ConnectionHandler;
 import io.holdfast.platform.DetachedConnection;
 import io.holdfast.platform.tls.TlsCodec.HandshakeResult;
+import java.util.Optional;
 import javax.net.ssl.SSLException;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
@@ -23,7 +24,6 @@ final class TlsConnection implements Connection, ConnectionHandler {
         IN_HANDSHAKE_STEP,
         ESTABLISHED,
         FAILED,
-        LINGERING,
         CLOSED
     }
 
@@ -143,15 +143,14 @@ final class TlsConnection implements Connection, ConnectionHandler {
 
     @Override
     public void close() {
-        if (state == State.ESTABLISHED) {
-            codec.acquireBuffers();
-            codec.closeOutput();
-            setState(State.LINGERING);
-            network.startLingering(getSocket());
-            onWritable();
-        } else if (state != State.LINGERING) {
-            closeSocket();
-        }
+        endOutput();
+        getSocket().close();
+    }
+
+    @Override
+    public Optional<Connection> shutDownOutput() {
+        endOutput();
+        return getSocket().shutDownOutput();
     }
 
     @Override
@@ -182,11 +181,6 @@ final class TlsConnection implements Connection, ConnectionHandler {
                 flushOutput();
                 notifyWritable();
             }
-            case LINGERING -> {
-                if (!codec.sendTo(getSocket()) || !codec.hasOutput()) {
-                    closeSocket();
-                }
-            }
             case IN_HANDSHAKE_STEP, FAILED, CLOSED -> {}
         }
     }
@@ -210,9 +204,14 @@ final class TlsConnection implements Connection, ConnectionHandler {
         requestNotification();
     }
 
-    private void closeSocket() {
+    /** A full socket loses only the closing alert, and the last record of a write that was short. */
+    private void endOutput() {
+        if (state == State.ESTABLISHED) {
+            codec.acquireBuffers();
+            codec.closeOutput();
+            codec.sendTo(getSocket());
+        }
         state = State.CLOSED;
-        network.closeSocket(getSocket());
     }
 
     private void startHandshakeStep() {

@@ -11,9 +11,7 @@ import io.holdfast.platform.RefusalLog;
 import io.holdfast.platform.Worker;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.SequencedSet;
 import java.util.function.Function;
 import javax.net.ssl.SSLContext;
 
@@ -23,15 +21,12 @@ import javax.net.ssl.SSLContext;
  * accepts any certificate that the context trusts, whatever its host name.
  */
 public final class TlsNetwork implements Network {
-    private static final int MAX_LINGERING_CONNECTIONS = 256;
-
     private final Network network;
     private final SSLContext sslContext;
     private final boolean requiresClientCertificate;
     private final Worker handshakeWorker;
     private final Worker notificationWorker;
     private final RefusalLog refusalLog;
-    private final SequencedSet<Connection> lingeringConnections = new LinkedHashSet<>();
     private final List<Runnable> deferredCallbacks = new ArrayList<>();
     private final Worker.Task notificationTask = new CallbackTask(() -> {}, this::runDeferredCallbacks);
     private final TlsBuffers.Pool bufferPool = new TlsBuffers.Pool();
@@ -101,19 +96,6 @@ public final class TlsNetwork implements Network {
 
     void logFailure(String remoteHost, String reason) {
         refusalLog.logRefusal(remoteHost, reason);
-    }
-
-    /** Keeps {@code socket} open until its last record is written. The oldest goes if too many peers do not read. */
-    void startLingering(Connection socket) {
-        lingeringConnections.add(socket);
-        if (lingeringConnections.size() > MAX_LINGERING_CONNECTIONS) {
-            closeSocket(lingeringConnections.getFirst());
-        }
-    }
-
-    void closeSocket(Connection socket) {
-        lingeringConnections.remove(socket);
-        socket.close();
     }
 
     private void runDeferredCallbacks() {

@@ -98,6 +98,37 @@ final class TlsNetworkTest {
         assertThat(server.getReceivedBytes()).isEqualTo(payload.byteArray());
     }
 
+    @Test
+    void closesTheSocketOfAPeerThatDoesNotRead() {
+        Simulator simulator = createSimulator(100, 0);
+        SSLContext context = TestCertificates.createTrustedContext("TLSv1.3");
+        ScriptedPeer server = new ScriptedPeer();
+        server.sendBytes(new byte[PAYLOAD_BYTES]);
+        ScriptedPeer client = new ScriptedPeer();
+        List<Connection> connections = new ArrayList<>();
+        startNode(
+                simulator,
+                "server",
+                context,
+                network -> network.listen(ADDRESS, connection -> {
+                    connections.add(connection);
+                    return server.attachConnection(connection);
+                }));
+        startNode(simulator, "client", context, network -> {
+            connections.add(network.connect(ADDRESS, client));
+            client.attachConnection(connections.getFirst());
+            connections.getFirst().setReadEnabled(false);
+        });
+        simulator.runFor(TIMEOUT_NS);
+        UnsafeBuffer payload = new UnsafeBuffer(new byte[1]);
+
+        connections.getLast().close();
+        connections.getFirst().write(payload, 0, 1);
+        simulator.runFor(TIMEOUT_NS);
+
+        assertThat(connections.getFirst().write(payload, 0, 1)).isNegative();
+    }
+
     private static Simulator createSimulator(int socketBufferBytes, double shortTransferProbability) {
         Options base = Options.DEFAULT;
         return new Simulator(

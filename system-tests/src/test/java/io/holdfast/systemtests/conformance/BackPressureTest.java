@@ -88,6 +88,27 @@ class BackPressureTest {
         neighbour.expectNoOtherMessage();
     }
 
+    /** The fills exceed the broker's receive buffer, so the last ones are still in the gateway's kernel at the Logout. */
+    @Test
+    void deliversAllOutputToLaggingBrokerThatSendsAfterTheLogout() {
+        int fillCount = 1000;
+        broker.expectResponse(formatBuy("A", symbol, fillCount, "5"), "150=0");
+        for (int index = 0; index < fillCount; index++) {
+            neighbour.sendMessage(formatSell("S" + index, symbol, 1, "5"));
+            expectFills(neighbour, 1);
+        }
+        broker.sendMessage("35=5");
+        cluster.waitUntilLoggedOut(broker.getSession());
+
+        broker.sendMessage("35=0");
+
+        for (int cumQty = 1; cumQty <= fillCount; cumQty++) {
+            broker.expectMessage("150=F|14=" + cumQty);
+        }
+        broker.expectMessage("35=5");
+        broker.expectDisconnect();
+    }
+
     private static void expectFills(FixClient client, int orderCount) {
         for (int count = 0; count < orderCount; count++) {
             client.expectMessage("150=0");
