@@ -26,10 +26,10 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "There were more than 200 elections in ten minutes. holdfast_handovers_total gives the reasons; check for CPU, disk or network stalls."}
       - alert: HoldfastReplicaLags
-        expr: holdfast_apply_lag_entries > 10000
+        expr: holdfast_apply_lag_entries > 10000 or holdfast_matcher_stalled == 1
         for: 1m
         labels: {severity: warning}
-        annotations: {summary: "{{ $labels.instance }} has {{ $value }} committed entries left to apply."}
+        annotations: {summary: "{{ $labels.instance }} does not keep up with the log, or hears no leader. holdfast status says which."}
       - alert: HoldfastStorageBudgetLow
         expr: holdfast_budget_used_bytes / holdfast_budget_bytes > 0.65
         for: 1m

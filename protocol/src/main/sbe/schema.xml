@@ -392,6 +392,8 @@
            description="How long after its close a trading day can be resent at least"/>
     <field name="closeAnchorsNs" id="4" type="CloseAnchors" sinceVersion="3"
            description="Rising times of closes, then zeros. Each repeats every 24 hours until the next"/>
+    <field name="configTimeNs" id="5" type="int64" sinceVersion="4"
+           description="When the proposing matcher read these settings, in the agreed time"/>
   </sbe:message>
 
   <!-- Ends the trading day. A scheduled close at or before the last one changes nothing. -->

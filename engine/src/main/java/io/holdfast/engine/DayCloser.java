@@ -49,6 +49,11 @@ public final class DayCloser {
         return venue.getLastDayCloseTimeNs();
     }
 
+    /** Returns when the matcher that last defined the venue read its cluster.toml, or 0 if that is unknown. */
+    public long getConfigTimeNs() {
+        return venue.getConfigTimeNs();
+    }
+
     public long getNextCloseTimeNs() {
         return findNextCloseNs(getLastCloseTimeNs());
     }
@@ -96,6 +101,9 @@ public final class DayCloser {
             // The first trading day or a new schedule starts now, so no earlier scheduled close is due.
             venue.setScheduleFingerprint(command.scheduleFingerprint());
             startDay(timestampNs);
+        }
+        if (version.isAtLeast(ClusterVersion.V4)) {
+            venue.setConfigTimeNs(Math.max(0, command.configTimeNs()));
         }
         if (version.isAtLeast(ClusterVersion.V3)) {
             for (int index = 0; index < DefineVenueDecoder.closeAnchorsNsLength(); index++) {

@@ -30,12 +30,22 @@ final class VenueState extends LongTable {
 
     private final LongTable history;
     private final LongTable definitionRevision;
+    private final LongTable configTime;
 
     VenueState(StateMemory memory) {
         super(memory, "venue", COLUMN_COUNT);
         this.version = new ActiveVersion(memory);
         this.history = new LongTable(memory, "checksum-history", HISTORY_COLUMN_COUNT);
         this.definitionRevision = new LongTable(memory, "definition-revision", 1);
+        this.configTime = new LongTable(memory, "venue.config-time", 1);
+    }
+
+    long getConfigTimeNs() {
+        return configTime.getValue(0, 0);
+    }
+
+    void setConfigTimeNs(long timeNs) {
+        configTime.setValue(0, 0, timeNs);
     }
 
     long getDefinitionRevision() {

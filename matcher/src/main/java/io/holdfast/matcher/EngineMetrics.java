@@ -59,6 +59,10 @@ final class EngineMetrics {
                 "trading_suspended",
                 "1 from a forced recovery until an operator resumes trading.",
                 () -> engine.getVenue().getDataLossTimeNs() == 0 ? 0 : 1);
+        samplers.addGauge(
+                "matcher_stalled",
+                "1 while this matcher has no leader, or its disk or matching is over 1 s behind.",
+                () -> metrics.isServing() ? 0 : 1);
         samplers.addGauge("leader", "1 if this matcher is the leader.", () -> replica.isLeader() ? 1 : 0);
         samplers.addGauge("cluster_version", "The cluster version in force.", engine::getActiveVersion);
         samplers.addGauge(

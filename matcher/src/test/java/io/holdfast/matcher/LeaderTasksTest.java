@@ -4,9 +4,11 @@ import static io.holdfast.matcher.TestCluster.SECOND_NS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.holdfast.config.TradingDay;
+import io.holdfast.platform.NodeId;
 import io.holdfast.platform.simulation.SimulatedNode;
 import io.holdfast.protocol.sbe.Reason;
 import io.holdfast.protocol.sbe.ReportDecoder;
+import io.holdfast.protocol.sbe.TransferLeadershipEncoder;
 import java.time.Instant;
 import java.time.LocalTime;
 import java.time.ZoneId;
@@ -139,6 +141,24 @@ class LeaderTasksTest {
     }
 
     @Test
+    void aLeaderThatHasNotRestartedKeepsTheNewScheduleAndClosesByIt() {
+        activateLatestVersion();
+        gateway.submitOrders(0, epoch, 2, 1);
+        shiftWallClocks(13 * HOUR_NS - 15 * SECOND_NS);
+        cluster.setTradingDay(new TradingDay(LocalTime.of(17, 0, 15), ZoneId.of("America/New_York")));
+        cluster.getNode(follower).kill();
+        cluster.getNode(follower).start();
+        transferLeadership(follower);
+        transferLeadership(leader);
+
+        cluster.simulator.runFor(20 * SECOND_NS - cluster.simulator.getNowNs());
+        assertThat(listOutcomesAfterOneSecond()).containsExactly("order-2 0");
+
+        assertThat(gateway.waitForReport(cluster.waitForLeader(), 0, 2).reason())
+                .isEqualTo(Reason.END_OF_DAY);
+    }
+
+    @Test
     void aFollowerThatDivergesStops() {
         assertOnlyDivergedReplicaStops(follower);
     }
@@ -146,6 +166,18 @@ class LeaderTasksTest {
     @Test
     void aLeaderThatDivergesStopsAndItsFollowersGoOn() {
         assertOnlyDivergedReplicaStops(leader);
+    }
+
+    private void transferLeadership(int targetIndex) {
+        ScriptedClient operator = new ScriptedClient(cluster, new NodeId(NodeId.Kind.OPERATOR, targetIndex));
+        cluster.simulator.runFor(2 * SECOND_NS);
+        operator.sendMessage(
+                cluster.waitForLeader(),
+                TestMessages.encodeMessage(
+                        new TransferLeadershipEncoder(),
+                        command -> command.commandId(1).targetIndex(targetIndex)));
+        cluster.simulator.runFor(SECOND_NS);
+        assertThat(cluster.waitForLeader()).isEqualTo(targetIndex);
     }
 
     private void assertOnlyDivergedReplicaStops(int matcherIndex) {

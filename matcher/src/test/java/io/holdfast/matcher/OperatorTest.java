@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.holdfast.config.ClusterConfig;
 import io.holdfast.config.InstrumentDefinition;
+import io.holdfast.config.Metrics;
 import io.holdfast.consensus.ReplicatedLog;
 import io.holdfast.platform.NodeId;
 import io.holdfast.platform.simulation.SimulatedNode;
@@ -38,6 +39,21 @@ class OperatorTest {
     private final ScriptedClient operator = new ScriptedClient(cluster, new NodeId(NodeId.Kind.OPERATOR, 0));
     private final int leader = cluster.waitForLeader();
     private final int follower = cluster.waitForFollower();
+
+    @Test
+    void aCutOffFollowerExportsThatItHasStalled() {
+        Metrics.Gauge gauge = (Metrics.Gauge) cluster.getMatcher(follower).getMetrics().listMetrics().stream()
+                .filter(metric -> metric.getDescriptor().name().equals("matcher_stalled"))
+                .findFirst()
+                .orElseThrow();
+        cluster.simulator.runFor(2 * TestCluster.SECOND_NS);
+        assertThat(gauge.getValue()).isZero();
+
+        cluster.simulator.getNetwork().isolate(cluster.getNode(follower));
+        cluster.simulator.runFor(3 * TestCluster.SECOND_NS);
+
+        assertThat(gauge.getValue()).isOne();
+    }
 
     @Test
     void aRecoveringMatcherAnswersQueryNode() {

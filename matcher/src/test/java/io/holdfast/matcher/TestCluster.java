@@ -48,6 +48,7 @@ final class TestCluster {
     /** Of the processes that start from now on. */
     int maxClusterVersion = ClusterVersion.LATEST;
 
+    private ClusterConfig startConfig;
     private final MatcherNode[] matchers = new MatcherNode[MATCHER_COUNT];
     private final List<SimulatedNode> nodes = new ArrayList<>();
 
@@ -61,12 +62,13 @@ final class TestCluster {
 
     TestCluster(TradingDay tradingDay, LogFactory logFactory, StorageSettings storage) {
         config = createConfig(tradingDay, storage);
+        startConfig = config;
         for (int index = 0; index < MATCHER_COUNT; index++) {
             int matcherIndex = index;
             SimulatedNode node = simulator.addNode(
                     "matcher-" + index,
                     environment -> matchers[matcherIndex] = new MatcherNode(
-                            config.withMaxClusterVersion(maxClusterVersion),
+                            startConfig.withMaxClusterVersion(maxClusterVersion),
                             matcherIndex,
                             environment,
                             MatcherOptions.createForSimulation(),
@@ -76,6 +78,11 @@ final class TestCluster {
             node.start();
             nodes.add(node);
         }
+    }
+
+    /** Applies to the processes that start from now on. */
+    void setTradingDay(TradingDay tradingDay) {
+        startConfig = createConfig(tradingDay, config.matcherSettings().storage());
     }
 
     SimulatedNode getNode(int matcherIndex) {

@@ -19,7 +19,6 @@ public final class StateLayout {
     private static final Map<String, Region> REGIONS = new TreeMap<>();
 
     static {
-        addRegions(new Region(1, ClusterVersion.V4), "definition-revision gateways.addresses");
         addRegions(new Region(1, ClusterVersion.V1), """
                 checksum-history clients directory.definitions directory.firms directory.rows
                 directory.sender-comp-ids matching.barriers matching.cancelSweeps matching.clOrdIds.buckets
@@ -49,6 +48,7 @@ public final class StateLayout {
                 matching.subscriptions matching.subscriptions.buckets matching.subscriptions.overflow matching.calendar.phaseEnd
                 """);
         addRegions(new Region(1, ClusterVersion.V4), """
+                definition-revision gateways.addresses venue.config-time
                 sequence-runs.notices sessions.broker-clocks sessions.handover-requests sessions.logout-counts
                 sessions.lost-clients sessions.provisional-logons
                 drop-copies.own-reports matching.statusQueues.refused sessions.order-rates

@@ -4,6 +4,7 @@ import io.holdfast.config.TradingDay;
 import io.holdfast.consensus.ReplicatedLog;
 import io.holdfast.engine.DayCloser;
 import io.holdfast.engine.Engine;
+import io.holdfast.platform.Clock;
 import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.sbe.DefineVenueEncoder;
 import java.util.concurrent.TimeUnit;
@@ -21,11 +22,19 @@ final class CloseSchedule {
     private final Engine engine;
     private final IntSupplier commonVersion;
     private final LongSupplier agreedTimeNs;
+    private final Clock clock;
+    private final long processStartNs;
     private long dayStartNs = Long.MIN_VALUE;
     private long dayEndNs = DayCloser.NEVER;
 
     CloseSchedule(
-            @Nullable TradingDay tradingDay, Engine engine, IntSupplier commonVersion, LongSupplier agreedTimeNs) {
+            @Nullable TradingDay tradingDay,
+            Engine engine,
+            IntSupplier commonVersion,
+            LongSupplier agreedTimeNs,
+            Clock clock) {
+        this.clock = clock;
+        this.processStartNs = clock.getNanoTime();
         this.tradingDay = tradingDay;
         this.fingerprint = tradingDay == null ? 0 : tradingDay.getFingerprint();
         this.engine = engine;
@@ -42,8 +51,28 @@ final class CloseSchedule {
         }
         // The common version counts, so that the anchors share an entry with its activation.
         boolean needsAnchors = Math.max(engine.getActiveVersion(), commonVersion.getAsInt()) >= ClusterVersion.V3;
-        return closer.getScheduleFingerprint() == fingerprint
-                && (!needsAnchors || closer.getNextCloseTimeNs() == dayEndNs);
+        return hasCommittedFingerprint() && (!needsAnchors || closer.getNextCloseTimeNs() == dayEndNs);
+    }
+
+    /**
+     * Tells whether the log holds the settings of a matcher that started later, as in a rolling restart. A time in the
+     * future is that of wrong clocks.
+     */
+    boolean isSuperseded() {
+        long epochNs = agreedTimeNs.getAsLong();
+        long committedNs = engine.getVenue().getDayCloser().getConfigTimeNs();
+        return epochNs != ReplicatedLog.NO_TIME && committedNs > computeConfigTimeNs(epochNs) && committedNs <= epochNs;
+    }
+
+    /** Tells whether the log's schedule is this one, whatever its anchors. */
+    boolean hasCommittedFingerprint() {
+        return engine.getVenue().getDayCloser().getScheduleFingerprint() == fingerprint;
+    }
+
+    boolean isCommittedCloseDue() {
+        long epochNs = agreedTimeNs.getAsLong();
+        return epochNs != ReplicatedLog.NO_TIME
+                && epochNs >= engine.getVenue().getDayCloser().getNextCloseTimeNs();
     }
 
     /** Returns false while there is no agreed time. */
@@ -53,15 +82,19 @@ final class CloseSchedule {
             return false;
         }
         DayCloser closer = engine.getVenue().getDayCloser();
-        long startNs = closer.getScheduleFingerprint() == fingerprint ? closer.getLastCloseTimeNs() : epochNs;
+        long startNs = hasCommittedFingerprint() ? closer.getLastCloseTimeNs() : epochNs;
         int length = DefineVenueEncoder.closeAnchorsNsLength();
         long[] anchorsNs = tradingDay == null
                 ? new long[length]
                 : tradingDay.listCloseAnchorsNs(startNs - ANCHOR_LOOKBACK_NS, length);
-        command.scheduleFingerprint(fingerprint);
+        command.scheduleFingerprint(fingerprint).configTimeNs(computeConfigTimeNs(epochNs));
         for (int index = 0; index < length; index++) {
             command.closeAnchorsNs(index, anchorsNs[index]);
         }
         return true;
+    }
+
+    private long computeConfigTimeNs(long epochNs) {
+        return epochNs - (clock.getNanoTime() - processStartNs);
     }
 }

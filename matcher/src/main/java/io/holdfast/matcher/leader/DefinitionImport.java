@@ -6,19 +6,23 @@ import io.holdfast.matcher.replica.Proposer;
 import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.TradingCalendar;
 import io.holdfast.protocol.sbe.DefineVenueEncoder;
+import io.holdfast.protocol.sbe.TickEncoder;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.ToIntBiFunction;
 import org.agrona.MutableDirectBuffer;
 
 /**
  * Imports the configured instruments, sessions, firms and calendar into a new cluster, and then defines the venue. A new leader starts
  * again from the first row, and the engine skips the rows whose fingerprint it holds. A leader with another schedule,
- * another report retention or a larger lease defines the venue again.
+ * another report retention or a larger lease defines the venue again, unless a matcher that started later has defined it.
  */
 final class DefinitionImport implements LeaderTask {
     /** One step runs in cold code on the leader and on every follower, so it is small. */
     private static final int ROWS_PER_STEP = 16;
+
+    private static final long TICK_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(100);
 
     private final DefineVenueEncoder defineVenue = new DefineVenueEncoder();
     private final ClusterConfig config;
@@ -29,6 +33,7 @@ final class DefinitionImport implements LeaderTask {
     private final boolean hasVersion3Definition;
     private final List<ToIntBiFunction<MutableDirectBuffer, Integer>> rowEncoders = new ArrayList<>();
     private int nextRowIndex;
+    private long nextTickNs;
 
     DefinitionImport(ClusterConfig config, Engine engine, Proposer proposer, CloseSchedule schedule) {
         this.schedule = schedule;
@@ -49,6 +54,7 @@ final class DefinitionImport implements LeaderTask {
     @Override
     public void restartTask(long nowNs) {
         nextRowIndex = 0;
+        nextTickNs = nowNs;
     }
 
     @Override
@@ -59,6 +65,13 @@ final class DefinitionImport implements LeaderTask {
         int rowCount = rowEncoders.size();
         if (!engine.getVenue().isVenueDefined() && nextRowIndex < rowCount) {
             submitRows(Math.min(nextRowIndex + ROWS_PER_STEP, rowCount));
+        } else if (schedule.isSuperseded() && !hasCommittedSettings()) {
+            // DayCloseScheduler proposes only the closes of this matcher's own schedule.
+            if (schedule.isCommittedCloseDue() && nowNs >= nextTickNs) {
+                nextTickNs = nowNs + TICK_INTERVAL_NS;
+                new TickEncoder().wrapAndApplyHeader(writer.buffer, 0, writer.header);
+                writer.submitFixedCommand(TickEncoder.BLOCK_LENGTH);
+            }
         } else {
             defineVenue
                     .wrapAndApplyHeader(writer.buffer, 0, writer.header)
@@ -78,8 +91,12 @@ final class DefinitionImport implements LeaderTask {
     }
 
     private boolean isVenueCurrent() {
+        return hasCommittedSettings() && schedule.isInLog();
+    }
+
+    private boolean hasCommittedSettings() {
         return engine.getVenue().getSequenceLease() >= config.matcherSettings().sequenceLease()
-                && schedule.isInLog()
+                && schedule.hasCommittedFingerprint()
                 && engine.getVenue().getReportRetentionNs() == reportRetentionNs;
     }
 

@@ -31,7 +31,10 @@ public final class LeaderTasks {
         MatcherSettings settings = config.matcherSettings();
         TradingDay tradingDay = settings.tradingDay();
         DefinitionImport definitions = new DefinitionImport(
-                config, engine, proposer, new CloseSchedule(tradingDay, engine, commonVersion, agreedTimeNs));
+                config,
+                engine,
+                proposer,
+                new CloseSchedule(tradingDay, engine, commonVersion, agreedTimeNs, environment.getClock()));
         activator = new VersionActivator(
                 engine, proposer, () -> Math.max(commonVersion.getAsInt(), definitions.getRequiredVersion()));
         // The publisher needs an empty entry, so it goes first.
