@@ -1037,6 +1037,9 @@
            description="These days get no further record"/>
     <field name="archivedDayCount" id="2" type="int32"
            description="A majority has the files of these days, so they may be reclaimed"/>
+    <field name="datedDayCount" id="3" type="int32" sinceVersion="4"
+           description="If it is one higher than before, the last of these days gets the date epochDay"/>
+    <field name="epochDay" id="4" type="int32" sinceVersion="4"/>
   </sbe:message>
 
   <!-- An operator's command: the first dayCount archived days have been copied, and the matchers delete them. -->
@@ -1091,12 +1094,17 @@
     <field name="fixVersion" id="3" type="FixVersion"/>
     <field name="dropCopy" id="4" type="Flag"/>
     <field name="venueWide" id="5" type="Flag"/>
+    <field name="timeNs" id="9" type="int64" sinceVersion="4"
+           description="Of the definition"/>
+    <field name="numberedReportIndex" id="10" type="int64" sinceVersion="4"
+           description="The reports of the session after this one were sent under the definition"/>
     <data name="senderCompId" id="6" type="Text"/>
     <data name="targetCompId" id="7" type="Text"/>
     <data name="firm" id="8" type="Text"/>
   </sbe:message>
 
-  <!-- In the report store: reportCount reports of a session were numbered from firstSeqNum. With reportCount 0, the next record is for this session alone, and has firstSeqNum unless it is a report. -->
+  <!-- In the report store: reportCount reports of a session were numbered from firstSeqNum. With reportCount 0, the next record is for this session alone, and has firstSeqNum unless it is a report.
+       Since version 4, a local message has the index of its run in firstReportIndex. With a negative reportCount, a reset has numbered the local message of run firstReportIndex + reportCount again. -->
   <sbe:message name="NumberedRun" id="207" sinceVersion="3">
     <field name="sessionId" id="1" type="int32"/>
     <field name="firstSeqNum" id="2" type="int64"/>
@@ -1105,6 +1113,8 @@
     <field name="possResend" id="5" type="Flag"/>
     <field name="lastReportIndex" id="6" type="int64"
            description="Of the session's last report before this record"/>
+    <field name="pendingStatus" id="7" type="char" sinceVersion="4"
+           description="Not 0: the reports were sent with this OrdStatus(39)"/>
   </sbe:message>
 
   <!-- A request, which is stored as it is: a failover delayed what the gateway received between the two times. -->
@@ -1180,8 +1190,36 @@
   <sbe:message name="ListHistory" id="163" sinceVersion="3">
     <field name="commandId" id="1" type="int64"/>
     <field name="cursor" id="2" type="int64" description="The file position at which the page ends, or 0 for the end of the file"/>
-    <field name="topic" id="3" type="uint8" description="0 for commands, 1 for outages, 2 for failovers"/>
+    <field name="topic" id="3" type="uint8" description="0 for commands, 1 for outages, 2 for failovers. Since version 4, 3 to 5 for a matcher's copies of them"/>
     <field name="maxBytes" id="4" type="int32"/>
+  </sbe:message>
+
+  <!-- Asks any matcher for a ResultPage with the next bytes of its ArchivedSessions, each behind an int32 length. It is empty at their end. -->
+  <sbe:message name="ReadArchivedSessions" id="216" sinceVersion="4">
+    <field name="commandId" id="1" type="int64"/>
+    <field name="position" id="2" type="int64"/>
+  </sbe:message>
+
+  <!-- After a StartBackup: starts the repair of a slice of a report segment. The answer is OK once no repair can restore what the slice lacks. -->
+  <sbe:message name="ConfirmBackupDamage" id="217" sinceVersion="4">
+    <field name="commandId" id="1" type="int64"/>
+    <field name="position" id="2" type="int64"
+           description="In the file"/>
+    <data name="path" id="3" type="Text"/>
+  </sbe:message>
+
+  <!-- From any node to a matcher: whole lines of a history file, which the matcher adds to its copies. -->
+  <sbe:message name="HistoryLines" id="214" sinceVersion="4">
+    <field name="pageNumber" id="1" type="int64"/>
+    <field name="topic" id="2" type="uint8"/>
+    <field name="last" id="3" type="Flag"
+           description="The sender has no further line of any topic for now"/>
+    <data name="text" id="4" type="Payload"/>
+  </sbe:message>
+
+  <!-- The lines of a HistoryLines are durable. Without this answer, they are sent again. -->
+  <sbe:message name="HistoryLinesStored" id="215" sinceVersion="4">
+    <field name="pageNumber" id="1" type="int64"/>
   </sbe:message>
 
   <!-- Asks any node for a ResultPage whose one item is a LoadedCredentials. -->

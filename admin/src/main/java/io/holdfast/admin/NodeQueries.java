@@ -11,7 +11,6 @@ import io.holdfast.protocol.sbe.LoadedCredentialsEncoder;
 import io.holdfast.protocol.sbe.MessageHeaderDecoder;
 import io.holdfast.protocol.sbe.MessageHeaderEncoder;
 import io.holdfast.protocol.sbe.QueryCredentialsDecoder;
-import java.util.List;
 import java.util.function.Supplier;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
@@ -48,12 +47,12 @@ final class NodeQueries {
 
     private void sendHistory(Link link, ListHistoryDecoder query) {
         long commandId = query.commandId();
-        if (query.topic() >= History.Topic.values().length || query.cursor() < 0 || query.maxBytes() < 1) {
+        if (query.topic() >= HistoryFile.ALL.size() || query.cursor() < 0 || query.maxBytes() < 1) {
             OperatorReplies.sendResult(link, commandId, CommandOutcome.INVALID);
             return;
         }
         history.readPage(
-                List.of(History.Topic.values()).get(query.topic()),
+                HistoryFile.ALL.get(query.topic()),
                 query.cursor(),
                 Math.min(query.maxBytes(), MAX_PAGE_BYTES),
                 result -> result.ifPresentOrElse(
@@ -84,7 +83,7 @@ final class NodeQueries {
         OperatorReplies.sendPage(link, commandId, nextCursor, items, Messages.putItem(items, 0, item, 0, length));
     }
 
-    private static boolean hasLayout(MessageLayout layout, DirectBuffer buffer, int offset, int length) {
+    static boolean hasLayout(MessageLayout layout, DirectBuffer buffer, int offset, int length) {
         return Messages.getTemplateId(buffer, offset) == layout.getTemplateId()
                 && layout.measureMessage(buffer, offset, length) != MessageLayout.MALFORMED;
     }

@@ -11,6 +11,7 @@ import io.holdfast.protocol.MessageLayout;
 import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.CheckDefinitionsDecoder;
 import io.holdfast.protocol.sbe.CommandOutcome;
+import io.holdfast.protocol.sbe.ConfirmBackupDamageDecoder;
 import io.holdfast.protocol.sbe.ListClosedDaysDecoder;
 import io.holdfast.protocol.sbe.ListControlsDecoder;
 import io.holdfast.protocol.sbe.ListFailoverDelaysDecoder;
@@ -24,6 +25,7 @@ import io.holdfast.protocol.sbe.PreloadSessionDecoder;
 import io.holdfast.protocol.sbe.QueryCredentialsDecoder;
 import io.holdfast.protocol.sbe.QueryNodeDecoder;
 import io.holdfast.protocol.sbe.ReadArchiveBlockDecoder;
+import io.holdfast.protocol.sbe.ReadArchivedSessionsDecoder;
 import io.holdfast.protocol.sbe.ReadBackupDecoder;
 import java.util.Set;
 import java.util.function.Supplier;
@@ -41,8 +43,10 @@ public final class OperatorGuard implements LinkHandler {
             ListClosedDaysDecoder.TEMPLATE_ID,
             ListFailoverDelaysDecoder.TEMPLATE_ID,
             ReadArchiveBlockDecoder.TEMPLATE_ID,
-            // It needs an earlier StartBackup on its link.
+            ReadArchivedSessionsDecoder.TEMPLATE_ID,
+            // These two need an earlier StartBackup on their link.
             ReadBackupDecoder.TEMPLATE_ID,
+            ConfirmBackupDamageDecoder.TEMPLATE_ID,
             ListNumberedMessagesDecoder.TEMPLATE_ID,
             CheckDefinitionsDecoder.TEMPLATE_ID,
             ListHistoryDecoder.TEMPLATE_ID,

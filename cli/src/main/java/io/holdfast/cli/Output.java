@@ -1,7 +1,9 @@
 package io.holdfast.cli;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.json.JsonWriteFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.json.JsonMapper;
 import java.io.PrintStream;
 import java.io.UncheckedIOException;
 import java.time.Instant;
@@ -15,7 +17,9 @@ import picocli.CommandLine.Option;
 
 /** The {@code --json} option, and the standard output of a command in either format. */
 public final class Output {
-    private static final ObjectMapper MAPPER = new ObjectMapper();
+    /** Standard output has the locale's encoding, which may be ASCII. */
+    private static final ObjectMapper MAPPER =
+            JsonMapper.builder().enable(JsonWriteFeature.ESCAPE_NON_ASCII).build();
 
     @Option(names = "--json", description = "Print JSON instead of text.")
     private boolean isJson;

@@ -1,6 +1,7 @@
 package io.holdfast.engine;
 
 import io.holdfast.engine.archive.ArchiveBlock;
+import io.holdfast.engine.archive.ArchivedSessions;
 import io.holdfast.engine.archive.BlockAddress;
 import io.holdfast.engine.archive.BlockEncoder;
 import io.holdfast.engine.archive.ClosedDays;
@@ -34,6 +35,13 @@ public final class ArchiveQueries {
     /** See {@link DayCloser#getNextCloseTimeNs}. */
     public long getNextCloseTimeNs() {
         return stateSource.get().dayCloser.getNextCloseTimeNs();
+    }
+
+    /** Returns at most {@code maxLength} bytes of the {@link ArchivedSessions}, and none at their end. */
+    public byte[] readSessions(long position, int maxLength) {
+        ArchivedSessions sessions = stateSource.get().archivedSessions;
+        long start = Math.min(position, sessions.getLength());
+        return sessions.copyBytes(start, (int) Math.min(maxLength, sessions.getLength() - start));
     }
 
     /** Tells whether expiries of the last close may still follow. */

@@ -195,6 +195,7 @@ final class CommandApplier {
 
     private void advanceArchive(AdvanceArchiveDecoder command, long timestampNs) {
         budget.chargeOperations(OPERATIONS_PER_SCAN);
+        state.closedDays.setDate(command.datedDayCount() - 1L, command.epochDay());
         state.closedDays.sealDays(command.sealedDayCount(), timestampNs);
         state.closedDays.raiseArchivedCount(command.archivedDayCount());
         state.reclaimer.onArchiveAdvanced(state.closedDays.getArchivedPosition());

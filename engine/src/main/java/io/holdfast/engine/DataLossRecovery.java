@@ -1,5 +1,6 @@
 package io.holdfast.engine;
 
+import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.sbe.RecordDataLossDecoder;
 import java.time.Instant;
 import java.util.concurrent.TimeUnit;
@@ -24,6 +25,9 @@ final class DataLossRecovery {
         state.matching
                 .getControls()
                 .suspendTrading(command.lastEntryTimeNs(), TimeUnit.NANOSECONDS.toMicros(elapsedNs));
+        if (state.version.isAtLeast(ClusterVersion.V4)) {
+            state.matching.getControls().setLatestDataLossTimeNs(command.lastEntryTimeNs());
+        }
         // The ExecID of a pending notice is made of its session's epoch.
         state.numbering.raiseEpochs(TimeUnit.NANOSECONDS.toSeconds(elapsedNs));
     }

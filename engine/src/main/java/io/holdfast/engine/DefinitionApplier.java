@@ -38,7 +38,7 @@ final class DefinitionApplier {
     void applyRow(long timestampNs, DirectBuffer buffer, int offset, int length) {
         VenueControls controls = state.matching.getControls();
         switch (Messages.getTemplateId(buffer, offset)) {
-            case DefineSessionDecoder.TEMPLATE_ID -> defineSession(buffer, offset, length);
+            case DefineSessionDecoder.TEMPLATE_ID -> defineSession(timestampNs, buffer, offset, length);
             case DefineFirmDecoder.TEMPLATE_ID -> {
                 DefineFirmDecoder firm = new DefineFirmDecoder().wrapAndApplyHeader(buffer, offset, header);
                 controls.defineFirm(state.directory.findOrAddFirmId(firm.firm()), firm);
@@ -51,7 +51,7 @@ final class DefinitionApplier {
         }
     }
 
-    private void defineSession(DirectBuffer buffer, int offset, int length) {
+    private void defineSession(long timestampNs, DirectBuffer buffer, int offset, int length) {
         String senderCompId = session.wrapAndApplyHeader(buffer, offset, header).senderCompId();
         session.skipTargetCompId();
         int knownId = state.directory.findSessionId(senderCompId);
@@ -65,7 +65,11 @@ final class DefinitionApplier {
                 state.numbering.initializeSession(sessionId);
             }
             state.matching.defineSession(sessionId, state.directory.getFirmId(sessionId), session.sbeRewind());
-            state.archivedSessions.addSession(sessionId, state.matching.getLastExecId());
+            state.archivedSessions.addSession(
+                    sessionId,
+                    state.matching.getLastExecId(),
+                    timestampNs,
+                    state.sessions.getNumberedReportIndex(sessionId));
             listener.onSessionDefined(sessionId, state.directory.getVersion(sessionId));
         }
     }

@@ -4,8 +4,10 @@ import static io.holdfast.engine.MessageValidator.MALFORMED;
 import static io.holdfast.protocol.Messages.LENGTH_PREFIX_SIZE;
 
 import io.holdfast.engine.matching.MatchingEngine;
+import io.holdfast.engine.session.ReportRetention;
 import io.holdfast.engine.version.ActiveVersion;
 import io.holdfast.protocol.ClusterVersion;
+import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.ActivateVersionDecoder;
 import io.holdfast.protocol.sbe.MessageHeaderDecoder;
 import io.holdfast.protocol.sbe.RequestBatchDecoder;
@@ -23,6 +25,7 @@ final class EntryApplier {
     private final BatchApplier batches;
     private final CommandApplier commands;
     private final Runnable startArchive;
+    private final ReportRetention retention;
     private int appliedLength;
     private boolean isEntryStarted;
 
@@ -36,6 +39,7 @@ final class EntryApplier {
         this.matching = state.matching;
         this.budget = budget;
         this.startArchive = state::startArchive;
+        this.retention = state.reclaimer.getRetention();
         this.batches = new BatchApplier(state, pipeline, budget, listener);
         this.commands = new CommandApplier(state, budget, listener);
     }
@@ -101,6 +105,10 @@ final class EntryApplier {
         }
         boolean startsVersion3 = !version.isAtLeast(ClusterVersion.V3) && clusterVersion >= ClusterVersion.V3;
         int previousVersion = version.getVersion();
+        // An activation that an earlier release has written must replay as it was first applied.
+        if (Messages.getSchemaVersion(buffer, offset) >= ClusterVersion.V4 && !version.isAtLeast(ClusterVersion.V3)) {
+            retention.markVersion1Day(venue.getLastDayCloseTimeNs());
+        }
         version.raiseVersion(clusterVersion);
         if (clusterVersion > previousVersion) {
             matching.onVersionRaised(previousVersion, command.actingVersion(), timestampNs);

@@ -108,7 +108,9 @@ final class ReadSlot implements Worker.Task {
     /** Answers with a ResendBatch whose nextSeqNum is the next cursor of {@link SequenceRuns#resolveTrail}. */
     void startTrailRead(EngineState state, int sessionId, long cursor, MessageConsumer consumer) {
         messages.clear();
-        long nextCursor = state.runs.resolveTrail(sessionId, cursor, seqNums.length, createItemHandler(state));
+        // A batch that is cut short continues at a MsgSeqNum, which is no cursor. So every item must fit.
+        int maxItemCount = Math.min(seqNums.length, ReportReader.MAX_PAGE_LENGTH / MAX_ITEM_LENGTH);
+        long nextCursor = state.runs.resolveTrail(sessionId, cursor, maxItemCount, createItemHandler(state));
         startBatchRead(state, 0, sessionId, FetchStatus.OK, cursor, nextCursor, consumer);
     }
 

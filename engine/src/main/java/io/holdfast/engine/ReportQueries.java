@@ -1,7 +1,9 @@
 package io.holdfast.engine;
 
 import io.holdfast.engine.session.SequenceRuns;
+import io.holdfast.engine.store.ReportStore;
 import io.holdfast.platform.Clock;
+import io.holdfast.platform.FileExtent;
 import io.holdfast.protocol.sbe.FetchOpenOrdersDecoder;
 import io.holdfast.protocol.sbe.FetchResendDecoder;
 import java.util.function.Supplier;
@@ -91,6 +93,11 @@ public final class ReportQueries {
             slot.startTrailRead(getState(), sessionId, Math.max(cursor, SequenceRuns.FIRST_TRAIL_CURSOR), consumer);
         }
         return slot != null;
+    }
+
+    /** See {@link ReportStore#confirmDamage}. */
+    public boolean confirmDamage(String path, long offset) {
+        return getState().store.confirmDamage(new FileExtent(path, 0), offset);
     }
 
     private EngineState getState() {

@@ -7,6 +7,7 @@ import io.holdfast.platform.Disk;
 import io.holdfast.platform.FileExtent;
 import java.io.IOException;
 import java.util.function.LongConsumer;
+import java.util.function.LongPredicate;
 
 /** Checks every block and record of a snapshot's files, outside a running engine. It blocks. */
 public final class SnapshotVerifier {
@@ -23,14 +24,14 @@ public final class SnapshotVerifier {
         this.onBytesRead = onBytesRead;
     }
 
-    /** Throws if {@code extent} is damaged. */
-    public void verifyExtent(FileExtent extent) throws IOException {
+    /** Throws if {@code extent} is damaged, except in a segment's slices for whose offset {@code isDamageAccepted} holds. */
+    public void verifyExtent(FileExtent extent, LongPredicate isDamageAccepted) throws IOException {
         boolean isSegment = SegmentFormat.parseSegmentIndex(extent.path()) >= 0;
         int stepSize =
                 isSegment ? config.store().writeSize() : config.snapshot().blockSize();
         for (long offset = 0; offset < extent.length(); offset += stepSize) {
             if (isSegment
-                    ? !scanner.isSliceIntact(extent, extent.path(), offset)
+                    ? !scanner.isSliceIntact(extent, extent.path(), offset) && !isDamageAccepted.test(offset)
                     : imageFile.repairBlock(extent, (int) (offset / stepSize))) {
                 throw new IOException(extent.path() + " is damaged at offset " + offset);
             }

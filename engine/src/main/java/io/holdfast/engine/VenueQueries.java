@@ -125,6 +125,11 @@ public final class VenueQueries {
         return getState().matching.getControls().hasSkippedIds();
     }
 
+    /** Like {@link #getDataLossTimeNs}, for the latest forced recovery of the present suspension. */
+    public long getLatestDataLossTimeNs() {
+        return getState().matching.getControls().getLatestDataLossTimeNs();
+    }
+
     public long getUsedStateBytes() {
         getState().flushStages();
         return getState().memory.getUsedBytes();

@@ -4,9 +4,11 @@ import static io.holdfast.engine.TestMessages.encodeCloseDay;
 import static io.holdfast.engine.TestMessages.encodeItems;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.holdfast.engine.archive.ClosedDays;
 import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.sbe.DefineVenueEncoder;
 import io.holdfast.protocol.sbe.MessageHeaderEncoder;
+import java.time.ZoneOffset;
 import java.util.concurrent.TimeUnit;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
@@ -72,6 +74,23 @@ class ReportRetentionTest {
         closeDay();
 
         assertThat(session.resendAll()).containsExactly("3=local");
+    }
+
+    @Test
+    void archivesDayThatVersionOneClosedUnderItsOwnDate() {
+        startVenue(ClusterVersion.V1);
+        tradeAndClose(1);
+        fixture.applyCommands(TestMessages.encodeActivation(ClusterVersion.V2));
+        tradeAndClose(25);
+
+        fixture.applyCommands(TestMessages.encodeActivation(ClusterVersion.V4));
+
+        ClosedDays days = fixture.engine.getArchive().getDays();
+        assertThat(days.getClosedCount()).isEqualTo(2);
+        assertThat(days.getDate(0, ZoneOffset.UTC).plusDays(1)).isEqualTo(days.getDate(1, ZoneOffset.UTC));
+        assertThat(days.getSealedDay(1).range().start())
+                .isPositive()
+                .isEqualTo(days.getSealedDay(0).range().end());
     }
 
     private void closeDay() {

@@ -1,6 +1,7 @@
 package io.holdfast.gateway;
 
 import io.holdfast.admin.History;
+import io.holdfast.admin.HistoryReplicator;
 import io.holdfast.admin.OperatorGuard;
 import io.holdfast.config.ClusterConfig;
 import io.holdfast.config.GatewayConfig;
@@ -32,6 +33,7 @@ import io.holdfast.platform.NodeId;
 import io.holdfast.platform.link.ClusterBinding;
 import io.holdfast.platform.link.ClusterCredentials;
 import io.holdfast.platform.link.Link;
+import io.holdfast.platform.link.LinkHandler;
 import io.holdfast.platform.link.LinkTransport;
 import io.holdfast.platform.link.Transport;
 import io.holdfast.platform.tls.TlsNetwork;
@@ -70,6 +72,7 @@ public final class GatewayNode implements Agent {
     private final SessionScheduler scheduler;
     private final MatcherMessageRouter router;
     private final IncidentRecorder incidents;
+    private final HistoryReplicator historyReplicator;
     private final MembershipView membership;
     private @Nullable Runnable onShutdown;
     private long shutdownDeadlineNs;
@@ -146,8 +149,10 @@ public final class GatewayNode implements Agent {
         History history = new History(environment);
         incidents = new IncidentRecorder(environment.getClock(), history, client, metrics);
         client.setFailoverListener(incidents::recordFailover);
-        OperatorService operators =
-                new OperatorService(client, metrics, fixPort, sessions.getPreloader(), transport, matcherCount);
+        historyReplicator = new HistoryReplicator(history, environment.getClock());
+        LinkHandler matcherHandler = historyReplicator.observeLinks(client);
+        OperatorService operators = new OperatorService(
+                client, matcherHandler, metrics, fixPort, sessions.getPreloader(), transport, matcherCount);
         transport.listen(
                 addresses.getAdminBindAddress(),
                 new AdminLinks(
@@ -161,7 +166,7 @@ public final class GatewayNode implements Agent {
             transport.dial(
                     NodeId.ofMatcher(matcherIndex),
                     config.matchers().get(matcherIndex).getAddress(),
-                    client);
+                    matcherHandler);
         }
     }
 
@@ -210,6 +215,7 @@ public final class GatewayNode implements Agent {
             environment.requestWakeUp(nowNs + POLL_INTERVAL_NS);
         }
         incidents.pollClient(nowNs);
+        historyReplicator.pollTimer(nowNs);
         publishState(nowNs);
         finishShutdownIfDue(nowNs);
         clock.expireTime();

@@ -35,6 +35,7 @@ final class OperatorService implements LinkHandler {
     private static final Logger LOG = LoggerFactory.getLogger(OperatorService.class);
 
     private final ClusterClient client;
+    private final LinkHandler matcherHandler;
     private final GatewayMetrics metrics;
     private final FixPort fixPort;
     private final Preloader preloader;
@@ -47,12 +48,14 @@ final class OperatorService implements LinkHandler {
 
     OperatorService(
             ClusterClient client,
+            LinkHandler matcherHandler,
             GatewayMetrics metrics,
             FixPort fixPort,
             Preloader preloader,
             Transport transport,
             int matcherCount) {
         this.client = client;
+        this.matcherHandler = matcherHandler;
         this.metrics = metrics;
         this.fixPort = fixPort;
         this.preloader = preloader;
@@ -142,7 +145,7 @@ final class OperatorService implements LinkHandler {
         boolean exists = command.matcherIndex() >= 0 && command.matcherIndex() < matcherCount;
         if (exists) {
             InetSocketAddress address = InetSocketAddress.createUnresolved(command.ipAddress(), command.port());
-            transport.dial(NodeId.ofMatcher(command.matcherIndex()), address, client);
+            transport.dial(NodeId.ofMatcher(command.matcherIndex()), address, matcherHandler);
         }
         OperatorReplies.sendResult(link, command.commandId(), exists ? CommandOutcome.OK : CommandOutcome.NOT_FOUND);
     }

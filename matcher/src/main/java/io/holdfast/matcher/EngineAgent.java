@@ -2,6 +2,7 @@ package io.holdfast.matcher;
 
 import io.holdfast.admin.CommandRecorder;
 import io.holdfast.admin.History;
+import io.holdfast.admin.HistoryReplicator;
 import io.holdfast.admin.OperatorGuard;
 import io.holdfast.config.ClusterConfig;
 import io.holdfast.config.Metrics;
@@ -70,6 +71,8 @@ final class EngineAgent implements Agent {
     private final OperatorService operators;
     private final CommandRecorder commandRecorder;
     private final IncidentRecorder incidents;
+    private final GatewayOutageRecorder gatewayOutages;
+    private final HistoryReplicator historyReplicator;
     private final MembershipPublisher membership;
     private final EngineMetrics engineMetrics;
     private final BudgetMonitor budgetMonitor;
@@ -135,7 +138,7 @@ final class EngineAgent implements Agent {
                 peerVersions::getCommonVersion,
                 () -> log.getStatus().agreedTimeNs());
         archive = new ArchiveService(config, index, environment, engine, replica);
-        leaderTasks.addArchiveTask(archive::getMajorityDayCount, proposer);
+        leaderTasks.addArchiveTask(archive::getMajorityDayCount, archive::findDate, proposer);
         gatewayOutput = new GatewayOutput(gatewayCount, options.deliveryLimits(), environment, engine, replica);
         NodeControl control = new NodeControl(matcherCount, replica, log, connections.addressBook());
         StatusReporter status = new StatusReporter(engine, replica, log, config.maxClusterVersion());
@@ -181,12 +184,17 @@ final class EngineAgent implements Agent {
         };
         setGateways.accept(config.getGatewaySet());
         membership = new MembershipPublisher(config.getGatewaySet(), engine, setGateways);
-        router.setHandler(NodeId.Kind.MATCHER, peerVersions.observeLinks(matcherLinks, _ -> {}));
+        History history = new History(environment);
+        historyReplicator = new HistoryReplicator(history, environment.getClock());
+        status.addRecoveryCondition(historyReplicator::isRecovering);
+        router.setHandler(
+                NodeId.Kind.MATCHER, peerVersions.observeLinks(historyReplicator.observeLinks(matcherLinks), _ -> {}));
         router.setHandler(
                 NodeId.Kind.GATEWAY,
                 peerVersions.observeLinks(
-                        new GatewayInput(gatewayOutput, log, liveness, heldCopies), membership::onLinkOpened));
-        History history = new History(environment);
+                        historyReplicator.observeLinks(new GatewayInput(gatewayOutput, log, liveness, heldCopies)),
+                        membership::onLinkOpened));
+        gatewayOutages = new GatewayOutageRecorder(environment.getClock(), history, engine, liveness);
         commandRecorder = new CommandRecorder(history);
         incidents = new IncidentRecorder(nodeId, environment.getClock(), history);
         router.setHandler(
@@ -245,6 +253,8 @@ final class EngineAgent implements Agent {
         workCount += engine.doWork(nowNs);
         recordExchange.doWork(nowNs);
         archive.doWork(nowNs);
+        gatewayOutages.pollGateways(replica.isLeader());
+        historyReplicator.pollTimer(nowNs);
         operators.sendResults();
         heldCopies.doWork(nowNs);
         checksumGuard.pollTimer(nowNs);

@@ -5,6 +5,7 @@ import static io.holdfast.matcher.TestCluster.SECOND_NS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.holdfast.config.StorageSettings;
+import io.holdfast.config.TradingDay;
 import io.holdfast.consensus.raft.RaftLog;
 import io.holdfast.engine.archive.ArchiveFile;
 import io.holdfast.engine.archive.BlockFinder;
@@ -27,6 +28,8 @@ import io.holdfast.protocol.sbe.RemoveArchivedDaysEncoder;
 import io.holdfast.protocol.sbe.ReportDecoder;
 import io.holdfast.protocol.sbe.SequenceRecordEncoder;
 import java.time.Duration;
+import java.time.LocalTime;
+import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
@@ -165,6 +168,22 @@ class ArchiveTest {
 
         waitUntilShownAsFollower(follower);
         assertThat(findFile(follower, 0)).isEmpty();
+    }
+
+    /** One of the two zones has another date than UTC, whatever the time of the close. */
+    @ParameterizedTest
+    @ValueSource(ints = {-13, 13})
+    void keepsDateOnReplacedDiskAfterChangeOfTimeZone(int offsetHours) {
+        closeDay();
+        waitUntilArchivedEverywhere();
+        int follower = cluster.waitForFollower();
+        Optional<ArchiveFile> expectedFile = findFile(follower, 0);
+
+        cluster.setTradingDay(new TradingDay(LocalTime.of(17, 30), ZoneOffset.ofHours(offsetHours)));
+        replaceDisk(follower);
+
+        waitUntilArchivedEverywhere();
+        assertThat(findFile(follower, 0)).isEqualTo(expectedFile);
     }
 
     private void replaceDisk(int index) {

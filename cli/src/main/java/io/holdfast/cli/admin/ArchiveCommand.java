@@ -70,7 +70,7 @@ public final class ArchiveCommand {
 
         @Override
         void runCommand(ClusterFile file, OperatorClient client) {
-            if (client.queryNode(client.findLeader()).activeVersion() < ClusterVersion.V4) {
+            if (client.queryLeader().activeVersion() < ClusterVersion.V4) {
                 // A matcher of an earlier release does not mark its archive directory.
                 throw new CommandException(
                         CommandException.UNAVAILABLE,

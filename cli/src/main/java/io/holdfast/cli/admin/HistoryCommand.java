@@ -20,9 +20,6 @@ import picocli.CommandLine.Parameters;
         name = "history",
         description = "Print who ran which command, or the outages or failovers, as the nodes recorded them.")
 public final class HistoryCommand extends AdminCommand {
-    /** The most lines that one node writes for one row. */
-    private static final long MAX_LINES_PER_ROW = 3;
-
     @Parameters(
             paramLabel = "TOPIC",
             description = "commands, outages or failovers.",
@@ -45,10 +42,8 @@ public final class HistoryCommand extends AdminCommand {
         }
         absentNodes.forEach(node -> printOmission(node.node() + " is unreachable"));
         List<HistoryEvent> events = new HistoryReader(client, status)
-                .readEvents(
-                        topic,
-                        MAX_LINES_PER_ROW * limit,
-                        failure -> printOmission(String.valueOf(failure.getMessage())));
+                .readEvents(topic, failure -> printOmission(String.valueOf(failure.getMessage())));
+
         output.printRows(HistoryRows.mergeEvents(topic, events, limit));
     }
 

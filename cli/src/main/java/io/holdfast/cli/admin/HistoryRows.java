@@ -56,9 +56,11 @@ final class HistoryRows {
                 groups.add(new ArrayList<>());
             }
             groups.getLast().add(event);
-            Instant endTime = event.time()
-                    .plus(event.findNumber("duration_us").orElse(0), ChronoUnit.MICROS)
-                    .plus(SAME_OUTAGE_MARGIN);
+            // A gateway can be down for days, which must not hide the outages of that time in one row.
+            long durationUs = event.fields().containsKey("silent_gateway")
+                    ? 0
+                    : event.findNumber("duration_us").orElse(0);
+            Instant endTime = event.time().plus(durationUs, ChronoUnit.MICROS).plus(SAME_OUTAGE_MARGIN);
             groupEndTime = endTime.isAfter(groupEndTime) ? endTime : groupEndTime;
         }
         return groups;

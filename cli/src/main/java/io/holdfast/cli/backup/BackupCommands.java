@@ -5,6 +5,8 @@ import io.holdfast.cli.NodeNames;
 import io.holdfast.cli.Output;
 import io.holdfast.cli.Output.Row;
 import io.holdfast.cli.operator.ClientOptions;
+import io.holdfast.cli.operator.ClusterStatus;
+import io.holdfast.cli.operator.CurrentMatchers;
 import io.holdfast.config.ClusterConfig;
 import io.holdfast.matcher.DataDirectories;
 import io.holdfast.platform.FileDisk;
@@ -14,6 +16,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Help.Visibility;
@@ -78,12 +81,12 @@ public final class BackupCommands {
                         ? null
                         : NodeNames.parseNode(file.config(), NodeId.Kind.MATCHER, matcherName);
                 client.requireVersion3("backup");
-                NodeId matcher = namedMatcher != null
-                        ? namedMatcher
-                        : client.queryMatchers()
-                                .listMatchersForReading()
-                                .getFirst()
-                                .node();
+                NodeId matcher = CurrentMatchers.selectMatcher(
+                                () -> namedMatcher == null
+                                        ? client.queryMatchers()
+                                        : new ClusterStatus(List.of(client.queryNode(namedMatcher))),
+                                client.queryLeader().commitIndex())
+                        .node();
                 try (FileDisk disk = new FileDisk(directory)) {
                     BackupDirectory.requireEmpty(disk, directory);
                     BackupDownload download = new BackupDownload(client, matcher, disk, (long) rateMib << 20);

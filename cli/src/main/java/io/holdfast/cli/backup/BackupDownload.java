@@ -19,6 +19,8 @@ import io.holdfast.platform.Disk;
 import io.holdfast.platform.DiskFile;
 import io.holdfast.platform.FileExtent;
 import io.holdfast.platform.NodeId;
+import io.holdfast.protocol.ClusterVersion;
+import io.holdfast.protocol.sbe.CommandOutcome;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.MessageDigest;
@@ -34,6 +36,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.agrona.DirectBuffer;
+import org.agrona.collections.MutableBoolean;
 
 /** Copies a new snapshot of one matcher and the archive, at a limited rate, and verifies every record of the copy. */
 final class BackupDownload {
@@ -42,6 +45,8 @@ final class BackupDownload {
 
     /** A matcher replaces the snapshot only if its log outgrows a download. */
     private static final int MAX_ATTEMPT_COUNT = 3;
+
+    private static final Duration REPAIR_TIMEOUT = Duration.ofSeconds(10);
 
     private final OperatorClient client;
     private final NodeId matcher;
@@ -69,7 +74,7 @@ final class BackupDownload {
         Snapshot snapshot = downloadSnapshot();
         Map<String, String> checksumsByPath = new HashMap<>();
         for (FileExtent extent : snapshot.extents()) {
-            verifyExtent(extent);
+            verifyExtent(extent, directory);
             checksumsByPath.put(extent.path(), Objects.requireNonNull(checksums.get(extent)));
         }
         Membership membership = new Membership(config.matchers().size());
@@ -121,7 +126,7 @@ final class BackupDownload {
     }
 
     private static void printLoss(String subject) {
-        System.err.println("holdfast: the backup lacks " + subject + ", which every matcher has lost");
+        System.err.println("holdfast: the backup lacks " + subject + ", which the cluster no longer has");
     }
 
     private Snapshot downloadSnapshot() {
@@ -177,13 +182,34 @@ final class BackupDownload {
         return true;
     }
 
-    private void verifyExtent(FileExtent extent) {
+    private void verifyExtent(FileExtent extent, Path directory) {
+        MutableBoolean isDamaged = new MutableBoolean();
         try {
-            verifier.verifyExtent(extent);
+            verifier.verifyExtent(extent, offset -> {
+                isDamaged.set(true);
+                return isDamageFinal(extent, offset);
+            });
+            if (isDamaged.get()) {
+                // The accepted damage would hide any that the backup's own disk has added.
+                if (!BackupDirectory.computeChecksum(directory.resolve(extent.path()))
+                        .equals(checksums.get(extent))) {
+                    throw new IOException(extent.path() + " differs from what was received");
+                }
+                printLoss("part of " + extent.path());
+            }
         } catch (IOException e) {
             throw new CommandException(
                     "the copy from " + matcher + " failed its verification, so try another matcher: " + e.getMessage());
         }
+    }
+
+    /** Waits for the matcher's repair to find that the records are lost everywhere, or reclaimed. */
+    private boolean isDamageFinal(FileExtent extent, long offset) {
+        return client.queryNode(matcher).maxVersion() >= ClusterVersion.V4
+                && Polling.waitUntil(
+                        () -> client.requestOutcome(matcher, Requests.createConfirmBackupDamage(extent.path(), offset))
+                                == CommandOutcome.OK,
+                        REPAIR_TIMEOUT);
     }
 
     private void limitRate(long byteCount) {

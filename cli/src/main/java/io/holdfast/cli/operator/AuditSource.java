@@ -2,10 +2,14 @@ package io.holdfast.cli.operator;
 
 import io.holdfast.cli.CommandException;
 import io.holdfast.protocol.ClusterVersion;
+import io.holdfast.protocol.Messages;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.LongFunction;
 import java.util.stream.Stream;
 import org.agrona.DirectBuffer;
+import org.agrona.ExpandableArrayBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
 
 /** The matcher from which an audit reads the retained days: a follower if there is one. It needs no leader. */
 public final class AuditSource {
@@ -16,8 +20,9 @@ public final class AuditSource {
     public AuditSource(OperatorClient client) {
         this.client = client;
         ClusterStatus status = client.queryMatchers();
-        matcher = status.listMatchersForReading().stream()
-                .findFirst()
+        matcher = status.findLeader()
+                .map(leader -> CurrentMatchers.selectMatcher(client::queryMatchers, leader.commitIndex()))
+                .or(() -> status.listMatchersForReading().stream().findFirst())
                 .orElseThrow(() -> new CommandException(
                         CommandException.UNAVAILABLE, "no matcher answers: " + status.describeProblems()));
         isCurrent = status.findLeader().isPresent();
@@ -34,6 +39,22 @@ public final class AuditSource {
     public Stream<SessionInfo> listSessions() {
         return streamItems(cursor -> Requests.createListSessions(cursor, /* allowsStale= */ true))
                 .map(SessionInfo::decodeMessage);
+    }
+
+    /** Returns every ArchivedSession, or none from a matcher that does not serve them. */
+    public List<? extends DirectBuffer> listArchivedSessions() {
+        if (matcher.maxVersion() < ClusterVersion.V4) {
+            return List.of();
+        }
+        ExpandableArrayBuffer items = new ExpandableArrayBuffer();
+        int length = 0;
+        DirectBuffer page;
+        do {
+            page = client.readBytes(matcher.node(), Requests.createReadArchivedSessions(length));
+            items.putBytes(length, page, 0, page.capacity());
+            length += page.capacity();
+        } while (page.capacity() > 0);
+        return Messages.splitItems(new UnsafeBuffer(items, 0, length));
     }
 
     public Stream<DirectBuffer> listFailoverDelays() {

@@ -2,12 +2,14 @@ package io.holdfast.cli.operator;
 
 import io.holdfast.admin.History;
 import io.holdfast.admin.HistoryEvent;
+import io.holdfast.admin.HistoryFile;
 import io.holdfast.cli.CommandException;
 import io.holdfast.platform.NodeId;
 import io.holdfast.protocol.ClusterVersion;
 import java.time.Duration;
-import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -22,8 +24,8 @@ public record HistoryReader(OperatorClient client, ClusterStatus status) {
     /** Requests the last lines of each node. The result waits for those that arrive within {@code timeout} from now. */
     public Supplier<List<HistoryEvent>> requestRecentEvents(History.Topic topic, Duration timeout) {
         List<CompletableFuture<List<DirectBuffer>>> replies = streamNodes()
-                .map(node ->
-                        client.requestItems(node, Requests.createListHistory(topic, 0, RECENT_PAGE_BYTES), timeout))
+                .map(node -> client.requestItems(
+                        node, Requests.createListHistory(topic.getOwnFile(), 0, RECENT_PAGE_BYTES), timeout))
                 .toList();
         return () -> replies.stream()
                 .flatMap(reply -> reply.join().stream())
@@ -31,21 +33,25 @@ public record HistoryReader(OperatorClient client, ClusterStatus status) {
                 .toList();
     }
 
-    /** Returns the last {@code maxCount} distinct lines of each node, and passes a node's failure to {@code onFailure}. */
-    public List<HistoryEvent> readEvents(History.Topic topic, long maxCount, Consumer<CommandException> onFailure) {
-        List<HistoryEvent> events = new ArrayList<>();
+    /** Returns the distinct lines of all nodes, whose files are not in time order. A node's failure goes to {@code onFailure}. */
+    public List<HistoryEvent> readEvents(History.Topic topic, Consumer<CommandException> onFailure) {
+        Set<HistoryEvent> events = new LinkedHashSet<>();
         for (NodeId node : streamNodes().toList()) {
             try {
-                client.streamItems(node, cursor -> Requests.createListHistory(topic, cursor, PAGE_BYTES))
-                        .flatMap(page -> parsePage(page).reversed().stream())
-                        .distinct()
-                        .limit(maxCount)
-                        .forEach(events::add);
+                streamEvents(node, topic.getOwnFile()).forEach(events::add);
+                if (status.getNode(node).isMatcher() && status.getNode(node).maxVersion() >= ClusterVersion.V4) {
+                    streamEvents(node, topic.getCopyFile()).forEach(events::add);
+                }
             } catch (CommandException e) {
                 onFailure.accept(e);
             }
         }
-        return events;
+        return List.copyOf(events);
+    }
+
+    private Stream<HistoryEvent> streamEvents(NodeId node, HistoryFile file) {
+        return client.streamItems(node, cursor -> Requests.createListHistory(file, cursor, PAGE_BYTES))
+                .flatMap(page -> parsePage(page).stream());
     }
 
     private Stream<NodeId> streamNodes() {

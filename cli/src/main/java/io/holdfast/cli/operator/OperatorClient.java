@@ -79,7 +79,7 @@ public final class OperatorClient implements AutoCloseable {
         return queryLeader().node();
     }
 
-    NodeStatus queryLeader() {
+    public NodeStatus queryLeader() {
         return waitForLeader(_ -> true, "no leader was found");
     }
 
@@ -88,7 +88,7 @@ public final class OperatorClient implements AutoCloseable {
         checkOutcome(requestOutcome(node, request), description);
     }
 
-    CommandOutcome requestOutcome(NodeId node, NodeRequest request) {
+    public CommandOutcome requestOutcome(NodeId node, NodeRequest request) {
         return readOutcome(awaitReply(node, sendRequest(node, request)));
     }
 

@@ -1,12 +1,13 @@
 package io.holdfast.cli.operator;
 
-import io.holdfast.admin.History;
+import io.holdfast.admin.HistoryFile;
 import io.holdfast.config.GatewayConfig;
 import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.CancelFirmOrdersEncoder;
 import io.holdfast.protocol.sbe.CheckDefinitionsEncoder;
 import io.holdfast.protocol.sbe.CloseDayEncoder;
 import io.holdfast.protocol.sbe.CommitDefinitionsEncoder;
+import io.holdfast.protocol.sbe.ConfirmBackupDamageEncoder;
 import io.holdfast.protocol.sbe.ConfirmDiskEncoder;
 import io.holdfast.protocol.sbe.DrainGatewayEncoder;
 import io.holdfast.protocol.sbe.Flag;
@@ -26,6 +27,7 @@ import io.holdfast.protocol.sbe.PreloadSessionEncoder;
 import io.holdfast.protocol.sbe.PurgeFirmReportsEncoder;
 import io.holdfast.protocol.sbe.QueryCredentialsEncoder;
 import io.holdfast.protocol.sbe.QueryNodeEncoder;
+import io.holdfast.protocol.sbe.ReadArchivedSessionsEncoder;
 import io.holdfast.protocol.sbe.ReadBackupEncoder;
 import io.holdfast.protocol.sbe.RemoveArchivedDaysEncoder;
 import io.holdfast.protocol.sbe.ResumeTradingEncoder;
@@ -280,6 +282,23 @@ public final class Requests {
                 .limit());
     }
 
+    public static NodeRequest createConfirmBackupDamage(String path, long position) {
+        return commandId -> encodeMessage((buffer, header) -> new ConfirmBackupDamageEncoder()
+                .wrapAndApplyHeader(buffer, 0, header)
+                .commandId(commandId)
+                .position(position)
+                .path(path)
+                .limit());
+    }
+
+    static NodeRequest createReadArchivedSessions(long position) {
+        return commandId -> encodeMessage((buffer, header) -> new ReadArchivedSessionsEncoder()
+                .wrapAndApplyHeader(buffer, 0, header)
+                .commandId(commandId)
+                .position(position)
+                .limit());
+    }
+
     static NodeRequest createListFailoverDelays(long cursor) {
         return commandId -> encodeMessage((buffer, header) -> new ListFailoverDelaysEncoder()
                 .wrapAndApplyHeader(buffer, 0, header)
@@ -315,12 +334,12 @@ public final class Requests {
                 .limit());
     }
 
-    static NodeRequest createListHistory(History.Topic topic, long cursor, int maxBytes) {
+    static NodeRequest createListHistory(HistoryFile file, long cursor, int maxBytes) {
         return commandId -> encodeMessage((buffer, header) -> new ListHistoryEncoder()
                 .wrapAndApplyHeader(buffer, 0, header)
                 .commandId(commandId)
                 .cursor(cursor)
-                .topic(topic.getNumber())
+                .topic(file.getNumber())
                 .maxBytes(maxBytes)
                 .limit());
     }

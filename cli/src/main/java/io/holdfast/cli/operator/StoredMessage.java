@@ -1,7 +1,9 @@
 package io.holdfast.cli.operator;
 
+import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.Flag;
 import io.holdfast.protocol.sbe.MessageHeaderDecoder;
+import io.holdfast.protocol.sbe.ReportDecoder;
 import io.holdfast.protocol.sbe.ReportDeliveryDecoder;
 import io.holdfast.protocol.sbe.ResendItemDecoder;
 import org.agrona.DirectBuffer;
@@ -18,6 +20,17 @@ public record StoredMessage(long seqNum, long reportIndex, boolean isPossResend,
         return reportIndex != 0;
     }
 
+    /** Returns this report as it went out, with the OrdStatus {@code pendingStatus} unless that is 0. */
+    public StoredMessage withPendingStatus(byte pendingStatus) {
+        if (pendingStatus == 0) {
+            return this;
+        }
+        UnsafeBuffer copy = new UnsafeBuffer(new byte[body.capacity()]);
+        copy.putBytes(0, body, 0, body.capacity());
+        copy.putByte(Messages.HEADER_LENGTH + ReportDecoder.ordStatusEncodingOffset(), pendingStatus);
+        return new StoredMessage(seqNum, reportIndex, isPossResend, copy);
+    }
+
     static StoredMessage decodeReportDelivery(DirectBuffer item) {
         ReportDeliveryDecoder decoder = new ReportDeliveryDecoder();
         DirectBuffer body = new UnsafeBuffer();
@@ -29,6 +42,7 @@ public record StoredMessage(long seqNum, long reportIndex, boolean isPossResend,
         ResendItemDecoder decoder = new ResendItemDecoder();
         DirectBuffer body = new UnsafeBuffer();
         decoder.wrapAndApplyHeader(item, 0, new MessageHeaderDecoder()).wrapMessage(body);
-        return new StoredMessage(decoder.seqNum(), decoder.reportIndex(), decoder.possResend() == Flag.TRUE, body);
+        return new StoredMessage(decoder.seqNum(), decoder.reportIndex(), decoder.possResend() == Flag.TRUE, body)
+                .withPendingStatus(decoder.pendingStatus());
     }
 }

@@ -1,7 +1,6 @@
 package io.holdfast.cli.records;
 
 import io.holdfast.cli.operator.StoredMessage;
-import io.holdfast.engine.archive.ArchiveFile;
 import io.holdfast.engine.archive.ItemDecoder;
 import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.BusinessRejectDecoder;
@@ -12,69 +11,71 @@ import io.holdfast.protocol.sbe.NumberedRunDecoder;
 import io.holdfast.protocol.sbe.PendingNoticeDecoder;
 import io.holdfast.protocol.sbe.PurgedReportDecoder;
 import io.holdfast.protocol.sbe.ReportDecoder;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
-import java.util.TreeMap;
+import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
 import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
 
-/** The messages of one session on one archived day. A first pass finds their numbers, which follow them in the file. */
+/** The messages of one session on one archived date. A first pass finds their numbers, which follow them in the files. */
 final class ArchivedHistory {
-    private record Run(long firstSeqNum, long endReportIndex, boolean isPossResend) {}
-
-    private final Archive archive;
-    private final ArchiveFile file;
+    private final DateReader reader;
     private final SessionIdentities sessions;
     private final FailoverIndex failovers;
     private final String senderCompId;
-    private final NavigableMap<Long, Run> runsByFirstReportIndex = new TreeMap<>();
+    private final List<TrailMerger.Numbering> numberings = new ArrayList<>();
 
-    /** The index of the session's last report before the file, or -1 if the file numbers none of its reports. */
-    private long baseReportIndex = -1;
+    /** The index of the session's last report before the date, or -1 if the date numbers none of its reports. */
+    private final long baseReportIndex;
 
-    private boolean isComplete;
+    private final boolean isComplete;
 
-    ArchivedHistory(
-            Archive archive,
-            ArchiveFile file,
-            SessionIdentities sessions,
-            FailoverIndex failovers,
-            String senderCompId) {
+    /** Runs the first pass, which also fills {@code sessions} and {@code failovers}. */
+    ArchivedHistory(DateReader reader, SessionIdentities sessions, FailoverIndex failovers, String senderCompId) {
         this.failovers = failovers;
-        this.archive = archive;
-        this.file = file;
+        this.reader = reader;
         this.sessions = sessions;
         this.senderCompId = senderCompId;
+        Pass pass = new Pass(this::addNumbering, (_, _) -> {});
+        isComplete = reader.readItems(pass);
+        baseReportIndex = pass.foundBaseIndex;
     }
 
-    /** The reports of the first call lack their numbers. */
     void readMessages(Consumer<StoredMessage> consumer) {
-        isComplete = archive.readDay(file, sessions, new Pass(consumer));
+        TrailMerger merger = new TrailMerger(numberings, consumer);
+        reader.readItems(new Pass(_ -> {}, (report, reportCount) -> {
+            if (baseReportIndex < 0) {
+                consumer.accept(new StoredMessage(0, 0, false, report));
+            } else {
+                merger.addReport(baseReportIndex + reportCount, copyMessage(report));
+            }
+        }));
+        merger.finishTrail();
     }
 
     boolean isComplete() {
         return isComplete;
     }
 
-    /** A report that a reset has numbered again keeps its first number. */
-    private void addRun(NumberedRunDecoder run) {
-        Map.Entry<Long, Run> last = runsByFirstReportIndex.lastEntry();
-        long firstIndex = Math.max(run.firstReportIndex(), last == null ? 0 : last.getValue().endReportIndex);
-        long endIndex = run.firstReportIndex() + run.reportCount();
-        if (firstIndex < endIndex) {
-            long firstSeqNum = run.firstSeqNum() + firstIndex - run.firstReportIndex();
-            runsByFirstReportIndex.put(firstIndex, new Run(firstSeqNum, endIndex, run.possResend() == Flag.TRUE));
+    private void addNumbering(TrailMerger.Numbering numbering) {
+        if (numbering instanceof TrailMerger.Run run
+                && !numberings.isEmpty()
+                && numberings.getLast() instanceof TrailMerger.Run last
+                && last.isContinuedBy(run)) {
+            numberings.removeLast();
         }
+        numberings.add(numbering);
     }
 
-    private StoredMessage numberReport(long reportCount, DirectBuffer report) {
-        long reportIndex = baseReportIndex < 0 ? 0 : baseReportIndex + reportCount;
-        Map.Entry<Long, Run> entry = runsByFirstReportIndex.floorEntry(reportIndex);
-        if (entry == null || reportIndex >= entry.getValue().endReportIndex) {
-            return new StoredMessage(0, reportIndex, false, report);
-        }
-        Run run = entry.getValue();
-        return new StoredMessage(run.firstSeqNum + reportIndex - entry.getKey(), reportIndex, run.isPossResend, report);
+    /** A kept message would otherwise keep its whole block in memory. */
+    private static DirectBuffer copyMessage(DirectBuffer message) {
+        byte[] bytes = new byte[message.capacity()];
+        message.getBytes(0, bytes);
+        return new UnsafeBuffer(bytes);
     }
 
     private final class Pass implements ItemDecoder.ItemHandler {
@@ -83,12 +84,19 @@ final class ArchivedHistory {
         private final MessageHeaderDecoder header = new MessageHeaderDecoder();
         private final NumberedRunDecoder run = new NumberedRunDecoder();
         private final ReportDecoder report = new ReportDecoder();
-        private final Consumer<StoredMessage> consumer;
-        private int nextRecipientId = NO_RECIPIENT;
-        private long reportCount;
+        private final Consumer<TrailMerger.Numbering> onNumbering;
 
-        Pass(Consumer<StoredMessage> consumer) {
-            this.consumer = consumer;
+        /** Gets each report of the date, with the number of the session's reports so far. */
+        private final ObjLongConsumer<DirectBuffer> onReport;
+
+        private int nextRecipientId = NO_RECIPIENT;
+        private final Map<Long, DirectBuffer> localMessagesByRun = new HashMap<>();
+        private long reportCount;
+        private long foundBaseIndex = -1;
+
+        Pass(Consumer<TrailMerger.Numbering> onNumbering, ObjLongConsumer<DirectBuffer> onReport) {
+            this.onNumbering = onNumbering;
+            this.onReport = onReport;
         }
 
         @Override
@@ -101,8 +109,7 @@ final class ArchivedHistory {
                     run.wrapAndApplyHeader(message, 0, header);
                     nextRecipientId = run.reportCount() == 0 ? run.sessionId() : NO_RECIPIENT;
                     if (run.sessionId() == sessionId) {
-                        baseReportIndex = run.lastReportIndex() - reportCount;
-                        addRun(run);
+                        passRun();
                     }
                 }
                 case ReportDecoder.TEMPLATE_ID -> {
@@ -110,7 +117,7 @@ final class ArchivedHistory {
                     if (recipientId == NO_RECIPIENT ? isReportFor(sessionId) : recipientId == sessionId) {
                         reportCount++;
                         if (isOfDay) {
-                            consumer.accept(numberReport(reportCount, message));
+                            onReport.accept(message, reportCount);
                         }
                     }
                 }
@@ -123,12 +130,33 @@ final class ArchivedHistory {
                             : 0;
                 case PendingNoticeDecoder.TEMPLATE_ID, BusinessRejectDecoder.TEMPLATE_ID -> {
                     if (isOfDay && recipientId == sessionId) {
-                        consumer.accept(new StoredMessage(run.firstSeqNum(), 0, false, message));
+                        passLocalMessage(copyMessage(message));
                     }
                 }
                 case FailoverDelayDecoder.TEMPLATE_ID -> failovers.addDelay(message);
                 default -> {}
             }
+        }
+
+        private void passRun() {
+            foundBaseIndex = run.lastReportIndex() - reportCount;
+            if (run.reportCount() > 0) {
+                onNumbering.accept(new TrailMerger.Run(
+                        run.firstSeqNum(),
+                        run.firstReportIndex(),
+                        run.firstReportIndex() + run.reportCount(),
+                        run.possResend() == Flag.TRUE,
+                        run.pendingStatus()));
+            } else if (run.reportCount() < 0) {
+                Optional.ofNullable(localMessagesByRun.get(run.firstReportIndex() + run.reportCount()))
+                        .ifPresent(this::passLocalMessage);
+            }
+        }
+
+        private void passLocalMessage(DirectBuffer body) {
+            localMessagesByRun.put(run.firstReportIndex(), body);
+            onNumbering.accept(new TrailMerger.LocalMessage(
+                    new StoredMessage(run.firstSeqNum(), 0, run.possResend() == Flag.TRUE, body)));
         }
 
         private boolean isReportFor(int sessionId) {

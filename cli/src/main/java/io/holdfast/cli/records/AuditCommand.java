@@ -5,6 +5,7 @@ import io.holdfast.cli.Output;
 import io.holdfast.cli.operator.AuditSource;
 import io.holdfast.cli.operator.OperatorClient;
 import io.holdfast.cli.operator.StoredMessage;
+import io.holdfast.engine.archive.ArchiveFile;
 import java.time.LocalDate;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -15,7 +16,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-/** {@code holdfast audit}. It streams, so a session's whole history takes constant memory. */
+/** {@code holdfast audit}. It streams the reports. */
 @Command(
         name = "audit",
         description = "Print the retained or archived messages of a session or of one order, as FIX or JSON lines.")
@@ -64,34 +65,35 @@ public final class AuditCommand implements Runnable {
     private void printRetainedDays(OperatorClient client) {
         AuditSource source = new AuditSource(client);
         source.findWarning().ifPresent(warning -> System.err.println("holdfast: " + warning));
-        source.listSessions()
-                .forEach(session -> sessions.addIdentity(
-                        session.sessionId(), 0, SessionIdentity.ofDefinition(session.definition())));
+        source.listArchivedSessions().forEach(sessions::addArchivedSession);
+        if (sessions.isEmpty()) {
+            source.listSessions()
+                    .forEach(session -> sessions.addIdentity(
+                            session.sessionId(), 0, SessionIdentity.ofDefinition(session.definition())));
+        }
         source.listFailoverDelays().forEach(failovers::addDelay);
-        printMessages(source.openHistory(getSessionId())::readMessages, /* needsFirstPass= */ clOrdId != null);
+        printMessages(source.openHistory(getSessionId())::readMessages);
     }
 
     private void printArchivedDate(Archive archive, LocalDate archivedDate) {
-        List<ArchivedHistory> days = archive.findDays(archivedDate).stream()
-                .map(file -> new ArchivedHistory(archive, file, sessions, failovers, senderCompId))
-                .toList();
+        List<ArchiveFile> days = archive.findDays(archivedDate);
         if (days.isEmpty()) {
             throw new CommandException(CommandException.REFUSED, "no day closed on " + archivedDate);
         }
-        History history = consumer -> days.forEach(day -> day.readMessages(consumer));
-        printMessages(history, /* needsFirstPass= */ true);
-        Archive.requireComplete(days.stream().allMatch(ArchivedHistory::isComplete), archivedDate);
+        ArchivedHistory history =
+                new ArchivedHistory(new DateReader(archive, days, sessions), sessions, failovers, senderCompId);
+        printMessages(history::readMessages);
+        Archive.requireComplete(history.isComplete(), archivedDate);
         archive.requireWholeDate(archivedDate);
     }
 
-    private void printMessages(History history, boolean needsFirstPass) {
+    private void printMessages(History history) {
+        int sessionId = getSessionId();
         Consumer<Consumer<AuditRecord>> pass = consumer -> history.readMessages(
-                message -> consumer.accept(new AuditRecord(sessions, failovers, getSessionId(), message)));
+                message -> consumer.accept(new AuditRecord(sessions, failovers, sessionId, message)));
         OrderSelector selector = new OrderSelector(clOrdId, orderId);
-        if (needsFirstPass) {
+        if (clOrdId != null || orderId != null) {
             selector.findOrderIds(pass);
-            // An archive has named its sessions by now.
-            getSessionId();
         }
         AtomicBoolean isFound = new AtomicBoolean();
         pass.accept(record -> {

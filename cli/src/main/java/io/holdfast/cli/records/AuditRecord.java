@@ -16,6 +16,7 @@ import io.holdfast.protocol.sbe.PendingNoticeDecoder;
 import io.holdfast.protocol.sbe.ReportDecoder;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -24,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 /** One stored message of a session, in the forms that the audit trail prints. */
 record AuditRecord(SessionIdentities sessions, FailoverIndex failovers, int sessionId, StoredMessage message) {
     private static final char SOH = '\u0001';
+    private static final Pattern UNPRINTABLE_PATTERN = Pattern.compile("[^ -~]");
 
     /** Returns 0 if the message belongs to no order. */
     long getOrderId() {
@@ -57,6 +59,17 @@ record AuditRecord(SessionIdentities sessions, FailoverIndex failovers, int sess
         return clOrdIds.filter(clOrdId -> !clOrdId.isEmpty()).toList();
     }
 
+    boolean isPendingNotice() {
+        return getTemplateId() == PendingNoticeDecoder.TEMPLATE_ID;
+    }
+
+    /** Returns the type and the ClOrdID of the request that a report or a pending notice answers. */
+    String getRequestKey() {
+        return isReport()
+                ? wrapReport().requestType() + " " + wrapReport().clOrdId()
+                : wrapNotice().requestType() + " " + wrapNotice().clOrdId();
+    }
+
     boolean isBusinessReject() {
         return getTemplateId() == BusinessRejectDecoder.TEMPLATE_ID;
     }
@@ -67,11 +80,11 @@ record AuditRecord(SessionIdentities sessions, FailoverIndex failovers, int sess
      */
     String formatFix() {
         DirectBuffer body = message.body();
-        SessionIdentity session = sessions.findIdentity(
-                        sessionId, isReport() ? wrapReport().execId() : SessionIdentities.LATEST)
-                .orElseThrow();
-        byte[] bytes = new byte[FixWriter.MAX_ENCODED_LENGTH];
         ReportEncoder encoder = new ReportEncoder();
+        SessionIdentity session = isReport()
+                ? sessions.getReportRecipient(sessionId, wrapReport().execId(), message.reportIndex())
+                : sessions.getIdentityAt(sessionId, encoder.getTransactTimeNs(body, 0));
+        byte[] bytes = new byte[FixWriter.MAX_ENCODED_LENGTH];
         FixWriter writer = new FixWriter();
         writer.begin(
                 new UnsafeBuffer(bytes),
@@ -141,8 +154,9 @@ record AuditRecord(SessionIdentities sessions, FailoverIndex failovers, int sess
     }
 
     private static String formatFields(String text) {
-        return Output.escapeControls(
-                text.replace("\\", "\\\\").replace("|", "\\|").replace(SOH, '|'));
+        return UNPRINTABLE_PATTERN
+                .matcher(text.replace("\\", "\\\\").replace("|", "\\|").replace(SOH, '|'))
+                .replaceAll(match -> "\\\\x%02x".formatted((int) match.group().charAt(0)));
     }
 
     private long getReceipt() {
@@ -176,7 +190,7 @@ record AuditRecord(SessionIdentities sessions, FailoverIndex failovers, int sess
                 : null;
     }
 
-    private boolean isReport() {
+    boolean isReport() {
         return getTemplateId() == ReportDecoder.TEMPLATE_ID;
     }
 

@@ -47,24 +47,20 @@ public final class ExportCommand implements Runnable {
         archiveOptions.useArchive(archive -> {
             List<ArchiveFile> files = archive.findDays(date);
             RowWriter writer = new RowWriter(format, ReportRows.listExportColumns(), System.out);
-            boolean isComplete = true;
             try {
-                for (ArchiveFile file : files) {
-                    isComplete &= exportDay(archive, file, writer);
-                }
+                Archive.requireComplete(exportDays(archive, files, writer), date);
             } finally {
                 writer.finishOutput();
             }
-            Archive.requireComplete(isComplete, date);
             archive.requireWholeDate(date);
         });
     }
 
-    private boolean exportDay(Archive archive, ArchiveFile file, RowWriter writer) {
+    private boolean exportDays(Archive archive, List<ArchiveFile> files, RowWriter writer) {
         SessionIdentities sessions = new SessionIdentities();
         MessageHeaderDecoder header = new MessageHeaderDecoder();
         ReportDecoder report = new ReportDecoder();
-        return archive.readDay(file, sessions, (message, isOfDay) -> {
+        return new DateReader(archive, files, sessions).readItems((message, isOfDay) -> {
             if (isOfDay
                     && Messages.getTemplateId(message, 0) == ReportDecoder.TEMPLATE_ID
                     && isSelected(report.wrapAndApplyHeader(message, 0, header))) {

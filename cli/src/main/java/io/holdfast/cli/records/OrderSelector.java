@@ -1,5 +1,6 @@
 package io.holdfast.cli.records;
 
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -7,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
 /** Selects the messages of the orders that ever had a ClOrdID, or of the order with an OrderID. Either may be null. */
@@ -22,6 +24,9 @@ final class OrderSelector {
     /** The ClOrdIDs that lead to a selected order at the current message. */
     private final Set<String> chainClOrdIds = new HashSet<>();
 
+    /** For each pending notice without an OrderID, that of its outcome. */
+    private final Map<DirectBuffer, Long> orderIdsByNotice = new HashMap<>();
+
     OrderSelector(@Nullable String clOrdId, @Nullable Long orderId) {
         this.orderId = orderId;
         hasClOrdId = clOrdId != null && namedClOrdIds.add(clOrdId);
@@ -33,7 +38,9 @@ final class OrderSelector {
         int namedCount;
         do {
             namedCount = namedClOrdIds.size();
+            Map<String, List<DirectBuffer>> openNoticesByRequest = new HashMap<>();
             pass.accept(record -> {
+                trackNotice(record, openNoticesByRequest);
                 List<String> clOrdIds = record.listClOrdIds();
                 if (record.getOrderId() != 0 && !Collections.disjoint(namedClOrdIds, clOrdIds)) {
                     chainOrderIds.add(record.getOrderId());
@@ -56,17 +63,33 @@ final class OrderSelector {
             return true;
         }
         List<String> clOrdIds = record.listClOrdIds();
-        long recordOrderId = record.getOrderId();
-        boolean isSelected = recordOrderId == 0
-                ? (orderId == null && !Collections.disjoint(namedClOrdIds, clOrdIds))
-                        || (record.isBusinessReject() && !Collections.disjoint(chainClOrdIds, clOrdIds))
-                : (orderId == null || recordOrderId == orderId)
-                        && (!hasClOrdId || chainOrderIds.contains(recordOrderId));
+        long recordOrderId = record.isPendingNotice()
+                ? orderIdsByNotice.getOrDefault(record.message().body(), record.getOrderId())
+                : record.getOrderId();
+        boolean isNamed = record.getOrderId() == 0 && orderId == null && !Collections.disjoint(namedClOrdIds, clOrdIds);
+        boolean isSelected = isNamed
+                || (recordOrderId == 0
+                        ? !record.isReport() && !Collections.disjoint(chainClOrdIds, clOrdIds)
+                        : (orderId == null || recordOrderId == orderId)
+                                && (!hasClOrdId || chainOrderIds.contains(recordOrderId)));
         if (isSelected) {
             chainClOrdIds.addAll(clOrdIds);
         } else {
             clOrdIds.forEach(chainClOrdIds::remove);
         }
         return isSelected;
+    }
+
+    private void trackNotice(AuditRecord record, Map<String, List<DirectBuffer>> openNoticesByRequest) {
+        if (record.isPendingNotice() && record.getOrderId() == 0) {
+            openNoticesByRequest
+                    .computeIfAbsent(record.getRequestKey(), _ -> new ArrayList<>())
+                    .add(record.message().body());
+        } else if (record.isReport()) {
+            List<DirectBuffer> notices = openNoticesByRequest.getOrDefault(record.getRequestKey(), List.of());
+            if (!notices.isEmpty()) {
+                orderIdsByNotice.put(notices.removeFirst(), record.getOrderId());
+            }
+        }
     }
 }

@@ -6,40 +6,54 @@ import io.holdfast.protocol.sbe.Flag;
 import io.holdfast.protocol.sbe.MessageHeaderDecoder;
 import io.holdfast.protocol.sbe.ReportDecoder;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.SequencedSet;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.Int2ObjectHashMap;
 
 /** The identity that each session had at each report. */
 final class SessionIdentities {
-    /** In place of an ExecID, this selects a session's last identity. */
-    static final long LATEST = Long.MAX_VALUE;
+    /** What an ArchivedSession of cluster version 3 has in place of a time and a report index. */
+    private static final long UNKNOWN = ArchivedSessionDecoder.timeNsNullValue();
 
+    /** The fields are those of ArchivedSession. */
+    private record Definition(long lastExecId, long timeNs, long numberedReportIndex, SessionIdentity identity) {}
+
+    private final Int2ObjectHashMap<SequencedSet<Definition>> definitionsById = new Int2ObjectHashMap<>();
     private final Int2ObjectHashMap<NavigableMap<Long, SessionIdentity>> identitiesById = new Int2ObjectHashMap<>();
     private final Map<String, Integer> idsBySenderCompId = new HashMap<>();
 
     /** {@code identity} applies to the reports after {@code lastExecId}. */
     void addIdentity(int sessionId, long lastExecId, SessionIdentity identity) {
-        identitiesById.computeIfAbsent(sessionId, _ -> new TreeMap<>()).put(lastExecId, identity);
-        idsBySenderCompId.put(identity.senderCompId(), sessionId);
+        addDefinition(sessionId, new Definition(lastExecId, UNKNOWN, UNKNOWN, identity));
+    }
+
+    boolean isEmpty() {
+        return definitionsById.isEmpty();
     }
 
     void addArchivedSession(DirectBuffer message) {
         ArchivedSessionDecoder session =
                 new ArchivedSessionDecoder().wrapAndApplyHeader(message, 0, new MessageHeaderDecoder());
-        addIdentity(
+        addDefinition(
                 session.sessionId(),
-                session.lastExecId(),
-                new SessionIdentity(
-                        session.senderCompId(),
-                        session.targetCompId(),
-                        session.firm(),
-                        session.fixVersion(),
-                        session.dropCopy() == Flag.TRUE,
-                        session.venueWide() == Flag.TRUE));
+                new Definition(
+                        session.lastExecId(),
+                        session.timeNs(),
+                        session.numberedReportIndex(),
+                        new SessionIdentity(
+                                session.senderCompId(),
+                                session.targetCompId(),
+                                session.firm(),
+                                session.fixVersion(),
+                                session.dropCopy() == Flag.TRUE,
+                                session.venueWide() == Flag.TRUE)));
     }
 
     /** Returns -1 for an unknown {@code senderCompId}. */
@@ -58,5 +72,29 @@ final class SessionIdentities {
         return findIdentity(report.sessionId(), report.execId())
                 .orElseThrow(() -> new CommandException(
                         "session " + report.sessionId() + " was added during the command; repeat it"));
+    }
+
+    /** Returns the identity under which a report went out, which may be long after it was stored. {@code reportIndex} may be 0. */
+    SessionIdentity getReportRecipient(int sessionId, long execId, long reportIndex) {
+        return getLastIdentity(
+                sessionId,
+                definition -> (definition.numberedReportIndex == UNKNOWN || reportIndex == 0)
+                        ? definition.lastExecId < execId
+                        : definition.numberedReportIndex < reportIndex);
+    }
+
+    SessionIdentity getIdentityAt(int sessionId, long timeNs) {
+        return getLastIdentity(sessionId, definition -> definition.timeNs <= timeNs);
+    }
+
+    private SessionIdentity getLastIdentity(int sessionId, Predicate<Definition> isInForce) {
+        SequencedSet<Definition> definitions = Objects.requireNonNull(definitionsById.get(sessionId));
+        return definitions.reversed().stream().filter(isInForce).findFirst().orElse(definitions.getFirst()).identity;
+    }
+
+    private void addDefinition(int sessionId, Definition definition) {
+        definitionsById.computeIfAbsent(sessionId, _ -> new LinkedHashSet<>()).add(definition);
+        identitiesById.computeIfAbsent(sessionId, _ -> new TreeMap<>()).put(definition.lastExecId, definition.identity);
+        idsBySenderCompId.put(definition.identity.senderCompId(), sessionId);
     }
 }

@@ -19,7 +19,7 @@ class AuditRecordTest {
     void keepsBrokerTextInsideItsFixField() {
         assertThat(record.formatFix())
                 .startsWith("8=FIX.4.4|")
-                .contains("|35=8|49=VENUE|56=S1|34=9|", "|11=a\\|39=2?|", "|37=42|", "|44=1.25|")
+                .contains("|35=8|49=VENUE|56=S1|34=9|", "|11=a\\|39=2\\x0a|", "|37=42|", "|44=1.25|")
                 .hasLineCount(1);
     }
 
@@ -28,6 +28,11 @@ class AuditRecordTest {
         assertThat(record.listClOrdIds()).containsExactly("a|39=2\n", "previous");
         assertThat(Output.formatTable(List.of(record.toRow())))
                 .containsPattern("a\\|39=2\\? +previous +SYM +account +42");
+    }
+
+    @Test
+    void printsEveryByteOfUtf8Text() {
+        assertThat(createRecord("\u00c3\u0084\\x84").formatFix()).contains("|11=\\xc3\\x84\\\\x84|");
     }
 
     private static AuditRecord createRecord(String clOrdId) {

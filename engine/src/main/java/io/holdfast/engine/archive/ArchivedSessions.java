@@ -34,24 +34,32 @@ public final class ArchivedSessions {
     /** Adds the sessions that earlier cluster versions have defined. */
     public void importSessions() {
         for (int sessionId = 0; directory.hasSession(sessionId); sessionId++) {
-            addSession(sessionId, 0);
+            addSession(sessionId, 0, 0, 0);
         }
     }
 
     /** Adds the session's current definition, for the reports after {@code lastExecId}. */
-    public void addSession(int sessionId, long lastExecId) {
+    public void addSession(int sessionId, long lastExecId, long timeNs, long numberedReportIndex) {
         if (!version.isAtLeast(ClusterVersion.V3)) {
             return;
         }
         DefineSessionDecoder definition = directory.readDefinition(sessionId);
-        int itemLength = new ArchivedSessionEncoder()
+        ArchivedSessionEncoder encoder = new ArchivedSessionEncoder()
                 .wrapAndApplyHeader(item, Messages.LENGTH_PREFIX_SIZE, new MessageHeaderEncoder())
                 .sessionId(sessionId)
                 .lastExecId(lastExecId)
                 .fixVersion(definition.fixVersion())
                 .dropCopy(Messages.toFlag(directory.isDropCopy(sessionId)))
                 .venueWide(Messages.toFlag(definition.venueWide() == Flag.TRUE))
-                .senderCompId(definition.senderCompId())
+                .timeNs(timeNs)
+                .numberedReportIndex(numberedReportIndex);
+        encoder.limit(encoder.offset()
+                + version.pinLayout(
+                        item,
+                        Messages.LENGTH_PREFIX_SIZE,
+                        ArchivedSessionEncoder.timeNsEncodingOffset(),
+                        ArchivedSessionEncoder.BLOCK_LENGTH));
+        int itemLength = encoder.senderCompId(definition.senderCompId())
                 .targetCompId(definition.targetCompId())
                 .firm(definition.firm())
                 .limit();
@@ -60,11 +68,11 @@ public final class ArchivedSessions {
         region.putLong(LENGTH_ADDRESS, getLength() + itemLength);
     }
 
-    long getLength() {
+    public long getLength() {
         return region.getLong(LENGTH_ADDRESS);
     }
 
-    byte[] copyBytes(long offset, int length) {
+    public byte[] copyBytes(long offset, int length) {
         byte[] bytes = new byte[length];
         region.getBytes(ITEMS_ADDRESS + offset, new UnsafeBuffer(bytes), 0, length);
         return bytes;

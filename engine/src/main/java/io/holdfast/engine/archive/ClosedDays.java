@@ -39,6 +39,10 @@ public final class ClosedDays {
     private final ActiveVersion version;
     private final LongTable header;
     private final LongTable days;
+
+    /** Row 0 has the number of days whose date is committed, and row n + 1 the epoch day of day n. */
+    private final LongTable dates;
+
     private final SegmentTable segments;
     private final ArchivedSessions sessions;
     private final LongConsumer beforeSeal;
@@ -48,6 +52,7 @@ public final class ClosedDays {
         this.version = new ActiveVersion(memory);
         this.header = new LongTable(memory, "archive.header", COLUMN_COUNT);
         this.days = new LongTable(memory, "archive.days", DAY_COLUMN_COUNT);
+        this.dates = new LongTable(memory, "archive.dates", 1);
         this.segments = segments;
         this.sessions = sessions;
         this.beforeSeal = beforeSeal;
@@ -78,8 +83,27 @@ public final class ClosedDays {
         return LocalDate.ofInstant(Instant.EPOCH.plusNanos(closeTimeNs - 1), timeZone);
     }
 
+    public int getDatedCount() {
+        return (int) dates.getValue(0, 0);
+    }
+
+    /** Tells whether the log is yet to give the closed day its date, as it does from cluster version 4. */
+    public boolean needsDate(int dayNumber) {
+        return version.isAtLeast(ClusterVersion.V4) && dayNumber >= getDatedCount() && dayNumber < getClosedCount();
+    }
+
+    /** Changes nothing unless {@code dayNumber} is the first day that {@link #needsDate}. */
+    public void setDate(long dayNumber, int epochDay) {
+        if (dayNumber == getDatedCount() && needsDate(getDatedCount())) {
+            dates.setValue(dates.addValue(0, 0, 1), 0, epochDay);
+        }
+    }
+
+    /** {@code timeZone} matters only until the date is committed. */
     public LocalDate getDate(int dayNumber, ZoneId timeZone) {
-        return toTradingDate(days.getValue(dayNumber, DAY_CLOSE_TIME_NS), timeZone);
+        return dayNumber < getDatedCount()
+                ? LocalDate.ofEpochDay(dates.getValue(dayNumber + 1L, 0))
+                : toTradingDate(days.getValue(dayNumber, DAY_CLOSE_TIME_NS), timeZone);
     }
 
     public SealedDay getSealedDay(int dayNumber) {

@@ -18,9 +18,13 @@ public record SealedDay(
         DayId id, PositionRange range, long previousEndPosition, long closePosition, long sessionsLength) {
     /** Tells whether the message at {@code position} belongs to this day, and not to the previous or the next one. */
     boolean ownsMessage(long position, DirectBuffer buffer, int offset) {
-        boolean isExpiry = Messages.getTemplateId(buffer, offset) == ReportDecoder.TEMPLATE_ID
+        return isExpiry(buffer, offset) ? position >= previousEndPosition : position < closePosition;
+    }
+
+    /** Tells whether the message is the report of an order that a close has expired. */
+    public static boolean isExpiry(DirectBuffer buffer, int offset) {
+        return Messages.getTemplateId(buffer, offset) == ReportDecoder.TEMPLATE_ID
                 && buffer.getByte(offset + Messages.HEADER_LENGTH + ReportDecoder.reasonEncodingOffset())
                         == Reason.END_OF_DAY.value();
-        return isExpiry ? position >= previousEndPosition : position < closePosition;
     }
 }

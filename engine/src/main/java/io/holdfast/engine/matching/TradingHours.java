@@ -29,6 +29,9 @@ final class TradingHours {
     /** One cell, which keeps the venue closed while it is not 0. */
     private final LongTable dataLossTime;
 
+    /** Of the latest of several forced recoveries in one suspension. */
+    private final LongTable latestDataLossTime;
+
     private @Nullable TradingCalendar calendar;
     private boolean isOpen;
 
@@ -42,6 +45,7 @@ final class TradingHours {
         region = memory.getRegion("matching.calendar");
         phaseEnd = new LongTable(memory, "matching.calendar.phaseEnd", 1);
         dataLossTime = new LongTable(memory, "matching.dataLossTime", 1);
+        latestDataLossTime = new LongTable(memory, "matching.latestDataLossTime", 1);
         updateOpenState();
         if (region.getInt(CALENDAR_LENGTH) != 0) {
             loadCalendar();
@@ -100,6 +104,14 @@ final class TradingHours {
     boolean setDataLossTimeNs(long timeNs) {
         dataLossTime.setValue(0, 0, timeNs);
         return updateOpenState();
+    }
+
+    long getLatestDataLossTimeNs() {
+        return Math.max(getDataLossTimeNs(), latestDataLossTime.getValue(0, 0));
+    }
+
+    void setLatestDataLossTimeNs(long timeNs) {
+        latestDataLossTime.setValue(0, 0, timeNs);
     }
 
     private boolean updateOpenState() {

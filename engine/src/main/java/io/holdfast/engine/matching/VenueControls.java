@@ -50,6 +50,15 @@ public final class VenueControls {
         return state.hours.getDataLossTimeNs();
     }
 
+    /** While trading is suspended, this exceeds {@link #getDataLossTimeNs} if a further forced recovery has followed. */
+    public long getLatestDataLossTimeNs() {
+        return state.hours.getLatestDataLossTimeNs();
+    }
+
+    public void setLatestDataLossTimeNs(long timeNs) {
+        state.hours.setLatestDataLossTimeNs(timeNs);
+    }
+
     /** Stores a DefineCalendar, which takes effect in the next {@link #advanceTime}. */
     public void defineCalendar(DirectBuffer buffer, int offset, int length) {
         state.hours.defineCalendar(buffer, offset, length);

@@ -26,6 +26,9 @@ public final class ReportRetention {
     private static final int DAY_END_POSITION = 1;
     private static final int DAY_COLUMN_COUNT = 2;
 
+    /** The header's row for the last day that version 1 closed, with the columns of a day. Earlier releases ignore it. */
+    private static final int VERSION_1_DAY_ROW = 1;
+
     private final ActiveVersion version;
     private final LongTable header;
     private final LongTable closedDays;
@@ -71,8 +74,21 @@ public final class ReportRetention {
         return day == 0 ? 0 : closedDays.getValue(day - 1, DAY_END_POSITION);
     }
 
+    /** Notes the last close if version 1, which lists none, has applied it. A later close or schedule would overwrite its trace. */
+    public void markVersion1Day(long lastCloseTimeNs) {
+        if (header.getValue(0, CLOSED_DAY_COUNT) == 0
+                && segments.getDayStartPosition() > header.getValue(VERSION_1_DAY_ROW, DAY_END_POSITION)) {
+            header.setValue(VERSION_1_DAY_ROW, DAY_CLOSE_TIME_NS, lastCloseTimeNs);
+            header.setValue(VERSION_1_DAY_ROW, DAY_END_POSITION, segments.getDayStartPosition());
+        }
+    }
+
     /** Passes on the close time and the end position of each closed day that has not expired. */
     public void forEachRetainedDay(LongLongConsumer consumer) {
+        long version1EndPosition = header.getValue(VERSION_1_DAY_ROW, DAY_END_POSITION);
+        if (version.isAtLeast(ClusterVersion.V4) && version1EndPosition > segments.getReclaimPosition()) {
+            consumer.accept(header.getValue(VERSION_1_DAY_ROW, DAY_CLOSE_TIME_NS), version1EndPosition);
+        }
         for (long day = header.getValue(0, FIRST_RETAINED_DAY); day < header.getValue(0, CLOSED_DAY_COUNT); day++) {
             consumer.accept(closedDays.getValue(day, DAY_CLOSE_TIME_NS), closedDays.getValue(day, DAY_END_POSITION));
         }

@@ -23,24 +23,42 @@ public final class RunRecorder {
         this.version = new ActiveVersion(memory);
         this.streams = streams;
         this.store = store;
-        // A replay by a later release must store the same bytes.
-        message.putChar(MessageHeaderEncoder.versionEncodingOffset(), (char) ClusterVersion.V3);
     }
 
     /** Precedes a record that does not name the session to which it goes. {@code seqNum} is 0 for a report. */
     public void storeRecipient(int sessionId, long seqNum) {
-        storeRun(sessionId, seqNum, 0, 0, false);
+        storeRun(sessionId, seqNum, 0, 0, false, (byte) 0);
     }
 
-    void storeRun(int sessionId, long firstSeqNum, long firstReportIndex, long reportCount, boolean isPossResend) {
+    /** Numbers the local message of {@code sourceRun} as {@code run}. If the two are equal, that message is the next record. */
+    void storeLocalRun(int sessionId, long seqNum, long run, long sourceRun) {
+        storeRun(
+                sessionId,
+                seqNum,
+                version.isAtLeast(ClusterVersion.V4) ? run : 0,
+                sourceRun - run,
+                sourceRun != run,
+                (byte) 0);
+    }
+
+    void storeRun(
+            int sessionId,
+            long firstSeqNum,
+            long firstReportIndex,
+            long reportCount,
+            boolean isPossResend,
+            byte pendingStatus) {
         if (version.isAtLeast(ClusterVersion.V3)) {
             encoder.sessionId(sessionId)
                     .firstSeqNum(firstSeqNum)
                     .firstReportIndex(firstReportIndex)
                     .reportCount(reportCount)
                     .possResend(Messages.toFlag(isPossResend))
-                    .lastReportIndex(streams.getLastReportIndex(sessionId));
-            store.appendMessage(message, 0, message.capacity());
+                    .lastReportIndex(streams.getLastReportIndex(sessionId))
+                    .pendingStatus(pendingStatus);
+            int blockLength = version.pinLayout(
+                    message, 0, NumberedRunEncoder.pendingStatusEncodingOffset(), NumberedRunEncoder.BLOCK_LENGTH);
+            store.appendMessage(message, 0, Messages.HEADER_LENGTH + blockLength);
         }
     }
 }

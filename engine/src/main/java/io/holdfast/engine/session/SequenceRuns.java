@@ -169,7 +169,7 @@ public final class SequenceRuns {
 
     void addLocalMessage(int sessionId, long seqNum, DirectBuffer body, ReportStore store) {
         storeLastRun(sessionId);
-        recorder.storeRecipient(sessionId, seqNum);
+        recorder.storeLocalRun(sessionId, seqNum, getEndRun(sessionId), getEndRun(sessionId));
         addRun(sessionId, seqNum, store.appendMessage(body, 0, body.capacity()), 0);
     }
 
@@ -216,7 +216,9 @@ public final class SequenceRuns {
         for (long run = dropped.firstRun(); run < dropped.endRun(); run++) {
             if (isLocalMessage(sessionId, run)) {
                 storeLastRun(sessionId);
-                addRun(sessionId, takeSeqNum.getAsLong(), getField(sessionId, run, TARGET), 0);
+                long seqNum = takeSeqNum.getAsLong();
+                recorder.storeLocalRun(sessionId, seqNum, getEndRun(sessionId), run);
+                addRun(sessionId, seqNum, getField(sessionId, run, TARGET), 0);
                 markNotice(sessionId);
             } else {
                 numberReports.accept(getLastReportIndex(sessionId, run));
@@ -358,7 +360,8 @@ public final class SequenceRuns {
                     getField(sessionId, run, FIRST_SEQ_NUM),
                     getField(sessionId, run, TARGET),
                     getLength(sessionId, run),
-                    (countAndFlag & 1) != 0);
+                    (countAndFlag & 1) != 0,
+                    (byte) (countAndFlag >> PENDING_STATUS_SHIFT));
         }
     }
 

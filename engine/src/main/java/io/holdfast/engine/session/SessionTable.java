@@ -197,6 +197,10 @@ public final class SessionTable {
         return streams.getLastReportIndex(sessionId) - rows.getValue(sessionId, NUMBERED_REPORT_INDEX);
     }
 
+    public long getNumberedReportIndex(int sessionId) {
+        return rows.getValue(sessionId, NUMBERED_REPORT_INDEX);
+    }
+
     /** Counts the messages that are not yet numbered. */
     long getNextOutboundSeqNum(int sessionId) {
         return getNextSeqNum(sessionId)

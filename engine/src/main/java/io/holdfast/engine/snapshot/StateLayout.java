@@ -49,6 +49,7 @@ public final class StateLayout {
                 """);
         addRegions(new Region(1, ClusterVersion.V4), """
                 definition-revision gateways.addresses venue.config-time
+                archive.dates matching.latestDataLossTime
                 sequence-runs.notices sessions.broker-clocks sessions.handover-requests sessions.logout-counts
                 sessions.lost-clients sessions.provisional-logons
                 drop-copies.own-reports matching.statusQueues.refused sessions.order-rates

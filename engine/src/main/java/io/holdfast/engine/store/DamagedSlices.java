@@ -60,6 +60,10 @@ final class DamagedSlices {
         }
     }
 
+    boolean isIrreparable(long slice) {
+        return hasLostRecord(slice) || (sparseSlices.contains(slice) && !queue.contains(slice));
+    }
+
     boolean hasLostRecord(long slice) {
         return slicesWithLostRecord.contains(slice);
     }

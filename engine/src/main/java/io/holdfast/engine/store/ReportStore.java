@@ -207,8 +207,21 @@ public final class ReportStore {
 
     /** Queues the repair of the slice of {@code file} at {@code offset}. */
     public void markDamagedSlice(FileExtent file, long offset) {
-        long segmentStart = SegmentFormat.parseSegmentIndex(file.path()) * config.segmentSize();
-        markDamaged(segmentStart + (SegmentFormat.isCompacted(file.path()) ? 0 : offset), false);
+        markDamaged(toSlicePosition(file, offset), false);
+    }
+
+    /** Queues a slice's repair, and tells whether that has found records that are lost on every matcher, or needed by none. */
+    public boolean confirmDamage(FileExtent file, long offset) {
+        long segmentIndex = SegmentFormat.parseSegmentIndex(file.path());
+        if (segmentIndex < 0
+                || segmentIndex > segments.getEndPosition() / config.segmentSize()
+                || offset < 0
+                || (!SegmentFormat.isCompacted(file.path()) && offset >= segments.getSegmentLength(segmentIndex))
+                || !isCurrentFile(segmentIndex, file)) {
+            return false;
+        }
+        markDamagedSlice(file, offset);
+        return damagedSlices.isIrreparable(getSlice(toSlicePosition(file, offset)));
     }
 
     public long getLiveBytes() {
@@ -375,6 +388,11 @@ public final class ReportStore {
     }
 
     /** A compacted file is repaired as one slice. */
+    private long toSlicePosition(FileExtent file, long offset) {
+        long segmentStart = SegmentFormat.parseSegmentIndex(file.path()) * config.segmentSize();
+        return segmentStart + (SegmentFormat.isCompacted(file.path()) ? 0 : offset);
+    }
+
     private long getSlice(long position) {
         int sliceSize =
                 findCompactedFile(position / config.segmentSize()) == null ? config.writeSize() : config.segmentSize();

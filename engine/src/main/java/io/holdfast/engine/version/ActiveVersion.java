@@ -3,6 +3,8 @@ package io.holdfast.engine.version;
 import io.holdfast.engine.memory.LongTable;
 import io.holdfast.engine.memory.StateMemory;
 import io.holdfast.protocol.ClusterVersion;
+import io.holdfast.protocol.sbe.MessageHeaderEncoder;
+import org.agrona.MutableDirectBuffer;
 
 /** A view of the {@link ClusterVersion} in force. All instances over one memory share the value. */
 public final class ActiveVersion {
@@ -18,6 +20,19 @@ public final class ActiveVersion {
 
     public boolean isAtLeast(int version) {
         return getVersion() >= version;
+    }
+
+    /**
+     * Gives the header at {@code offset} the version 3 or 4, whichever is in force, because a replay by a later release must store
+     * the same bytes. Returns that version's block length.
+     */
+    public int pinLayout(MutableDirectBuffer message, int offset, int version3BlockLength, int version4BlockLength) {
+        boolean isVersion4 = isAtLeast(ClusterVersion.V4);
+        int blockLength = isVersion4 ? version4BlockLength : version3BlockLength;
+        message.putChar(offset + MessageHeaderEncoder.versionEncodingOffset(), (char)
+                (isVersion4 ? ClusterVersion.V4 : ClusterVersion.V3));
+        message.putChar(offset + MessageHeaderEncoder.blockLengthEncodingOffset(), (char) blockLength);
+        return blockLength;
     }
 
     public void raiseVersion(int version) {

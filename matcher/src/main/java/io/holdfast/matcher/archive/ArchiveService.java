@@ -21,6 +21,7 @@ import java.time.LocalDate;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -121,6 +122,14 @@ public final class ArchiveService {
                         isListed && isMissing(file.day())));
     }
 
+    /** Returns the date to commit for a closed day: that of its file, if there is one. There is none before that is known. */
+    public Optional<LocalDate> findDate(int dayNumber) {
+        return isListed || directory.getFailure() != null
+                ? Optional.of(describeFile(engine.getArchive().getDays().getDayId(dayNumber))
+                        .date())
+                : Optional.empty();
+    }
+
     /** Returns the earliest date of any close that this matcher has not applied. */
     public LocalDate getOpenDate() {
         return ClosedDays.toTradingDate(
@@ -206,7 +215,9 @@ public final class ArchiveService {
             long size = file == null ? days.measureStoreBytes(dayNumber) / ASSUMED_COMPRESSION_RATIO : file.size();
             requiredBytes += size;
             if (file == null && dayNumber < days.getSealedCount()) {
-                writer.addFile(describeFile(day).withSize(size));
+                if (!days.needsDate(dayNumber)) {
+                    writer.addFile(describeFile(day).withSize(size));
+                }
                 if (dayNumber >= days.getArchivedCount()) {
                     completeCount = Math.min(completeCount, dayNumber);
                 }

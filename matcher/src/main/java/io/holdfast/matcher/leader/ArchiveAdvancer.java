@@ -4,10 +4,13 @@ import io.holdfast.engine.ArchiveQueries;
 import io.holdfast.engine.archive.ClosedDays;
 import io.holdfast.matcher.replica.Proposer;
 import io.holdfast.protocol.sbe.AdvanceArchiveEncoder;
+import java.time.LocalDate;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntFunction;
 import java.util.function.IntSupplier;
 
-/** Seals a closed day once its expiries are reported, and commits that a majority has archived it. */
+/** Dates a closed day, seals it once its expiries are reported, and commits that a majority has archived it. */
 final class ArchiveAdvancer implements LeaderTask {
     /** Twice the gateways' watermark interval, so that the archive knows the MsgSeqNum of the day's last reports. */
     private static final long SEAL_DELAY_NS = TimeUnit.SECONDS.toNanos(1);
@@ -17,12 +20,18 @@ final class ArchiveAdvancer implements LeaderTask {
     private final AdvanceArchiveEncoder command = new AdvanceArchiveEncoder();
     private final ArchiveQueries archive;
     private final IntSupplier majorityDayCount;
+    private final IntFunction<Optional<LocalDate>> dateSource;
     private final CommandWriter writer;
     private int reportedDayCount;
     private long sealNs;
     private long nextPollNs;
 
-    ArchiveAdvancer(ArchiveQueries archive, IntSupplier majorityDayCount, Proposer proposer) {
+    ArchiveAdvancer(
+            ArchiveQueries archive,
+            IntSupplier majorityDayCount,
+            IntFunction<Optional<LocalDate>> dateSource,
+            Proposer proposer) {
+        this.dateSource = dateSource;
         this.archive = archive;
         this.majorityDayCount = majorityDayCount;
         writer = new CommandWriter(proposer);
@@ -47,8 +56,13 @@ final class ArchiveAdvancer implements LeaderTask {
         }
         int sealedCount = nowNs >= sealNs ? reportedDayCount : days.getSealedCount();
         int archivedCount = Math.min(majorityDayCount.getAsInt(), days.getSealedCount());
-        if (sealedCount > days.getSealedCount() || archivedCount > days.getArchivedCount()) {
-            command.sealedDayCount(sealedCount).archivedDayCount(archivedCount);
+        Optional<LocalDate> date =
+                days.needsDate(days.getDatedCount()) ? dateSource.apply(days.getDatedCount()) : Optional.empty();
+        if (date.isPresent() || sealedCount > days.getSealedCount() || archivedCount > days.getArchivedCount()) {
+            command.sealedDayCount(sealedCount)
+                    .archivedDayCount(archivedCount)
+                    .datedDayCount(date.isPresent() ? days.getDatedCount() + 1 : 0)
+                    .epochDay((int) date.orElse(LocalDate.EPOCH).toEpochDay());
             writer.submitFixedCommand(AdvanceArchiveEncoder.BLOCK_LENGTH);
         }
     }

@@ -7,8 +7,11 @@ import io.holdfast.engine.Engine;
 import io.holdfast.matcher.replica.GatewayLiveness;
 import io.holdfast.matcher.replica.Proposer;
 import io.holdfast.platform.Environment;
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.IntFunction;
 import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 
@@ -50,8 +53,9 @@ public final class LeaderTasks {
     }
 
     /** {@code majorityDayCount} returns how many leading days a majority has archived. */
-    public void addArchiveTask(IntSupplier majorityDayCount, Proposer proposer) {
-        tasks.add(new ArchiveAdvancer(engine.getArchive(), majorityDayCount, proposer));
+    public void addArchiveTask(
+            IntSupplier majorityDayCount, IntFunction<Optional<LocalDate>> dateSource, Proposer proposer) {
+        tasks.add(new ArchiveAdvancer(engine.getArchive(), majorityDayCount, dateSource, proposer));
     }
 
     public void restartTasks(long nowNs) {

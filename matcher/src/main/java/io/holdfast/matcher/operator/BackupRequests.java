@@ -2,6 +2,7 @@ package io.holdfast.matcher.operator;
 
 import io.holdfast.admin.OperatorReplies;
 import io.holdfast.consensus.storage.Snapshot;
+import io.holdfast.engine.Engine;
 import io.holdfast.matcher.channel.LogProxy;
 import io.holdfast.matcher.replica.Replica;
 import io.holdfast.platform.AlignedBuffer;
@@ -13,6 +14,7 @@ import io.holdfast.platform.ResultTask;
 import io.holdfast.platform.Worker;
 import io.holdfast.platform.link.Link;
 import io.holdfast.protocol.sbe.CommandOutcome;
+import io.holdfast.protocol.sbe.ConfirmBackupDamageDecoder;
 import io.holdfast.protocol.sbe.MessageHeaderDecoder;
 import io.holdfast.protocol.sbe.ReadBackupDecoder;
 import io.holdfast.protocol.sbe.StartBackupDecoder;
@@ -34,6 +36,7 @@ final class BackupRequests {
 
     private final MessageHeaderDecoder header = new MessageHeaderDecoder();
     private final Map<Link, Long> minIndexesByLink = new LinkedHashMap<>();
+    private final Engine engine;
     private final Replica replica;
     private final LogProxy log;
     private final Disk disk;
@@ -43,7 +46,8 @@ final class BackupRequests {
 
     private record Read(Link link, long commandId, long logIndex, int extentIndex, long position) {}
 
-    BackupRequests(Environment environment, Replica replica, LogProxy log) {
+    BackupRequests(Environment environment, Engine engine, Replica replica, LogProxy log) {
+        this.engine = engine;
         this.replica = replica;
         this.log = log;
         disk = environment.getDisk();
@@ -79,6 +83,18 @@ final class BackupRequests {
                     snapshot -> serveRead(read, snapshot.orElse(null)));
         }
         return true;
+    }
+
+    void confirmDamage(Link link, DirectBuffer buffer, int offset) {
+        ConfirmBackupDamageDecoder request =
+                new ConfirmBackupDamageDecoder().wrapAndApplyHeader(buffer, offset, header);
+        CommandOutcome outcome = CommandOutcome.FORBIDDEN;
+        if (minIndexesByLink.containsKey(link)) {
+            outcome = replica.isServing() && engine.getReports().confirmDamage(request.path(), request.position())
+                    ? CommandOutcome.OK
+                    : CommandOutcome.CONFLICT;
+        }
+        OperatorReplies.sendResult(link, request.commandId(), outcome);
     }
 
     void endBackup(Link link) {

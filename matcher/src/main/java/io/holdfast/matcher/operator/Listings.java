@@ -10,6 +10,7 @@ import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.CommandOutcome;
 import io.holdfast.protocol.sbe.MessageHeaderDecoder;
 import io.holdfast.protocol.sbe.MessageHeaderEncoder;
+import io.holdfast.protocol.sbe.ReadArchivedSessionsDecoder;
 import io.holdfast.protocol.sbe.ReportDeliveryEncoder;
 import io.holdfast.protocol.sbe.ResendBatchDecoder;
 import io.holdfast.protocol.sbe.SessionDefinitionDecoder;
@@ -25,6 +26,7 @@ final class Listings {
     private static final int MAX_DEFINITIONS_PER_PAGE = 32;
 
     private static final int MAX_RECENT_REPORTS_PER_PAGE = 128;
+    private static final int MAX_SESSION_BYTES_PER_PAGE = 32 * 1024;
     private static final int MAX_ITEM_LENGTH = 4096;
 
     private final UnsafeBuffer item = new UnsafeBuffer(new byte[MAX_ITEM_LENGTH]);
@@ -69,6 +71,15 @@ final class Listings {
     void listFailoverDelays(Link link, long commandId, long cursor) {
         FailoverDelays delays = engine.getVenue().getFailoverDelays();
         listDefinitions(link, commandId, cursor, delays.getCount(), index -> delays.encodeDelay(index, item));
+    }
+
+    void readArchivedSessions(Link link, ReadArchivedSessionsDecoder request) {
+        if (!refuseRequest(link, request.commandId(), request.position())) {
+            OperatorReplies.sendBytes(
+                    link,
+                    request.commandId(),
+                    engine.getArchive().readSessions(request.position(), MAX_SESSION_BYTES_PER_PAGE));
+        }
     }
 
     /** Returns false if the reports are on disk and every reader is busy. */

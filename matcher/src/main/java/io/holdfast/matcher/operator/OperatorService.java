@@ -15,6 +15,7 @@ import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.CheckDefinitionsDecoder;
 import io.holdfast.protocol.sbe.CommandOutcome;
 import io.holdfast.protocol.sbe.CommitDefinitionsDecoder;
+import io.holdfast.protocol.sbe.ConfirmBackupDamageDecoder;
 import io.holdfast.protocol.sbe.ConfirmDiskDecoder;
 import io.holdfast.protocol.sbe.DefineInstrumentDecoder;
 import io.holdfast.protocol.sbe.DefineSessionDecoder;
@@ -31,6 +32,7 @@ import io.holdfast.protocol.sbe.MessageHeaderDecoder;
 import io.holdfast.protocol.sbe.OperatorCommandDecoder;
 import io.holdfast.protocol.sbe.QueryNodeDecoder;
 import io.holdfast.protocol.sbe.ReadArchiveBlockDecoder;
+import io.holdfast.protocol.sbe.ReadArchivedSessionsDecoder;
 import io.holdfast.protocol.sbe.ReadBackupDecoder;
 import io.holdfast.protocol.sbe.SetGatewayMembershipDecoder;
 import io.holdfast.protocol.sbe.SetMatcherAddressDecoder;
@@ -57,6 +59,8 @@ public final class OperatorService implements LinkHandler {
             .allowMessage(ListClosedDaysDecoder.class)
             .allowMessage(StartBackupDecoder.class)
             .allowMessage(ReadBackupDecoder.class)
+            .allowMessage(ConfirmBackupDamageDecoder.class)
+            .allowMessage(ReadArchivedSessionsDecoder.class)
             .allowMessage(ListFailoverDelaysDecoder.class)
             .allowMessage(ReadArchiveBlockDecoder.class)
             .allowMessage(SetMatcherAddressDecoder.class)
@@ -113,7 +117,7 @@ public final class OperatorService implements LinkHandler {
         staleListings = new Listings(engine, replica::hasState);
         archiveRequests = new ArchiveRequests(archive);
         status.addRecoveryCondition(archive::isFetchingDays);
-        backupRequests = new BackupRequests(environment, replica, log);
+        backupRequests = new BackupRequests(environment, engine, replica, log);
     }
 
     /** {@code listener} gets each gateway whose retirement was refused because the cluster version is too low. */
@@ -177,6 +181,10 @@ public final class OperatorService implements LinkHandler {
             case ReadBackupDecoder.TEMPLATE_ID -> {
                 return backupRequests.readBackup(link, buffer, offset);
             }
+            case ConfirmBackupDamageDecoder.TEMPLATE_ID -> backupRequests.confirmDamage(link, buffer, offset);
+            case ReadArchivedSessionsDecoder.TEMPLATE_ID ->
+                staleListings.readArchivedSessions(
+                        link, new ReadArchivedSessionsDecoder().wrapAndApplyHeader(buffer, offset, header));
             case ListClosedDaysDecoder.TEMPLATE_ID -> archiveRequests.listDays(link, buffer, offset);
             case ReadArchiveBlockDecoder.TEMPLATE_ID -> {
                 return archiveRequests.readBlock(link, buffer, offset);

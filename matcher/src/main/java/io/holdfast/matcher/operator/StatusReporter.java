@@ -102,9 +102,13 @@ public final class StatusReporter {
 
     private @Nullable String describeSuspension() {
         long timeNs = engine.getVenue().getDataLossTimeNs();
+        long latestTimeNs = engine.getVenue().getLatestDataLossTimeNs();
         return timeNs == 0 || !replica.isLeader()
                 ? null
-                : "the last entry that survived is from " + Instant.EPOCH.plusNanos(timeNs)
+                : "the last entry that survived is from " + Instant.EPOCH.plusNanos(latestTimeNs)
+                        + (latestTimeNs == timeNs
+                                ? ""
+                                : ", an earlier recovery lost entries after " + Instant.EPOCH.plusNanos(timeNs))
                         + ", and only cancels and status requests are accepted until `holdfast resume`";
     }
 }

@@ -1,0 +1,23 @@
+package io.holdfast.admin;
+
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.Stream;
+
+/** One file under {@code history/}: a node's own lines of {@code topic}, or a matcher's copies of those of all nodes. */
+public record HistoryFile(History.Topic topic, boolean holdsCopies) {
+    static final String DIRECTORY = "history";
+
+    /** In the order of the topic numbers of ListHistory. */
+    static final List<HistoryFile> ALL = Stream.of(false, true)
+            .flatMap(holdsCopies -> Stream.of(History.Topic.values()).map(topic -> new HistoryFile(topic, holdsCopies)))
+            .toList();
+
+    public short getNumber() {
+        return (short) ALL.indexOf(this);
+    }
+
+    String getPath() {
+        return DIRECTORY + "/" + topic.name().toLowerCase(Locale.ROOT) + (holdsCopies ? ".copies" : "") + ".v1";
+    }
+}

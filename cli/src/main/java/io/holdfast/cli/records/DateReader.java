@@ -1,0 +1,75 @@
+package io.holdfast.cli.records;
+
+import io.holdfast.engine.archive.ArchiveFile;
+import io.holdfast.engine.archive.ItemDecoder;
+import io.holdfast.engine.archive.SealedDay;
+import io.holdfast.protocol.sbe.MessageHeaderDecoder;
+import io.holdfast.protocol.sbe.ReportDecoder;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.agrona.DirectBuffer;
+import org.agrona.collections.MutableBoolean;
+import org.agrona.collections.MutableLong;
+
+/**
+ * Reads the days of one date as one range of the report store. The records between a close and its seal are in the files of
+ * two days, and are taken from the later one, so that each comes once and in match order.
+ */
+final class DateReader {
+    private static final long NO_EXEC_ID = -1;
+
+    private final Archive archive;
+    private final List<ArchiveFile> files;
+    private final SessionIdentities sessions;
+    private final Map<ArchiveFile, Long> firstSharedExecIds = new HashMap<>();
+
+    DateReader(Archive archive, List<ArchiveFile> files, SessionIdentities sessions) {
+        this.archive = archive;
+        this.files = files;
+        this.sessions = sessions;
+    }
+
+    /** Like {@link Archive#readDay}, except that {@code handler} learns whether a record belongs to the date. */
+    boolean readItems(ItemDecoder.ItemHandler handler) {
+        boolean isComplete = true;
+        for (int index = 0; index < files.size(); index++) {
+            ItemDecoder.ItemHandler dateHandler = index == 0
+                    ? handler
+                    : (message, isOfDay) -> handler.onItem(message, isOfDay || SealedDay.isExpiry(message, 0));
+            isComplete &= archive.readDay(
+                    files.get(index),
+                    sessions,
+                    index == files.size() - 1 ? dateHandler : omitSharedItems(files.get(index + 1), dateHandler));
+        }
+        return isComplete;
+    }
+
+    private ItemDecoder.ItemHandler omitSharedItems(ArchiveFile nextFile, ItemDecoder.ItemHandler handler) {
+        long firstSharedExecId = firstSharedExecIds.computeIfAbsent(nextFile, this::findFirstSharedExecId);
+        MutableBoolean isShared = new MutableBoolean();
+        return (message, isOfDay) -> {
+            isShared.value |= SealedDay.isExpiry(message, 0) ? readExecId(message) == firstSharedExecId : !isOfDay;
+            if (!isShared.value) {
+                handler.onItem(message, isOfDay);
+            }
+        };
+    }
+
+    /** Returns the ExecID of the first expiry in {@code file} that belongs to the previous day. */
+    private long findFirstSharedExecId(ArchiveFile file) {
+        MutableLong execId = new MutableLong(NO_EXEC_ID);
+        archive.readDay(file, sessions, (message, isOfDay) -> {
+            if (execId.value == NO_EXEC_ID && !isOfDay && SealedDay.isExpiry(message, 0)) {
+                execId.value = readExecId(message);
+            }
+        });
+        return execId.value;
+    }
+
+    private static long readExecId(DirectBuffer report) {
+        return new ReportDecoder()
+                .wrapAndApplyHeader(report, 0, new MessageHeaderDecoder())
+                .execId();
+    }
+}

@@ -1,0 +1,15 @@
+# `audit --date` omitted the number under which a report went out
+
+**Found by:** A model that tested backup, restore and the records, and one that checked a record of brokers' messages.
+
+**Symptom:** A fill that went out as 34=2 after a reset appeared only as 34=8.
+
+**Cause:** A Logon numbers the waiting reports whether or not they are ever written, and the archived audit kept only
+the first number.
+
+**Fix:** It prints every numbering, as the live audit does. A number that the broker never asked for is still printed:
+the cluster does not record which resends were written.
+
+**Test:** `TrailMergerTest`.
+
+**Cost:** A report can have several lines.

@@ -1,0 +1,102 @@
+package io.holdfast.systemtests.operations;
+
+import static io.holdfast.systemtests.fixture.CommandRun.runCommand;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.holdfast.cli.CommandException;
+import io.holdfast.cli.records.ClusterArchive;
+import io.holdfast.engine.archive.ArchiveFile;
+import io.holdfast.platform.NodeId;
+import io.holdfast.systemtests.fixture.CommandRun;
+import io.holdfast.systemtests.fixture.FixClient;
+import io.holdfast.systemtests.fixture.Orders;
+import io.holdfast.systemtests.fixture.TestCluster;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The commands that copy records, on a cluster that has lost some of them. */
+class DamagedRecordsTest {
+    private static final NodeId MATCHER = NodeId.ofMatcher(0);
+
+    @AutoClose
+    private final TestCluster cluster =
+            TestCluster.startCluster(1, 1, "[storage]\nreport_retention_hours = 0\nstop_on_lost_report = false\n");
+
+    @TempDir
+    private Path outputDirectory;
+
+    @BeforeEach
+    void storeReports() {
+        String symbol = cluster.allocateSymbol();
+        try (FixClient broker = cluster.logOnNewSession(0)) {
+            broker.expectResponses(
+                    2000, index -> Orders.formatBuy("A" + index, symbol, 1, "1") + Orders.GOOD_TILL_CANCEL, "150=0");
+            broker.logOut();
+        }
+    }
+
+    @Test
+    void backsUpSegmentWithLostReport() throws IOException {
+        // Its snapshot keeps a replay from writing the report again.
+        runBackup("intact").assertExitCode(0);
+        cluster.getNodes().stopNode(MATCHER);
+        try (FileChannel segment = FileChannel.open(
+                cluster.getNodes().getDataDirectory(MATCHER).resolve("state/reports-000000000000.dat"),
+                StandardOpenOption.WRITE)) {
+            segment.write(ByteBuffer.wrap("damage".getBytes(UTF_8)), 1000);
+        }
+        cluster.startAllNodes();
+
+        assertThat(runBackup("damaged").assertExitCode(0)).contains("lacks part of state/reports-");
+    }
+
+    @Test
+    void givesUpLostDayOnlyOnRequest() throws IOException {
+        ClusterArchive archive = new ClusterArchive(cluster.getNodes().getClient());
+        for (int closeCount = 0; closeCount < 3; closeCount++) {
+            runCommand(cluster, "close-day").assertExitCode(0);
+            archive.waitForFiles(days -> days);
+        }
+        ArchiveFile lostFile = archive.listDays().getFirst().file();
+        cluster.getNodes().stopNode(MATCHER);
+        Files.delete(cluster.getNodes().getDataDirectory(MATCHER).resolve(lostFile.getPath()));
+        cluster.startAllNodes();
+
+        runCommand(cluster, "export", "orders", "--date=" + lostFile.date())
+                .assertExitCode(CommandException.UNAVAILABLE);
+        assertThat(runBackup("backup").assertExitCode(0)).contains("lacks " + lostFile.getPath());
+        String target = "--to=" + outputDirectory.resolve("moved");
+        runCommand(cluster, "archive", "move", "--through=2999-01-01", target)
+                .assertExitCode(CommandException.UNAVAILABLE);
+        assertThat(runCommand(cluster, "archive", "move", "--through=2999-01-01", target, "--accept-data-loss")
+                        .assertExitCode(0))
+                .contains("Moved 2 days");
+    }
+
+    @Test
+    void refusesMoveThroughLinkToArchiveOfMatcher() throws IOException {
+        runCommand(cluster, "close-day").assertExitCode(0);
+        Path link = Files.createSymbolicLink(
+                outputDirectory.resolve("link"),
+                cluster.getNodes()
+                        .getDataDirectory(MATCHER)
+                        .resolve(ArchiveFile.DIRECTORY)
+                        .toAbsolutePath());
+
+        runCommand(cluster, "archive", "move", "--through=2999-01-01", "--to=" + link)
+                .assertExitCode(CommandException.INVALID_INPUT);
+    }
+
+    private CommandRun runBackup(String name) {
+        return runCommand(cluster, "backup", "--to=" + outputDirectory.resolve(name));
+    }
+}
