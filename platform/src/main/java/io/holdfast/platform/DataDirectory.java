@@ -71,6 +71,13 @@ public final class DataDirectory {
             requireEqual("belongs to cluster", identity.clusterId(), clusterId);
             requireEqual("belongs to node", identity.nodeName(), nodeId.toString());
             origin = identity.origin();
+            // A replacement that has joined no cluster has only ever been told its size.
+            if (origin == Origin.REPLACEMENT
+                    && identity.matcherCount() != 0
+                    && identity.formatIds().isUnknown()) {
+                writeIdentity();
+                return origin;
+            }
             if (identity.matcherCount() != 0) {
                 requireMatcherCount(identity.matcherCount());
             } else if (origin == Origin.FORMATTED) {
@@ -129,10 +136,7 @@ public final class DataDirectory {
         if (storedCount != matcherCount) {
             throw new DataDirectoryException("the data directory belongs to a cluster with a matcher count of "
                     + storedCount + ", but cluster.toml lists " + matcherCount
-                    + "; the matchers of a cluster are fixed, so restore the list"
-                    + (origin == Origin.REPLACEMENT
-                            ? ", or empty the directory if this replacement first started with a wrong one"
-                            : ""));
+                    + "; the matchers of a cluster are fixed, so restore the list");
         }
     }
 

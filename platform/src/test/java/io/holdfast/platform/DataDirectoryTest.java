@@ -128,6 +128,18 @@ final class DataDirectoryTest {
         assertThat(directory.open(() -> {})).isEqualTo(Origin.FORMATTED);
     }
 
+    @Test
+    void acceptsAnotherMatcherCountOnlyUntilReplacementHasJoinedCluster() {
+        new DataDirectory(disk, "venue", 5, NODE).open(() -> {});
+
+        assertThat(directory.open(() -> {})).isEqualTo(Origin.REPLACEMENT);
+        assertThat(directory.getFormatIds()).isEqualTo(FormatIds.ofUnknown(3));
+
+        directory.writeFormatIds(FormatIds.ofLegacyCluster(3));
+        assertThatThrownBy(() -> new DataDirectory(disk, "venue", 5, NODE).open(() -> {}))
+                .hasMessageContaining("matcher count of 3, but cluster.toml lists 5");
+    }
+
     private void writeIdentity(String text) {
         try (DiskFile file = disk.openFile(DataDirectory.IDENTITY_FILE)) {
             file.truncate(0);

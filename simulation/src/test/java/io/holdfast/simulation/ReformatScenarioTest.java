@@ -173,6 +173,23 @@ class ReformatScenarioTest {
         assertThat(gateways).allMatch(gateway -> gateway.hasState(NodeState.READY));
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void keepsGatewaysWhenEveryMatcherHasLostItsIdentity(int emptyGatewayCount) {
+        startAndWait(members);
+        members.forEach(member -> member.node.kill());
+        matchers.forEach(matcher -> matcher.node.getDisk().removeFiles(DataDirectory.IDENTITY_FILE));
+        gateways.stream()
+                .limit(emptyGatewayCount)
+                .forEach(gateway -> gateway.node.getDisk().wipe());
+        startAndWait(List.copyOf(matchers));
+        simulator.runFor(10 * SECOND_NS);
+
+        runCluster(1);
+
+        assertThat(gateways).allMatch(gateway -> gateway.hasState(NodeState.READY));
+    }
+
     /** Each restart of all nodes raises the term. */
     private void runCluster(int restartCount) {
         startAndWait(members);

@@ -15,6 +15,9 @@ final class Cost {
 
     long applyDelayNs;
 
+    /** When {@link #diskDelayNs} was last seen to be slow. */
+    long slowDiskSeenNs = Long.MIN_VALUE;
+
     long getTotalNs() {
         return gatewayDelayNs + Math.max(majorityDelayNs, diskDelayNs) + applyDelayNs;
     }

@@ -29,6 +29,16 @@ final class CostMonitor {
         replica.cost.diskDelayNs = replica.diskMonitor.getDelayNs();
         replica.cost.applyDelayNs = applyDelay.getDelayNs(nowNs);
         replica.cost.majorityDelayNs = measureMajorityDelayNs(nowNs);
+        recordSlowDisk(replica.cost, nowNs);
+        for (Peer peer : replica.peers) {
+            recordSlowDisk(peer.cost, nowNs);
+        }
+    }
+
+    private void recordSlowDisk(Cost cost, long nowNs) {
+        if (cost.diskDelayNs >= timing.getStallTimeoutNs() / 4) {
+            cost.slowDiskSeenNs = nowNs;
+        }
     }
 
     /** {@code isUrgent} tells that a decision waits for current costs. */

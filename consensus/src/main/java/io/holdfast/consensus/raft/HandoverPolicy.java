@@ -16,6 +16,15 @@ import org.slf4j.LoggerFactory;
 final class HandoverPolicy {
     private static final Logger LOG = LoggerFactory.getLogger(HandoverPolicy.class);
 
+    /** A slow disk looks fast at the start of each write, so its member stays a poor successor for this long. */
+    private static final long SLOW_DISK_MEMORY_NS = 500_000_000;
+
+    /** It still lets a hung leader be replaced within a second. */
+    private static final long SLOW_SUCCESSOR_MARGIN_NS = 800_000_000;
+
+    /** A link's connect timeout. */
+    private static final long MAX_REDIAL_DELAY_NS = 500_000_000;
+
     private final Replica replica;
     private final RaftConfig.Timing timing;
     private final HandoverMargin margin;
@@ -115,6 +124,8 @@ final class HandoverPolicy {
         private final Peer peer;
         private final ConditionTimer excess = new ConditionTimer();
         private final ConditionTimer smallerReach = new ConditionTimer();
+        private int successorReachCount = Integer.MAX_VALUE;
+        private long redialEndNs = Long.MIN_VALUE;
 
         Comparison(Peer peer) {
             this.peer = peer;
@@ -123,13 +134,14 @@ final class HandoverPolicy {
         void reset() {
             excess.isRunning = false;
             smallerReach.isRunning = false;
+            successorReachCount = Integer.MAX_VALUE;
         }
 
         void update(long nowNs) {
             int sign = replica.isLeading() ? 1 : -1;
             long marginNs = margin.getMarginNs(nowNs);
             long reachNs = sign * computeReachCostNs(marginNs, nowNs);
-            smallerReach.update(reachNs > 0, nowNs);
+            smallerReach.update(!checkReturningMember(nowNs) && reachNs > 0, nowNs);
             // The links of a starting node open one by one.
             long reachDelayNs = peer.clientCount == replica.clientCount
                     ? margin.getMemberReachDelayNs(nowNs)
@@ -138,7 +150,21 @@ final class HandoverPolicy {
                 reachNs = 0;
             }
             long excessNs = sign * Cost.computeExcessNs(replica.cost.getTotalNs(), replica.getCostNs(peer, nowNs));
+            Cost successorCost = replica.isLeading() ? peer.cost : replica.cost;
+            if (successorCost.slowDiskSeenNs > nowNs - SLOW_DISK_MEMORY_NS) {
+                marginNs = Math.max(marginNs, SLOW_SUCCESSOR_MARGIN_NS);
+            }
             excess.update(excessNs + reachNs > marginNs && !replica.detector.isResuming(nowNs), nowNs);
+        }
+
+        /** Tells whether the successor has just gained a member, whose link to the leader may still be redialled. */
+        private boolean checkReturningMember(long nowNs) {
+            int reachCount = replica.isLeading() ? peer.reachedMemberCount : replica.countReachedMembers(nowNs);
+            if (reachCount > successorReachCount) {
+                redialEndNs = nowNs + MAX_REDIAL_DELAY_NS;
+            }
+            successorReachCount = reachCount;
+            return nowNs < redialEndNs && peer.clientCount == replica.clientCount;
         }
 
         HandoverReason findReason(long nowNs) {

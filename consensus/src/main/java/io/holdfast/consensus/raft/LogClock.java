@@ -44,7 +44,7 @@ final class LogClock {
         }
         long ownTimeNs = clock.getEpochNanos();
         long agreedTimeNs = nowNs + agreedOffsetNs;
-        return Math.abs(ownTimeNs - agreedTimeNs) <= MAX_OWN_SKEW_NS ? ownTimeNs : agreedTimeNs;
+        return isSynchronized(ownTimeNs, agreedTimeNs) ? ownTimeNs : agreedTimeNs;
     }
 
     long getOwnTimeNs() {
@@ -87,7 +87,7 @@ final class LogClock {
     }
 
     private long computeAgreedOffsetNs(long nowNs) {
-        long previousOffsetNs = Math.max(replica.log.getLastTimestampNs() - nowNs, findPreviousOffsetNs(nowNs));
+        long previousOffsetNs = findPreviousOffsetNs(nowNs);
         memberOffsetsNs[replica.config.selfIndex()] = getOwnOffsetNs();
         for (Peer peer : replica.peers) {
             // A silent member continues the previous agreement. Otherwise one slow clock would stop a bare majority.
@@ -96,14 +96,31 @@ final class LogClock {
         return replica.membership.getQuorumValue(memberOffsetsNs);
     }
 
+    /**
+     * Each member carries the agreement forward at the rate of its own clock. So those whose clocks still match it count
+     * first, and of several the slowest, because a late close does less harm than an early one.
+     */
     private long findPreviousOffsetNs(long nowNs) {
-        long offsetNs = hasAgreement ? agreedOffsetNs : Long.MIN_VALUE;
+        long ownOffsetNs = getOwnOffsetNs();
+        long continuedNs = hasAgreement ? agreedOffsetNs : Long.MAX_VALUE;
+        long synchronizedNs =
+                hasAgreement && isSynchronized(ownOffsetNs, agreedOffsetNs) ? ownOffsetNs : Long.MAX_VALUE;
         for (Peer peer : replica.peers) {
-            if (peer.isHeard(nowNs)) {
-                offsetNs = Math.max(offsetNs, peer.agreedOffsetNs);
+            if (!peer.isHeard(nowNs) || peer.agreedOffsetNs == Long.MIN_VALUE) {
+                continue;
+            }
+            if (isSynchronized(peer.clockOffsetNs, peer.agreedOffsetNs)) {
+                synchronizedNs = Math.min(synchronizedNs, peer.agreedOffsetNs);
+            } else if (!hasAgreement) {
+                continuedNs = Math.min(continuedNs, peer.agreedOffsetNs);
             }
         }
-        return offsetNs;
+        long offsetNs = synchronizedNs == Long.MAX_VALUE ? continuedNs : synchronizedNs;
+        return offsetNs == Long.MAX_VALUE ? replica.log.getLastTimestampNs() - nowNs : offsetNs;
+    }
+
+    private static boolean isSynchronized(long clockNs, long agreedNs) {
+        return Math.abs(clockNs - agreedNs) <= MAX_OWN_SKEW_NS;
     }
 
     private long getOwnOffsetNs() {

@@ -301,8 +301,8 @@ public final class RaftLog implements ReplicatedLog {
     @Override
     public boolean isConfirmable(long index) {
         LogPosition witnessed = witnesses.getPosition();
-        // Without running gateways, no bare majority passes the gate.
-        return replica.clientCount == 0
+        // Stopped gateways can later vouch for a bare majority, unless a forced recovery has just emptied them.
+        return (replica.clientCount == 0 && gate.hasBeenForced())
                 || (witnessed.getIndex() >= index && witnessed.getTerm() <= getCommitTerm())
                 || leader.hasSpareCopy(index);
     }

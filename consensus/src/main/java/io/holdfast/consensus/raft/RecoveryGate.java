@@ -26,6 +26,7 @@ final class RecoveryGate {
     private boolean isClosed = true;
     private boolean hasEvidence;
     private boolean isForced;
+    private boolean hasBeenForced;
     private boolean hasUnrecordedLoss;
     private boolean isDiskConfirmed;
     private long learnedTerm;
@@ -87,8 +88,13 @@ final class RecoveryGate {
             }
             survivingLogs.awaitMembers(reachedSet);
             isForced = true;
+            hasBeenForced = true;
             hasUnrecordedLoss = true;
         }
+    }
+
+    boolean hasBeenForced() {
+        return hasBeenForced;
     }
 
     boolean hasUnrecordedLoss() {

@@ -60,6 +60,7 @@ public final class SnapshotInstaller {
     private int attemptCount;
     private boolean hasAskedPreferredSource;
     private long transferId;
+    private boolean hasReceivedChunk;
     private long lastProgressNs;
     private boolean isRepair;
 
@@ -136,6 +137,7 @@ public final class SnapshotInstaller {
             source = member;
             isRepair = isForRepair;
             transferId = environment.getRandom().nextLong() | 1;
+            hasReceivedChunk = false;
             lastProgressNs = nowNs;
             outbox.sendSnapshotRequest(source, transferId, minIndex);
         }
@@ -170,9 +172,12 @@ public final class SnapshotInstaller {
         }
     }
 
-    /** Tries another source before the full timeout. One that only cannot write may still serve. */
+    /** Tries another source before the full timeout, unless that would discard progress. One that only cannot write may still serve. */
     public void onMemberSuspected(int member, long nowNs) {
-        if (member == source && phase != Phase.IDLE && nowNs - lastProgressNs > SUSPECTED_SOURCE_TIMEOUT_NS) {
+        if (member == source
+                && phase != Phase.IDLE
+                && !hasReceivedChunk
+                && nowNs - lastProgressNs > SUSPECTED_SOURCE_TIMEOUT_NS) {
             cancelTransfer("the source is silent, or its disk has stalled");
         }
     }
@@ -213,6 +218,7 @@ public final class SnapshotInstaller {
     public void onChunk(int member, ChunkDecoder chunk, DirectBuffer buffer, int offset, int length, long nowNs) {
         if (download != null && isCurrent(member, chunk.transferId())) {
             lastProgressNs = nowNs;
+            hasReceivedChunk = true;
             download.onChunk(chunk, buffer, offset, length);
         }
     }

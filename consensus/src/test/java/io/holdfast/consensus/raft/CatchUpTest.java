@@ -249,6 +249,25 @@ class CatchUpTest {
         cluster.waitForConvergence();
     }
 
+    @Test
+    void finishesLongDownloadAlthoughItStallsRepeatedly() {
+        cluster.runFor(1000 * MS);
+        cluster.setLoadIntervalNs(0);
+        node.kill();
+        cluster.wipeDisk(follower);
+        cluster.simulator.getNodes().forEach(member -> member.getDisk().setExtraLatencyNs(140 * MS));
+        node.start();
+
+        for (int stallCount = 0; stallCount < 20; stallCount++) {
+            cluster.runFor(400 * MS);
+            cluster.simulator.getNodes().forEach(SimulatedNode::pause);
+            cluster.runFor(200 * MS);
+            cluster.simulator.getNodes().forEach(SimulatedNode::resume);
+        }
+
+        assertThat(cluster.getLog(follower).getSnapshotIndex()).isPositive();
+    }
+
     /** Each entry takes one block of the log, so that indexes measure bytes. Returns the snapshot's index. */
     private static long proposeUntilNextSnapshot(SimulatedCluster single) {
         RaftLog log = single.getLog(0);

@@ -9,6 +9,7 @@ import io.holdfast.platform.simulation.DiskOperation;
 import io.holdfast.platform.simulation.LinkConditions;
 import io.holdfast.platform.simulation.SimulatedNetwork;
 import io.holdfast.platform.simulation.SimulatedNode;
+import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
@@ -153,6 +154,47 @@ class HandoverRuleTest {
         cluster.waitUntil("a member campaigns", () -> getTerm() > term);
 
         assertThat(cluster.getLog(distant).getRole()).isEqualTo(Role.FOLLOWER);
+    }
+
+    @Test
+    void keepsLeaderWhileEveryDiskIsSlowByOtherAmounts() {
+        cluster.setLoadIntervalNs(20 * MS);
+        RandomGenerator random = cluster.simulator.getRandom();
+        for (int step = 0; step < 200; step++) {
+            cluster.simulator
+                    .getNodes()
+                    .forEach(node -> node.getDisk().setExtraLatencyNs(random.nextLong(100 * MS, 900 * MS)));
+            cluster.runFor(100 * MS);
+        }
+
+        assertThat(getTerm()).isEqualTo(term);
+    }
+
+    @Test
+    void replacesLeaderWhoseDiskAloneStaysHungAfterSharedStall() {
+        cluster.setLoadIntervalNs(20 * MS);
+        cluster.simulator.getNodes().forEach(node -> node.getDisk().getFaults().hangOperations("", DiskOperation.SYNC));
+        cluster.runFor(300 * MS);
+        IntStream.range(1, cluster.size)
+                .map(cluster::findFollower)
+                .forEach(member -> cluster.getNode(member).getDisk().getFaults().releaseOperations());
+
+        assertThat(cluster.waitForLeaderOtherThan(leader)).isLessThan(700 * MS);
+    }
+
+    @Test
+    void keepsLeaderThatAReturningMemberLinksToLast() {
+        SimulatedNode returning = cluster.getNode(cluster.findFollower(1));
+        network.isolate(returning);
+        cluster.runFor(500 * MS);
+
+        IntStream.range(2, cluster.size)
+                .forEach(distance -> network.heal(returning, cluster.getNode(cluster.findFollower(distance))));
+        cluster.runFor(500 * MS);
+        network.healAll();
+        cluster.runFor(2000 * MS);
+
+        assertThat(getTerm()).isEqualTo(term);
     }
 
     private void requestLeaderSnapshotAfterLongOne(int follower) {

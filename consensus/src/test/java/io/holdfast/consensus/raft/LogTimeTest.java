@@ -102,6 +102,39 @@ class LogTimeTest {
         assertThat(cluster.getLog(0).getAgreedTimeNs()).isEqualTo(ReplicatedLog.NO_TIME);
     }
 
+    @ParameterizedTest
+    @CsvSource({"3, 0, 8", "3, 2, 8", "5, 0, 8", "5, 4, 8", "3, 0, -8", "3, 2, -8", "5, 4, -8"})
+    void ignoresDriftingClockInBareMajority(int memberCount, int distanceFromLeader, int driftPercent) {
+        SimulatedCluster cluster = SimulatedCluster.startLoaded(1, memberCount);
+        SimulatedNode drifting = cluster.getNode(cluster.findFollower(distanceFromLeader));
+        runWithDrift(cluster, drifting, driftPercent);
+
+        IntStream.rangeClosed(1, memberCount / 2)
+                .forEach(distance ->
+                        cluster.getNode(cluster.findFollower(distance)).kill());
+        runWithDrift(cluster, drifting, driftPercent);
+
+        assertLogTimeIsTrue(cluster);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 2})
+    void ignoresClockThatBecomesFastInBareMajority(int distanceFromLeader) {
+        SimulatedCluster cluster = SimulatedCluster.startLoaded(1, 3);
+        cluster.getNode(cluster.findFollower(1)).kill();
+
+        runWithDrift(cluster, cluster.getNode(cluster.findFollower(distanceFromLeader)), 8);
+
+        assertLogTimeIsTrue(cluster);
+    }
+
+    private static void runWithDrift(SimulatedCluster cluster, SimulatedNode node, int driftPercent) {
+        for (int step = 0; step < 30; step++) {
+            node.shiftWallClock(driftPercent * MS);
+            cluster.runFor(100 * MS);
+        }
+    }
+
     private static SimulatedCluster startWithFutureLog(int memberCount) {
         SimulatedCluster cluster = SimulatedCluster.startLoaded(1, memberCount);
         cluster.simulator.getNodes().forEach(node -> node.shiftWallClock(3 * DAY_NS));

@@ -8,6 +8,7 @@ import io.holdfast.platform.simulation.DiskOperation;
 import io.holdfast.platform.simulation.SimulatedDisk;
 import io.holdfast.platform.simulation.SimulatedNetwork;
 import io.holdfast.platform.simulation.SimulatedNode;
+import io.holdfast.testsupport.KnownIssue;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -512,6 +513,37 @@ class RecoveryGateTest {
 
         cluster.simulator.getNetwork().healAll();
         cluster.waitForConvergence();
+    }
+
+    @Test
+    void confirmsNoEntryOfBareMajorityWhileEveryGatewayIsStopped() {
+        SimulatedCluster cluster = SimulatedCluster.startLoaded(1, 3);
+        RaftLog leader = cluster.getLog(cluster.findLeader());
+        cluster.getNode(cluster.findFollower(1)).kill();
+        cluster.waitForCommits();
+
+        assertThat(leader.isConfirmable(leader.getCommitIndex())).isFalse();
+    }
+
+    @Test
+    void waitsWithFormattedDiskBesideMemberThatNeverRan() {
+        SimulatedCluster cluster = new SimulatedCluster(1, 3);
+        SimulatedDisk.Image formatted = cluster.getNode(1).getDisk().captureImage();
+        startMembers(cluster, 0, 1);
+        cluster.waitForCommits();
+        cluster.getNode(0).powerOff();
+        restartOnImage(cluster.getNode(1), formatted);
+        startMembers(cluster, 2);
+        IntStream.of(1, 2).forEach(member -> cluster.getStateMachine(member).isStuck = true);
+
+        cluster.runFor(2000 * MS);
+
+        String description = "entries that were committed without the only current disk";
+        KnownIssue.expectFailure(
+                description,
+                () -> assertThat(cluster.getLog(1).getCommitIndex())
+                        .as(description)
+                        .isZero());
     }
 
     /** Returns a recovering cluster of three in which only member 0 has a disk, with a snapshot. */

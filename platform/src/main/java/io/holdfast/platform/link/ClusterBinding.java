@@ -19,6 +19,9 @@ import org.slf4j.LoggerFactory;
 public final class ClusterBinding implements PeerFilter {
     private static final Logger LOG = LoggerFactory.getLogger(ClusterBinding.class);
 
+    /** How long a gateway without IDs waits for one that still has those which every matcher has lost. */
+    private static final long ADOPTION_TIMEOUT_NS = 3_000_000_000L;
+
     private final Environment environment;
     private final DataDirectory directory;
     private final NodeId nodeId;
@@ -33,6 +36,8 @@ public final class ClusterBinding implements PeerFilter {
     /** Until the directory is bound: its own IDs and those of the matchers that it has accepted. */
     private FormatIds provisionalIds;
 
+    private boolean isServing;
+    private long adoptionDeadlineNs = Long.MAX_VALUE;
     private boolean isWriting;
     private Runnable invalidationListener = () -> {};
 
@@ -64,6 +69,9 @@ public final class ClusterBinding implements PeerFilter {
         if (isMatcher(peer) && peer.index() < matcherIds.length) {
             matcherIds[peer.index()] = peerIds;
         }
+        if (isServing && ids.isUnknown() && peer.kind() == NodeId.Kind.GATEWAY) {
+            adoptOrGenerateIds(peerIds);
+        }
         if (!ids.coversMajority()) {
             ids = findMajorityIds();
             if (ids.conflictsWith(provisionalIds)) {
@@ -85,13 +93,19 @@ public final class ClusterBinding implements PeerFilter {
 
     /** Binds a matcher that serves although no majority had an ID, as after a forced recovery. */
     public void bindToAcceptedMatchers() {
-        if (ids.coversMajority()) {
-            return;
-        }
-        if (provisionalIds.coversMajority()) {
+        isServing = true;
+        if (!ids.coversMajority() && provisionalIds.coversMajority()) {
             storeIds(provisionalIds);
-        } else if (ids.isUnknown()) {
-            // No directory has survived, so this is a new cluster.
+        }
+    }
+
+    /** No matcher's identity has survived, so this is a new cluster unless a gateway's has. */
+    private void adoptOrGenerateIds(FormatIds gatewayIds) {
+        long nowNs = environment.getClock().getNanoTime();
+        adoptionDeadlineNs = Math.min(adoptionDeadlineNs, nowNs + ADOPTION_TIMEOUT_NS);
+        if (gatewayIds.coversMajority()) {
+            storeIds(gatewayIds);
+        } else if (nowNs >= adoptionDeadlineNs) {
             long formatId = FormatIds.generateId(environment.getRandom());
             storeIds(FormatIds.ofFormattedNode(matcherIds.length, nodeId, formatId));
             matcherIds[nodeId.index()] = ids;

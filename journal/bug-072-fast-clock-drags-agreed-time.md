@@ -1,0 +1,19 @@
+# One fast clock moved the time of a bare majority
+
+Found by a model that tested consensus and storage.
+
+**How it showed.** With one of three matchers down and one clock 8.3% fast, TransactTime gained 83 ms a second, and the day
+closed 6.6 s early.
+
+**Cause.** A silent member counted with the latest of all agreed times and the log's last timestamp. Both followed the fast
+clock, which so voted twice.
+
+**Fix.** It counts with the earliest agreed time of the members whose clocks still match theirs. A clock that was already
+wrong is thereby ignored in either direction. If a drift begins only after the third matcher has gone, a slow clock and a
+fast one look the same to both members; the slower is taken, so no order expires early.
+
+**Test.** `LogTimeTest.ignoresClockThatBecomesFastInBareMajority`. `ignoresDriftingClockInBareMajority` guards the slow
+direction.
+
+**Cost.** In a bare majority, a clock that begins to run slow now delays the time, and so does a lasting message delay above
+100 ms.
