@@ -8,8 +8,10 @@ import static io.holdfast.simulation.LimitedVenue.sendRequests;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.holdfast.config.SessionLimits;
+import io.holdfast.platform.simulation.SimulatedCpu;
 import io.holdfast.testsupport.KnownIssue;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class FairnessScenarioTest {
@@ -63,6 +65,26 @@ class FairnessScenarioTest {
                 () -> assertThat(venue.simulator.getNowNs() - startNs)
                         .as("the cancel's wait")
                         .isLessThan(2 * SECOND_NS));
+    }
+
+    /** The cost stands for code that the JIT has not compiled yet: about 0.3 ms for an order and its report. */
+    @Test
+    void acceptsABurstAtAColdGateway() {
+        LimitedVenue venue = new LimitedVenue(0, 0, SessionLimits.NONE);
+        List<ScriptedBroker> brokers =
+                IntStream.range(0, 6).mapToObj(venue::logOn).toList();
+        venue.cluster.gateways.getFirst().node.getCpu().setCost(new SimulatedCpu.Cost(0, 0, 1000));
+        int orderCount = 2000;
+
+        brokers.forEach(broker -> sendRequests(broker, orderCount, index -> formatOrder("A" + index)));
+
+        long lateCount = brokers.stream()
+                .flatMap(broker -> venue.receiveMessages(broker, orderCount).stream())
+                .filter(response -> !response.contains("|150=0|"))
+                .count();
+        KnownIssue.expectFailure(
+                "notices and rejects",
+                () -> assertThat(lateCount).as("notices and rejects").isZero());
     }
 
     @Test

@@ -12,8 +12,10 @@ import io.holdfast.loadgen.options.TrafficShape;
 import io.holdfast.loadgen.report.LoadResult;
 import io.holdfast.loadgen.report.OutageImpact;
 import io.holdfast.platform.simulation.LinkConditions;
+import io.holdfast.platform.simulation.SimulatedCpu;
 import io.holdfast.platform.simulation.Simulator;
 import io.holdfast.platform.simulation.Simulator.Delay;
+import io.holdfast.testsupport.KnownIssue;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -53,6 +55,30 @@ class OutageRecoveryScenarioTest {
         assertThat(outage.noticesEndMs() - outage.endMs()).isLessThan(MAX_RECOVERY_MS);
         assertThat(outage.rejectCount()).isEqualTo(simulation.report.getCount("brokers BUSINESS_REJECTS"));
         assertThat(outage.noticeCount()).isEqualTo(simulation.report.getCount("brokers PENDING_NOTICES"));
+    }
+
+    @Test
+    void endsRefusalsSoonAfterAnOutageWithBusyMatchers() {
+        Simulation simulation = createSimulation();
+        simulation.cluster.matchers.forEach(
+                matcher -> matcher.node.getCpu().setCost(new SimulatedCpu.Cost(0, 0, /* readByteNs= */ 150)));
+
+        simulation.runWithFaults(() -> {
+            simulation.simulator.runFor(SECOND_NS / 5);
+            simulation.cluster.matchers.forEach(matcher -> matcher.node.pause());
+            simulation.simulator.runFor(OUTAGE_MS * Durations.MILLISECOND_NS);
+        });
+
+        assertThat(simulation.report.getFailures()).isEmpty();
+        OutageImpact outage = LoadResult.analyzeRecordings(List.of(simulation.getRecording()), simulation.load.check())
+                .outages()
+                .getFirst();
+
+        KnownIssue.expectFailure(
+                "the recovery time",
+                () -> assertThat(outage.rejectsEndMs() - outage.endMs())
+                        .as("the recovery time")
+                        .isLessThan(MAX_RECOVERY_MS));
     }
 
     private static Simulation createSimulation() {

@@ -59,6 +59,9 @@ class StorageLimitScenarioTest {
         venue.exchangeMessages(heavy, LIVE_ORDER_COUNT, index -> formatOrder("A" + index));
         if (isRestrictedBefore) {
             floodUntilRestricted();
+        } else {
+            venue.exchangeMessages(heavy, 280_000, _ -> addRoutingField(formatStatus("UNKNOWN")));
+            assertThat(isRestricted()).isFalse();
         }
         venue.cluster.matchers.subList(1, 3).forEach(matcher -> matcher.node.pause());
         venue.simulator.runFor(11 * SECOND_NS);
@@ -113,7 +116,7 @@ class StorageLimitScenarioTest {
     @Test
     void restrictsNoOtherFirmWhileAPurgeIsCompacted() {
         ScriptedBroker other = venue.logOn(1);
-        venue.exchangeMessages(other, 20_000, index -> formatOrder("A" + index));
+        venue.exchangeMessages(other, 80_000, index -> formatOrder("A" + index));
         floodUntilRestricted();
         venue.simulator.runFor(SECOND_NS);
         venue.logOut(heavy);

@@ -231,6 +231,8 @@ public final class SessionDirectory {
             allDropCopies.addSession(getFirmId(sessionId), sessionId);
             if (readDefinition(sessionId).venueWide() == Flag.TRUE) {
                 venueDropCopies.addInt(sessionId);
+                // As in DropCopyIndex, the order must not depend on whether a snapshot was restored.
+                venueDropCopies.sort(null);
             }
             if (isEnabled(sessionId)) {
                 enabledDropCopies.addSession(getFirmId(sessionId), sessionId);
