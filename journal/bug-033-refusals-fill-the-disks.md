@@ -13,9 +13,10 @@ Refusals are stored up to 85% of a budget. From there, beyond the firm's reserve
 
 - A replace gets an unstored OrderCancelReject, and its ClOrdID frees its order's previous one of that kind. A broker names
   the ClOrdID that it sent last or that was accepted last, and both work.
-- A cancel that certainly has no live order gets 380=0 from the gateway. An unstored answer of the matchers was rejected
-  here: if it is lost, the gateway cannot tell whether the order was cancelled.
-- A request of which the gateway cannot know that is stored, within a fixed `RequestAllowance`.
+- A cancel that certainly has no live order gets an unstored OrderCancelReject. A first version gave it 380=0, for which a run at
+  25,000 requests/s into 450 MiB had 136,255 FALSE_BUSINESS_REJECT.
+- A cancel of which the gateway cannot know that is stored, within a fixed `RequestAllowance`. If its unstored answer were lost,
+  the gateway could not tell whether the order was cancelled.
 
 **Test.** `StorageLimitScenarioTest.boundsTheStorageOfRefusalsAndCancelsLiveOrdersInTime`, with seeded random requests.
 

@@ -174,6 +174,9 @@ class StorageLimitScenarioTest {
         exchangeInTime(10_000, drawRequest);
         assertThat(countClOrdIds()).isEqualTo(clOrdIdCount);
 
+        assertThat(venue.exchangeMessage(heavy, formatCancel(allocateId(), "UNKNOWN")))
+                .contains("|35=9|", "|102=1|");
+
         int halfCount = LIVE_ORDER_COUNT / 2;
         assertThat(exchangeInTime(
                         2 * halfCount,

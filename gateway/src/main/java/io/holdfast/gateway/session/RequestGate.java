@@ -77,7 +77,7 @@ record RequestGate(
 
     /** Tells whether a session whose {@link RequestAllowance} is used up may send {@code message} now. */
     boolean canReadWithoutAllowance(@Nullable FixMessage message) {
-        return message == null || !isCancel(message) || flow.isEmpty() || isOutage();
+        return message == null || !isCancel(message) || flow.isEmpty() || isOutage() || !mayCancelOrder(message);
     }
 
     /** {@code refusal}, which may be NONE, applies only to a cancel that has no live order. */
@@ -86,7 +86,10 @@ record RequestGate(
         if (refusal == Reason.THROTTLED) {
             metrics.throttledRequests.increment();
         } else if (refusal == Reason.STORAGE_BUDGET && !tryStoreCancel(message, mayCancel)) {
-            return sendReject(message, refusal, /* isStored= */ false);
+            // A lost unstored answer becomes a refusal, which would be false for a cancel that has succeeded.
+            return (!mayCancel && canAnswerUnstored(RequestTranslator.getRequestType(message.getMsgType())))
+                    ? refusal
+                    : sendReject(message, refusal, /* isStored= */ false);
         }
         if (mayCancel) {
             addUnansweredId(message);
