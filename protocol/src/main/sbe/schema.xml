@@ -124,6 +124,8 @@
       <validValue name="UNSUPPORTED_MESSAGE_TYPE">1</validValue>
       <validValue name="THROTTLED">2</validValue>
       <validValue name="STORAGE_EXHAUSTED" sinceVersion="3" description="Never stored.">3</validValue>
+      <validValue name="OUTCOME_UNKNOWN" sinceVersion="4"
+                  description="A change of a subscription that a matcher may have seen.">4</validValue>
     </enum>
     <!-- What happens when an incoming order would trade with its own firm. -->
     <enum name="SelfTradePolicy" encodingType="uint8">
@@ -305,6 +307,8 @@
            description="No inbound number from this one up to the request's own was held"/>
     <field name="orderId" id="4" type="int64" sinceVersion="3"
            description="OrderID(37) of the notice, or 0. The request reaches no other order"/>
+    <field name="isClOrdIdInUse" id="5" type="Flag" sinceVersion="4"
+           description="A refused request is a duplicate, unless it follows a close that its gateway had not seen"/>
     <data name="request" id="3" type="Payload"/>
   </sbe:message>
 
@@ -620,6 +624,8 @@
            description="0 to start"/>
     <field name="sessionEpoch" id="4" type="int32"
            description="A replica that has not applied this epoch's Logon answers NOT_YET"/>
+    <field name="minNextSeqNum" id="5" type="int64" sinceVersion="4"
+           description="So does one that lacks the record of a lower outbound number"/>
   </sbe:message>
 
   <!-- ===== Matcher to gateway. ===== -->
@@ -741,6 +747,8 @@
            description="0 at the end"/>
     <field name="lastReportIndex" id="6" type="int64"
            description="The orders are as the session's reports through this index left them. Absent in release 0.1.0"/>
+    <field name="lacksClOrdIds" id="7" type="Flag" sinceVersion="4"
+           description="The replica cannot list finished orders and earlier ClOrdIDs yet"/>
     <data name="orders" id="5" type="Payload"
            description="Reports, each behind an int32 length. One with an origClOrdId repeats its order for that other ClOrdID, which is free for reuse if the reason is EXPIRED"/>
   </sbe:message>
@@ -1027,6 +1035,8 @@
     <field name="gatewayIndex" id="2" type="int32"/>
     <field name="progress" id="3" type="int64"
            description="-1 if the sender has no uncommitted request of that gateway, else a number that each commit raises"/>
+    <field name="endProgress" id="4" type="int64" sinceVersion="4"
+           description="The progress at which all that the sender has now is committed, or negative if that is unknown"/>
   </sbe:message>
 
   <!-- ===== The archive of closed days, and what the audit trail needs besides reports. ===== -->

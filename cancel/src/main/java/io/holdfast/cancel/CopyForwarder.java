@@ -25,7 +25,6 @@ final class CopyForwarder {
     private long nextForwardNs;
     private long deferredUntilNs;
     private long expeditedUntilNs;
-    private long committedByteCount;
     private long incarnation;
 
     /** The spool has copies from an earlier process, of which the current one's progress says nothing. */
@@ -41,10 +40,10 @@ final class CopyForwarder {
         expeditedUntilNs = nowNs;
     }
 
-    /** Stops leaving the copies to their gateway for a while, and returns a number that each commit raises. */
-    long expediteCopies(long nowNs) {
+    /** Stops leaving the copies to their gateway for a while. */
+    CommitProgress expediteCopies(long nowNs) {
         expeditedUntilNs = nowNs + PROGRESS_TIMEOUT_NS;
-        return committedByteCount;
+        return spool.getProgress();
     }
 
     /** Must be called before the requests of {@code copies} are added to the spool. */
@@ -62,7 +61,6 @@ final class CopyForwarder {
         if (head != null && reply.forwardId() == forwardId) {
             int byteCount = Math.clamp(reply.byteCount(), 0, head.remaining());
             head.position(head.position() + byteCount);
-            committedByteCount += byteCount;
             forwardId++;
             nextForwardNs = byteCount > 0 ? nowNs : nowNs + RETRY_DELAY_NS;
         }

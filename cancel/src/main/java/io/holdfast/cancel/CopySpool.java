@@ -1,5 +1,6 @@
 package io.holdfast.cancel;
 
+import io.holdfast.platform.ChunkFile;
 import io.holdfast.platform.DiskFile;
 import io.holdfast.platform.FallibleTask;
 import io.holdfast.platform.Worker;
@@ -29,6 +30,8 @@ final class CopySpool {
             ByteBuffer.allocate(2 * CopyStore.MAX_BATCH_LENGTH).limit(0);
     private Runnable onStored = () -> {};
     private int unwrittenBytes;
+    private long deletedBytes;
+    private long headOffset;
     private long readOffset;
     private long endOffset;
     private boolean isBusy;
@@ -47,6 +50,14 @@ final class CopySpool {
 
     boolean isEmpty() {
         return endOffset == 0 && unwrittenBatches.isEmpty();
+    }
+
+    CommitProgress getProgress() {
+        long committedOffset = head.hasRemaining() ? headOffset + head.position() : readOffset;
+        long queuedBytes = unwrittenBytes + (long) unwrittenBatches.size() * ChunkFile.HEADER_LENGTH;
+        return isEmpty()
+                ? CommitProgress.ALL_COMMITTED
+                : new CommitProgress(deletedBytes + committedOffset, deletedBytes + endOffset + queuedBytes);
     }
 
     /** Queues {@code batch}, unless the disk is too far behind. Of batches written together, the last has its callback run. */
@@ -94,6 +105,7 @@ final class CopySpool {
         isReading = true;
         runTask(() -> file.readBatches(offset, endOffset, target), nextOffset -> {
             readAttemptCount = 0;
+            headOffset = readOffset;
             readOffset = Math.min(nextOffset, endOffset);
             head.clear().limit(target.position());
         });
@@ -106,6 +118,7 @@ final class CopySpool {
                     return 0;
                 },
                 _ -> {
+                    deletedBytes += endOffset;
                     readOffset = 0;
                     endOffset = 0;
                 });

@@ -16,7 +16,7 @@ import io.holdfast.protocol.sbe.MessageHeaderEncoder;
 import io.holdfast.protocol.sbe.QueryHeldProgressDecoder;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.IntToLongFunction;
+import java.util.function.IntFunction;
 import java.util.function.ToLongFunction;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
@@ -26,9 +26,6 @@ import org.agrona.collections.Int2ObjectHashMap;
 public final class CopyStore {
     /** Upper bound on the requests of one HeldCopies, in bytes. */
     public static final int MAX_BATCH_LENGTH = 16 * 1024;
-
-    /** The progress of a node that has no uncommitted request of a gateway. */
-    public static final long ALL_COMMITTED = -1;
 
     private static final MessageLayout QUERY_LAYOUT = new MessageLayout(QueryHeldProgressDecoder.class);
     private static final MessageLayout PROGRESS_LAYOUT = new MessageLayout(HeldProgressDecoder.class);
@@ -92,20 +89,21 @@ public final class CopyStore {
                 .endPosition();
     }
 
-    /** Forwards the copies of a gateway without delay, and returns the progress of a HeldProgress. */
-    public long expediteCopies(int gatewayIndex) {
+    /** Forwards the copies of a gateway without delay. */
+    public CommitProgress expediteCopies(int gatewayIndex) {
         CopyForwarder forwarder = forwardersByGateway.get(gatewayIndex);
-        return forwarder == null || forwarder.spool.isEmpty()
-                ? ALL_COMMITTED
+        return forwarder == null
+                ? CommitProgress.ALL_COMMITTED
                 : forwarder.expediteCopies(environment.getClock().getNanoTime());
     }
 
     /** Answers a QueryHeldProgress with what {@code getProgress} returns for its gatewayIndex. */
-    public void answerQuery(Link link, DirectBuffer buffer, int offset, int length, IntToLongFunction getProgress) {
+    public void answerQuery(
+            Link link, DirectBuffer buffer, int offset, int length, IntFunction<CommitProgress> getProgress) {
         requireLayout(QUERY_LAYOUT, buffer, offset, length);
         QueryHeldProgressDecoder query = new QueryHeldProgressDecoder().wrapAndApplyHeader(buffer, offset, header);
-        long progress = getProgress.applyAsLong(query.gatewayIndex());
-        if (progress != ALL_COMMITTED && !leader.hasLeader()) {
+        CommitProgress progress = getProgress.apply(query.gatewayIndex());
+        if (!progress.isAllCommitted() && !leader.hasLeader()) {
             // Silence makes these requests count as unreachable.
             return;
         }
@@ -113,7 +111,8 @@ public final class CopyStore {
                 .wrapAndApplyHeader(message, 0, new MessageHeaderEncoder())
                 .queryId(query.queryId())
                 .gatewayIndex(query.gatewayIndex())
-                .progress(progress);
+                .progress(progress.position())
+                .endProgress(progress.endPosition());
         link.offer(message, 0, reply.limit());
     }
 

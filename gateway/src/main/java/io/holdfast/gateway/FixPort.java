@@ -27,6 +27,13 @@ final class FixPort {
         return logons.isDraining();
     }
 
+    /** A drain ends only once the matchers have each session's reconnect timeout, which is in its closing record. */
+    int countSessions() {
+        return isDraining()
+                ? logons.getScheduler().countUnclosedSessions()
+                : logons.getScheduler().getConnectedCount();
+    }
+
     void startDrain(SessionMove move) {
         socket.close();
         logons.getScheduler().setDrain(move);

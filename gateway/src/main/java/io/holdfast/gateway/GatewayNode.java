@@ -35,7 +35,6 @@ import io.holdfast.platform.link.ClusterCredentials;
 import io.holdfast.platform.link.Link;
 import io.holdfast.platform.link.LinkHandler;
 import io.holdfast.platform.link.LinkTransport;
-import io.holdfast.platform.link.Transport;
 import io.holdfast.platform.tls.TlsNetwork;
 import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.NodeState;
@@ -55,7 +54,7 @@ public final class GatewayNode implements Agent {
     private static final int MIN_WARM_UP_SESSION_COUNT = 1000;
 
     private final Environment environment;
-    private final Transport transport;
+    private final LinkTransport transport;
     private final RecordStream records;
     private final ClusterClient client;
     private final GatewayMetrics metrics;
@@ -114,7 +113,8 @@ public final class GatewayNode implements Agent {
                 environment.getRandom().nextLong(),
                 environment.getClock().getNanoTime());
         copyLinks = new CopyLinks(environment, matcherCount, config.getGatewaySet(), client, records, copySender);
-        membership = new MembershipView(nodeId, config.getGatewaySet(), copyLinks::setGateways, environment::stopNode);
+        membership = new MembershipView(
+                nodeId, config.getGatewaySet(), copyLinks::onMembershipChanged, environment::stopNode);
         sessions = new SessionFactory(
                 settings, clock, client, records, copySender, fetches, directory, orderTable, bufferBudget, metrics);
         logons = new LogonService(
@@ -158,10 +158,13 @@ public final class GatewayNode implements Agent {
                 new AdminLinks(
                         copyLinks,
                         new OperatorGuard(nodeId, environment.getClock(), history, credentials.keyring(), operators)));
-        for (int peerIndex = 0; peerIndex < index; peerIndex++) {
-            NodeId peer = NodeId.ofGateway(peerIndex);
-            transport.dial(peer, config.getOperatorAddress(peer), copyLinks);
-        }
+        config.getGatewaySet().streamMembers().mapToObj(NodeId::ofGateway).forEach(peer -> {
+            if (peer.index() < index) {
+                transport.dial(peer, config.getOperatorAddress(peer), copyLinks);
+            } else if (peer.index() > index) {
+                transport.dialUntilAccepted(peer, config.getOperatorAddress(peer), copyLinks);
+            }
+        });
         for (int matcherIndex = 0; matcherIndex < matcherCount; matcherIndex++) {
             transport.dial(
                     NodeId.ofMatcher(matcherIndex),

@@ -44,9 +44,12 @@ final class MembershipView {
         GatewaySet merged = gateways.mergeWith(GatewaySet.decodeMessage(buffer, offset));
         if (merged.isRetired(nodeId.index())) {
             stopNode.accept(nodeId + " has been retired");
-        } else if (!merged.equals(gateways)) {
+            return true;
+        }
+        // A matcher sends the message only after a change, which cluster.toml may already show.
+        changeListener.accept(merged);
+        if (!merged.equals(gateways)) {
             gateways = merged;
-            changeListener.accept(merged);
             matcherLinks.values().forEach(this::sendMembership);
         }
         return true;

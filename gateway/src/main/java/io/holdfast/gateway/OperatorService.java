@@ -96,6 +96,7 @@ final class OperatorService implements LinkHandler {
                 .leaderIndex(client.getLeaderIndex())
                 .commitIndex(client.getWitnessedIndex())
                 .appliedIndex(client.getWitnessedIndex())
+                .sessionCount(fixPort.countSessions())
                 .draining(Messages.toFlag(fixPort.isDraining()));
         metrics.encodeStatus(status);
         status.maxVersion(ClusterVersion.LATEST)

@@ -1,6 +1,7 @@
 package io.holdfast.simulation;
 
 import io.holdfast.config.ClusterConfig;
+import io.holdfast.config.GatewayConfig;
 import io.holdfast.config.Metrics;
 import io.holdfast.matcher.DataDirectories;
 import io.holdfast.platform.Agent;
@@ -88,11 +89,15 @@ abstract sealed class ClusterMember permits MatcherMember, GatewayMember {
 
     /** Gives the later processes a cluster.toml that lists only the first {@code gatewayCount} gateways. */
     final void setListedGatewayCount(int gatewayCount) {
+        setListedGateways(config.gateways().subList(0, gatewayCount));
+    }
+
+    final void setListedGateways(List<GatewayConfig> gateways) {
         config = new ClusterConfig(
                         config.clusterId(),
                         ClusterPlan.SECRET,
                         config.matchers(),
-                        config.gateways().subList(0, gatewayCount),
+                        gateways,
                         config.matcherSettings(),
                         config.gatewaySettings(),
                         config.sessions(),

@@ -147,8 +147,12 @@ record ClusterPlan(
     }
 
     BrokerEntry createBroker(int index, int gatewayIndex) {
+        return createBroker(
+                index, gatewayIndex, (gatewayIndex + 1) % config.gateways().size());
+    }
+
+    BrokerEntry createBroker(int index, int gatewayIndex, int backupIndex) {
         SessionDefinition session = config.sessions().get(index);
-        int gatewayCount = config.gateways().size();
         return new BrokerEntry(
                 session.senderCompId(),
                 VENUE_COMP_ID,
@@ -157,7 +161,7 @@ record ClusterPlan(
                 HOST,
                 config.gateways().get(gatewayIndex).fixPort(),
                 HOST,
-                config.gateways().get((gatewayIndex + 1) % gatewayCount).fixPort(),
+                config.gateways().get(backupIndex).fixPort(),
                 session.username(),
                 PASSWORD);
     }

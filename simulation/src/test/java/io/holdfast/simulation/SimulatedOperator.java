@@ -18,10 +18,14 @@ import io.holdfast.protocol.sbe.DrainGatewayEncoder;
 import io.holdfast.protocol.sbe.MessageHeaderDecoder;
 import io.holdfast.protocol.sbe.MessageHeaderEncoder;
 import io.holdfast.protocol.sbe.MoveSessionEncoder;
+import io.holdfast.protocol.sbe.NodeStatusDecoder;
 import io.holdfast.protocol.sbe.OperatorCommandEncoder;
 import io.holdfast.protocol.sbe.PreloadSessionEncoder;
+import io.holdfast.protocol.sbe.QueryNodeEncoder;
 import io.holdfast.protocol.sbe.ResumeTradingEncoder;
 import io.holdfast.protocol.sbe.SetGatewayMembershipEncoder;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -32,11 +36,12 @@ final class SimulatedOperator implements Agent, LinkHandler {
 
     private final LinkTransport transport;
     private final DirectBuffer message;
-    private final Runnable onSuccess;
+    private final Consumer<DirectBuffer> onReply;
     private boolean isSent;
 
-    private SimulatedOperator(Environment environment, ClusterMember target, DirectBuffer message, Runnable onSuccess) {
-        this.onSuccess = onSuccess;
+    private SimulatedOperator(
+            Environment environment, ClusterMember target, DirectBuffer message, Consumer<DirectBuffer> onReply) {
+        this.onReply = onReply;
         this.message = message;
         transport = new LinkTransport(
                 environment, NodeId.OPERATOR, target.getConfig().createCredentials(NodeId.OPERATOR));
@@ -68,7 +73,14 @@ final class SimulatedOperator implements Agent, LinkHandler {
                 .wrapAndApplyHeader(new ExpandableArrayBuffer(), 0, new MessageHeaderEncoder())
                 .commandId(1)
                 .putPayload(payload, 0, payload.capacity());
-        sendMessage(simulator, leader, new UnsafeBuffer(command.buffer(), 0, command.limit()), onSuccess);
+        sendMessage(simulator, leader, new UnsafeBuffer(command.buffer(), 0, command.limit()), reply -> {
+            if (new CommandResultDecoder()
+                            .wrapAndApplyHeader(reply, 0, new MessageHeaderDecoder())
+                            .outcome()
+                    == CommandOutcome.OK) {
+                onSuccess.run();
+            }
+        });
     }
 
     /** {@code holdfast add-gateway} or {@code retire-gateway}. */
@@ -87,6 +99,22 @@ final class SimulatedOperator implements Agent, LinkHandler {
                 .draining(Messages.toFlag(isDraining))
                 .reconnectTimeoutS(reconnectTimeoutS);
         sendMessage(simulator, gateway, new UnsafeBuffer(command.buffer(), 0, command.limit()));
+    }
+
+    /** Returns the count whose end {@code holdfast drain-gateway} waits for. */
+    static int querySessionCount(Simulator simulator, GatewayMember gateway) {
+        QueryNodeEncoder query =
+                new QueryNodeEncoder().wrapAndApplyHeader(new ExpandableArrayBuffer(), 0, new MessageHeaderEncoder());
+        AtomicInteger sessionCount = new AtomicInteger(-1);
+        sendMessage(
+                simulator,
+                gateway,
+                new UnsafeBuffer(query.buffer(), 0, query.limit()),
+                reply -> sessionCount.set(new NodeStatusDecoder()
+                        .wrapAndApplyHeader(reply, 0, new MessageHeaderDecoder())
+                        .sessionCount()));
+        simulator.runFor(TIMEOUT_NS);
+        return sessionCount.get();
     }
 
     /** {@code holdfast sessions move}, for a session at {@code gateway}. */
@@ -117,13 +145,13 @@ final class SimulatedOperator implements Agent, LinkHandler {
     }
 
     private static void sendMessage(Simulator simulator, ClusterMember target, DirectBuffer message) {
-        sendMessage(simulator, target, message, () -> {});
+        sendMessage(simulator, target, message, _ -> {});
     }
 
     private static void sendMessage(
-            Simulator simulator, ClusterMember target, DirectBuffer message, Runnable onSuccess) {
+            Simulator simulator, ClusterMember target, DirectBuffer message, Consumer<DirectBuffer> onReply) {
         SimulatedNode node = simulator.addNode(
-                "operator", environment -> new SimulatedOperator(environment, target, message, onSuccess));
+                "operator", environment -> new SimulatedOperator(environment, target, message, onReply));
         node.start();
         simulator.schedule(TIMEOUT_NS, node::kill);
     }
@@ -142,12 +170,7 @@ final class SimulatedOperator implements Agent, LinkHandler {
 
     @Override
     public boolean onMessage(Link link, DirectBuffer buffer, int offset, int length) {
-        if (new CommandResultDecoder()
-                        .wrapAndApplyHeader(buffer, offset, new MessageHeaderDecoder())
-                        .outcome()
-                == CommandOutcome.OK) {
-            onSuccess.run();
-        }
+        onReply.accept(new UnsafeBuffer(buffer, offset, length));
         return true;
     }
 

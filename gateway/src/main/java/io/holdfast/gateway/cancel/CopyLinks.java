@@ -2,6 +2,7 @@ package io.holdfast.gateway.cancel;
 
 import static io.holdfast.protocol.Messages.HEADER_LENGTH;
 
+import io.holdfast.cancel.CommitProgress;
 import io.holdfast.cancel.CopyStore;
 import io.holdfast.cancel.LeaderChannel;
 import io.holdfast.gateway.cluster.ClusterClient;
@@ -22,6 +23,7 @@ import io.holdfast.protocol.sbe.QueryHeldProgressDecoder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.agrona.DirectBuffer;
 
 /** Handles the links to other gateways, and the messages about copies of held requests on any link. */
@@ -32,7 +34,6 @@ public final class CopyLinks implements LinkHandler, LeaderChannel {
     private final CopyStore store;
     private final CopyPoller poller;
 
-    /** The next gateway is the backup of this one's sessions, and the previous one the primary of those that moved here. */
     private List<NodeId> holderGateways = List.of();
 
     /** The links to the gateways that get no copies. */
@@ -52,14 +53,18 @@ public final class CopyLinks implements LinkHandler, LeaderChannel {
         this.sender = sender;
         store = new CopyStore(environment, gateways.countMembers(), this);
         poller = new CopyPoller(NodeId.ofGateway(client.getClientId()), matcherCount, store);
-        setGateways(gateways);
+        // The next gateway is the backup of this one's sessions, and the previous one the primary of those moved here.
+        setHolders(IntStream.of(
+                gateways.findNextMember(client.getClientId()), gateways.findPreviousMember(client.getClientId())));
     }
 
-    /** A former neighbor keeps getting copies until its link closes. */
-    public void setGateways(GatewaySet gateways) {
-        holderGateways = List.of(
-                NodeId.ofGateway(gateways.findNextMember(client.getClientId())),
-                NodeId.ofGateway(gateways.findPreviousMember(client.getClientId())));
+    /** Brokers keep the backup addresses of an earlier membership, so from now on every gateway gets the copies. */
+    public void onMembershipChanged(GatewaySet gateways) {
+        setHolders(gateways.streamMembers());
+    }
+
+    private void setHolders(IntStream gatewayIndexes) {
+        holderGateways = gatewayIndexes.mapToObj(NodeId::ofGateway).toList();
         poller.setHolderGateways(holderGateways);
         List<Link> links = List.copyOf(otherLinks);
         otherLinks.clear();
@@ -127,7 +132,7 @@ public final class CopyLinks implements LinkHandler, LeaderChannel {
         Objects.requireNonNull(client.getLeaderLink()).offer(buffer, 0, length);
     }
 
-    private long getProgress(int gatewayIndex) {
+    private CommitProgress getProgress(int gatewayIndex) {
         return gatewayIndex == client.getClientId() ? sender.getProgress() : store.expediteCopies(gatewayIndex);
     }
 }

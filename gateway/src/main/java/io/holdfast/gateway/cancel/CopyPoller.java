@@ -1,5 +1,6 @@
 package io.holdfast.gateway.cancel;
 
+import io.holdfast.cancel.CommitProgress;
 import io.holdfast.cancel.CopyStore;
 import io.holdfast.platform.NodeId;
 import io.holdfast.platform.link.Link;
@@ -10,7 +11,6 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import org.agrona.ExpandableArrayBuffer;
 import org.agrona.collections.Int2ObjectHashMap;
 
@@ -33,27 +33,41 @@ public final class CopyPoller {
     private List<NodeId> holderGateways = List.of();
 
     private static final class Poll {
-        private final Map<NodeId, Long> doneTimesNs = new HashMap<>();
-        private final Map<NodeId, Long> progressByNode = new HashMap<>();
+        private final Map<NodeId, HolderProgress> holders = new HashMap<>();
+
+        /** By the {@code sinceNs} of each caller. The holders share it, because one may wait for another's requests. */
+        private final Map<Long, Long> deadlinesNs = new HashMap<>();
+
+        private final long startNs;
         private long queryNs;
-        private long deadlineNs;
 
         Poll(long nowNs) {
+            startNs = nowNs;
             queryNs = nowNs - QUERY_INTERVAL_NS;
-            deadlineNs = nowNs + REPLY_TIMEOUT_NS;
         }
 
-        void addReply(NodeId node, long repliedQueryNs, long progress) {
-            if (progress == CopyStore.ALL_COMMITTED) {
-                doneTimesNs.put(node, repliedQueryNs);
-            } else if (!Objects.equals(progressByNode.put(node, progress), progress)) {
-                deadlineNs = queryNs + PROGRESS_TIMEOUT_NS;
-            }
+        void addReply(NodeId node, long repliedQueryNs, CommitProgress progress) {
+            holders.computeIfAbsent(node, _ -> new HolderProgress()).addReply(repliedQueryNs, progress, queryNs);
         }
 
         boolean isDoneSince(NodeId node, long sinceNs) {
-            Long doneNs = doneTimesNs.get(node);
-            return doneNs != null && doneNs - sinceNs >= 0;
+            HolderProgress holder = holders.get(node);
+            return holder != null && holder.isDoneSince(sinceNs);
+        }
+
+        /** Tells whether a node is still committing requests that it may have had at {@code sinceNs}. */
+        boolean awaitsCommits(long sinceNs, long nowNs) {
+            boolean hasUnfinishedHolder = false;
+            for (HolderProgress holder : holders.values()) {
+                if (holder.hasUncommittedRequests()
+                        && !holder.isDoneSince(sinceNs)
+                        && nowNs - holder.getReplyNs() < PROGRESS_TIMEOUT_NS) {
+                    hasUnfinishedHolder = true;
+                    deadlinesNs.merge(sinceNs, holder.getProgressNs() + PROGRESS_TIMEOUT_NS, Math::max);
+                }
+            }
+            deadlinesNs.values().removeIf(deadlineNs -> nowNs - deadlineNs >= 0);
+            return hasUnfinishedHolder && deadlinesNs.containsKey(sinceNs);
         }
     }
 
@@ -79,7 +93,9 @@ public final class CopyPoller {
         if (nowNs - poll.queryNs >= QUERY_INTERVAL_NS) {
             sendQueries(gatewayIndex, poll, nowNs);
         }
-        return nowNs - poll.deadlineNs >= 0 && nowNs - sinceNs >= REPLY_TIMEOUT_NS;
+        return !poll.awaitsCommits(sinceNs, nowNs)
+                && nowNs - poll.startNs >= REPLY_TIMEOUT_NS
+                && nowNs - sinceNs >= REPLY_TIMEOUT_NS;
     }
 
     /** Sets the gateways that get the copies of this one. */
@@ -89,12 +105,18 @@ public final class CopyPoller {
 
     void addLink(Link link) {
         links.put(link.getPeer(), link);
+        for (Poll poll : pollsByGateway.values()) {
+            HolderProgress holder = poll.holders.get(link.getPeer());
+            if (holder != null) {
+                holder.clearTarget();
+            }
+        }
     }
 
     void onReply(Link link, HeldProgressDecoder reply) {
         Poll poll = pollsByGateway.get(reply.gatewayIndex());
         if (poll != null) {
-            poll.addReply(link.getPeer(), reply.queryId(), reply.progress());
+            poll.addReply(link.getPeer(), reply.queryId(), new CommitProgress(reply.progress(), reply.endProgress()));
         }
     }
 

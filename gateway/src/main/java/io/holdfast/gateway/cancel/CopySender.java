@@ -2,6 +2,7 @@ package io.holdfast.gateway.cancel;
 
 import static io.holdfast.protocol.Messages.LENGTH_PREFIX_SIZE;
 
+import io.holdfast.cancel.CommitProgress;
 import io.holdfast.cancel.CopyStore;
 import io.holdfast.gateway.buffer.ByteQueue;
 import io.holdfast.gateway.journal.RecordStream;
@@ -113,10 +114,15 @@ public final class CopySender {
         }
     }
 
-    /** Returns the progress of a HeldProgress about this gateway's own requests, those of its journal included. */
-    long getProgress() {
+    /** Returns the progress of this gateway's own requests, those of its journal included. */
+    CommitProgress getProgress() {
         long committedPosition = records.getCommittedPosition();
-        return records.isRecovered() && committedPosition >= endPosition ? CopyStore.ALL_COMMITTED : committedPosition;
+        if (!records.isRecovered()) {
+            return new CommitProgress(committedPosition, CommitProgress.UNKNOWN_POSITION);
+        }
+        return committedPosition >= endPosition
+                ? CommitProgress.ALL_COMMITTED
+                : new CommitProgress(committedPosition, endPosition);
     }
 
     void onStored(Link link, long storedPosition) {

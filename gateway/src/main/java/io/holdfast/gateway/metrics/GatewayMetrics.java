@@ -103,8 +103,7 @@ public final class GatewayMetrics {
     }
 
     public void encodeStatus(NodeStatusEncoder status) {
-        status.sessionCount((int) loggedOnSessions.getValue())
-                .requestCount(requests.getValue())
+        status.requestCount(requests.getValue())
                 .latencyP50Ns(recentP50Ns)
                 .latencyP99Ns(recentP99Ns)
                 .failoverCount((int) failovers.getValue())

@@ -10,6 +10,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.PriorityQueue;
 import org.agrona.collections.ArrayListUtil;
+import org.agrona.collections.LongArrayQueue;
 import org.jspecify.annotations.Nullable;
 
 /** Gives the active sessions their turns: at the cluster client's window, at their sockets and at their timers. */
@@ -34,6 +35,10 @@ public final class SessionScheduler {
     private final PriorityQueue<ActiveSession> releaseQueue =
             new PriorityQueue<>((first, second) -> Long.compare(first.awaitedPosition, second.awaitedPosition));
     private final SessionMover mover = new SessionMover();
+
+    /** For each finished session, a position of the record stream at or after its closing record, until that is committed. */
+    private final LongArrayQueue closingPositions = new LongArrayQueue();
+
     private @Nullable SessionMove drain;
     private int connectedCount;
     private int timerCursor;
@@ -68,6 +73,11 @@ public final class SessionScheduler {
 
     public int getConnectedCount() {
         return connectedCount;
+    }
+
+    /** Counts the sessions that the matchers may still take for logged on here. */
+    public int countUnclosedSessions() {
+        return sessions.size() + closingPositions.size();
     }
 
     public boolean hasSessions() {
@@ -111,6 +121,9 @@ public final class SessionScheduler {
     public int doWork(long nowNs) {
         mover.logOutNextIfDue(nowNs);
         runTimers(nowNs);
+        while (!closingPositions.isEmpty() && closingPositions.peekLong() <= records.getCommittedPosition()) {
+            closingPositions.pollLong();
+        }
         scheduleReleasedSessions();
         long endNs = clock.getNanoTime() + MAX_STEP_NS;
         int remaining = workQueue.size();
@@ -178,6 +191,7 @@ public final class SessionScheduler {
             ActiveSession session = sessions.get(timerCursor);
             if (session.isFinished()) {
                 ArrayListUtil.fastUnorderedRemove(sessions, timerCursor);
+                closingPositions.addLong(records.getCommittedPosition() + records.getUncommittedBytes());
             } else {
                 session.onTimer(nowNs);
                 timerCursor++;

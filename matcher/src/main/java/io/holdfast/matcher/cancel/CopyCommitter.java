@@ -35,8 +35,14 @@ final class CopyCommitter {
     /** A copy overtakes an earlier one of its session only when the gateway that has both is silent for this long. */
     private static final long OWNER_TIMEOUT_NS = 10_000_000_000L;
 
-    /** The same while a Logon waits. It also counts from the last commit of any node's copies. */
+    /**
+     * The same while the Logon of any of that gateway's sessions waits, because a holder forwards their copies in one queue.
+     * It also counts from the last commit of any node's copies of that gateway.
+     */
     private static final long HANDOVER_TIMEOUT_NS = 400_000_000L;
+
+    /** A waiting Logon repeats its query every 10 ms. */
+    private static final long QUERY_TIMEOUT_NS = 150_000_000L;
 
     private final Engine engine;
     private final Replica replica;
@@ -44,12 +50,21 @@ final class CopyCommitter {
     private final GatewayLiveness liveness;
     private final ArrayDeque<PendingReply> pendingReplies = new ArrayDeque<>();
     private final ExpandableArrayBuffer batch = new ExpandableArrayBuffer();
-    private long lastBusyNs;
-    private long idleNs;
+
+    // By gateway.
+    private final Long2LongHashMap busyTimesNs = new Long2LongHashMap(Long.MIN_VALUE);
+    private final Long2LongHashMap queryTimesNs = new Long2LongHashMap(Long.MIN_VALUE);
+
+    private long leaderSinceNs;
+    private long iterationNs;
 
     private record PendingReply(long entryNumber, Reply reply) {}
 
     private record Reply(long forwardId, int byteCount, Consumer<DirectBuffer> receiver) {
+        long getGatewayIndex() {
+            return forwardId >>> Integer.SIZE;
+        }
+
         void sendReply() {
             UnsafeBuffer reply = new UnsafeBuffer(new byte[HEADER_LENGTH + HeldCopiesCommittedEncoder.BLOCK_LENGTH]);
             new HeldCopiesCommittedEncoder()
@@ -90,7 +105,7 @@ final class CopyCommitter {
         int byteCount = 0;
         // The holders of a gateway's copies forward the same ones, which only the engine can tell apart.
         boolean isGatewayInFlight = pendingReplies.stream()
-                .anyMatch(pending -> pending.reply().forwardId() >>> Integer.SIZE == forwardId >>> Integer.SIZE);
+                .anyMatch(pending -> pending.reply().getGatewayIndex() == forwardId >>> Integer.SIZE);
         Long2LongHashMap nextSeqNums = new Long2LongHashMap(0);
         for (UnsafeBuffer request : Messages.splitItems(requests)) {
             int itemLength = LENGTH_PREFIX_SIZE + request.capacity();
@@ -115,12 +130,19 @@ final class CopyCommitter {
     }
 
     void sendDueReplies(long nowNs) {
-        lastBusyNs = replica.isLeader() && pendingReplies.isEmpty() ? lastBusyNs : nowNs;
-        idleNs = nowNs - lastBusyNs;
+        iterationNs = nowNs;
+        leaderSinceNs = replica.isLeader() ? leaderSinceNs : nowNs;
         while (!pendingReplies.isEmpty()
                 && proposer.isSettled(pendingReplies.element().entryNumber())) {
-            pendingReplies.remove().reply().sendReply();
+            Reply reply = pendingReplies.remove().reply();
+            busyTimesNs.put(reply.getGatewayIndex(), nowNs);
+            reply.sendReply();
         }
+    }
+
+    /** Takes note that a Logon waits for the copies of {@code gatewayIndex}. */
+    void onProgressQueried(int gatewayIndex) {
+        queryTimesNs.put(gatewayIndex, iterationNs);
     }
 
     /** The entries of a lost leadership count as settled, although they may never commit. */
@@ -142,8 +164,10 @@ final class CopyCommitter {
             return false;
         }
         long silenceNs = liveness.getSilenceNs(ownerClientId);
-        return Math.min(silenceNs, idleNs) < HANDOVER_TIMEOUT_NS
-                || (silenceNs < OWNER_TIMEOUT_NS && !engine.getSessions().isHandoverRequired(order.sessionId()));
+        long idleNs = iterationNs - Math.max(leaderSinceNs, busyTimesNs.get(ownerClientId));
+        boolean isLogonWaiting = queryTimesNs.get(ownerClientId) > iterationNs - QUERY_TIMEOUT_NS
+                || engine.getSessions().isHandoverRequired(order.sessionId());
+        return Math.min(silenceNs, idleNs) < HANDOVER_TIMEOUT_NS || (silenceNs < OWNER_TIMEOUT_NS && !isLogonWaiting);
     }
 
     private boolean areHeldRequests(DirectBuffer requests) {

@@ -1,5 +1,6 @@
 package io.holdfast.matcher.cancel;
 
+import io.holdfast.cancel.CommitProgress;
 import io.holdfast.cancel.CopyStore;
 import io.holdfast.cancel.LeaderChannel;
 import io.holdfast.engine.Engine;
@@ -69,7 +70,7 @@ public final class HeldCopyService implements LinkHandler, LeaderChannel {
             case HeldCopiesDecoder.TEMPLATE_ID -> store.onCopies(link, buffer, offset, length);
             case HeldCopiesCommittedDecoder.TEMPLATE_ID -> store.onCommitted(buffer, offset, length);
             case QueryHeldProgressDecoder.TEMPLATE_ID ->
-                store.answerQuery(link, buffer, offset, length, store::expediteCopies);
+                store.answerQuery(link, buffer, offset, length, this::expediteCopies);
             default -> commitCopies(buffer, offset, reply -> link.offer(reply, 0, reply.capacity()));
         }
         return true;
@@ -88,6 +89,11 @@ public final class HeldCopyService implements LinkHandler, LeaderChannel {
         } else {
             link.offer(buffer, 0, length);
         }
+    }
+
+    private CommitProgress expediteCopies(int gatewayIndex) {
+        committer.onProgressQueried(gatewayIndex);
+        return store.expediteCopies(gatewayIndex);
     }
 
     private void commitCopies(DirectBuffer buffer, int offset, Consumer<DirectBuffer> receiver) {

@@ -39,7 +39,7 @@ final class GatewayLossDetector implements LeaderTask {
     @Override
     public void pollTask(long nowNs) {
         for (int clientId = 0; clientId < liveness.getGatewayCount(); clientId++) {
-            if (liveness.getSilenceNs(clientId) < timeoutNs || liveness.isRetired(clientId)) {
+            if (liveness.getSilenceNs(clientId) < timeoutNs) {
                 reportedIds.clear(clientId);
             } else if (!reportedIds.get(clientId)) {
                 reportedIds.set(clientId, reportLoss(clientId));
@@ -49,6 +49,10 @@ final class GatewayLossDetector implements LeaderTask {
 
     private boolean reportLoss(int clientId) {
         int clientEpoch = engine.getSessions().getClientEpoch(clientId);
+        // Only a committed retirement has ended the sessions. After a restore, cluster.toml may be ahead of the log.
+        if (clientEpoch != 0 && engine.getSessions().getGateways().isRetired(clientId)) {
+            return true;
+        }
         clientLost.clientId(clientId).clientEpoch(clientEpoch);
         if (clientEpoch == 0 || !writer.submitFixedCommand(ClientLostEncoder.BLOCK_LENGTH)) {
             return false;

@@ -22,6 +22,7 @@ public final class LinkTransport implements Transport {
 
     private static final long REDIAL_DELAY_NS = 15_000_000;
     private static final long REDIAL_DELAY_AFTER_REFUSAL_NS = 500_000_000;
+    private static final long FALLBACK_DIAL_DELAY_NS = 500_000_000;
     private static final long ANNOUNCEMENT_INTERVAL_NS = 1_000_000_000;
 
     /**
@@ -113,6 +114,17 @@ public final class LinkTransport implements Transport {
         }
         nextTimerNs = Long.MIN_VALUE;
         environment.requestWakeUp(getNanoTime());
+    }
+
+    /**
+     * Keeps a link open to a {@code peer} that normally dials this node, but may have an outdated address for it. This end
+     * dials, after a delay, until it has accepted a connection from {@code peer}.
+     */
+    public void dialUntilAccepted(NodeId peer, InetSocketAddress address, LinkHandler handler) {
+        Dialer dialer = new Dialer(peer, address, handler);
+        dialer.isFallback = true;
+        dialer.nextDialNs = getNanoTime() + FALLBACK_DIAL_DELAY_NS;
+        dialers.add(dialer);
     }
 
     /**
@@ -253,6 +265,11 @@ public final class LinkTransport implements Transport {
 
         @Override
         public @Nullable ConnectionHandler onAuthenticated(Connection connection, PeerHello peer) {
+            Dialer dialer = findDialer(peer.nodeId());
+            if (dialer != null && dialer.isFallback) {
+                dialers.remove(dialer);
+                dialer.abortHandshake("the peer has dialed");
+            }
             return openLink(connection, peer, handler);
         }
 
@@ -312,11 +329,18 @@ public final class LinkTransport implements Transport {
         private @Nullable Handshake handshake;
         private @Nullable String lastFailure;
         private long nextDialNs = Long.MIN_VALUE;
+        private boolean isFallback;
 
         Dialer(NodeId peer, InetSocketAddress address, LinkHandler handler) {
             this.peer = peer;
             this.address = address;
             this.handler = handler;
+        }
+
+        void abortHandshake(String reason) {
+            if (handshake != null) {
+                handshake.abort(reason);
+            }
         }
 
         void changeTarget(InetSocketAddress newAddress, LinkHandler newHandler) {
@@ -325,9 +349,7 @@ public final class LinkTransport implements Transport {
                 return;
             }
             address = newAddress;
-            if (handshake != null) {
-                handshake.abort("address changed");
-            }
+            abortHandshake("address changed");
             closeLinks(link -> link.getPeer().equals(peer), "address changed");
         }
 
