@@ -561,7 +561,7 @@
     <field name="transactTimeNs" id="2" type="int64"/>
     <field name="reason" id="3" type="BusinessRejectReason"/>
     <field name="receipt" id="40" type="int64" sinceVersion="3"
-           description="0 unless the reason is CLUSTER_UNAVAILABLE. Only then are the other fields of version 3 valid"/>
+           description="0 unless the reason is CLUSTER_UNAVAILABLE or OUTCOME_UNKNOWN. Only then are the other fields of version 3 valid"/>
     <field name="side" id="41" type="char" sinceVersion="3"/>
     <field name="price" id="42" type="int64" sinceVersion="3"/>
     <field name="quantity" id="43" type="int64" sinceVersion="3"/>

@@ -10,7 +10,9 @@ import io.holdfast.engine.session.HeldRequestTable;
 import io.holdfast.engine.session.SessionListener;
 import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.Messages;
+import io.holdfast.protocol.Receipt;
 import io.holdfast.protocol.sbe.FailoverDelayDecoder;
+import io.holdfast.protocol.sbe.Flag;
 import io.holdfast.protocol.sbe.HeldRequestDecoder;
 import io.holdfast.protocol.sbe.JournalMarkDecoder;
 import io.holdfast.protocol.sbe.LogonDecoder;
@@ -240,7 +242,10 @@ final class BatchApplier {
         boolean mayBeAnswered = state.heldRequests.mayLoadedRequestBeResent();
         boolean precedesClose = state.heldRequests.doesLoadedRequestPrecedeClose();
         long maxOrderId = state.heldRequests.admitLoadedRequest();
-        if (maxOrderId != HeldRequestTable.SETTLED) {
+        boolean isReceivedToday = state.version.isAtLeast(ClusterVersion.V4)
+                && Receipt.getTimeNs(Math.max(Receipt.NONE, request.receipt())) >= state.dayCloser.getDayStartNs();
+        boolean wasDuplicate = held.isClOrdIdInUseRaw() == Flag.TRUE.value() && !isReceivedToday;
+        if (maxOrderId != HeldRequestTable.SETTLED && !wasDuplicate) {
             // The field is negative in a copy of schema version 2.
             long noticeOrderId = Math.max(0, held.orderId());
             orderSessionId = request.sessionId();
@@ -248,7 +253,13 @@ final class BatchApplier {
             onOrderProgress(
                     (state.version.isAtLeast(ClusterVersion.V3) && !mayBeAnswered)
                             ? matching.applyHeldRequest(
-                                    request, sentSeqNum, maxOrderId, noticeOrderId, precedesClose, timestampNs)
+                                    request,
+                                    sentSeqNum,
+                                    maxOrderId,
+                                    noticeOrderId,
+                                    precedesClose,
+                                    isReceivedToday,
+                                    timestampNs)
                             : matching.applyVersion2HeldRequest(
                                     request, maxOrderId, isOvertaken, mayBeAnswered, timestampNs));
         }

@@ -22,6 +22,7 @@ final class DataLossRecovery {
     static void recordLoss(EngineState state, RecordDataLossDecoder command, long timestampNs) {
         LOG.warn("A forced recovery has kept the entries until {}", Instant.EPOCH.plusNanos(command.lastEntryTimeNs()));
         long elapsedNs = Math.max(timestampNs, command.recoveryTimeNs()) - ID_EPOCH_NS;
+        state.heldRequests.onDataLost(TimeUnit.NANOSECONDS.toSeconds(elapsedNs));
         state.matching
                 .getControls()
                 .suspendTrading(command.lastEntryTimeNs(), TimeUnit.NANOSECONDS.toMicros(elapsedNs));

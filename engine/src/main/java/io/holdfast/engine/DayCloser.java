@@ -54,6 +54,12 @@ public final class DayCloser {
         return venue.getConfigTimeNs();
     }
 
+    /** Unlike {@link #getLastCloseTimeNs}, it stays when the schedule changes, which frees no ClOrdID. */
+    public long getDayStartNs() {
+        long keptNs = venue.getKeptDayStartNs();
+        return keptNs == 0 ? getLastCloseTimeNs() : Math.min(keptNs, getLastCloseTimeNs());
+    }
+
     public long getNextCloseTimeNs() {
         return findNextCloseNs(getLastCloseTimeNs());
     }
@@ -92,6 +98,7 @@ public final class DayCloser {
         } else {
             return false;
         }
+        venue.setKeptDayStartNs(0);
         closeAction.closeDay(closeTimeNs, timestampNs);
         return true;
     }
@@ -100,6 +107,7 @@ public final class DayCloser {
         if (venue.getSequenceLease() == 0 || getScheduleFingerprint() != command.scheduleFingerprint()) {
             // The first trading day or a new schedule starts now, so no earlier scheduled close is due.
             venue.setScheduleFingerprint(command.scheduleFingerprint());
+            venue.setKeptDayStartNs(getDayStartNs());
             startDay(timestampNs);
         }
         if (version.isAtLeast(ClusterVersion.V4)) {

@@ -117,8 +117,9 @@ final class ReportReader {
             MutableDirectBuffer buffer,
             int offset) {
         int sessionId = request.sessionId();
-        boolean isKnown =
-                state.directory.hasSession(sessionId) && state.sessions.getEpoch(sessionId) >= request.sessionEpoch();
+        boolean isKnown = state.directory.hasSession(sessionId)
+                && state.sessions.getEpoch(sessionId) >= request.sessionEpoch()
+                && state.sessions.getNextSeqNum(sessionId) >= request.minNextSeqNum();
         openOrdersLength = 0;
         long cursor = isKnown ? scanOpenOrders(state, sessionId, request.cursor(), timestampNs) : request.cursor();
         OpenOrdersEncoder encoder = new OpenOrdersEncoder()
@@ -128,6 +129,7 @@ final class ReportReader {
                 .status(isKnown ? FetchStatus.OK : FetchStatus.NOT_YET)
                 .cursor(cursor)
                 .lastReportIndex(isKnown ? state.streams.getLastReportIndex(sessionId) : 0)
+                .lacksClOrdIds(Messages.toFlag(!state.matching.canListAllClOrdIds()))
                 .putOrders(openOrders, 0, openOrdersLength);
         return HEADER_LENGTH + encoder.encodedLength();
     }

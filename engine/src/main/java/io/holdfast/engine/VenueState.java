@@ -29,11 +29,13 @@ final class VenueState extends LongTable {
     private final ActiveVersion version;
 
     private final LongTable history;
+    private final LongTable keptDayStart;
     private final LongTable definitionRevision;
     private final LongTable configTime;
 
     VenueState(StateMemory memory) {
         super(memory, "venue", COLUMN_COUNT);
+        this.keptDayStart = new LongTable(memory, "venue.day-start", 1);
         this.version = new ActiveVersion(memory);
         this.history = new LongTable(memory, "checksum-history", HISTORY_COLUMN_COUNT);
         this.definitionRevision = new LongTable(memory, "definition-revision", 1);
@@ -119,6 +121,17 @@ final class VenueState extends LongTable {
     /** The lease never shrinks, because an owner may still hold the one that it had at its Logon. */
     void raiseSequenceLease(long sequenceLease) {
         raiseValue(0, SEQUENCE_LEASE, sequenceLease);
+    }
+
+    /** Returns the start of the day while a new schedule has moved the time of the last close, else 0. */
+    long getKeptDayStartNs() {
+        return keptDayStart.getValue(0, 0);
+    }
+
+    void setKeptDayStartNs(long timeNs) {
+        if (version.isAtLeast(ClusterVersion.V4)) {
+            keptDayStart.setValue(0, 0, timeNs);
+        }
     }
 
     long getScheduleFingerprint() {

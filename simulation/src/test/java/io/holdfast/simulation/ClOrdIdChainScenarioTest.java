@@ -318,6 +318,28 @@ class ClOrdIdChainScenarioTest extends RestingOrderScenario {
         assertNotices(OPEN_STATE, "X", "ACCEPTED0", "REJECTED0", "Z");
     }
 
+    @Test
+    void loadsTheDaysEarlierOrdersOnceAnUpgradeIsActive() {
+        startVenue(ClusterVersion.V2);
+        assertResponse("G", "11=Y|41=X" + TERMS, "150=5");
+        broker.disconnect();
+        cluster.gateways.forEach(this::upgradeNode);
+        logOn(false, false);
+        cluster.matchers.forEach(this::upgradeNode);
+
+        assertResponse("F", "11=C|37=2|55=SYM0|54=2", "35=9|37=2|39=2");
+        startOutage();
+        assertNotices("37=2|14=30|151=0", "SELL");
+        assertNotices(OPEN_STATE, "X");
+    }
+
+    private void upgradeNode(ClusterMember member) {
+        member.node.kill();
+        member.setMaxClusterVersion(ClusterVersion.LATEST);
+        endOutage();
+        simulator.runFor(SECOND_NS);
+    }
+
     private void applyEvent(Event event) {
         switch (event) {
             case NONE -> {}

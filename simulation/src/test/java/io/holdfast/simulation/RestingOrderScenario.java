@@ -59,6 +59,12 @@ abstract class RestingOrderScenario {
         simulator.runFor(SECOND_NS);
     }
 
+    /** The primary keeps its broker, and the other nodes keep serving. */
+    final void cutOffPrimary() {
+        cluster.members.forEach(member -> simulator.getNetwork().partition(member.node, primary));
+        simulator.runFor(SECOND_NS);
+    }
+
     final void endOutage() {
         cluster.repairAll();
         cluster.waitUntilLive();

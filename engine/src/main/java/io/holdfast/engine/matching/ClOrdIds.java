@@ -6,6 +6,8 @@ import io.holdfast.engine.memory.LongTable;
 import io.holdfast.engine.memory.PrefetchQueue;
 import io.holdfast.engine.memory.RegionView;
 import io.holdfast.engine.memory.StateMemory;
+import io.holdfast.engine.version.ActiveVersion;
+import io.holdfast.protocol.ClusterVersion;
 import java.util.function.IntPredicate;
 
 /**
@@ -30,6 +32,7 @@ final class ClOrdIds {
     private final RequestPositions positions;
     private final Orders orders;
     private final Counters counters;
+    private final ActiveVersion version;
 
     private final Text storedText = new Text();
     private final IntPredicate hasLookupKey = this::hasLookupKey;
@@ -52,6 +55,7 @@ final class ClOrdIds {
         this.positions = positions;
         this.orders = orders;
         this.counters = counters;
+        this.version = new ActiveVersion(memory);
     }
 
     /** Mixes a value that brokers don't know into the hash seed, which is fixed once the first ClOrdID is stored. */
@@ -138,6 +142,19 @@ final class ClOrdIds {
         return owner > 0 ? orders.wasClosedBefore(owner, counters.getDay()) : owner < 0 && ~owner < counters.getDay();
     }
 
+    /** Like {@link #removeFromIndex}. A reusable ClOrdID that this one has hidden must not lead to its order again. */
+    void removeReleased(int clOrdId) {
+        if (getOrder(clOrdId) != 0 && version.isAtLeast(ClusterVersion.V4)) {
+            int sessionId = texts.getSessionId(clOrdId);
+            int hash = computeHash(sessionId, loadText(clOrdId, storedText));
+            int reusable = findClOrdId(sessionId, storedText, toReusableHash(hash));
+            if (reusable != 0 && findClOrdId(sessionId, storedText, hash) == clOrdId) {
+                removeFromIndex(reusable);
+            }
+        }
+        removeFromIndex(clOrdId);
+    }
+
     /** Hides a ClOrdID from lookups. Its text stays, because a mass status may still report its order. */
     void removeFromIndex(int clOrdId) {
         int hash = computeHash(texts.getSessionId(clOrdId), texts.loadText(clOrdId, storedText));
@@ -169,7 +186,7 @@ final class ClOrdIds {
     int reclaimNextClOrdId(int cursor) {
         int clOrdId = texts.getNextHandle(cursor);
         if (clOrdId != 0 && isReleased(clOrdId)) {
-            removeFromIndex(clOrdId);
+            removeReleased(clOrdId);
             chains.clearLink(clOrdId);
             positions.removeClOrdId(clOrdId);
             texts.freeText(clOrdId);

@@ -183,6 +183,7 @@ public final class MatchingEngine {
      * @param maxOrderId from {@link #addHeldRequestBarrier}, or Long.MAX_VALUE if no later request has been applied
      * @param noticeOrderId the OrderID of the notice, or 0
      * @param precedesClose whether the day closed between the request and that barrier
+     * @param isReceivedToday whether its gateway received the request after the last close
      */
     public boolean applyHeldRequest(
             OrderRequestDecoder decoder,
@@ -190,9 +191,11 @@ public final class MatchingEngine {
             long maxOrderId,
             long noticeOrderId,
             boolean precedesClose,
+            boolean isReceivedToday,
             long timestampNs) {
         heldRequest.decodeRequest(decoder);
         heldRequest.isHeld = true;
+        heldRequest.isReceivedToday = isReceivedToday;
         heldRequest.sentSeqNum = sentSeqNum;
         heldRequest.noticeOrderId = noticeOrderId;
         heldRequest.isFromEarlierDay = precedesClose || state.counters.getEndOfDayBarrier() > maxOrderId;
@@ -256,6 +259,9 @@ public final class MatchingEngine {
             return;
         }
         state.clOrdIdChains.startLinking();
+        if (state.isVersion4Active()) {
+            state.sessionOrders.addEarlierFinishedOrders();
+        }
         // An image of an earlier version lacks these values, so replicas may differ until now.
         for (int sessionId = 0; state.policies.isDefined(sessionId); sessionId++) {
             state.positions.setMaxOrderId(sessionId, state.counters.getLastOrderId());
@@ -289,7 +295,8 @@ public final class MatchingEngine {
             handler.handleRequest(request);
         }
         matcher.matchTaker(quantum);
-        return !matcher.hasTaker();
+        handler.overtakenMassCancel.cancelOrders(request, quantum);
+        return !matcher.hasTaker() && !handler.overtakenMassCancel.isRunning();
     }
 
     /**
@@ -386,6 +393,11 @@ public final class MatchingEngine {
         return scanner.scanOpenOrders(sessionId, cursor, maxReportCount, timestampNs, target);
     }
 
+    /** Tells whether {@link #scanOpenOrders} lists the finished orders and every ClOrdID of an order. */
+    public boolean canListAllClOrdIds() {
+        return state.clOrdIdChains.isComplete();
+    }
+
     /** Includes the orders of a bulk cancel until they are reported. */
     public long getRestingOrderCount() {
         return state.counters.getRestingOrderCount();
@@ -419,7 +431,7 @@ public final class MatchingEngine {
     }
 
     private void requireFinishedRequest() {
-        if (isRequestUnanswered || matcher.hasTaker()) {
+        if (isRequestUnanswered || matcher.hasTaker() || handler.overtakenMassCancel.isRunning()) {
             throw new IllegalStateException(
                     "the request with inboundSeqNum " + request.inboundSeqNum + " is unfinished");
         }

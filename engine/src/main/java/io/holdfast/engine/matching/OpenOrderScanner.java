@@ -112,7 +112,7 @@ final class OpenOrderScanner {
         int used = clOrdIds.findClOrdId(sessionId, clOrdIdText, hash);
         if (used == clOrdId) {
             reports.describeOrder(order, clOrdIdText, Reason.NONE, timestampNs, target);
-        } else if ((clOrdIds.getOrder(used) == 0 || clOrdIds.isReleased(used))
+        } else if ((clOrdIds.getOrder(used) == 0 || (clOrdIds.isReleased(used) && !state.isVersion4Active()))
                 && clOrdIds.findClOrdId(sessionId, clOrdIdText, ClOrdIds.toReusableHash(hash)) == clOrdId) {
             reports.describeOrder(order, clOrdIdText, Reason.EXPIRED, timestampNs, target);
         }

@@ -63,6 +63,9 @@ public final class Request {
     /** A held request whose session has gone on to a later trading day, to which its ClOrdID does not belong. */
     boolean isFromEarlierDay;
 
+    /** By its gateway's clock, no close lies between a held request and its arrival here. False before cluster version 4. */
+    boolean isReceivedToday;
+
     /** Only under the rules of cluster version 2: a held request whose session has gone on. */
     boolean isOvertaken;
 

@@ -16,6 +16,7 @@ class RequestHandler {
     private final SweepScheduler sweeps;
     private final StatusPublisher statusPublisher;
     private final ReportWriter reports;
+    final OvertakenMassCancel overtakenMassCancel;
 
     RequestHandler(
             MatchingState state,
@@ -34,6 +35,7 @@ class RequestHandler {
         this.sweeps = sweeps;
         this.statusPublisher = statusPublisher;
         this.reports = reports;
+        overtakenMassCancel = new OvertakenMassCancel(state, closer);
     }
 
     void handleRequest(Request request) {
@@ -52,18 +54,18 @@ class RequestHandler {
         return !request.isTruncated && !clOrdIds.isFull() && !state.texts.isFull();
     }
 
-    /** Makes the ClOrdID of a replace that a gateway refused lead to its order. The latest such refusal decides. */
+    /** Makes the ClOrdID of a replace that a gateway refused lead to its order, and a new order's to none. The latest decides. */
     private void handleRefusedReplace(Request request) {
         if (request.isTruncated
                 || clOrdIds.isFull()
                 || clOrdIds.getOrder(findClOrdId(request.sessionId, request.clOrdId, request.clOrdIdHash)) != 0) {
             return;
         }
-        int order = findAmendedOrder(request);
+        int order = request.type == RequestType.NEW_ORDER && state.isVersion4Active() ? 0 : findAmendedOrder(request);
         int previous = findRefusal(request);
         if (previous != 0) {
             int previousOrder = clOrdIds.getOrder(previous);
-            boolean namesNoOrder = order == 0 && request.noticeOrderId == 0;
+            boolean namesNoOrder = order == 0 && request.noticeOrderId == 0 && !state.isVersion4Active();
             if (namesNoOrder || order == previousOrder || isSentAfter(request, previous)) {
                 return;
             }
@@ -246,6 +248,9 @@ class RequestHandler {
         int storedHash = isReusable ? ClOrdIds.toReusableHash(hash) : hash;
         boolean isHidden = request.isFromEarlierDay
                 && (order == 0 || findClOrdId(request.sessionId, request.clOrdId, storedHash) != 0);
+        if (order == 0 && !isReusable) {
+            removeEarlierRefusal(request);
+        }
         int clOrdId = clOrdIds.addClOrdId(request.sessionId, request.clOrdId, storedHash, order);
         if (isHidden) {
             clOrdIds.removeFromIndex(clOrdId);
@@ -254,6 +259,15 @@ class RequestHandler {
             state.positions.addClOrdId(request, clOrdId, order);
         }
         return clOrdId;
+    }
+
+    /** A ClOrdID without an order would not hide the refusal. A resent or overtaken request may not be the later one. */
+    private void removeEarlierRefusal(Request request) {
+        boolean isInOrder = !request.isPossDup && request.maxOrderId == Long.MAX_VALUE;
+        int refusal = isInOrder && state.isVersion4Active() ? findRefusal(request) : 0;
+        if (refusal != 0) {
+            clOrdIds.removeFromIndex(refusal);
+        }
     }
 
     /** The answer's OrigClOrdID is the order's, also if the request named a refused or an earlier one. */
@@ -300,7 +314,8 @@ class RequestHandler {
     /** A gateway may lack a finished order, and then takes a duplicate of its ClOrdID for a first use. */
     private boolean isNoticeOrFinishedOrder(Request request, int order) {
         long orderId = order == 0 ? 0 : orders.getOrderId(order);
-        return orderId == request.noticeOrderId || (orderId != 0 && !orders.isOpen(order));
+        boolean isKnown = state.isVersion4Active() ? order != 0 : orderId != 0;
+        return orderId == request.noticeOrderId || (isKnown && !orders.isOpen(order));
     }
 
     private int findOrderOfEarlierRequest(Request request, Text text, int hash) {
@@ -348,6 +363,11 @@ class RequestHandler {
         storeClOrdId(request, hash, 0);
         if (reason != Reason.NONE) {
             refuseUpdate(request, 0, reason);
+            return;
+        }
+        if (request.maxOrderId != Long.MAX_VALUE && state.isVersion4Active()) {
+            reports.reportMassCancel(request, state.counters.allocateOrderId(), Reason.NONE);
+            overtakenMassCancel.startCancelling(request);
             return;
         }
         reports.reportMassCancel(request, addMassCancelBarrier(request), Reason.NONE);
@@ -414,7 +434,7 @@ class RequestHandler {
         if (clOrdId == 0 || (order != 0 && closer.applyBarriers(sessionId, order)) || !clOrdIds.isReleased(clOrdId)) {
             return clOrdId;
         }
-        clOrdIds.removeFromIndex(clOrdId);
+        clOrdIds.removeReleased(clOrdId);
         return 0;
     }
 }

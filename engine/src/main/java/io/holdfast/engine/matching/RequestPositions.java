@@ -53,7 +53,7 @@ final class RequestPositions {
         long orderId = orders.getOrderId(order);
         if (request.isHeld || orderId <= sessions.getValue(request.sessionId, MAX_ORDER_ID)) {
             boolean followsReuse = request.noticeOrderId != 0 && request.noticeOrderId != orderId;
-            long flag = request.isHeld && !followsReuse ? POSSIBLE_DUPLICATE_BIT : 0;
+            long flag = request.isHeld && !request.isReceivedToday && !followsReuse ? POSSIBLE_DUPLICATE_BIT : 0;
             positions.setValue(clOrdId / HANDLES_PER_TEXT, 0, computePosition(request) | flag);
         }
     }

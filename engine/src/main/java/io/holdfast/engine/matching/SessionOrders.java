@@ -70,6 +70,18 @@ class SessionOrders extends RecordTable {
         putInt(sessionId, LAST_FINISHED_ORDER, order);
     }
 
+    /** Lists the orders that finished today before the list was kept. */
+    void addEarlierFinishedOrders() {
+        for (int order = 1; order <= orders.getHighestOrder(); order++) {
+            if (orders.isAllocated(order)
+                    && orders.getOrderId(order) != 0
+                    && !orders.isOpen(order)
+                    && !orders.wasClosedBefore(order, counters.getDay())) {
+                addFinishedOrder(orders.getSessionId(order), order);
+            }
+        }
+    }
+
     int getLastFinishedOrder(int sessionId) {
         return getInt(sessionId, LAST_FINISHED_ORDER);
     }

@@ -58,6 +58,7 @@ public final class HeldRequestTable {
     private final LongTable seqNumsAtClose;
 
     private final UnsettledRanges ranges;
+    private final LostEpochs lostEpochs;
     private final AppliedSeqNums appliedSeqNums;
 
     /** The sessions whose RAISED_SEQ_NUM is not 0, so that the order path need not read their rows. */
@@ -82,6 +83,7 @@ public final class HeldRequestTable {
         this.addBarrier = addBarrier;
         rows = new LongTable(memory, "held-requests.sessions", COLUMN_COUNT);
         ranges = new UnsettledRanges(memory);
+        lostEpochs = new LostEpochs(memory);
         appliedSeqNums = new AppliedSeqNums(memory, "held-requests.applied");
         seqNumsAtClose = new LongTable(memory, "held-requests.closes", 1);
         IntStream.range(0, sessions.getSessionCount())
@@ -94,6 +96,7 @@ public final class HeldRequestTable {
         loadRequest(message, 0);
         return request.sessionEpoch() <= sessions.getEpoch(request.sessionId())
                 && !isInOrder()
+                && !isFirstOfLostEpoch()
                 && findRange() == UnsettledRanges.NONE;
     }
 
@@ -138,6 +141,16 @@ public final class HeldRequestTable {
         long seqNum = request.inboundSeqNum();
         long maxOrderId = IN_ORDER;
         long numbering = UnsettledRanges.CURRENT_NUMBERING;
+        if (isFirstOfLostEpoch()) {
+            long range = ranges.addRange(
+                    sessionId,
+                    request.sessionEpoch(),
+                    held.logonId(),
+                    1,
+                    Long.MAX_VALUE,
+                    lostEpochs.getMaxOrderId(sessionId));
+            ranges.setHistory(range, /* precedesClose= */ false, appliedSeqNums, sessionId);
+        }
         if (isInOrder()) {
             raiseInboundSeqNum(sessionId, seqNum + 1);
         } else {
@@ -156,8 +169,11 @@ public final class HeldRequestTable {
             // Its reject may be lost with its gateway, so a resend still needs an answer.
             return maxOrderId;
         }
-        markApplied(request, held.logonId(), numbering);
-        boolean isCurrentNumbering = request.sessionEpoch() > rows.getValue(sessionId, RESET_EPOCH);
+        // Nothing tells whether a lost Logon has reset the numbers.
+        if (!isOfLostEpoch()) {
+            markApplied(request, held.logonId(), numbering);
+        }
+        boolean isCurrentNumbering = !isOfLostEpoch() && request.sessionEpoch() > rows.getValue(sessionId, RESET_EPOCH);
         if (isCurrentNumbering) {
             if (isAppliedResend(request)) {
                 return SETTLED;
@@ -209,6 +225,21 @@ public final class HeldRequestTable {
         rows.prefetchRow(sessionId, queue);
         ranges.prefetchSession(sessionId, queue);
         appliedSeqNums.prefetchBitmap(sessionId, round, queue);
+    }
+
+    /** Admits the held requests of the connections up to {@code lastUsedEpoch} whose Logons a forced recovery has lost. */
+    public void onDataLost(long lastUsedEpoch) {
+        for (int sessionId = 0;
+                sessions.version.isAtLeast(ClusterVersion.V4) && sessionId < sessions.getSessionCount();
+                sessionId++) {
+            if (sessions.getEpoch(sessionId) > 0) {
+                lostEpochs.setEpochs(
+                        sessionId,
+                        sessions.getEpoch(sessionId) + 1L,
+                        lastUsedEpoch + 1,
+                        addBarrier.applyAsLong(sessionId));
+            }
+        }
     }
 
     public void onDayClosed() {
@@ -323,6 +354,15 @@ public final class HeldRequestTable {
                 && sessions.getEpoch(sessionId) > rows.getValue(sessionId, ENDED_EPOCH)
                 && held.logonId() == sessions.rows.getValue(sessionId, LOGON_ID)
                 && request.inboundSeqNum() >= sessions.rows.getValue(sessionId, NEXT_INBOUND_SEQ_NUM);
+    }
+
+    private boolean isOfLostEpoch() {
+        return isKnownSession() && lostEpochs.containsEpoch(request.sessionId(), request.sessionEpoch());
+    }
+
+    private boolean isFirstOfLostEpoch() {
+        return isOfLostEpoch()
+                && ranges.findRange(request.sessionId(), held.logonId(), Long.MAX_VALUE - 1) == UnsettledRanges.NONE;
     }
 
     private long findRange() {

@@ -101,6 +101,25 @@ public final class BrokerSocket implements ConnectionHandler {
         updateReadInterest();
     }
 
+    /** Reads ahead, and returns true if the broker has closed the connection. The listener learns that after the last message. */
+    public boolean pollEndOfStream() {
+        while (!closed && canRead()) {
+            long tail = inputBytes.getTail();
+            if (input.readFrom(connection, scheduler.getNowNs()) == ReadResult.END_OF_STREAM) {
+                if (!scheduled) {
+                    listener.onClosedByBroker();
+                }
+                return true;
+            }
+            if (inputBytes.getTail() == tail) {
+                break;
+            }
+            scheduleTurn();
+        }
+        updateReadInterest();
+        return false;
+    }
+
     @Override
     public void onWritable() {
         listener.onWritable();

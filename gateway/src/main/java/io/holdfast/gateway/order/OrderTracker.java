@@ -84,35 +84,40 @@ public final class OrderTracker {
             cache.putOrder(key, state, state.leavesQuantity == 0, nowNs);
         }
         long aliasKey = report.origClOrdIdLength() == 0 ? 0 : readKey(cache, report);
-        if (aliasKey != 0 && !cache.containsOrder(aliasKey) && leadsToOrder(cache, key, report.orderId())) {
+        if (aliasKey != 0 && !findCurrentOrder(cache, aliasKey) && leadsToOrder(cache, key, report.orderId())) {
             cache.addAlias(
                     aliasKey, report.reason() == Reason.EXPIRED ? AliasType.REUSABLE : AliasType.COMMITTED, key, nowNs);
         }
         return report.leavesQuantity() == 0;
     }
 
-    /** Takes note of a replace that gets a BusinessMessageReject. Returns false if its ClOrdID is a duplicate. */
-    public boolean trackRefusedReplace(OrderCache cache, OrderRequestDecoder request, long nowNs) {
+    /**
+     * Takes note of a replace or new order that gets a BusinessMessageReject. Its ClOrdID leads to the replace's order or to
+     * none, whatever an earlier refusal said. Returns false if it is a duplicate.
+     */
+    public boolean trackRefusedRequest(OrderCache cache, OrderRequestDecoder request, long nowNs) {
         request.sbeRewind().wrapClOrdId(clOrdId);
         request.wrapOrigClOrdId(origClOrdId);
         long key = computeKey(cache, clOrdId);
         if (isInUse(cache, key)) {
             return false;
         }
-        cache.addAlias(key, AliasType.REUSABLE, computeTargetKey(cache, request), nowNs);
-        return true;
-    }
-
-    /** Takes note that the ClOrdID of a new order that gets a BusinessMessageReject leads to no order. */
-    public void trackRefusedOrder(OrderCache cache, OrderRequestDecoder request, long nowNs, long epochNs) {
-        request.sbeRewind().wrapClOrdId(clOrdId);
-        long key = computeKey(cache, clOrdId);
-        if (!cache.containsOrder(key)) {
+        if (request.requestType() == RequestType.REPLACE) {
+            linkKey(cache, key, AliasType.REUSABLE, request, nowNs);
+        } else {
             setUnreportedState(request);
-            state.finishTimeNs = epochNs;
+            state.finishTimeNs = reportedDayStartNs.getAsLong();
+            cache.removeKey(key, nowNs);
             cache.putOrder(key, state, true, nowNs);
             cache.addAlias(key, AliasType.REUSABLE, key, nowNs);
         }
+        return true;
+    }
+
+    /** Tells whether an earlier request has had the ClOrdID of {@code request}, and no reported close has freed it. */
+    public boolean hasKnownClOrdId(OrderCache cache, OrderRequestDecoder request) {
+        request.sbeRewind().wrapClOrdId(clOrdId);
+        return findCurrentOrder(cache, computeKey(cache, clOrdId));
     }
 
     /** Tells whether {@code cache} has lost a ClOrdID of an order that finished on the current trading day. */
@@ -128,7 +133,7 @@ public final class OrderTracker {
     public long findOrderId(OrderCache cache, OrderRequestDecoder request) {
         request.sbeRewind().skipClOrdId();
         request.wrapOrigClOrdId(origClOrdId);
-        return cache.findOrder(computeTargetKey(cache, request), state) ? state.orderId : 0;
+        return findCurrentOrder(cache, computeTargetKey(cache, request)) ? state.orderId : 0;
     }
 
     /** Tells whether {@code request} is a cancel or replace of an order that {@code cache} lacks. */
@@ -138,7 +143,7 @@ public final class OrderTracker {
         request.sbeRewind();
         RequestType type = request.requestType();
         return (type == RequestType.CANCEL || type == RequestType.REPLACE)
-                && !cache.containsOrder(computeTargetKey(cache, request));
+                && !findCurrentOrder(cache, computeTargetKey(cache, request));
     }
 
     /** Takes note of a committed request that gets no notice, and whose report is still to come. */
@@ -188,8 +193,15 @@ public final class OrderTracker {
     private void findState(OrderCache cache, PendingAmendments amendments, OrderRequestDecoder request) {
         RequestType type = request.requestType();
         boolean isNew = type == RequestType.NEW_ORDER;
+        if (isNew
+                && request.possResend() == Flag.TRUE
+                && isInUse(cache, computeKey(cache, clOrdId))
+                && state.orderId != 0) {
+            // Its outcome is the status of the first order.
+            return;
+        }
         long origKey = computeTargetKey(cache, request);
-        boolean known = !isNew && cache.findOrder(origKey, state) && (state.orderId != 0 || state.leavesQuantity > 0);
+        boolean known = !isNew && findCurrentOrder(cache, origKey) && (state.orderId != 0 || state.leavesQuantity > 0);
         if (!known) {
             setUnreportedState(request);
         }
@@ -207,12 +219,20 @@ public final class OrderTracker {
 
     private void trackRefusal(OrderCache cache, ReportDecoder reject, long nowNs) {
         long key = readKey(cache, reject);
+        boolean isFirstUse = reject.reason() != Reason.DUPLICATE_CL_ORD_ID && reject.execType() != EXEC_TYPE_STATUS;
+        boolean isLatestUse = isFirstUse && reject.inboundSeqNum() > 0;
         if (reject.kind() == ReportKind.CANCEL_REJECT
                 && reject.orderId() != 0
-                && reject.reason() != Reason.DUPLICATE_CL_ORD_ID
+                && isFirstUse
                 && takesClOrdId(cache, key, reject)) {
             trackRefusedAmendment(cache, key, reject, nowNs);
-        } else if (isPending(cache, key)) {
+        } else if (isLatestUse
+                && reject.requestType() == RequestType.NEW_ORDER
+                && (isPending(cache, key) || !isOrderOpen(cache, key))) {
+            // A rejected order keeps its ClOrdID for the day.
+            readState(reject);
+            cache.putOrder(key, state, true, nowNs);
+        } else if (isPending(cache, key) || (isLatestUse && cache.getAliasType(key) == AliasType.REUSABLE)) {
             cache.removeKey(key, nowNs);
         }
         cache.removePendingReuse(key, nowNs);
@@ -243,12 +263,29 @@ public final class OrderTracker {
                 setUnreportedState(request);
                 cache.putOrder(key, state, false, nowNs);
             }
-            case REPLACE -> cache.addAlias(key, AliasType.PENDING_REPLACE, computeTargetKey(cache, request), nowNs);
-            case CANCEL -> cache.addAlias(key, AliasType.PENDING_CANCEL, computeTargetKey(cache, request), nowNs);
+            case REPLACE -> linkKey(cache, key, AliasType.PENDING_REPLACE, request, nowNs);
+            case CANCEL -> linkKey(cache, key, AliasType.PENDING_CANCEL, request, nowNs);
+            case MASS_CANCEL -> cache.removeKey(key, nowNs);
             default -> {
-                // No other ClOrdID leads to an order.
+                // A query takes no ClOrdID.
             }
         }
+    }
+
+    /** Makes {@code key} lead to the order that {@code request} names, or to none. */
+    private void linkKey(OrderCache cache, long key, AliasType type, OrderRequestDecoder request, long nowNs) {
+        long targetKey = computeTargetKey(cache, request);
+        if (findCurrentOrder(cache, targetKey)) {
+            cache.addAlias(key, type, targetKey, nowNs);
+        } else {
+            cache.removeKey(key, nowNs);
+        }
+    }
+
+    /** Fills {@link #state} and returns true, unless the order is unknown or a reported close has removed it. */
+    private boolean findCurrentOrder(OrderCache cache, long key) {
+        return cache.findOrder(key, state)
+                && (state.leavesQuantity > 0 || state.finishTimeNs >= reportedDayStartNs.getAsLong());
     }
 
     /** The late copy of an earlier connection's request may have a ClOrdID that another order has taken since a close. */

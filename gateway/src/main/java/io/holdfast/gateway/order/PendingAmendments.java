@@ -47,11 +47,10 @@ public final class PendingAmendments {
 
     /** {@code orderId} is 0 if no report has shown the order that has {@code orderHandle} in the cache. */
     void addAmendment(boolean isCancel, long inboundSeqNum, long orderId, int orderHandle) {
-        if (usedBytes < budget.limitSize(Integer.MAX_VALUE)
-                && (orderId != 0 || unresolvedCount++ < MAX_UNRESOLVED_COUNT)) {
-            usedBytes += ENTRY_BYTES;
-            budget.addBytes(ENTRY_BYTES);
-            (isCancel ? cancels : replaces).put(orderId == 0 ? toHandleKey(orderHandle) : orderId << 1, inboundSeqNum);
+        Long2LongHashMap seqNums = isCancel ? cancels : replaces;
+        long key = orderId == 0 ? toHandleKey(orderHandle) : orderId << 1;
+        if (seqNums.containsKey(key) || tryReserveEntry(orderId)) {
+            seqNums.put(key, inboundSeqNum);
             lastSeqNum = inboundSeqNum;
         }
     }
@@ -77,6 +76,16 @@ public final class PendingAmendments {
         return isCancelPending
                 ? OrderTracker.PENDING_CANCEL
                 : isReplacePending ? OrderTracker.PENDING_REPLACE : NOT_PENDING;
+    }
+
+    private boolean tryReserveEntry(long orderId) {
+        if (usedBytes >= budget.limitSize(Integer.MAX_VALUE)
+                || (orderId == 0 && unresolvedCount++ >= MAX_UNRESOLVED_COUNT)) {
+            return false;
+        }
+        usedBytes += ENTRY_BYTES;
+        budget.addBytes(ENTRY_BYTES);
+        return true;
     }
 
     private static long toHandleKey(int orderHandle) {

@@ -252,7 +252,10 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
         if (state == State.FINISHED) {
             return false;
         }
-        lateResponder.respondToLateRequests(flow, orders, outbound, output, isConnected());
+        // A broker that has closed the connection gets no notice, so its requests must not be held.
+        if (!(flow.isResponseDue() && isConnected() && socket.pollEndOfStream())) {
+            lateResponder.respondToLateRequests(flow, orders, outbound, output, isConnected());
+        }
         if (state == State.SETTLING) {
             return continueSettling();
         }
@@ -306,6 +309,9 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
         }
         protocol.onTimer(nowNs, socket.isInputSuspended() || logonGate.isClosed());
         orders.loadOlderOrders();
+        if (client.getLeaderLink() != null && client.getActiveVersion() >= ClusterVersion.V4) {
+            orders.reloadIfNeeded();
+        }
         if (!isResending() && keepAlive.repeatMessageIfDue(nowNs)) {
             scheduler.scheduleWork(this);
         }

@@ -54,7 +54,7 @@ final class BusinessRejectWriter {
     }
 
     /** Refuses a request that has waited for a majority in vain. */
-    int encodeUnavailableReject(OrderRequestDecoder request, long epochNs) {
+    int encodeUnavailableReject(OrderRequestDecoder request, BusinessRejectReason reason, long epochNs) {
         request.sbeRewind().wrapClOrdId(refId);
         String refMsgType = MarketStatus.isMarketRequest(request.requestType())
                 ? refId.getStringWithoutLengthAscii(0, refId.capacity())
@@ -67,7 +67,7 @@ final class BusinessRejectWriter {
         request.wrapSymbol(symbol);
         request.skipAccount();
         request.wrapAttributes(attributes);
-        beginReject(request.inboundSeqNum(), BusinessRejectReason.CLUSTER_UNAVAILABLE, refMsgType, epochNs)
+        beginReject(request.inboundSeqNum(), reason, refMsgType, epochNs)
                 .receipt(request.receipt())
                 .side(request.side())
                 .price(request.price())

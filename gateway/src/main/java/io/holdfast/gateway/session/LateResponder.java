@@ -9,8 +9,10 @@ import io.holdfast.gateway.metrics.GatewayMetrics;
 import io.holdfast.gateway.order.OrderTracker;
 import io.holdfast.gateway.order.RequestQueue;
 import io.holdfast.protocol.ClusterVersion;
+import io.holdfast.protocol.MarketStatus;
 import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.Receipt;
+import io.holdfast.protocol.sbe.BusinessRejectReason;
 import io.holdfast.protocol.sbe.Flag;
 import io.holdfast.protocol.sbe.HeldRequestEncoder;
 import io.holdfast.protocol.sbe.MessageHeaderDecoder;
@@ -77,28 +79,32 @@ final class LateResponder {
             wrapHead(queue, orders);
             if (hasUnstoredAnswer()) {
                 if (request.refusal() == Reason.STORAGE_REJECTED && !flow.isHeadCommitted()) {
-                    holdRefusedReplace(orders, outbound, isConnected);
+                    holdRefusal(orders, outbound, isConnected);
                 }
                 removeSkippedHead(flow, orders, outbound);
             } else if (flow.isHeadCommitted() && client.getLeaderLink() != null && !isReportOverdue(output)) {
                 removeUnreportedHead(flow, orders);
             } else if (request.refusal() == Reason.BUSINESS_REJECTED) {
-                holdRefusedReplace(orders, outbound, isConnected);
+                holdRefusal(orders, outbound, isConnected);
                 flow.removeHead();
             } else if (canRefuse(queue.getHeadRequestNumber() != 0)) {
                 metrics.unavailableRejects.increment();
-                if (request.requestType() == RequestType.REPLACE) {
-                    holdRefusedReplace(orders, outbound, isConnected);
+                if (request.requestType() == RequestType.REPLACE || mayReuseRefusedClOrdId(orders, outbound)) {
+                    holdRefusal(orders, outbound, isConnected);
                 } else if (request.requestType() == RequestType.NEW_ORDER
                         && orders.mayLackClOrdIds(outbound.getReportIndex())) {
                     // A cancel that names an unknown ClOrdID would get no notice.
-                    orderTracker.trackRefusedOrder(orders.getCache(), request, clock.getNowNs(), clock.getEpochNs());
+                    orderTracker.trackRefusedRequest(orders.getCache(), request, clock.getNowNs());
                 }
+                BusinessRejectReason reason =
+                        queue.getHeadRequestNumber() != 0 && changesSubscription() && isVersion4Active()
+                                ? BusinessRejectReason.OUTCOME_UNKNOWN
+                                : BusinessRejectReason.CLUSTER_UNAVAILABLE;
                 sendResponse(
                         flow,
                         outbound,
                         rejects.getBuffer(),
-                        rejects.encodeUnavailableReject(request, clock.getEpochNs()));
+                        rejects.encodeUnavailableReject(request, reason, clock.getEpochNs()));
             } else {
                 int noticeLength = flow.isHeadAnswered() ? 0 : encodeNotice(orders, outbound);
                 // Even a committed cancel was ignored if a Logon elsewhere came before it.
@@ -134,7 +140,7 @@ final class LateResponder {
         request.wrapAndApplyHeader(queue.getBuffer(), queue.getHeadOffset(), headerDecoder);
         if (hasUnstoredAnswer()) {
             metrics.unavailableRejects.increment();
-            rejects.encodeUnavailableReject(request, clock.getEpochNs());
+            rejects.encodeUnavailableReject(request, BusinessRejectReason.CLUSTER_UNAVAILABLE, clock.getEpochNs());
             outbound.sendUnstoredMessage(rejects.getBuffer());
         }
         removeUnstoredHead(flow, orders);
@@ -144,7 +150,7 @@ final class LateResponder {
     private void removeUnstoredHead(OrderFlow flow, ReportedOrders orders) {
         request.wrapAndApplyHeader(flow.getQueue().getBuffer(), flow.getQueue().getHeadOffset(), headerDecoder);
         if (request.refusal() == Reason.STORAGE_REJECTED) {
-            orderTracker.trackRefusedReplace(orders.getCache(), request, clock.getNowNs());
+            orderTracker.trackRefusedRequest(orders.getCache(), request, clock.getNowNs());
         }
         flow.removeHead();
     }
@@ -216,14 +222,34 @@ final class LateResponder {
         long orderId = noticeLength == 0
                 ? 0
                 : noticeDecoder.wrapAndApplyHeader(notice, 0, headerDecoder).orderId();
-        copySender.holdRequest(heldBytes, encodeHeldRequest(orderId, outbound), clock.getNowNs());
+        copySender.holdRequest(
+                heldBytes, encodeHeldRequest(orderId, /* isClOrdIdInUse= */ false, outbound), clock.getNowNs());
     }
 
-    /** Makes the replace's ClOrdID lead to its order. It precedes the reject's record, so it is durable before the reject. */
-    private void holdRefusedReplace(ReportedOrders orders, OutboundSequence outbound, boolean isConnected) {
-        if (!orderTracker.trackRefusedReplace(orders.getCache(), request, clock.getNowNs())) {
+    private boolean changesSubscription() {
+        return MarketStatus.isMarketRequest(request.requestType())
+                && (request.side() == MarketStatus.SUBSCRIBE || request.side() == MarketStatus.UNSUBSCRIBE);
+    }
+
+    /** Tells whether the request is a new order whose ClOrdID may lead to the order of a refused replace. */
+    private boolean mayReuseRefusedClOrdId(ReportedOrders orders, OutboundSequence outbound) {
+        return request.requestType() == RequestType.NEW_ORDER
+                && isVersion4Active()
+                && (orderTracker.hasKnownClOrdId(orders.getCache(), request)
+                        || !orders.hasAllOpenOrders(outbound.getReportIndex()));
+    }
+
+    private boolean isVersion4Active() {
+        return client.getActiveVersion() >= ClusterVersion.V4;
+    }
+
+    /** Tells the matchers where the request's ClOrdID leads. It precedes the reject's record, so it is durable before the reject. */
+    private void holdRefusal(ReportedOrders orders, OutboundSequence outbound, boolean isConnected) {
+        boolean isInUse = !orderTracker.trackRefusedRequest(orders.getCache(), request, clock.getNowNs());
+        if (isInUse && !isVersion4Active()) {
             return;
         }
+        orders.onRefusalHeld(outbound.getNextSeqNum(), isInUse);
         if (client.getActiveVersion() < ClusterVersion.V3) {
             orders.addRefusedReplace(request.sbeRewind().clOrdId(), request.origClOrdId());
             return;
@@ -231,7 +257,7 @@ final class LateResponder {
         if (request.refusal() != Reason.STORAGE_REJECTED) {
             requestEditor.wrap(requestBytes, HEADER_LENGTH).refusal(Reason.BUSINESS_REJECTED);
         }
-        int length = encodeHeldRequest(orderTracker.findOrderId(orders.getCache(), request), outbound);
+        int length = encodeHeldRequest(orderTracker.findOrderId(orders.getCache(), request), isInUse, outbound);
         if (isConnected) {
             copySender.holdRequest(heldBytes, length, clock.getNowNs());
         } else {
@@ -240,11 +266,12 @@ final class LateResponder {
         }
     }
 
-    private int encodeHeldRequest(long orderId, OutboundSequence outbound) {
+    private int encodeHeldRequest(long orderId, boolean isClOrdIdInUse, OutboundSequence outbound) {
         return held.wrapAndApplyHeader(heldBytes, 0, headerEncoder)
                 .logonId(outbound.getLogonId())
                 .firstSeqNum(outbound.chainHeldRequest(request.inboundSeqNum()))
                 .orderId(orderId)
+                .isClOrdIdInUse(Messages.toFlag(isClOrdIdInUse))
                 .putRequest(requestBytes, 0, requestBytes.capacity())
                 .limit();
     }

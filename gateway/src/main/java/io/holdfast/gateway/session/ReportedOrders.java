@@ -10,8 +10,10 @@ import io.holdfast.gateway.order.OrderCache;
 import io.holdfast.gateway.order.OrderTracker;
 import io.holdfast.gateway.order.PendingAmendments;
 import io.holdfast.gateway.order.RefusedReplaces;
+import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.sbe.FetchOpenOrdersEncoder;
 import io.holdfast.protocol.sbe.FetchStatus;
+import io.holdfast.protocol.sbe.Flag;
 import io.holdfast.protocol.sbe.MessageHeaderDecoder;
 import io.holdfast.protocol.sbe.MessageHeaderEncoder;
 import io.holdfast.protocol.sbe.OpenOrdersDecoder;
@@ -25,6 +27,8 @@ import org.jspecify.annotations.Nullable;
 final class ReportedOrders implements Fetch {
     /** The Logon reply waits for the day's finished orders until the load has taken this long. */
     private static final long FINISHED_ORDERS_TIMEOUT_NS = 250_000_000L;
+
+    private static final long RELOAD_INTERVAL_NS = 250_000_000L;
 
     private final LoopClock clock;
     private final FetchScheduler fetches;
@@ -48,6 +52,14 @@ final class ReportedOrders implements Fetch {
     private boolean complete;
 
     private boolean hasOlderOrders;
+
+    /** The matchers may know a ClOrdID that neither the last load nor a report has shown. */
+    private boolean needsReload;
+
+    private boolean isReloading;
+
+    /** A replica has every refusal of this connection once the session's records have reached this number. */
+    private long minNextSeqNum;
 
     /** The newest report whose effect the loaded orders may show. */
     private long lastReportIndex;
@@ -92,9 +104,29 @@ final class ReportedOrders implements Fetch {
         }
     }
 
+    /** {@code seqNum} is that of the reject. Only the matchers know whether a close has freed a ClOrdID that is in use here. */
+    void onRefusalHeld(long seqNum, boolean isClOrdIdInUse) {
+        minNextSeqNum = seqNum + 1;
+        needsReload |= isClOrdIdInUse;
+    }
+
+    /** Adds the ClOrdIDs that the cache lacks. Requires a leader, and cluster version 4. */
+    void reloadIfNeeded() {
+        if (needsReload
+                && complete
+                && cursor == 0
+                && !isReloading
+                && clock.getNowNs() - loadStartNs >= RELOAD_INTERVAL_NS) {
+            needsReload = false;
+            isReloading = true;
+            loadStartNs = clock.getNowNs();
+            fetches.schedule(this);
+        }
+    }
+
     /** Tells whether the cache holds every order that is open after the report {@code sentReportIndex}. */
     boolean hasAllOpenOrders(long sentReportIndex) {
-        return complete && !cache.hasDroppedOrders() && sentReportIndex >= lastReportIndex;
+        return complete && !isReloading && !cache.hasDroppedOrders() && sentReportIndex >= lastReportIndex;
     }
 
     /** Tells whether the cache may lack a ClOrdID of an order that is open or has finished today. */
@@ -169,6 +201,7 @@ final class ReportedOrders implements Fetch {
                         .sessionId(session.getSessionId())
                         .cursor(cursor)
                         .sessionEpoch(session.getEpoch())
+                        .minNextSeqNum(minNextSeqNum)
                         .encodedLength();
     }
 
@@ -195,6 +228,9 @@ final class ReportedOrders implements Fetch {
             fetches.schedule(this);
         }
         hasOlderOrders = complete && cursor != 0 && !orderTracker.hasEvictedTodaysOrders(cache);
+        isReloading &= hasOlderOrders;
+
+        needsReload |= reply.lacksClOrdIds() == Flag.TRUE || reply.actingVersion() < ClusterVersion.V3;
         loadOlderOrders();
         session.onOpenOrdersLoaded();
         return true;

@@ -56,7 +56,7 @@ final class StateSender {
                 .firmWorkRate(fairRate.getFirmWorkRate())
                 .directoryVersion(engine.getSessions().getDirectoryVersion())
                 .sequenceLease(engine.getVenue().getSequenceLease())
-                .dayStartNs(engine.getVenue().getDayCloser().getLastCloseTimeNs())
+                .dayStartNs(engine.getVenue().getDayCloser().getDayStartNs())
                 .dayEndNs(engine.getVenue().getDayCloser().getNextCloseTimeNs())
                 .echoedTimeNs(gateway.echoedTimeNs)
                 .activeVersion(engine.getActiveVersion());

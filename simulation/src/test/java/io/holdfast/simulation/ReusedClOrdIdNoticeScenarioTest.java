@@ -1,0 +1,113 @@
+package io.holdfast.simulation;
+
+import static io.holdfast.simulation.Durations.SECOND_NS;
+
+import io.holdfast.protocol.ClusterVersion;
+import io.holdfast.protocol.sbe.DefineVenueEncoder;
+import io.holdfast.protocol.sbe.MessageHeaderEncoder;
+import org.agrona.ExpandableArrayBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A notice and its outcome follow the latest use of a ClOrdID. */
+class ReusedClOrdIdNoticeScenarioTest extends RestingOrderScenario {
+    @BeforeEach
+    void startVenue() {
+        startVenue(ClusterVersion.LATEST);
+    }
+
+    @Test
+    void leadsToNoOrderAfterARejectedOrderHasReusedARefusedClOrdId() {
+        startOutage();
+        refuseReplace("K", "X");
+        endOutage();
+        assertResponse("D", "11=K" + TERMS.replace("SYM0", "UNKNOWN"), "150=8");
+        startOutage();
+
+        assertCancelFindsNoOrder("K");
+    }
+
+    @Test
+    void leadsToNoOrderAfterARefusedOrderHasReusedARefusedClOrdId() {
+        startOutage();
+        refuseReplace("K", "X");
+        broker.sendMessage("D", "11=K" + TERMS);
+
+        assertCancelFindsNoOrder("K");
+    }
+
+    @Test
+    void revivesNoRefusalWhenACloseFreesItsReusedClOrdId() {
+        startOutage();
+        refuseReplace("K", "X");
+        endOutage();
+        assertResponse("D", "11=K" + TERMS.replace("59=1", "59=0"), "150=0");
+        closeDay();
+
+        assertResponse("F", "11=C|41=K" + BUY, "35=9|37=NONE");
+    }
+
+    @Test
+    void describesNoOrderOfThePreviousDay() {
+        closeDay();
+        startOutage();
+        broker.sendMessage("D", "11=SELL" + TERMS);
+
+        assertCancelFindsNoOrder("SELL");
+    }
+
+    @Test
+    void describesTheFirstOrderInTheNoticeOfAPossibleResend() {
+        startOutage();
+
+        broker.sendMessage("D", "97=Y|11=X" + TERMS);
+        simulator.runFor(2 * SECOND_NS);
+
+        assertLastMessage("11=X", "150=A|39=1|" + OPEN_STATE);
+    }
+
+    @Test
+    void leadsAReplaceThatIsRefusedAfterAMissedCloseToItsOrder() {
+        cutOffPrimary();
+        closeDay();
+        refuseReplace("SELL", "X");
+        endOutage();
+        assertResponse("H", "11=SELL" + BUY, "150=I|" + OPEN_STATE);
+        startOutage();
+
+        assertNotices(OPEN_STATE, "SELL");
+    }
+
+    @Test
+    void ignoresARefusedDuplicateThatIsCommittedAfterAClose() {
+        cutOffPrimary();
+        refuseReplace("SELL", "X");
+        closeDay();
+        endOutage();
+
+        assertResponse("F", "11=C|41=SELL" + BUY, "35=9|37=NONE");
+    }
+
+    @Test
+    void keepsTheDaysClOrdIdsWhenTheScheduleChanges() {
+        DefineVenueEncoder command = new DefineVenueEncoder()
+                .wrapAndApplyHeader(new ExpandableArrayBuffer(1024), 0, new MessageHeaderEncoder())
+                .sequenceLease(1)
+                .scheduleFingerprint(1);
+        SimulatedOperator.commitCommand(
+                simulator, cluster.findLeader().orElseThrow(), new UnsafeBuffer(command.buffer(), 0, command.limit()));
+        simulator.runFor(SECOND_NS);
+        startOutage();
+        refuseReplace("SELL", "X");
+
+        assertNotices("37=2|14=30|151=0", "SELL");
+    }
+
+    private void assertCancelFindsNoOrder(String origClOrdId) {
+        assertNotices("37=NONE|14=0|151=0", origClOrdId);
+        endOutage();
+        assertResponse("H", "11=X" + BUY, "150=I|" + OPEN_STATE);
+        assertLastMessage("11=CANCEL-" + origClOrdId, "35=9|37=NONE");
+    }
+}
