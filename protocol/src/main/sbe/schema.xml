@@ -595,6 +595,12 @@
     <field name="intervalNs" id="22" type="int64" sinceVersion="3" description="The time until the next GatewayStatus"/>
   </sbe:message>
 
+  <!-- A gateway repeats it to every matcher for as long as its link to another gateway stays closed. -->
+  <sbe:message name="LostGateway" id="240" sinceVersion="4">
+    <field name="gatewayIndex" id="1" type="int32"/>
+    <field name="silenceNs" id="2" type="int64" description="The time since the link closed"/>
+  </sbe:message>
+
   <!-- Streams the reports of a session from nextReportIndex on this link, from any replica. 0 ends the stream. -->
   <sbe:message name="Subscribe" id="61">
     <field name="sessionId" id="1" type="int32"/>

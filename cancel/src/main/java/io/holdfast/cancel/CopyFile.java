@@ -63,14 +63,9 @@ final class CopyFile {
         if (offset >= disk.getUsableBytes() / gatewayCount) {
             throw new UncheckedIOException(new IOException("the file has reached its share of the disk"));
         }
-        long endOffset = offset;
+        long endOffset;
         try (DiskFile file = disk.openFile(path)) {
-            for (byte[] batch : batches) {
-                chunk.clear().limit(ChunkFile.HEADER_LENGTH + batch.length).put(ChunkFile.HEADER_LENGTH, batch);
-                ChunkFile.writeChunk(file, chunk, endOffset);
-                endOffset += chunk.limit();
-            }
-            file.sync();
+            endOffset = ChunkFile.writeAndSyncChunks(file, chunk, offset, batches);
         }
         if (offset == 0) {
             disk.syncDirectory(DIRECTORY);

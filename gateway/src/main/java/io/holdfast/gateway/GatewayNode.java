@@ -12,6 +12,7 @@ import io.holdfast.gateway.broker.InputScheduler;
 import io.holdfast.gateway.buffer.ByteBudget;
 import io.holdfast.gateway.cancel.CopyLinks;
 import io.holdfast.gateway.cancel.CopySender;
+import io.holdfast.gateway.cancel.HeldReserve;
 import io.holdfast.gateway.cluster.ClusterClient;
 import io.holdfast.gateway.cluster.ClusterListener;
 import io.holdfast.gateway.cluster.ReplicaFetches;
@@ -73,21 +74,33 @@ public final class GatewayNode implements Agent {
     private final IncidentRecorder incidents;
     private final HistoryReplicator historyReplicator;
     private final MembershipView membership;
+    private final PeerLossReporter peerLinks;
     private @Nullable Runnable onShutdown;
     private long shutdownDeadlineNs;
 
     private boolean isWarmingUp;
 
     public GatewayNode(ClusterConfig config, int index, Environment environment) {
-        this(config, index, environment, DEFAULT_MAX_IN_FLIGHT_COUNT, Messages.MAX_BATCH_LENGTH);
+        this(
+                config,
+                index,
+                environment,
+                DEFAULT_MAX_IN_FLIGHT_COUNT,
+                Messages.MAX_BATCH_LENGTH,
+                HeldReserve.DEFAULT_CAPACITY);
     }
 
     /**
      * Creates a gateway with at most {@code maxInFlightCount} uncommitted requests, a power of two from 256. A batch of
-     * {@code maxBatchLength} bytes must fit in one log entry.
+     * {@code maxBatchLength} bytes must fit in one log entry. It preallocates {@code reserveBytes} for held requests.
      */
     public GatewayNode(
-            ClusterConfig config, int index, Environment environment, int maxInFlightCount, int maxBatchLength) {
+            ClusterConfig config,
+            int index,
+            Environment environment,
+            int maxInFlightCount,
+            int maxBatchLength,
+            int reserveBytes) {
         this.environment = environment;
         NodeId nodeId = NodeId.ofGateway(index);
         DataDirectory dataDirectory = config.getDataDirectory(environment.getDisk(), nodeId);
@@ -110,9 +123,12 @@ public final class GatewayNode implements Agent {
 
         CopySender copySender = new CopySender(
                 records,
+                new HeldReserve(environment, records, reserveBytes),
                 environment.getRandom().nextLong(),
                 environment.getClock().getNanoTime());
         copyLinks = new CopyLinks(environment, matcherCount, config.getGatewaySet(), client, records, copySender);
+        peerLinks = new PeerLossReporter(
+                copyLinks, environment.getClock(), config.matcherSettings().gatewayLostTimeout());
         membership = new MembershipView(
                 nodeId, config.getGatewaySet(), copyLinks::onMembershipChanged, environment::stopNode);
         sessions = new SessionFactory(
@@ -156,13 +172,13 @@ public final class GatewayNode implements Agent {
         transport.listen(
                 addresses.getAdminBindAddress(),
                 new AdminLinks(
-                        copyLinks,
+                        peerLinks,
                         new OperatorGuard(nodeId, environment.getClock(), history, credentials.keyring(), operators)));
         config.getGatewaySet().streamMembers().mapToObj(NodeId::ofGateway).forEach(peer -> {
             if (peer.index() < index) {
-                transport.dial(peer, config.getOperatorAddress(peer), copyLinks);
+                transport.dial(peer, config.getOperatorAddress(peer), peerLinks);
             } else if (peer.index() > index) {
-                transport.dialUntilAccepted(peer, config.getOperatorAddress(peer), copyLinks);
+                transport.dialUntilAccepted(peer, config.getOperatorAddress(peer), peerLinks);
             }
         });
         for (int matcherIndex = 0; matcherIndex < matcherCount; matcherIndex++) {
@@ -212,6 +228,7 @@ public final class GatewayNode implements Agent {
         sessions.getPreloader().doWork(nowNs);
         fetches.doWork(nowNs);
         copyLinks.doWork(nowNs);
+        peerLinks.sendDueReports(nowNs);
         records.doWork(nowNs);
         transport.flushLinks();
         if (scheduler.hasWaitingSessions() || fetches.hasWaitingFetches()) {
@@ -273,6 +290,7 @@ public final class GatewayNode implements Agent {
         public void onMatcherLinkOpened(Link link) {
             copyLinks.onLinkOpened(link);
             membership.onMatcherLinkOpened(link);
+            peerLinks.onMatcherLinkOpened(link);
         }
 
         @Override

@@ -2,6 +2,7 @@ package io.holdfast.platform;
 
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.List;
 import java.util.zip.CRC32C;
 
 /** A file of chunks, each of which starts with a CRC-32C of the rest and its whole length. All calls block. */
@@ -21,6 +22,18 @@ public final class ChunkFile {
     public static void writeChunk(DiskFile file, ByteBuffer chunk, long offset) {
         chunk.putInt(LENGTH_OFFSET, chunk.limit());
         file.write(putChecksum(chunk), offset);
+    }
+
+    /** Writes one chunk for each of {@code payloads} durably, and returns their end offset. {@code chunk} is scratch space. */
+    public static long writeAndSyncChunks(DiskFile file, ByteBuffer chunk, long offset, List<byte[]> payloads) {
+        long endOffset = offset;
+        for (byte[] payload : payloads) {
+            writeChunk(
+                    file, chunk.clear().limit(HEADER_LENGTH + payload.length).put(HEADER_LENGTH, payload), endOffset);
+            endOffset += chunk.limit();
+        }
+        file.sync();
+        return endOffset;
     }
 
     /** Reads the chunk at {@code offset} into {@code chunk}, up to its limit. Returns false if it is damaged. */

@@ -3,8 +3,11 @@ package io.holdfast.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.holdfast.config.GatewayConfig;
+import io.holdfast.testsupport.KnownIssue;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** When cancel-on-disconnect fires for a gateway that stops around an outage. */
 class GatewayLossScenarioTest {
@@ -33,6 +36,50 @@ class GatewayLossScenarioTest {
         assertThat(venue.requestOrdStatus()).isEqualTo("0");
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void firesSoonAfterAnOutageInWhichTheGatewayWasLost(boolean areMatchersPaused) {
+        loseGatewayInOutage(areMatchersPaused);
+
+        venue.runForMs(700);
+
+        assertThat(countRestingOrders()).isZero();
+    }
+
+    @Test
+    void firesBeforeTradingResumesAfterAnOutageInWhichTheGatewayWasLost() {
+        loseGatewayInOutage(/* areMatchersPaused= */ true);
+
+        KnownIssue.expectFailure(
+                "resting orders",
+                () -> assertThat(countRestingOrders()).as("resting orders").isZero());
+    }
+
+    @Test
+    void doesNotFireAfterEveryLinkWasDown() {
+        cluster.members.forEach(first ->
+                cluster.members.forEach(second -> venue.simulator.getNetwork().partition(first.node, second.node)));
+        venue.runForMs(10_000);
+
+        venue.endFaults();
+        venue.runForMs(4000);
+
+        assertThat(venue.requestOrdStatus()).isEqualTo("0");
+    }
+
+    @Test
+    void doesNotFireForAStallInALeaderChangeWhileTheGatewaysHaveNoLink() {
+        venue.simulator.getNetwork().partition(venue.primary, venue.backup);
+        venue.runForMs(10_000);
+        venue.primary.pause();
+        cluster.findLeader().orElseThrow().node.kill();
+        venue.runForMs(2000);
+
+        venue.endFaults();
+
+        assertThat(venue.requestOrdStatus()).isEqualTo("0");
+    }
+
     @Test
     void firesForAGatewayThatOnlyTheConfigurationRetires() {
         List<GatewayConfig> gateways = gateway.getConfig().gateways();
@@ -45,7 +92,24 @@ class GatewayLossScenarioTest {
 
         venue.runForMs(5000);
 
-        assertThat(cluster.findLeader().orElseThrow().getGauge("resting_orders"))
-                .isZero();
+        assertThat(countRestingOrders()).isZero();
+    }
+
+    /** Returns once the other gateway can trade again. */
+    private void loseGatewayInOutage(boolean areMatchersPaused) {
+        if (areMatchersPaused) {
+            venue.pauseMatchers();
+        } else {
+            cluster.matchers.forEach(matcher -> matcher.node.kill());
+        }
+        venue.runForMs(500);
+        venue.primary.kill();
+        gateway.isInService = false;
+        venue.runForMs(10_000);
+        venue.endFaults();
+    }
+
+    private long countRestingOrders() {
+        return cluster.findLeader().orElseThrow().getGauge("resting_orders");
     }
 }

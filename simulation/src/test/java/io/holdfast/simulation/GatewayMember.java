@@ -17,6 +17,8 @@ final class GatewayMember extends ClusterMember {
     /** With a leader and a working disk, a gateway must have its journal back after this time. */
     private static final long JOURNAL_RECOVERY_NS = 2 * SECOND_NS;
 
+    private static final int RESERVE_BYTES = 64 * 1024;
+
     private GatewayNode gateway;
     private boolean hasRunWithoutDisk;
     private long lastImpairedNs;
@@ -62,7 +64,8 @@ final class GatewayMember extends ClusterMember {
         int maxBatchLength = Math.min(
                 Messages.MAX_BATCH_LENGTH,
                 plan.matcherOptions().logSizes().maxEntryLength() - Messages.LENGTH_PREFIX_SIZE);
-        gateway = new GatewayNode(getConfig(), id.index(), environment, plan.maxInFlightCount(), maxBatchLength);
+        gateway = new GatewayNode(
+                getConfig(), id.index(), environment, plan.maxInFlightCount(), maxBatchLength, RESERVE_BYTES);
         addMetrics(gateway.getMetrics().registry);
         return gateway;
     }

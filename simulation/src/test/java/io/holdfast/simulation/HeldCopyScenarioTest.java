@@ -9,6 +9,7 @@ import io.holdfast.config.GatewaySettings;
 import io.holdfast.config.MatcherSettings;
 import io.holdfast.platform.simulation.SimulatedNode;
 import io.holdfast.platform.simulation.Simulator;
+import io.holdfast.testsupport.KnownIssue;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -146,6 +147,55 @@ class HeldCopyScenarioTest {
         startOtherNodes();
 
         waitUntilRestingOrderCount(1);
+    }
+
+    @Test
+    void keepsTheCancelsOfAnIsolatedGatewayWithAFullDisk() {
+        origin.getDisk().setFull(true);
+        holdCancel(0);
+        broker.sendMessage("F", "11=C1|41=O1|55=SYM0|54=1");
+        origin.getDisk().setExtraLatencyNs(50 * MILLISECOND_NS);
+        cluster.waitUntil("the notice", () -> broker.listMessages("150=6").size() == 2);
+        broker.disconnect();
+        origin.powerOff();
+
+        cluster.repairAll();
+
+        waitUntilRestingOrderCount(1);
+    }
+
+    @Test
+    void keepsTheCancelOfAnIsolatedGatewayThatLosesItsDisk() {
+        holdCancel(0);
+        broker.disconnect();
+        origin.powerOff();
+        origin.getDisk().wipe();
+
+        cluster.repairAll();
+        cluster.waitUntilLive();
+
+        KnownIssue.expectFailure("timeout until 2 orders rest", () -> waitUntilRestingOrderCount(2));
+    }
+
+    @Test
+    void keepsTheOrderOfCancelsWhoseGatewayStaysSilent() {
+        SimulatedNode holder = startNode(0);
+        holdCancel(0);
+        holdCancel(1);
+        origin.pause();
+        holder.kill();
+        holder.getDisk().corruptByte(COPY_FILE, 4);
+        startOtherNodes();
+        simulator.runFor(15 * SECOND_NS);
+
+        origin.resume();
+        simulator.runFor(2 * SECOND_NS);
+
+        List<String> outcomes = broker.listMessages("150=4");
+        assertThat(outcomes).hasSize(2);
+        KnownIssue.expectFailure(
+                "the first outcome",
+                () -> assertThat(outcomes.getFirst()).as("the first outcome").contains("|11=C0|"));
     }
 
     @Test

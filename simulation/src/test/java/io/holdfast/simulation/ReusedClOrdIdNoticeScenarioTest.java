@@ -1,10 +1,13 @@
 package io.holdfast.simulation;
 
 import static io.holdfast.simulation.Durations.SECOND_NS;
+import static org.assertj.core.api.Assertions.assertThat;
 
+import io.holdfast.platform.simulation.LinkConditions;
 import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.sbe.DefineVenueEncoder;
 import io.holdfast.protocol.sbe.MessageHeaderEncoder;
+import io.holdfast.testsupport.KnownIssue;
 import org.agrona.ExpandableArrayBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.BeforeEach;
@@ -102,6 +105,46 @@ class ReusedClOrdIdNoticeScenarioTest extends RestingOrderScenario {
         refuseReplace("SELL", "X");
 
         assertNotices("37=2|14=30|151=0", "SELL");
+    }
+
+    @Test
+    void describesTheOrderOfItsOutcomeAfterAMissedClose() {
+        cutOffPrimary();
+        closeDay();
+        refuseReplace("SELL", "X");
+        assertNotices("41=SELL", "SELL");
+        endOutage();
+        simulator.runFor(SECOND_NS);
+
+        assertLastMessage("11=CANCEL-SELL", "150=4|37=1");
+        KnownIssue.expectFailure(
+                "the notice",
+                () -> assertThat(broker.listMessages("150=6").getFirst())
+                        .as("the notice")
+                        .contains("|37=1|"));
+    }
+
+    @Test
+    void respondsToTheCancelOfAnOrderThatIsNotLoadedYet() {
+        addFinishedOrders(30_000);
+        cluster.matchers.forEach(matcher -> simulator
+                .getNetwork()
+                .setLinkConditions(
+                        matcher.node, primary, LinkConditions.IDEAL.withDelayNs(10 * Durations.MILLISECOND_NS)));
+        logOn(false, false);
+        cutOffPrimary();
+
+        broker.sendMessage("F", "11=C|41=SELL|55=SYM0|54=2");
+        simulator.runFor(2 * SECOND_NS);
+
+        KnownIssue.expectFailure(
+                "the responses",
+                () -> assertThat(broker.listMessages("11=C"))
+                        .as("the responses")
+                        .isNotEmpty());
+        endOutage();
+        simulator.runFor(SECOND_NS);
+        assertLastMessage("11=C", "35=9|37=2");
     }
 
     private void assertCancelFindsNoOrder(String origClOrdId) {

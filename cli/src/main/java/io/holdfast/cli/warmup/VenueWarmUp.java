@@ -59,7 +59,12 @@ final class VenueWarmUp {
         cluster.startNode(
                 NodeId.ofGateway(0),
                 environment -> gateway = new GatewayNode(
-                        cluster.config, 0, environment, MAX_IN_FLIGHT_COUNT, WarmUpCluster.MAX_BATCH_LENGTH));
+                        cluster.config,
+                        0,
+                        environment,
+                        MAX_IN_FLIGHT_COUNT,
+                        WarmUpCluster.MAX_BATCH_LENGTH,
+                        /* reserveBytes= */ 0));
         cluster.simulator
                 .addNode("brokers", environment -> brokers.createHeapGroup(0, environment))
                 .start();

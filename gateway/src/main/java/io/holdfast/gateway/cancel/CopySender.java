@@ -32,6 +32,7 @@ public final class CopySender {
     private static final int MAX_RETAINED_BYTES = 1024 * 1024;
 
     private final RecordStream records;
+    private final HeldReserve reserve;
     private final long incarnation;
     private final List<Holder> holders = new ArrayList<>();
     private final ArrayDeque<Batch> unconfirmedBatches = new ArrayDeque<>();
@@ -74,8 +75,9 @@ public final class CopySender {
     }
 
     /** {@code incarnation} must differ for each process, because stream positions repeat after a restart. */
-    public CopySender(RecordStream records, long incarnation, long nowNs) {
+    public CopySender(RecordStream records, HeldReserve reserve, long incarnation, long nowNs) {
         this.records = records;
+        this.reserve = reserve;
         this.incarnation = incarnation;
         sentNs = nowNs;
     }
@@ -108,6 +110,7 @@ public final class CopySender {
                 && (!unsent.isEmpty() || (hasLeader && announcedPosition < endPosition))) {
             sendCopies(nowNs);
         }
+        reserve.doWork(nowNs);
         while (!unconfirmedBatches.isEmpty() && confirmBatch(unconfirmedBatches.element(), nowNs)) {
             unconfirmedBatches.remove();
             updateReleaseLimit();
@@ -150,6 +153,9 @@ public final class CopySender {
         }
         if (!unsent.isEmpty()) {
             unconfirmedBatches.add(new Batch(unsentStartPosition, endPosition, nowNs));
+            byte[] requests = new byte[unsent.getSize()];
+            unsent.getBuffer().getBytes(unsent.getHeadOffset(), requests);
+            reserve.addBatch(requests, endPosition);
             unsent.consumeTo(unsent.getTail());
             if (isRetaining) {
                 retained.appendFrame(message, 0, copies.limit());
@@ -171,7 +177,7 @@ public final class CopySender {
                 holder.isLate = records.getCommittedPosition() < batch.endPosition();
             }
         }
-        return true;
+        return !reserve.isWriteAwaited(batch.endPosition()) || nowNs - batch.sentNs() >= STORE_TIMEOUT_NS;
     }
 
     private void updateReleaseLimit() {

@@ -105,6 +105,11 @@ public final class RecordStream {
         return Math.max(committedPosition, Math.min(Math.max(unreleased.getHead(), bypassedPosition), releaseLimit));
     }
 
+    /** Returns the position through which the entries are committed or journaled. */
+    public long getDurablePosition() {
+        return unreleased.getHead();
+    }
+
     public long getCommittedPosition() {
         return committedPosition;
     }

@@ -57,6 +57,20 @@ class JournalFaultsTest {
     }
 
     @Test
+    void commitsTheCancelsThatItHeldOnAFullDiskAfterAPowerLoss() {
+        BrokerConnection broker = fixture.logOn(0);
+        disk.setFull(true);
+        holdCancels(broker);
+
+        fixture.gatewayNode.powerOff();
+        fixture.gatewayNode.start();
+        fixture.runFor(1000);
+        restartGateway(() -> {});
+
+        assertThat(listCommittedCancels()).containsExactly("C1", "C2", "C3");
+    }
+
+    @Test
     void commitsAMarkAboveTheDisksBeforeItBypassesAFailingDisk() {
         BrokerConnection broker = fixture.logOn(0);
         disk.getFaults().failOperations(DiskFaults.PERSISTENT, JournalFile.PATH);

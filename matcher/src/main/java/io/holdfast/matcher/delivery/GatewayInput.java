@@ -10,6 +10,7 @@ import io.holdfast.protocol.sbe.FetchOpenOrdersDecoder;
 import io.holdfast.protocol.sbe.FetchResendDecoder;
 import io.holdfast.protocol.sbe.GatewayStatusDecoder;
 import io.holdfast.protocol.sbe.HeldCopiesDecoder;
+import io.holdfast.protocol.sbe.LostGatewayDecoder;
 import io.holdfast.protocol.sbe.MessageHeaderDecoder;
 import io.holdfast.protocol.sbe.QueryHeldProgressDecoder;
 import io.holdfast.protocol.sbe.QuerySessionDecoder;
@@ -24,6 +25,7 @@ public final class GatewayInput implements LinkHandler {
 
     private final MessageChecker checker = new MessageChecker()
             .allowMessage(GatewayStatusDecoder.class)
+            .allowMessage(LostGatewayDecoder.class)
             .allowMessage(SubscribeDecoder.class)
             .allowMessage(HeldCopiesDecoder.class)
             .allowMessage(CommitHeldCopiesDecoder.class)
@@ -59,6 +61,10 @@ public final class GatewayInput implements LinkHandler {
         int templateId = checker.checkMessage(buffer, offset, length);
         switch (templateId) {
             case GatewayStatusDecoder.TEMPLATE_ID -> onGatewayStatus(gateway, buffer, offset);
+            case LostGatewayDecoder.TEMPLATE_ID -> {
+                LostGatewayDecoder lost = new LostGatewayDecoder().wrapAndApplyHeader(buffer, offset, header);
+                liveness.recordLossReport(lost.gatewayIndex(), lost.silenceNs());
+            }
             case SubscribeDecoder.TEMPLATE_ID -> onSubscribe(gateway, buffer, offset);
             case QuerySessionDecoder.TEMPLATE_ID -> {
                 querySession.wrapAndApplyHeader(buffer, offset, header);

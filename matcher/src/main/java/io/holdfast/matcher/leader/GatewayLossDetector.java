@@ -39,7 +39,7 @@ final class GatewayLossDetector implements LeaderTask {
     @Override
     public void pollTask(long nowNs) {
         for (int clientId = 0; clientId < liveness.getGatewayCount(); clientId++) {
-            if (liveness.getSilenceNs(clientId) < timeoutNs) {
+            if (Math.max(liveness.getSilenceNs(clientId), liveness.getReportedSilenceNs(clientId)) < timeoutNs) {
                 reportedIds.clear(clientId);
             } else if (!reportedIds.get(clientId)) {
                 reportedIds.set(clientId, reportLoss(clientId));

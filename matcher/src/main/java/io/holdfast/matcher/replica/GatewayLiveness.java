@@ -5,6 +5,7 @@ import io.holdfast.protocol.sbe.Flag;
 import io.holdfast.protocol.sbe.GatewayStatusDecoder;
 import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
+import org.agrona.collections.Int2ObjectHashMap;
 
 /** Tracks when each gateway was last heard, on a clock that stands still while this node is paused. */
 public final class GatewayLiveness {
@@ -16,6 +17,7 @@ public final class GatewayLiveness {
 
     private static final long MAX_ROUND_TRIP_NS = TimeUnit.MINUTES.toNanos(1);
 
+    private final Int2ObjectHashMap<LossReports> lossReports = new Int2ObjectHashMap<>();
     private long[] lastHeardNs;
     private long[] reachableUntilNs;
     private long[] roundTripsNs;
@@ -53,6 +55,19 @@ public final class GatewayLiveness {
     public void recordMessage(int clientId) {
         trackGateway(clientId);
         lastHeardNs[clientId] = runningTimeNs;
+        getLossReports(clientId).recordMessage(runningTimeNs);
+    }
+
+    /** Takes note that another gateway has had no link to {@code clientId} for {@code silenceNs}. */
+    public void recordLossReport(int clientId, long silenceNs) {
+        if (clientId >= 0 && clientId < getGatewayCount()) {
+            getLossReports(clientId).recordReport(silenceNs, runningTimeNs);
+        }
+    }
+
+    /** Unlike {@link #getSilenceNs}, this covers the time before {@link #resetSilence} and before this process. */
+    public long getReportedSilenceNs(int clientId) {
+        return getLossReports(clientId).getConfirmedSilenceNs(runningTimeNs);
     }
 
     public void setReachable(int clientId, boolean isReachable) {
@@ -99,6 +114,10 @@ public final class GatewayLiveness {
     /** Counts every gateway's silence from now. */
     public void resetSilence() {
         Arrays.fill(lastHeardNs, runningTimeNs);
+    }
+
+    private LossReports getLossReports(int clientId) {
+        return lossReports.computeIfAbsent(clientId, (int _) -> new LossReports());
     }
 
     private void trackGateway(int clientId) {
