@@ -4,7 +4,8 @@
 usage: record_release.py LAUNCHER clean|crash OUTPUT.zip
 
 LAUNCHER is bin/holdfast of the release. Three matchers and two gateways run the same scenario before and after a
-snapshot, and then commit held cancels that a Logon has overtaken. "clean" stops them with SIGTERM. "crash" pauses the
+snapshot, also with names and fields at their limits, and then commit held cancels that a Logon has overtaken.
+"clean" stops them with SIGTERM. "crash" pauses the
 matchers, sends requests that end up only in the journal of gateway 0 and the copies of gateway 1, and sends SIGKILL to
 every node.
 
@@ -13,6 +14,9 @@ a restart on a copy of them:
   expected/SESSION.next    the broker's next MsgSeqNum
   expected/SESSION.resend  the application messages of a full resend, as they were first received
   expected/SESSION.status  the answer to a status request for each order that was ever accepted
+A release that has backups adds, in the clean archive:
+  backup/                  its backup of the final state, with the archive of the closed days
+  expected/KIND.jsonl      its export of the trades and of the orders from that archive
 """
 import csv
 import datetime
@@ -27,9 +31,10 @@ import subprocess
 import sys
 import tempfile
 import time
+import uuid
 import zipfile
 
-BASE_PORT = 6400
+BASE_PORT = int(os.environ.get("BASE_PORT", 6400))
 SESSION_POLICIES = {
     "F001S02": {"self_trade_prevention": "cancel_resting"},
     "F001S03": {"drop_copy": "true"},
@@ -44,6 +49,7 @@ SESSION_POLICIES = {
 }
 # These log on only once, so their reports stay undelivered and outlive every close of the day.
 ABSENT_SESSIONS = ("F001S04", "F002S04")
+LIMIT_SYMBOLS = ["US0378331005.XNAS.COMMON.STOCK.A"[:length] for length in (1, 8, 9, 12, 16, 17, 24, 25, 31, 32)]
 RESEND_FIELDS = "43=Y|122=20200101-00:00:00"
 SESSION_MESSAGE_TYPES = set("012345A")
 TRANSMISSION_TAGS = {"9", "10", "43", "52", "97", "122"}
@@ -158,7 +164,14 @@ class Venue:
         raise TimeoutError(f"{gateway_name} is not ready: {nodes}")
 
     def __enter__(self):
-        self.run_launcher("local", "up", "--dir", self.directory)
+        if not (self.directory / "matcher-0").exists():
+            self.run_launcher("local", "up", "--dir", self.directory)
+            return self
+        # The `local up` of 0fc5799f fails on a duplicate instrument.
+        for node in ("matcher-0", "matcher-1", "matcher-2", "gateway-0", "gateway-1"):
+            self.run_launcher("local", "start", "--dir", self.directory, node)
+        for gateway in ("gateway-0", "gateway-1"):
+            self.wait_until_ready(gateway)
         return self
 
     def __exit__(self, *_):
@@ -268,6 +281,39 @@ def run_scenario(venue, brokers, first_day):
         run_trading_day(venue, brokers, day)
 
 
+def enter_orders_at_limits(brokers, symbol):
+    """Rests a partly filled order, unless the release refuses the symbol."""
+    parties = "453=7" + "".join(f"|448={str(index) * 20}|447=D|452={index + 1}" for index in range(7))
+    for name, terms in (("F001S01", "54=1|38=10|59=1"), ("F002S01", "54=2|38=3|59=3")):
+        brokers[name].send_request("D", f"MAX-{uuid.uuid4()}", f"55={symbol}|{terms}|40=2|44=10|1={'A' * 32}|{parties}")
+
+
+def add_limit_symbols(venue, brokers):
+    """With the 17th instrument, 0fc5799f loses the earlier symbols of more than 8 characters."""
+    for symbol in LIMIT_SYMBOLS:
+        venue.run_command("instruments", "add", symbol, "--tick-size=0.01", "--lot-size=1")
+        enter_orders_at_limits(brokers, symbol)
+
+
+def reuse_limit_symbols(venue, brokers):
+    """0fc5799f refuses the lost symbols, and creates a second instrument for the halted one."""
+    for action in ("halt", "resume"):
+        venue.run_command("instruments", action, LIMIT_SYMBOLS[3])
+    for symbol in LIMIT_SYMBOLS:
+        enter_orders_at_limits(brokers, symbol)
+    for name in brokers.keys() - ABSENT_SESSIONS:
+        brokers[name].get_status("FLUSH")
+
+
+def record_backup(venue):
+    venue.run_command("backup", "--to", venue.directory / "backup")
+    date = datetime.datetime.now(datetime.timezone.utc).date()
+    for kind in ("trades", "orders"):
+        rows = venue.run_command("export", kind, "--date", date, "--format", "jsonl", "--archive", venue.directory / "backup/archive")
+        (venue.directory / f"expected/{kind}.jsonl").write_bytes(rows)
+    (venue.directory / "expected/export.date").write_text(str(date))
+
+
 def overtake_held_cancels(venue, buyer):
     """Each cluster version answers these cancels differently, so a replay must use the rules of its own."""
     buy = "55=SYM0006|54=1"
@@ -335,6 +381,7 @@ def record_answers(broker, stop_time, output_directory):
 def record_release(launcher, stop_mode, archive_path, work_directory):
     venue = Venue(launcher, work_directory / "venue")
     venue.create_files()
+    (venue.directory / "expected").mkdir()
     brokers = {row["sender_comp_id"]: Broker(row) for row in venue.read_rows("brokers.csv")}
     with venue:
         for broker in brokers.values():
@@ -342,24 +389,27 @@ def record_release(launcher, stop_mode, archive_path, work_directory):
         for name in ABSENT_SESSIONS:
             brokers[name].log_out()
         run_scenario(venue, brokers, 0)
+        add_limit_symbols(venue, brokers)
         venue.run_command("snapshot")
         while not all("Snapshot at entry" in log.read_text() for log in venue.directory.glob("matcher-*.log")):
             time.sleep(0.1)
         run_scenario(venue, brokers, 3)
+        reuse_limit_symbols(venue, brokers)
         overtake_held_cancels(venue, brokers["F001S01"])
         # Lets the leader log the checksum of all reports, which a replay verifies.
         time.sleep(3)
         if stop_mode == "crash":
             crash_during_outage(venue, brokers["F001S01"])
+        elif b"verify-backup" in venue.run_launcher("--help"):
+            record_backup(venue)
     stop_time = format_time()
     shutil.copytree(venue.directory, work_directory / "copy")
-    (venue.directory / "expected").mkdir()
     with Venue(launcher, work_directory / "copy"):
         for broker in brokers.values():
             record_answers(broker, stop_time, venue.directory / "expected")
     with zipfile.ZipFile(archive_path, "w", zipfile.ZIP_DEFLATED, compresslevel=9) as archive:
         for path in sorted(venue.directory.rglob("*")):
-            if path.is_file() and not path.name.endswith("lock") and not path.match("venue/*-?.*"):
+            if path.is_file() and not path.name.endswith("lock") and not any(path.match(f"venue/*.{suffix}") for suffix in ("log", "pid")):
                 archive.write(path, path.relative_to(venue.directory))
 
 

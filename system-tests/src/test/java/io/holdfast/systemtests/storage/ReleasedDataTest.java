@@ -1,14 +1,17 @@
 package io.holdfast.systemtests.storage;
 
 import static io.holdfast.systemtests.fixture.Orders.formatSell;
+import static io.holdfast.systemtests.fixture.Orders.formatStatus;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.holdfast.cli.Polling;
+import io.holdfast.cli.local.Launcher;
 import io.holdfast.cli.local.LocalCluster;
 import io.holdfast.cli.local.PortReservation;
 import io.holdfast.config.file.BrokersFile;
 import io.holdfast.platform.NodeId;
 import io.holdfast.protocol.ClusterVersion;
+import io.holdfast.protocol.sbe.NodeState;
 import io.holdfast.systemtests.fixture.CommandRun;
 import io.holdfast.systemtests.fixture.FixClient;
 import io.holdfast.systemtests.fixture.ReceivedMessage;
@@ -38,7 +41,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Opens data directories that earlier releases wrote. releases/record_release.py describes and makes the archives. */
 @Execution(ExecutionMode.SAME_THREAD)
 class ReleasedDataTest {
-    private static final int RECORDED_BASE_PORT = 6400;
+    private static final Pattern PORT_PATTERN = Pattern.compile("(?<=port = )\\d+");
     private static final List<Integer> ORDER_STATE_TAGS = List.of(37, 39, 38, 44, 14, 151, 6);
 
     @AutoClose
@@ -59,7 +62,16 @@ class ReleasedDataTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"e4be452-clean.zip", "e4be452-crash.zip", "fbf729a-clean.zip", "fbf729a-crash.zip"})
+    @ValueSource(
+            strings = {
+                "e4be452-clean.zip",
+                "e4be452-crash.zip",
+                "fbf729a-clean.zip",
+                "fbf729a-crash.zip",
+                "fbf729a-limits.zip",
+                "0fc5799f-clean.zip",
+                "0fc5799f-crash.zip"
+            })
     void resendsSameBodiesKeepsOrdersAndContinuesTrading(String archiveName) throws IOException {
         extractArchive(archiveName);
         nodes = new LocalCluster(directory);
@@ -81,6 +93,13 @@ class ReleasedDataTest {
         ReceivedMessage fill = brokers.get("F001S01").expectMessage("150=F|11=GTC-LOWER0|31=8|32=1");
         assertThat(execIds).hasSizeGreaterThan(300).doesNotContain(accepted.getValue(17), fill.getValue(17));
         TestCluster.waitUntil("every node serves", () -> nodes.getStatus().isEveryNodeServing());
+        TestCluster.waitUntil(
+                "the latest cluster version",
+                () -> nodes.getStatus()
+                        .findLeader()
+                        .filter(leader -> leader.activeVersion() == ClusterVersion.LATEST)
+                        .isPresent());
+        checkEachSymbolHasOneBook(brokers.get("F001S01"), brokers.get("F002S01"));
         checkExport();
         for (NodeId node : nodes.getConfig().listNodes()) {
             assertThat(nodes.getLogFile(node)).content().doesNotContain("ERROR", "Downloading the snapshot");
@@ -106,6 +125,83 @@ class ReleasedDataTest {
                 .findFirst()
                 .orElseThrow()
                 .assertFields("150=4|41=GTC-LOWER5");
+    }
+
+    @Test
+    void restoresBackupAndExportsArchiveOfFormatVersion1() throws IOException {
+        extractArchive("0fc5799f-clean.zip");
+        nodes = new LocalCluster(directory);
+        String backup = directory.resolve("backup").toString();
+        CommandRun.runProcess(Launcher.createProcess(List.of("verify-backup", backup)))
+                .assertExitCode(0);
+
+        nodes.getConfig().listNodes().forEach(nodes::wipeNode);
+        CommandRun.runCommand(
+                        nodes,
+                        "restore",
+                        "--from",
+                        backup,
+                        "--node=matcher-0",
+                        "--data-dir=" + nodes.getDataDirectory(NodeId.ofMatcher(0)))
+                .assertExitCode(0);
+        nodes.startAll();
+        TestCluster.waitUntil(
+                "every matcher is recovering",
+                () -> nodes.getClient().queryMatchers().nodes().stream()
+                        .allMatch(node -> node.state() == NodeState.RECOVERING));
+        CommandRun.runCommand(nodes, "force-recovery", "--accept-data-loss").assertExitCode(0);
+        nodes.waitUntilReady(TestCluster.TIMEOUT);
+
+        FixClient broker = new FixClient(TestSession.ofBroker(
+                BrokersFile.readBrokers(directory.resolve("brokers.csv")).getFirst()));
+        brokers.put("F001S01", broker);
+        broker.logOnWithReset(nodes.getConfig().gateways().getFirst().getFixAddress());
+        skipReports(broker);
+        checkOrderStates(broker);
+        checkRecordedExports();
+        checkRecordedExports("--archive", backup + "/archive");
+    }
+
+    private void checkRecordedExports(String... options) throws IOException {
+        String date = Files.readString(directory.resolve("expected/export.date"));
+        for (String kind : List.of("trades", "orders")) {
+            String[] arguments = Stream.concat(
+                            Stream.of("export", kind, "--date", date, "--format", "jsonl"), Stream.of(options))
+                    .toArray(String[]::new);
+            CommandRun recorded = new CommandRun(0, Files.readString(directory.resolve("expected/" + kind + ".jsonl")));
+            assertThat(CommandRun.runCommand(nodes, arguments).parseJsonLines())
+                    .isNotEmpty()
+                    .containsExactlyElementsOf(recorded.parseJsonLines());
+        }
+    }
+
+    /** The orders at the limits include those of instruments that 0fc5799f has lost or duplicated. */
+    private void checkEachSymbolHasOneBook(FixClient buyer, FixClient seller) throws IOException {
+        CommandRun.runCommand(nodes, "apply-config", "--dry-run").assertExitCode(0);
+        Set<String> orderIds = new HashSet<>();
+        for (String line : readExpectedLines(buyer, "status")) {
+            ReceivedMessage order = ReceivedMessage.parseMessage(line);
+            if (order.getValue(11).startsWith("MAX-") && orderIds.add(order.getValue(37))) {
+                skipReports(seller);
+                seller.expectResponse(
+                        formatSell(
+                                "SELL-" + order.getValue(37),
+                                order.getValue(55),
+                                Long.parseLong(order.getValue(151)),
+                                "10"),
+                        "150=0");
+                skipReports(buyer);
+                buyer.expectResponse(formatStatus(order.getValue(11), order.getValue(55)), "150=I|39=2");
+            }
+        }
+    }
+
+    private static void skipReports(FixClient broker) {
+        broker.sendMessage(formatStatus("FLUSH", "SYM0000") + "|790=SKIP");
+        Stream.generate(() -> broker.receiveMessage().orElseThrow())
+                .filter(message -> message.hasFields("790=SKIP"))
+                .findFirst()
+                .orElseThrow();
     }
 
     private void checkResend(FixClient broker) throws IOException {
@@ -134,12 +230,7 @@ class ReleasedDataTest {
         String firstRetainedExecId = ReceivedMessage.parseMessage(
                         readExpectedLines(brokers.get("F001S01"), "resend").getFirst())
                 .getValue(17);
-        TestCluster.waitUntil(
-                "the latest cluster version",
-                () -> nodes.getStatus()
-                        .findLeader()
-                        .filter(leader -> leader.activeVersion() == ClusterVersion.LATEST)
-                        .isPresent());
+
         CommandRun.runCommand(nodes, "close-day").assertExitCode(0);
         List<String> exportedExecIds = CommandRun.runCommand(nodes, "archive", "list", "--json")
                 .parseJsonLines()
@@ -191,12 +282,19 @@ class ReleasedDataTest {
                 Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("rw-------"));
             }
         }
-        int portShift = PORTS.getBasePort() - RECORDED_BASE_PORT;
         Path configPath = directory.resolve("cluster.toml");
+        String config = Files.readString(configPath);
+        int recordedBasePort = PORT_PATTERN
+                .matcher(config)
+                .results()
+                .mapToInt(port -> Integer.parseInt(port.group()))
+                .min()
+                .orElseThrow();
+        int portShift = PORTS.getBasePort() - recordedBasePort;
         Files.writeString(
                 configPath,
-                Pattern.compile("(?<=port = )\\d+")
-                        .matcher(Files.readString(configPath))
+                PORT_PATTERN
+                        .matcher(config)
                         .replaceAll(port -> Integer.toString(Integer.parseInt(port.group()) + portShift)));
     }
 }
