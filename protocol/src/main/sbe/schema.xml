@@ -117,6 +117,7 @@
       <validValue name="FIRM_BLOCKED" sinceVersion="3">43</validValue>
       <validValue name="FIRM_NOTIONAL_LIMIT" sinceVersion="3">44</validValue>
       <validValue name="SIDE_NOT_BUY_OR_SELL" sinceVersion="3" description="UNSUPPORTED_SIDE, with a text that includes short sales">46</validValue>
+      <validValue name="REGULATORY_FIELDS_LIMIT" sinceVersion="4">47</validValue>
     </enum>
     <!-- Why a gateway refused a message by itself. -->
     <enum name="BusinessRejectReason" encodingType="uint8">

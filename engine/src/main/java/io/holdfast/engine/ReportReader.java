@@ -26,7 +26,7 @@ final class ReportReader {
     /** The items of one response, which with its other fields stays within 64 KiB. */
     static final int MAX_PAGE_LENGTH = 63 * 1024;
 
-    private static final int MAX_SCANS_PER_PAGE = 8;
+    private static final int MAX_SCANS_PER_PAGE = 24;
     private static final int MAX_ITEM_LENGTH = Messages.LENGTH_PREFIX_SIZE + Messages.MAX_REQUEST_LENGTH;
 
     private static final long DAMAGED_READ_DELAY_NS = 10_000_000;

@@ -3,7 +3,8 @@ package io.holdfast.protocol;
 /**
  * The stored format of an {@code attributes} field. Each entry is a FIX tag as a little-endian uint16, a uint8 length, and
  * the value as FIX text. The routing fields come first. From cluster version 3, a separator and the regulatory fields may
- * follow. The value of a repeating group is the entries of its members.
+ * follow. The value of a repeating group is the entries of its members. From cluster version 4, a group that exceeds one
+ * value continues in further entries with its tag.
  */
 public final class AttributeFormat {
     public static final int LENGTH_OFFSET = Short.BYTES;
@@ -16,8 +17,19 @@ public final class AttributeFormat {
     /** The tag of an empty last entry, which records that regulatory fields were omitted. It is that of CheckSum. */
     public static final int TRUNCATION_TAG = 10;
 
-    /** Regulatory fields end by this offset, which leaves room for the entry with {@link #TRUNCATION_TAG}. */
-    public static final int REGULATORY_LIMIT = Messages.MAX_ATTRIBUTES_LENGTH - ENTRY_HEADER_LENGTH;
+    public static final int MAX_VALUE_LENGTH = 0xFF;
+    public static final int MAX_ROUTING_LENGTH = 240;
+
+    /** Of the separator and the regulatory fields of an accepted request or an order, from cluster version 4. */
+    public static final int MAX_REGULATORY_LENGTH = 1024;
+
+    /** Of all entries, before cluster version 4. */
+    public static final int VERSION_3_MAX_LENGTH = 240;
+
+    /** Returns how long all entries together may be. */
+    public static int getMaxLength(int clusterVersion) {
+        return clusterVersion >= ClusterVersion.V4 ? Messages.MAX_ATTRIBUTES_LENGTH : VERSION_3_MAX_LENGTH;
+    }
 
     private AttributeFormat() {}
 }

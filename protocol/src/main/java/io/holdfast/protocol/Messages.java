@@ -28,11 +28,11 @@ public final class Messages {
     public static final int MAX_CL_ORD_ID_LENGTH = 40;
     public static final int MAX_SYMBOL_LENGTH = 32;
     public static final int MAX_ACCOUNT_LENGTH = 32;
-    public static final int MAX_ATTRIBUTES_LENGTH = 240;
+    public static final int MAX_ATTRIBUTES_LENGTH = 1280;
     public static final int MAX_APPLIED_SEQ_NUMS_LENGTH = 32 * 1024;
 
     /** Upper bound on an encoded request or stored message. */
-    public static final int MAX_REQUEST_LENGTH = 504;
+    public static final int MAX_REQUEST_LENGTH = 1568;
 
     /** Upper bound on a row of a change set. A DefineCalendar is the longest. */
     public static final int MAX_ROW_LENGTH = 3900;

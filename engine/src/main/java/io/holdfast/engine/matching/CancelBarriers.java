@@ -6,9 +6,12 @@ import io.holdfast.engine.matching.table.HashIndex;
 import io.holdfast.engine.matching.table.RecordPool;
 import io.holdfast.engine.matching.table.RecordTable;
 import io.holdfast.engine.memory.StateMemory;
+import io.holdfast.engine.version.ActiveVersion;
+import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.sbe.Reason;
 import java.util.function.IntPredicate;
 import org.agrona.collections.Hashing;
+import org.agrona.collections.Int2ObjectHashMap;
 
 /**
  * Makes a bulk cancel take effect in constant time. A barrier is a fresh OrderID: every open order in its scope with a
@@ -28,6 +31,12 @@ final class CancelBarriers {
     private static final int DISCONNECT_BARRIER = 16;
     private static final int OPERATOR_BARRIER = 24;
 
+    /** Stands for the offset of the end-of-day barrier, which {@link Counters} holds. */
+    private static final int END_OF_DAY_BARRIER = 32;
+
+    private final SupersededBarriers superseded;
+    private final ActiveVersion version;
+    private final Int2ObjectHashMap<CancelledOrderFinder> findersBySession = new Int2ObjectHashMap<>();
     private final RecordTable sessionRecords;
     private final RecordTable sessionBarriers;
     private final RecordPool instrumentRecords;
@@ -47,6 +56,8 @@ final class CancelBarriers {
         this.sessionBarriers = new RecordTable(memory, "matching.barriers", SESSION_RECORD_SIZE);
         this.instrumentRecords = new RecordPool(memory, "matching.symbolBarriers", INSTRUMENT_RECORD_SIZE);
         this.instrumentIndex = new HashIndex(memory, "matching.symbolBarriers");
+        this.superseded = new SupersededBarriers(memory);
+        this.version = new ActiveVersion(memory);
         this.orders = orders;
         this.counters = counters;
     }
@@ -58,13 +69,19 @@ final class CancelBarriers {
     void addMassCancelBarrier(int sessionId, int instrument, byte side, long barrier) {
         RecordTable table = instrument == 0 ? sessionBarriers : instrumentRecords;
         int record = instrument == 0 ? sessionId : findOrCreateInstrumentRecord(sessionId, instrument);
-        if (FixCodes.selectsSide(side, true)) {
-            table.putLong(record, BUY_BARRIER, Math.max(barrier, table.getLong(record, BUY_BARRIER)));
+        long latestOtherBarrier = Math.max(
+                counters.getEndOfDayBarrier(),
+                Math.max(
+                        sessionBarriers.getLong(sessionId, DISCONNECT_BARRIER),
+                        sessionBarriers.getLong(sessionId, OPERATOR_BARRIER)));
+        for (int offset = BUY_BARRIER; offset <= SELL_BARRIER; offset += Long.BYTES) {
+            if (FixCodes.selectsSide(side, offset == BUY_BARRIER)) {
+                keepIfDecisive(
+                        sessionId, toScope(instrument, offset), table.getLong(record, offset), latestOtherBarrier);
+                table.putLong(record, offset, Math.max(barrier, table.getLong(record, offset)));
+            }
         }
-        if (FixCodes.selectsSide(side, false)) {
-            table.putLong(record, SELL_BARRIER, Math.max(barrier, table.getLong(record, SELL_BARRIER)));
-        }
-        markUnswept(sessionId, counters.getLastOrderId());
+        markUnswept(sessionId, counters.getLastOrderId(), instrument, side);
     }
 
     void addDisconnectBarrier(int sessionId) {
@@ -75,8 +92,10 @@ final class CancelBarriers {
         addSessionBarrier(sessionId, OPERATOR_BARRIER);
     }
 
-    void addEndOfDayBarrier(int sessionId) {
-        markUnswept(sessionId, counters.getEndOfDayBarrier());
+    void addEndOfDayBarrier(int sessionId, long previousBarrier) {
+        keepIfDecisive(sessionId, END_OF_DAY_BARRIER, previousBarrier, getUnsweptBarrier(sessionId));
+        markUnswept(sessionId, counters.getEndOfDayBarrier(), 0, FixCodes.BOTH_SIDES);
+        findersBySession.remove(sessionId);
     }
 
     /** Returns the session's latest barrier, or 0 if no logically cancelled order of the session can be open. */
@@ -86,6 +105,7 @@ final class CancelBarriers {
 
     /** Records that no open order is covered by a barrier up to {@code barrier}. */
     void markSwept(int sessionId, long barrier) {
+        superseded.removeBarriersUpTo(sessionId, barrier);
         if (getUnsweptBarrier(sessionId) == barrier) {
             sessionRecords.putLong(sessionId, UNSWEPT_BARRIER, 0);
         }
@@ -94,6 +114,13 @@ final class CancelBarriers {
     /** Returns how many barriers this instance has added. The count is not replicated. */
     long getAddedCount() {
         return addedCount;
+    }
+
+    /** Returns a logically cancelled order of the session, or 0. The first call of a day indexes the session's orders. */
+    int findCancelledOrder(int sessionId, SessionOrders sessionOrders) {
+        return findersBySession
+                .computeIfAbsent(sessionId, _ -> new CancelledOrderFinder(sessionId, orders, sessionOrders, this))
+                .findCancelledOrder();
     }
 
     boolean isCancelled(int sessionId, int order) {
@@ -127,33 +154,71 @@ final class CancelBarriers {
         earliestBarrier = Long.MAX_VALUE;
         earliestReason = Reason.NONE;
         int sideBarrier = orders.isBuy(order) ? BUY_BARRIER : SELL_BARRIER;
-        testBarrier(orderId, sessionBarriers.getLong(sessionId, sideBarrier), Reason.MASS_CANCEL);
-        testBarrier(orderId, sessionBarriers.getLong(sessionId, OPERATOR_BARRIER), Reason.OPERATOR);
+        testBarrier(
+                sessionId, sideBarrier, orderId, sessionBarriers.getLong(sessionId, sideBarrier), Reason.MASS_CANCEL);
+        testBarrier(
+                sessionId,
+                OPERATOR_BARRIER,
+                orderId,
+                sessionBarriers.getLong(sessionId, OPERATOR_BARRIER),
+                Reason.OPERATOR);
         int instrumentRecord = findInstrumentRecord(sessionId, orders.getInstrumentIndex(order));
         if (instrumentRecord != 0) {
-            testBarrier(orderId, instrumentRecords.getLong(instrumentRecord, sideBarrier), Reason.MASS_CANCEL);
+            testBarrier(
+                    sessionId,
+                    toScope(orders.getInstrumentIndex(order), sideBarrier),
+                    orderId,
+                    instrumentRecords.getLong(instrumentRecord, sideBarrier),
+                    Reason.MASS_CANCEL);
         }
         if (!isGoodTillCancel) {
-            testBarrier(orderId, sessionBarriers.getLong(sessionId, DISCONNECT_BARRIER), Reason.DISCONNECT);
-            testBarrier(orderId, counters.getEndOfDayBarrier(), Reason.END_OF_DAY);
+            testBarrier(
+                    sessionId,
+                    DISCONNECT_BARRIER,
+                    orderId,
+                    sessionBarriers.getLong(sessionId, DISCONNECT_BARRIER),
+                    Reason.DISCONNECT);
+            testBarrier(sessionId, END_OF_DAY_BARRIER, orderId, counters.getEndOfDayBarrier(), Reason.END_OF_DAY);
         }
     }
 
-    private void testBarrier(long orderId, long barrier, Reason reason) {
+    private void testBarrier(int sessionId, int scope, long orderId, long barrier, Reason reason) {
         latestBarrier = Math.max(latestBarrier, barrier);
-        if (orderId < barrier && barrier < earliestBarrier) {
-            earliestBarrier = barrier;
+        long firstBarrier =
+                orderId < barrier ? superseded.findEarliestBarrier(sessionId, scope, orderId, barrier) : Long.MAX_VALUE;
+        if (firstBarrier < earliestBarrier) {
+            earliestBarrier = firstBarrier;
             earliestReason = reason;
         }
     }
 
-    private void addSessionBarrier(int sessionId, int offset) {
-        long barrier = counters.allocateOrderId();
-        sessionBarriers.putLong(sessionId, offset, barrier);
-        markUnswept(sessionId, barrier);
+    /** An overwritten barrier still decides a reason if it may be unswept, and one with another reason has followed it. */
+    private void keepIfDecisive(int sessionId, int scope, long overwrittenBarrier, long latestOtherBarrier) {
+        if (overwrittenBarrier != 0
+                && overwrittenBarrier < latestOtherBarrier
+                && getUnsweptBarrier(sessionId) != 0
+                && version.isAtLeast(ClusterVersion.V4)) {
+            superseded.addBarrier(sessionId, scope, overwrittenBarrier);
+        }
     }
 
-    private void markUnswept(int sessionId, long barrier) {
+    /** The scope of a barrier for all instruments is its offset. */
+    private static int toScope(int instrument, int offset) {
+        return instrument << Byte.SIZE | offset;
+    }
+
+    private void addSessionBarrier(int sessionId, int offset) {
+        long barrier = counters.allocateOrderId();
+        keepIfDecisive(sessionId, offset, sessionBarriers.getLong(sessionId, offset), getUnsweptBarrier(sessionId));
+        sessionBarriers.putLong(sessionId, offset, barrier);
+        markUnswept(sessionId, barrier, 0, FixCodes.BOTH_SIDES);
+    }
+
+    private void markUnswept(int sessionId, long barrier, int instrument, byte side) {
+        CancelledOrderFinder finder = findersBySession.get(sessionId);
+        if (finder != null) {
+            finder.onBarrierAdded(instrument, side);
+        }
         addedCount++;
         sessionRecords.putLong(sessionId, UNSWEPT_BARRIER, barrier);
     }

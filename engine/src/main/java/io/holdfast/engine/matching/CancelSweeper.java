@@ -55,6 +55,16 @@ final class CancelSweeper {
         }
     }
 
+    /** Closes an order without visiting any live one. Returns false if no order is logically cancelled. */
+    boolean tryCloseIndexedOrder(int sessionId) {
+        if (state.selfTradeCancels.hasRuns(sessionId)) {
+            sweepNextOrder(sessionId);
+            return true;
+        }
+        int order = state.barriers.findCancelledOrder(sessionId, state.sessionOrders);
+        return order != 0 && !closer.applyBarriers(sessionId, order);
+    }
+
     private void advancePass(int sessionId) {
         long barrier = passes.getLong(sessionId, PASS_BARRIER);
         int order = passes.getInt(sessionId, CURSOR);

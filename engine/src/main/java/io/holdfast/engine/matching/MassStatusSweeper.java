@@ -5,6 +5,7 @@ import static io.holdfast.engine.matching.MassStatusJobs.LISTED_SESSION;
 import static io.holdfast.engine.matching.MassStatusJobs.SELECTED_ORDER;
 
 import io.holdfast.engine.memory.StateMemory;
+import io.holdfast.protocol.MarketStatus;
 import io.holdfast.protocol.sbe.Reason;
 import io.holdfast.protocol.sbe.RequestType;
 
@@ -156,6 +157,9 @@ final class MassStatusSweeper {
 
     private void reportEmptyAnswer(Request request, Reason reason) {
         if (request.type == RequestType.SECURITY_LIST) {
+            if (reason == Reason.THROTTLED && request.side == MarketStatus.SUBSCRIBE && state.isVersion4Active()) {
+                state.subscriptions.revokeSubscription(request);
+            }
             reports.refuseMarketRequest(request, reason);
         } else {
             reports.reportEmptyMassStatus(request, reason);

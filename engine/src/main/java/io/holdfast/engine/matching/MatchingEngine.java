@@ -286,7 +286,9 @@ public final class MatchingEngine {
                 if (sweeps.trySweepForOpenOrderLimit(request.sessionId)) {
                     return false;
                 }
-                request.refusal = request.refusal == Reason.NONE ? Reason.THROTTLED : request.refusal;
+                if (request.refusal == Reason.NONE && !state.isVersion4Active()) {
+                    request.refusal = Reason.THROTTLED;
+                }
             }
             if (mayBeLimitedByUnsweptNotional() && sweeps.trySweepForFirmLimit(request)) {
                 return false;
@@ -335,6 +337,7 @@ public final class MatchingEngine {
 
     /** Expires the day orders and releases every ClOrdID except those of open GTC orders. */
     public void closeDay() {
+        long previousBarrier = state.counters.getEndOfDayBarrier();
         state.counters.startNextDay();
         state.heldCancelTargets.dropIndexes();
         state.depthIndex.dropAllDepths();
@@ -342,7 +345,7 @@ public final class MatchingEngine {
             state.sessionOrders.clearFinishedOrders(sessionId);
             state.clOrdIds.clearSessionBytes(sessionId);
             if (hasRestingOrders(sessionId)) {
-                state.barriers.addEndOfDayBarrier(sessionId);
+                state.barriers.addEndOfDayBarrier(sessionId, previousBarrier);
                 sweeps.scheduleSweep(sessionId);
             }
         }

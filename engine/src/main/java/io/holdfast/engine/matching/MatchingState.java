@@ -34,7 +34,7 @@ final class MatchingState {
     final SelfTradeCancels selfTradeCancels;
     final SweepQueue sweepQueue;
     final DepthIndex depthIndex;
-    private final ActiveVersion version;
+    final ActiveVersion version;
 
     /** The version never falls, so the order path need not read it again. */
     private int seenVersion;

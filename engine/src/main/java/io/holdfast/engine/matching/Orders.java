@@ -8,6 +8,7 @@ import io.holdfast.engine.matching.table.Text;
 import io.holdfast.engine.matching.table.TextPool;
 import io.holdfast.engine.memory.PrefetchQueue;
 import io.holdfast.engine.memory.StateMemory;
+import io.holdfast.engine.version.ActiveVersion;
 import io.holdfast.protocol.sbe.OrderType;
 import io.holdfast.protocol.sbe.Reason;
 import io.holdfast.protocol.sbe.TimeInForce;
@@ -56,13 +57,14 @@ final class Orders extends RecordPool {
     private final TextPool texts;
     private final AttributePool attributes;
     private final Attributes storedAttributes = new Attributes();
-    private final AttributeMerger merger = new AttributeMerger();
+    private final AttributeMerger merger;
 
     Orders(StateMemory memory, TextPool clOrdIdTexts, TextPool texts, AttributePool attributes) {
         super(memory, "matching.orders", RECORD_SIZE);
         this.clOrdIdTexts = clOrdIdTexts;
         this.texts = texts;
         this.attributes = attributes;
+        this.merger = new AttributeMerger(new ActiveVersion(memory));
     }
 
     /** Takes the enums' encoded values. */
@@ -93,6 +95,12 @@ final class Orders extends RecordPool {
         if (changesAccount(order, request) || !request.attributes.isEmpty()) {
             setAccountAndAttributes(order, request);
         }
+    }
+
+    /** Tells whether {@link #setTerms} can keep every regulatory field. */
+    boolean hasRoomForAttributes(int order, Request request) {
+        return request.attributes.isEmpty()
+                || merger.fitsRegulatoryLimit(request.attributes, loadAttributes(order, storedAttributes));
     }
 
     boolean changesAccount(int order, Request request) {

@@ -25,7 +25,7 @@ final class ReportWriter {
     private final Text orderAccount = new Text();
     private final Attributes orderAttributes = new Attributes();
 
-    private final AttributeMerger merger = new AttributeMerger();
+    private final AttributeMerger merger;
     private long timestampNs;
     private Text symbol = EMPTY_TEXT;
     private Text account = EMPTY_TEXT;
@@ -36,6 +36,7 @@ final class ReportWriter {
         this.instruments = state.instruments;
         this.counters = state.counters;
         this.sink = sink;
+        this.merger = new AttributeMerger(state.version);
         this.unstoredSink = sink::onUnstoredAnswer;
     }
 

@@ -95,6 +95,9 @@ final class RequestValidator {
                 && state.isVersion2Active()) {
             return Reason.TIME_IN_FORCE_MISMATCH;
         }
+        if (!orders.hasRoomForAttributes(order, request)) {
+            return Reason.REGULATORY_FIELDS_LIMIT;
+        }
         if (endsOrder) {
             boolean keepsPrice = request.price == orders.getPrice(order) && state.isVersion4Active();
             return keepsPrice || instrument.isValidPrice(request.price) ? Reason.NONE : Reason.INVALID_PRICE;

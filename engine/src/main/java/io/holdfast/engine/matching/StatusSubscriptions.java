@@ -84,6 +84,15 @@ final class StatusSubscriptions {
         }
     }
 
+    /** Ends the subscription to all instruments that the refused {@code request} made, unless a later one has replaced it. */
+    void revokeSubscription(Request request) {
+        int subscription = findSubscription(toKey(request, 0));
+        int requestId = subscription == 0 ? 0 : subscriptions.getInt(subscription, REQUEST_ID);
+        if (requestId != 0 && texts.holdsText(requestId, request.sessionId, request.origClOrdId)) {
+            endSubscription(subscription);
+        }
+    }
+
     /** Gives each session's subscriptions to one instrument to another, unless the session has subscribed to that too. */
     void moveSubscriptions(int sessionCount, int sourceIndex, int targetIndex) {
         Request request = new Request();

@@ -83,9 +83,9 @@ final class SweepScheduler {
     }
 
     /**
-     * Reports cancelled orders until the session is below its open-order limit. Returns false if the session has
-     * overdrawn its credit by two passes over its orders, the running one and the next. A step that closes an order is
-     * not charged.
+     * Reports cancelled orders until the session is below its open-order limit. A step that closes an order is not charged.
+     * Once the session has overdrawn its credit by two passes over its orders, the running one and the next, an index finds
+     * them. Returns false if none is left then, or before cluster version 4 instead of using the index.
      */
     boolean trySweepForOpenOrderLimit(int sessionId) {
         if (!state.isVersion2Active()) {
@@ -116,7 +116,7 @@ final class SweepScheduler {
     private boolean trySweepWhile(int chargedSessionId, int sessionId, BooleanSupplier isLimited) {
         int orderCount = state.sessionOrders.getOrderCount(sessionId);
         if (getForegroundCredit(chargedSessionId) < -2L * orderCount) {
-            return false;
+            return state.isVersion4Active() && tryCloseIndexedOrders(sessionId, isLimited);
         }
         int stepCount = 0;
         for (; stepCount < quantum && cancelSweeper.hasWork(sessionId) && isLimited.getAsBoolean(); stepCount++) {
@@ -125,6 +125,14 @@ final class SweepScheduler {
         chargeForegroundSteps(
                 chargedSessionId, stepCount - (orderCount - state.sessionOrders.getOrderCount(sessionId)));
         return true;
+    }
+
+    private boolean tryCloseIndexedOrders(int sessionId, BooleanSupplier isLimited) {
+        int stepCount = 0;
+        while (stepCount < quantum && isLimited.getAsBoolean() && cancelSweeper.tryCloseIndexedOrder(sessionId)) {
+            stepCount++;
+        }
+        return stepCount != 0;
     }
 
     /** Returns false, and charges nothing, if the session has no credit. */

@@ -55,6 +55,10 @@ public final class StateLayout {
                 sessions.lost-clients sessions.provisional-logons
                 drop-copies.own-reports matching.statusQueues.refused sessions.order-rates
                 """);
+        addRegions(new Region(1, ClusterVersion.V4), """
+                matching.supersededBarriers matching.supersededBarriers.buckets matching.supersededBarriers.overflow
+                matching.supersededBarriers.sessions
+                """);
     }
 
     private StateLayout() {}

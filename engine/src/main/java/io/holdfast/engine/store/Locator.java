@@ -6,16 +6,26 @@ import io.holdfast.protocol.Messages;
 public final class Locator {
     private static final int LENGTH_BITS = 9;
 
+    /** Each of the seven codes above this stands for a further {@link #LENGTH_STEP} bytes. They occur from cluster version 4. */
+    private static final int MAX_EXACT_LENGTH = 504;
+
+    private static final int LENGTH_STEP = 152;
+
     static {
-        if (Messages.MAX_REQUEST_LENGTH >> LENGTH_BITS != 0) {
+        if (encodeLength(Messages.MAX_REQUEST_LENGTH) >> LENGTH_BITS != 0) {
             throw new IllegalStateException("MAX_REQUEST_LENGTH does not fit in a locator's " + LENGTH_BITS + " bits");
         }
     }
 
     private Locator() {}
 
+    /** Returns the lowest length from {@code messageLength} on that a locator can hold. */
+    static int roundUpLength(int messageLength) {
+        return getMessageLength(encodeLength(messageLength));
+    }
+
     public static long packLocator(long position, int messageLength) {
-        return position << LENGTH_BITS | messageLength;
+        return position << LENGTH_BITS | encodeLength(messageLength);
     }
 
     public static long getPosition(long locator) {
@@ -23,6 +33,13 @@ public final class Locator {
     }
 
     public static int getMessageLength(long locator) {
-        return (int) locator & ((1 << LENGTH_BITS) - 1);
+        int code = (int) locator & ((1 << LENGTH_BITS) - 1);
+        return code <= MAX_EXACT_LENGTH ? code : MAX_EXACT_LENGTH + (code - MAX_EXACT_LENGTH) * LENGTH_STEP;
+    }
+
+    private static int encodeLength(int length) {
+        return length <= MAX_EXACT_LENGTH
+                ? length
+                : MAX_EXACT_LENGTH + Math.ceilDiv(length - MAX_EXACT_LENGTH, LENGTH_STEP);
     }
 }

@@ -41,6 +41,7 @@ public final class ReportStore {
     private final SegmentWriter writer;
     private final ChecksumQueue checksums = new ChecksumQueue();
     private final RecordFormat format = new RecordFormat();
+    private final UnsafeBuffer paddedMessage = new UnsafeBuffer(new byte[Messages.MAX_REQUEST_LENGTH]);
     private final UnsafeBuffer record = new UnsafeBuffer(new byte[RecordFormat.MAX_SIZE]);
     /** The tail's bytes below it come from the disk unverified, so they are read and checked like older ones. */
     private final long restoredPosition;
@@ -81,6 +82,12 @@ public final class ReportStore {
         if (length > Messages.MAX_REQUEST_LENGTH) {
             throw new IllegalArgumentException("message exceeds MAX_REQUEST_LENGTH: length=" + length);
         }
+        int paddedLength = Locator.roundUpLength(length);
+        if (paddedLength != length) {
+            paddedMessage.putBytes(0, buffer, offset, length);
+            paddedMessage.setMemory(length, paddedLength - length, (byte) 0);
+            return appendMessage(paddedMessage, 0, paddedLength, tag);
+        }
         int recordSize = RecordFormat.HEADER_SIZE + length;
         if (recordSize > segmentBytesLeft) {
             startSegment();
@@ -100,7 +107,7 @@ public final class ReportStore {
 
     /** Queues the memory of about the next {@code messageCount} messages. */
     public void prefetchEnd(int messageCount, PrefetchQueue queue) {
-        tail.prefetchEnd(messageCount * RecordFormat.MAX_SIZE * 3 / 8, queue);
+        tail.prefetchEnd(messageCount * RecordFormat.MAX_SIZE / 8, queue);
     }
 
     /** Passes {@code tag} to the {@link ChecksumListener} after the checksums of the records so far. */

@@ -75,6 +75,7 @@ final class SliceRepair {
                     ? range.overlapsRecord(locator)
                     : Arrays.binarySearch(missingLocators, locator) >= 0
                             || (Locator.getPosition(locator) >= denseRange.start()
+                                    && range.overlapsRecord(locator)
                                     && Arrays.binarySearch(purgedLocators, locator) < 0)) {
                 hasFetchedRecord |= !records.hasRecord(locator);
                 records.onRecord(locator, buffer, offset);

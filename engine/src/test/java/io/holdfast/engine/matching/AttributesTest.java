@@ -8,6 +8,7 @@ import static io.holdfast.engine.matching.TestRequest.createSell;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.holdfast.protocol.AttributeFormat;
+import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.Messages;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -48,7 +49,24 @@ class AttributesTest {
     }
 
     @Test
-    void requestThatDisplacesRegulatoryFieldsIsAcceptedAndMarkedAsTruncated() {
+    void replaceKeepsEveryRegulatoryFieldOrIsRefused() {
+        String routing = formatEntry(50, "r".repeat(237));
+        String parties = formatEntry(453, "p".repeat(247)).repeat(4);
+        String fittingId = formatEntry(526, "s".repeat(18));
+        fixture.submitRequests(createBuy(0, "a", 5, 1).withAttributes(SEPARATOR + parties));
+
+        List<TestReport> reports = fixture.submitRequests(
+                createReplace(0, "b", "a", 4, 1).withAttributes(SEPARATOR + formatEntry(526, "s".repeat(19))),
+                createReplace(0, "c", "a", 4, 1).withAttributes(routing + SEPARATOR + fittingId),
+                createCancel(0, "d", "c"));
+
+        MatchingFixture.assertReports(reports, "CANCEL_REJECT b 8/0 REGULATORY_FIELDS_LIMIT", "c 5/0", "d 4/4");
+        assertThat(reports.getLast().attributes()).isEqualTo(routing + SEPARATOR + fittingId + parties);
+    }
+
+    @Test
+    void version3AcceptsRequestThatDisplacesRegulatoryFieldsAndMarksItAsTruncated() {
+        MatchingFixture fixture = new MatchingFixture(WorkLimits.PRODUCTION, ClusterVersion.V3);
         String routing = formatEntry(50, "r".repeat(100));
         fixture.submitRequests(createBuy(0, "a", 5, 1).withAttributes(SEPARATOR + formatEntry(453, "p".repeat(200))));
         List<TestReport> reports = fixture.submitRequests(

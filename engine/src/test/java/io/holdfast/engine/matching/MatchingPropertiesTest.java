@@ -21,6 +21,7 @@ import org.agrona.MutableDirectBuffer;
 
 class MatchingPropertiesTest {
     private static final int STEP_COUNT = 1500;
+    private static final int VERSION_4_FROM_START = -1;
 
     /** Version 2 is activated at the start, in the middle or never. */
     private static final List<Integer> ACTIVATION_STEPS = List.of(0, STEP_COUNT / 2, STEP_COUNT);
@@ -30,6 +31,12 @@ class MatchingPropertiesTest {
         for (int activationStep : ACTIVATION_STEPS) {
             compareWithModel(seed, quantum, activationStep, RequestGenerator::generateRequest);
         }
+    }
+
+    @Property(seed = "5", tries = 150, shrinking = ShrinkingMode.OFF)
+    void version4AgreesWithReferenceModel(@ForAll long seed, @ForAll @IntRange(min = 1, max = 4) int quantum) {
+        compareWithModel(seed, quantum, VERSION_4_FROM_START, RequestGenerator::generateRequest);
+        compareWithModel(seed, quantum, VERSION_4_FROM_START, RequestGenerator::generateDeepBookRequest);
     }
 
     @Property(seed = "4", tries = 40, shrinking = ShrinkingMode.OFF)
@@ -47,6 +54,8 @@ class MatchingPropertiesTest {
         for (int step = 0; step < STEP_COUNT; step++) {
             if (step == activationStep) {
                 comparison.activateVersion2();
+            } else if (step == 0 && activationStep == VERSION_4_FROM_START) {
+                comparison.activateVersion4();
             }
             int sessionId = random.nextInt(SESSION_COUNT);
             switch (random.nextInt(300)) {

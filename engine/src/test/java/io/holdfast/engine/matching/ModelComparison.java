@@ -4,8 +4,8 @@ import static io.holdfast.engine.matching.MatchingFixture.SESSION_COUNT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.holdfast.engine.matching.TestReport.OrderState;
+import io.holdfast.protocol.AttributeFormat;
 import io.holdfast.protocol.ClusterVersion;
-import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.Reason;
 import io.holdfast.protocol.sbe.RequestType;
 import io.holdfast.protocol.sbe.SelfTradePolicy;
@@ -46,6 +46,13 @@ final class ModelComparison {
     void activateVersion2() {
         fixture.activateVersion(ClusterVersion.V2);
         model.isVersion2 = true;
+    }
+
+    /** The reasons of bulk cancels must then be exact, and a session at its open-order limit may run out of credit. */
+    void activateVersion4() {
+        activateVersion2();
+        fixture.activateVersion(ClusterVersion.V4);
+        model.isVersion4 = true;
     }
 
     void setHalted(boolean isHalted) {
@@ -115,8 +122,8 @@ final class ModelComparison {
 
     private void addVersion2Inputs(TestRequest request) {
         if (random.nextInt(3) == 0) {
-            request.withAttributes((random.nextLong() + "#".repeat(Messages.MAX_ATTRIBUTES_LENGTH))
-                    .substring(0, 1 + random.nextInt(Messages.MAX_ATTRIBUTES_LENGTH)));
+            request.withAttributes((random.nextLong() + "#".repeat(AttributeFormat.MAX_ROUTING_LENGTH))
+                    .substring(0, 1 + random.nextInt(AttributeFormat.MAX_ROUTING_LENGTH)));
         }
         if (request.type == RequestType.REPLACE && random.nextInt(3) == 0) {
             request.withTimeInForce(TimeInForce.get((short) random.nextInt(3)));
@@ -126,8 +133,14 @@ final class ModelComparison {
             request.withOrderNumber(
                     model.findOrderNumber(request.sessionId, clOrdId) + (random.nextInt(4) == 0 ? 1 : 0));
         }
+        if (model.isVersion4) {
+            // The model lacks the later rules for an OrderID alone and for the gateways' refusals.
+            request.withOrderNumber(request.origClOrdId.isEmpty() ? 0 : request.orderNumber)
+                    .withRefusal(Reason.NONE);
+        }
         // The model has no credits, so only a session without an open-order limit may run out of them.
-        fixture.timestampNs += model.policies.get(request.sessionId).maxOpenOrders() == 0 ? 0 : 100_000_000;
+        fixture.timestampNs +=
+                model.isVersion4 || model.policies.get(request.sessionId).maxOpenOrders() == 0 ? 0 : 100_000_000;
         model.isBudgetUsedUp = random.nextInt(30) == 0;
         fixture.engine.getStorageQuota().setMaxReportCount(model.isBudgetUsedUp ? 0 : Long.MAX_VALUE);
     }
@@ -150,7 +163,7 @@ final class ModelComparison {
                     && report.reason() == Reason.SELF_TRADE
                     && report.order().orderId() != takerId;
             (report.isFromBulkCancel() || (isCancelledMaker && model.isVersion2) ? bulkCancels : ordered)
-                    .add(report.normalizeReason());
+                    .add(model.isVersion4 ? report : report.normalizeReason());
         }
     }
 }

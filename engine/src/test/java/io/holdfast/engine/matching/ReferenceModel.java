@@ -30,6 +30,7 @@ final class ReferenceModel {
     final Set<String> haltedSymbols = new HashSet<>();
     final List<TestReport> reports = new ArrayList<>();
     boolean isVersion2;
+    boolean isVersion4;
     boolean isBudgetUsedUp;
 
     /** In time priority. */
@@ -299,7 +300,7 @@ final class ReferenceModel {
         if (getPolicy(taker).selfTradePolicy() != SelfTradePolicy.ALLOW && getFirmId(taker) == getFirmId(maker)) {
             return Reason.SELF_TRADE;
         }
-        return taker.price == 0 && exceedsNotional(getPolicy(taker), maker.price, taker.quantity)
+        return (taker.price == 0 || isVersion4) && exceedsNotional(getPolicy(taker), maker.price, taker.quantity)
                 ? Reason.NOTIONAL_LIMIT
                 : Reason.NONE;
     }

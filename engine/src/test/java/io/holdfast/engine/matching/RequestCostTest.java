@@ -235,7 +235,7 @@ class RequestCostTest {
             fixture.submitRequests(createMassCancel(MAKER, "m" + index).withSymbol("BBB"));
             assertThat(fixture.submitRequests(createSell(MAKER, "n" + index, 1, 1)))
                     .map(TestReport::reason)
-                    .containsExactly(index < 2 ? Reason.OPEN_ORDER_LIMIT : Reason.THROTTLED);
+                    .containsExactly(Reason.OPEN_ORDER_LIMIT);
         }
 
         assertThat(fixture.resumeCount).isLessThan(3 * RESUMES_PER_PASS);

@@ -1,6 +1,7 @@
 package io.holdfast.engine.matching;
 
 import io.holdfast.protocol.Messages;
+import io.holdfast.protocol.Receipt;
 import io.holdfast.protocol.sbe.OrderRequestEncoder;
 import io.holdfast.protocol.sbe.OrderType;
 import io.holdfast.protocol.sbe.Reason;
@@ -136,6 +137,7 @@ final class TestRequest {
                 .price(price)
                 .quantity(quantity)
                 .orderId(orderId)
+                .receipt(Receipt.NONE)
                 .clOrdId(clOrdId)
                 .origClOrdId(origClOrdId)
                 .symbol(symbol)

@@ -53,7 +53,7 @@ class TradingHoursTest {
                 createRequest(RequestType.TRADING_SESSION_STATUS, 2, "ended", '1'),
                 createRequest(RequestType.TRADING_SESSION_STATUS, 2, "ended", '2'),
                 createRequest(RequestType.SECURITY_STATUS, 3, "reset", '1'));
-        fixture.engine.onSequenceReset(3, 1);
+        fixture.engine.removeSubscriptions(3);
 
         advanceToSecond(20);
         fixture.defineInstrument("BBB", 0, 5, 10, true);

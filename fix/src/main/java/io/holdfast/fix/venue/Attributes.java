@@ -7,11 +7,13 @@ import io.holdfast.fix.codec.FixMessage;
 import io.holdfast.fix.codec.RoutingTags;
 import io.holdfast.fix.codec.Tags;
 import io.holdfast.protocol.AttributeFormat;
+import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.Messages;
 import java.util.BitSet;
 import java.util.function.IntPredicate;
 import org.agrona.AsciiEncoding;
 import org.agrona.DirectBuffer;
+import org.agrona.collections.IntArrayList;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
@@ -19,15 +21,25 @@ import org.agrona.concurrent.UnsafeBuffer;
  * not, in the {@link AttributeFormat}. {@link StoredAttributes} reads it, and skips the tags that it does not know.
  */
 public final class Attributes {
+    /** A field of this length fills the value of one group entry. */
+    private static final int MAX_FIELD_LENGTH = AttributeFormat.MAX_VALUE_LENGTH - ENTRY_HEADER_LENGTH;
 
     private final UnsafeBuffer buffer = new UnsafeBuffer(new byte[Messages.MAX_ATTRIBUTES_LENGTH]);
+    private final IntArrayList addedTags = new IntArrayList();
     private int length;
-    private int lengthLimit = Messages.MAX_ATTRIBUTES_LENGTH;
+    private int routingLength;
+    private int lengthLimit;
+
+    /** The entry of Parties that takes the next member. */
+    private int groupOffset;
+
     private int omittedTag;
+    private int repeatedTag;
 
     /** Replaces the content with those routing fields of {@code message} that fit, and returns its length. */
     public int encodeFields(FixMessage message) {
         length = 0;
+        lengthLimit = AttributeFormat.MAX_ROUTING_LENGTH;
         omittedTag = Tags.NONE;
         for (int index = 0; index < RoutingTags.COUNT; index++) {
             int tag = RoutingTags.getTag(index);
@@ -35,24 +47,34 @@ public final class Attributes {
                 addField(tag, message.getBuffer(), message.getOffset(tag), message.getLength(tag));
             }
         }
+        routingLength = length;
         return length;
     }
 
     /** Appends Parties and the fields with {@code keptTags}, as far as they fit. A message without any adds nothing. */
-    void addRegulatoryFields(FixMessage message, BitSet keptTags) {
-        int routingLength = length;
-        lengthLimit = AttributeFormat.REGULATORY_LIMIT;
+    void addRegulatoryFields(FixMessage message, BitSet keptTags, int clusterVersion) {
+        lengthLimit = Math.min(
+                routingLength + AttributeFormat.MAX_REGULATORY_LENGTH,
+                AttributeFormat.getMaxLength(clusterVersion) - ENTRY_HEADER_LENGTH);
         addEntry(AttributeFormat.SEPARATOR_TAG, 0);
         int emptyLength = length;
+        addedTags.clear();
+        repeatedTag = Tags.NONE;
         for (int field = FixMessage.FIRST_FIELD_INDEX; field < message.getFieldLimit(); field++) {
-            if (keptTags.get(Math.max(0, message.getTagAt(field)))) {
+            int tag = message.getTagAt(field);
+            if (keptTags.get(Math.max(0, tag))) {
+                if (addedTags.containsInt(tag)) {
+                    repeatedTag = tag;
+                    return;
+                }
+                addedTags.addInt(tag);
                 addFieldAt(message, field);
             }
         }
         if (message.hasField(Tags.NO_PARTY_IDS)) {
             addParties(message);
         }
-        lengthLimit = Messages.MAX_ATTRIBUTES_LENGTH;
+        lengthLimit = AttributeFormat.getMaxLength(clusterVersion);
         if (omittedTag != Tags.NONE) {
             addEntry(AttributeFormat.TRUNCATION_TAG, 0);
         }
@@ -73,9 +95,19 @@ public final class Attributes {
         return omittedTag;
     }
 
+    /** Returns a regulatory tag that occurs twice, which the validator allows for a user-defined one, or {@link Tags#NONE}. */
+    int getRepeatedTag() {
+        return repeatedTag;
+    }
+
     /** Adds RefTagID(371) if it fits, so that a refusal can name the field at fault. */
-    void addRefTag(int refTag) {
+    void addRefTag(int refTag, int clusterVersion) {
         int digitCount = AsciiEncoding.digitCount(refTag);
+        lengthLimit = AttributeFormat.getMaxLength(clusterVersion);
+        if (length == routingLength && clusterVersion >= ClusterVersion.V3) {
+            // Before the separator, it would replace the order's routing fields in the answer.
+            addEntry(AttributeFormat.SEPARATOR_TAG, 0);
+        }
         if (addEntry(Tags.REF_TAG_ID, digitCount)) {
             buffer.putNaturalIntAscii(length - digitCount, refTag);
         }
@@ -83,12 +115,12 @@ public final class Attributes {
 
     /** Stock engines expect the members of a group in the standard's order, which a request need not have. */
     private void addParties(FixMessage message) {
-        int groupOffset = length;
-        boolean isComplete = addEntry(Tags.NO_PARTY_IDS, 0);
-        int lastPartyEnd = groupOffset;
+        int lastPartyEnd = length;
+        int lastPartyGroupOffset = length;
+        boolean isComplete = startGroupEntry();
         for (int field = FixMessage.FIRST_FIELD_INDEX; isComplete && field < message.getFieldLimit(); field++) {
             if (message.getTagAt(field) == Tags.PARTY_ID) {
-                isComplete = addFieldAt(message, field)
+                isComplete = addMember(message, field)
                         && addMembers(message, field, tag -> tag == Tags.PARTY_ID_SOURCE)
                         && addMembers(message, field, tag -> tag == Tags.PARTY_ROLE)
                         && addMembers(
@@ -98,12 +130,13 @@ public final class Attributes {
                                         || tag == Tags.PARTY_SUB_ID
                                         || tag == Tags.PARTY_SUB_ID_TYPE);
                 lastPartyEnd = isComplete ? length : lastPartyEnd;
+                lastPartyGroupOffset = isComplete ? groupOffset : lastPartyGroupOffset;
             }
         }
         length = lastPartyEnd;
+        groupOffset = lastPartyGroupOffset;
         if (length > groupOffset) {
-            buffer.putByte(
-                    groupOffset + AttributeFormat.LENGTH_OFFSET, (byte) (length - groupOffset - ENTRY_HEADER_LENGTH));
+            writeGroupLength();
         }
         if (!isComplete) {
             omittedTag = Tags.NO_PARTY_IDS;
@@ -115,11 +148,30 @@ public final class Attributes {
         for (int field = partyField + 1;
                 field < message.getFieldLimit() && message.getTagAt(field) != Tags.PARTY_ID;
                 field++) {
-            if (isSelected.test(message.getTagAt(field)) && !addFieldAt(message, field)) {
+            if (isSelected.test(message.getTagAt(field)) && !addMember(message, field)) {
                 return false;
             }
         }
         return true;
+    }
+
+    private boolean addMember(FixMessage message, int field) {
+        boolean fitsGroupEntry = length - groupOffset + message.getLengthAt(field) <= AttributeFormat.MAX_VALUE_LENGTH;
+        if (!(fitsGroupEntry || startGroupEntry()) || !addFieldAt(message, field)) {
+            return false;
+        }
+        writeGroupLength();
+        return true;
+    }
+
+    private boolean startGroupEntry() {
+        groupOffset = length;
+        return addEntry(Tags.NO_PARTY_IDS, 0);
+    }
+
+    private void writeGroupLength() {
+        buffer.putByte(
+                groupOffset + AttributeFormat.LENGTH_OFFSET, (byte) (length - groupOffset - ENTRY_HEADER_LENGTH));
     }
 
     private boolean addFieldAt(FixMessage message, int field) {
@@ -138,7 +190,7 @@ public final class Attributes {
 
     /** Adds an entry whose value the caller writes, or returns false if it does not fit. */
     private boolean addEntry(int tag, int valueLength) {
-        if (length + ENTRY_HEADER_LENGTH + valueLength > lengthLimit) {
+        if (valueLength > MAX_FIELD_LENGTH || length + ENTRY_HEADER_LENGTH + valueLength > lengthLimit) {
             return false;
         }
         buffer.putChar(length, (char) tag, LITTLE_ENDIAN);

@@ -48,7 +48,7 @@ public final class RequestTranslator {
     private final BitSet regulatoryTags = new BitSet();
     private final IntSupplier clusterVersion;
     private int refTag;
-    private boolean namesNoOrder;
+    private SessionRejectReason rejectReason = SessionRejectReason.VALUE_IS_INCORRECT;
 
     public RequestTranslator() {
         this(() -> ClusterVersion.LATEST, List.of());
@@ -101,9 +101,10 @@ public final class RequestTranslator {
             int offset) {
         RequestType requestType = getRequestType(message.getMsgType());
         // Before cluster version 3, an OrderID alone names no order.
-        namesNoOrder = getSecondIdTag(requestType) == Tags.ORIG_CL_ORD_ID
+        boolean namesNoOrder = getSecondIdTag(requestType) == Tags.ORIG_CL_ORD_ID
                 && !message.hasField(Tags.ORIG_CL_ORD_ID)
                 && !isVersion3Active();
+        rejectReason = namesNoOrder ? SessionRejectReason.REQUIRED_TAG_MISSING : SessionRejectReason.VALUE_IS_INCORRECT;
         refTag = namesNoOrder ? Tags.ORIG_CL_ORD_ID : findUnrepresentableTag(message, requestType);
         if (refTag == Tags.NONE) {
             refTag = encodeAttributes(message, requestType);
@@ -132,7 +133,7 @@ public final class RequestTranslator {
 
     /** Returns SessionRejectReason(373) after {@link #REJECTED}. */
     public SessionRejectReason getRejectReason() {
-        return namesNoOrder ? SessionRejectReason.REQUIRED_TAG_MISSING : SessionRejectReason.VALUE_IS_INCORRECT;
+        return rejectReason;
     }
 
     /** Returns RefTagID(371) after {@link #REJECTED}. */
@@ -140,14 +141,15 @@ public final class RequestTranslator {
         return refTag;
     }
 
-    /** Returns the tag of a routing field that does not fit, or {@link Tags#NONE}. */
+    /** Returns the tag of a routing field that does not fit or of a repeated regulatory one, or {@link Tags#NONE}. */
     private int encodeAttributes(FixMessage message, RequestType requestType) {
         attributes.encodeFields(message);
         if (attributes.getOmittedTag() != Tags.NONE || Messages.isQuery(requestType) || !isVersion3Active()) {
             return attributes.getOmittedTag();
         }
-        attributes.addRegulatoryFields(message, regulatoryTags);
-        return Tags.NONE;
+        attributes.addRegulatoryFields(message, regulatoryTags, clusterVersion.getAsInt());
+        rejectReason = SessionRejectReason.TAG_APPEARS_MORE_THAN_ONCE;
+        return attributes.getRepeatedTag();
     }
 
     /** Encodes the fields that depend on the request type, and returns the first business fault or NONE. */
@@ -197,9 +199,11 @@ public final class RequestTranslator {
     private Reason checkInstructions(FixMessage message, boolean isFillOrKill) {
         int unsupportedTag = OrderInstructions.findUnsupportedTag(message, isFillOrKill);
         if (unsupportedTag == Tags.NONE) {
-            return Reason.NONE;
+            return attributes.getOmittedTag() != Tags.NONE && clusterVersion.getAsInt() >= ClusterVersion.V4
+                    ? Reason.REGULATORY_FIELDS_LIMIT
+                    : Reason.NONE;
         }
-        attributes.addRefTag(unsupportedTag);
+        attributes.addRefTag(unsupportedTag, clusterVersion.getAsInt());
         return Reason.UNSUPPORTED_INSTRUCTION;
     }
 

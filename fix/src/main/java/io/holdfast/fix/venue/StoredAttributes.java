@@ -21,6 +21,9 @@ final class StoredAttributes {
     private int entryOffset;
     private int nextOffset;
 
+    /** The tag of the entries that continue the wrapped group, or {@link Tags#NONE}. */
+    private int groupTag = Tags.NONE;
+
     /** A message whose {@code schemaVersion} precedes the field has no attributes. */
     void wrapField(DirectBuffer buffer, int fieldOffset, int schemaVersion) {
         this.buffer = buffer;
@@ -29,11 +32,15 @@ final class StoredAttributes {
         limit = offset + (isPresent ? buffer.getChar(fieldOffset, LITTLE_ENDIAN) : 0);
     }
 
-    /** Wraps the members of the group that is the current entry of {@code parent}. */
+    /** Wraps the members of the group that starts at the current entry of {@code parent}, whose next entry then follows the group. */
     void wrapGroup(StoredAttributes parent) {
         buffer = parent.buffer;
         offset = parent.entryOffset + AttributeFormat.ENTRY_HEADER_LENGTH;
-        limit = parent.nextOffset;
+        groupTag = parent.getTag();
+        do {
+            limit = parent.nextOffset;
+        } while (parent.moveToNextEntry() && parent.getTag() == groupTag);
+        parent.nextOffset = limit;
     }
 
     boolean isEmpty() {
@@ -50,6 +57,9 @@ final class StoredAttributes {
             return false;
         }
         entryOffset = nextOffset;
+        if (groupTag != Tags.NONE && getTag() == groupTag) {
+            entryOffset += AttributeFormat.ENTRY_HEADER_LENGTH;
+        }
         nextOffset = value.wrapField(buffer, entryOffset + AttributeFormat.LENGTH_OFFSET);
         return true;
     }

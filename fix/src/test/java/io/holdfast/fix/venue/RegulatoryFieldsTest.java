@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.holdfast.fix.codec.Frames;
 import io.holdfast.fix.codec.MsgTypes;
+import io.holdfast.fix.codec.SessionRejectReason;
 import io.holdfast.fix.codec.StandardDictionary;
 import io.holdfast.fix.codec.StandardDictionary.Occurrence;
+import io.holdfast.protocol.AttributeFormat;
 import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.RegulatoryTags;
 import io.holdfast.protocol.sbe.FixVersion;
@@ -73,7 +75,51 @@ class RegulatoryFieldsTest {
     }
 
     @Test
-    void requestBeyondTheLimitIsAcceptedWithItsLeadingPartiesAndMarkedAsTruncated() {
+    void requestKeepsAllPartiesOrIsRefused() {
+        for (int idLength = 1; idLength <= 300; idLength++) {
+            for (int partyCount : new int[] {1, 3, 12}) {
+                String parties = "453=" + partyCount + "|"
+                        + ("448=" + "P".repeat(idLength) + "|447=D|452=3|802=1|523=DESK|803=2|").repeat(partyCount);
+                String answer = echoFields("526=S|" + parties, FixVersion.FIX_4_4);
+                if (idLength <= (partyCount == 12 ? 57 : 252)) {
+                    assertThat(answer).contains(parties).doesNotContain("limit");
+                    assertThat(String.join("|", listStoredFields()) + "|").isEqualTo("526=S|" + parties);
+                } else {
+                    assertThat(answer)
+                            .contains("|58=Regulatory fields exceed the limit of "
+                                    + AttributeFormat.MAX_REGULATORY_LENGTH);
+                }
+            }
+        }
+    }
+
+    @Test
+    void refusalNamesItsTagBesideAnyAmountOfRegulatoryFields() {
+        for (int length = 1; length <= 252; length++) {
+            String fields = "526=" + "S".repeat(length) + "|453=4|" + ("448=" + "P".repeat(200) + "|").repeat(4);
+            assertThat(echoFields(fields + "18=6|", FixVersion.FIX_4_4)).contains(": tag 18|");
+        }
+    }
+
+    @Test
+    void refusedTagIsNoRoutingField() {
+        int length = translate("G", "41=Z|" + Frames.ORDER + "18=6|");
+        // The attributes have 8 bytes, and start with the separator.
+        assertThat(request.getStringWithoutLengthAscii(length - 10, 5)).isEqualTo("\b\0\0\0\0");
+    }
+
+    @Test
+    void repeatedKeptTagIsRejected() {
+        translator = new RequestTranslator(() -> ClusterVersion.LATEST, List.of(5001));
+        assertThat(translate("D", Frames.ORDER + "5001=A|5002=A|5002=B|")).isPositive();
+        assertThat(translate("D", Frames.ORDER + "5001=A|5001=B|")).isEqualTo(RequestTranslator.REJECTED);
+        assertThat(translator.getRejectReason()).isEqualTo(SessionRejectReason.TAG_APPEARS_MORE_THAN_ONCE);
+        assertThat(translator.getRefTag()).isEqualTo(5001);
+    }
+
+    @Test
+    void version3AcceptsRequestBeyondItsLimitWithTheLeadingPartiesAndMarksItAsTruncated() {
+        translator = new RequestTranslator(() -> ClusterVersion.V3, List.of());
         String party = "448=" + "P".repeat(80);
         String fields = "526=S|453=90|" + (party + "|").repeat(90);
         assertThat(echoFields(fields, FixVersion.FIX_4_4)).contains("|526=S|453=2|" + party + "|" + party + "|60=");

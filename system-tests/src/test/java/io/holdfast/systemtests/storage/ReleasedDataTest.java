@@ -201,7 +201,8 @@ class ReleasedDataTest {
         Stream.generate(() -> broker.receiveMessage().orElseThrow())
                 .filter(message -> message.hasFields("790=SKIP"))
                 .findFirst()
-                .orElseThrow();
+                .orElseThrow()
+                .assertFields("150=I");
     }
 
     private void checkResend(FixClient broker) throws IOException {

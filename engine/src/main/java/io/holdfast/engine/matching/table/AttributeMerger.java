@@ -2,6 +2,7 @@ package io.holdfast.engine.matching.table;
 
 import static io.holdfast.protocol.AttributeFormat.ENTRY_HEADER_LENGTH;
 
+import io.holdfast.engine.version.ActiveVersion;
 import io.holdfast.protocol.AttributeFormat;
 
 /**
@@ -12,7 +13,26 @@ public final class AttributeMerger {
     private static final byte[] TRUNCATION_ENTRY = {AttributeFormat.TRUNCATION_TAG, 0, 0};
 
     private final Attributes merged = new Attributes();
+    private final ActiveVersion version;
     private boolean isComplete;
+
+    public AttributeMerger(ActiveVersion version) {
+        this.version = version;
+    }
+
+    /** Tells whether an order may have the regulatory fields of {@link #mergeAttributes}. */
+    public boolean fitsRegulatoryLimit(Attributes request, Attributes order) {
+        int requestStart = findEntry(request, AttributeFormat.SEPARATOR_TAG, 0);
+        int regulatoryLength = request.length - requestStart;
+        for (int position = findEntry(order, AttributeFormat.SEPARATOR_TAG, 0);
+                position < order.length;
+                position = findEntryEnd(order, position)) {
+            if (findEntry(request, getTag(order, position), requestStart) == request.length) {
+                regulatoryLength += findEntryEnd(order, position) - position;
+            }
+        }
+        return regulatoryLength <= AttributeFormat.MAX_REGULATORY_LENGTH;
+    }
 
     /** The result is valid until the next call. It omits the regulatory fields that do not fit. */
     public Attributes mergeAttributes(Attributes request, Attributes order) {
@@ -32,7 +52,7 @@ public final class AttributeMerger {
                 appendRegulatoryEntry(order, position);
             }
         }
-        if (!isComplete && merged.length <= AttributeFormat.REGULATORY_LIMIT) {
+        if (!isComplete && merged.length <= getRegulatoryEnd()) {
             System.arraycopy(TRUNCATION_ENTRY, 0, merged.field, merged.getFieldLength(), TRUNCATION_ENTRY.length);
             merged.length += TRUNCATION_ENTRY.length;
         }
@@ -40,10 +60,15 @@ public final class AttributeMerger {
         return merged;
     }
 
+    /** Leaves room for the truncation entry. */
+    private int getRegulatoryEnd() {
+        return AttributeFormat.getMaxLength(version.getVersion()) - ENTRY_HEADER_LENGTH;
+    }
+
     private void appendRegulatoryEntry(Attributes source, int start) {
         int end = findEntryEnd(source, start);
         if (getTag(source, start) == AttributeFormat.TRUNCATION_TAG
-                || merged.length + end - start > AttributeFormat.REGULATORY_LIMIT) {
+                || merged.length + end - start > getRegulatoryEnd()) {
             isComplete = false;
         } else {
             appendBytes(source, start, end);
