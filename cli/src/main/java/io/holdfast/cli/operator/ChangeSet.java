@@ -37,7 +37,7 @@ final class ChangeSet {
                             + " bytes; apply them in parts");
         }
         int addedInstrumentCount = 0;
-        for (int rowIndex = 0; rowIndex < rows.size(); ) {
+        for (int rowIndex = 0; rowIndex < rows.size() || chunks.isEmpty(); ) {
             UnsafeBuffer items = new UnsafeBuffer(new byte[MAX_CHUNK_LENGTH]);
             chunks.add(new Chunk(rowIndex, addedInstrumentCount, items));
             int length = 0;

@@ -103,9 +103,9 @@ public record DefinitionChanges(
         List<String> reversals = new ArrayList<>();
         for (RowChange row : rows) {
             if (revision.areFilesStale() && !row.isNew()) {
-                reversals.add(row.describeChange() + " may undo a command that did not update these files (revision "
-                        + revision.fileRevision() + " of " + revision.getClusterRevision() + ")" + REVERSAL_ADVICE);
-            } else if (row.changesPassword() && revision.fileRevision() == revision.getClusterRevision()) {
+                reversals.add(
+                        row.describeChange() + " may undo a command that did not update these files" + REVERSAL_ADVICE);
+            } else if (row.changesPassword() && !revision.areFilesAhead()) {
                 reversals.add(row.describeChange() + " may undo a 'sessions rekey'" + REVERSAL_ADVICE);
             }
         }
@@ -114,7 +114,8 @@ public record DefinitionChanges(
 
     /** Commits every change or none. */
     public void applyChanges(OperatorClient client) {
-        if (rows.isEmpty()) {
+        // Files that are ahead commit even no row, so that every older copy is behind afterwards.
+        if (rows.isEmpty() && !revision.areFilesAhead()) {
             revision.saveFileRevision(revision.getClusterRevision());
             return;
         }
@@ -124,11 +125,9 @@ public record DefinitionChanges(
         try {
             outcome = changeSet.commitRows(client, revision);
             if (outcome != CommandOutcome.OK) {
-                DefinitionRevision current =
-                        new DefinitionRevision(client.queryLeader(), revision.filePath(), revision.fileRevision());
-                DefinitionChanges remaining = findChanges(client, current, config);
+                DefinitionChanges remaining = findChanges(client, revision.withLeader(client.queryLeader()), config);
                 if (remaining.rows.isEmpty()) {
-                    remaining.applyChanges(client);
+                    remaining.revision.saveFileRevision(remaining.revision.getClusterRevision());
                     return;
                 }
             }

@@ -12,19 +12,29 @@ import java.nio.file.Path;
  * @param leader must also serve the command's listings, so that they are no older than its revision
  * @param fileRevision the last one that the CSV files include; above the cluster's after a loss of data
  */
-public record DefinitionRevision(NodeStatus leader, Path filePath, long fileRevision) {
+public record DefinitionRevision(NodeStatus leader, Path filePath, long fileRevision, long readTimeMs) {
     public static DefinitionRevision readRevision(ClusterFile file, OperatorClient client) {
         Path filePath = file.path().toAbsolutePath().resolveSibling(RevisionFile.FILE_NAME);
-        return new DefinitionRevision(client.queryLeader(), filePath, RevisionFile.readRevision(filePath));
+        return new DefinitionRevision(
+                client.queryLeader(), filePath, RevisionFile.readRevision(filePath), System.currentTimeMillis());
     }
 
     long getClusterRevision() {
         return leader.definitionRevision();
     }
 
-    /** Skips the revisions that a loss of data has undone, because a copy of the files may have one of them. */
+    /** The clock puts it above the revisions that a loss of data has undone, which a copy of the files may have. */
     long getNextRevision() {
-        return Math.max(fileRevision, getClusterRevision()) + 1;
+        return Math.max(readTimeMs, Math.max(fileRevision, getClusterRevision()) + 1);
+    }
+
+    /** Tells whether the files include changes that the cluster has lost. */
+    boolean areFilesAhead() {
+        return fileRevision > getClusterRevision();
+    }
+
+    DefinitionRevision withLeader(NodeStatus newLeader) {
+        return new DefinitionRevision(newLeader, filePath, fileRevision, readTimeMs);
     }
 
     /** Tells whether a command has changed the cluster and not these files. */

@@ -14,6 +14,7 @@ import io.holdfast.config.InstrumentDefinition;
 import io.holdfast.config.SessionDefinition;
 import io.holdfast.config.file.ClusterFile;
 import io.holdfast.config.file.InstrumentsFile;
+import io.holdfast.config.file.RevisionFile;
 import io.holdfast.config.file.SessionsFile;
 import io.holdfast.platform.NodeId;
 import io.holdfast.protocol.ClusterVersion;
@@ -130,6 +131,23 @@ class ConcurrentCommandsTest {
         assertThat(runCommand(master, "apply-config").assertExitCode(REFUSED)).contains("may undo a 'sessions rekey'");
         assertThat(operator.findSession(SESSION).definition().passwordHash().verifyPassword(password))
                 .isTrue();
+    }
+
+    /** After a restore, a copy can have a revision that the cluster has lost. */
+    @Test
+    void copyWithLostRevisionUndoesNoLaterCommand() throws IOException {
+        ClusterFile copy = copyConfiguration();
+        cluster.writeFile(RevisionFile.FILE_NAME, "4");
+        runCommand(copy, "instruments halt SYM0001").assertExitCode(0);
+        runCommand(master, "apply-config").assertExitCode(REFUSED);
+
+        long lostRevision = System.currentTimeMillis() + Duration.ofDays(1).toMillis();
+        cluster.writeFile(RevisionFile.FILE_NAME, String.valueOf(lostRevision));
+        RevisionFile.writeRevision(copyDirectory.resolve(RevisionFile.FILE_NAME), lostRevision + 1);
+        runCommand(copy, "apply-config").assertExitCode(0);
+        runCommand(master, "apply-config").assertExitCode(REFUSED);
+
+        assertThat(listHaltedSymbols()).containsExactly("SYM0001");
     }
 
     @Test
