@@ -10,7 +10,11 @@ and so lost the later unstored answers.
 **Fix.** A session that awaits such an answer pauses only at 8 MiB. An unstored answer must also have its request's receive
 time: one that a new leader repeated after a reset removed other requests with lower numbers from the queue.
 
-**Test.** `StorageLimitScenarioTest.answersEveryUnstoredStatusRequestBetweenCancels` and
+A leader change or a full link lost such answers too. Every replica now keeps those of the last 1.2 s, up to 8 MiB, in
+`UnstoredAnswers`, and a subscription gets them between its reports.
+
+**Test.** `StorageLimitScenarioTest.losesNoUnstoredAnswerWithItsLeader`,
+`StorageLimitScenarioTest.answersEveryUnstoredStatusRequestBetweenCancels` and
 `FloodTranscriptTest.ignoresAnUnstoredAnswerToAnotherRequestWithTheSameMsgSeqNum`.
 
-**Cost.** Such a session can take more of the gateway's buffer budget.
+**Cost.** Such a session can take more of the gateway's buffer budget, and a matcher up to 8 MiB of answers on its heap.

@@ -12,6 +12,7 @@ import static io.holdfast.simulation.LimitedVenue.sendRequests;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.holdfast.config.SessionLimits;
+import io.holdfast.platform.simulation.LinkConditions;
 import io.holdfast.protocol.sbe.MessageHeaderEncoder;
 import io.holdfast.protocol.sbe.PurgeFirmReportsEncoder;
 import io.holdfast.testsupport.KnownIssue;
@@ -101,6 +102,31 @@ class StorageLimitScenarioTest {
                         .filter(response -> !response.contains("|35=8|"))
                         .limit(1))
                 .isEmpty();
+    }
+
+    @Test
+    void losesNoUnstoredAnswerWithItsLeader() {
+        venue.exchangeMessages(heavy, BATCH_SIZE, index -> formatOrder("A" + index));
+        floodUntilRestricted();
+        MatcherMember leader = venue.cluster.findLeader().orElseThrow();
+        venue.simulator
+                .getNetwork()
+                .setLinkConditions(
+                        leader.node,
+                        venue.cluster.gateways.getFirst().node,
+                        LinkConditions.IDEAL.withDelayNs(10 * SECOND_NS));
+
+        sendRequests(
+                heavy,
+                BATCH_SIZE,
+                index -> index % 10 == 5 ? formatCancel("C" + index, "A" + index) : formatStatus("A" + index));
+        venue.simulator.runFor(10 * MILLISECOND_NS);
+        leader.node.powerOff();
+
+        List<String> responses = venue.receiveMessages(heavy, BATCH_SIZE);
+        for (int index = 0; index < BATCH_SIZE; index++) {
+            assertThat(responses.get(index)).contains("|35=8|", "=A" + index + "|");
+        }
     }
 
     @Test

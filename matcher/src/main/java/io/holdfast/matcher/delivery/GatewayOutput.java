@@ -16,6 +16,7 @@ import java.util.Arrays;
 import java.util.function.IntPredicate;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
 /** Everything that goes to the gateways. Each link gets one write per loop iteration. */
@@ -59,6 +60,7 @@ public final class GatewayOutput implements Agent {
     @Override
     public int doWork(long nowNs) {
         fairRate.finishIteration(replica.isEntryUnfinished(), nowNs);
+        subscriptions.evictUnstoredAnswers(nowNs);
         int workCount = sendBulkTraffic(nowNs);
         for (GatewayLink gateway : gateways) {
             if (gateway != null) {
@@ -104,7 +106,12 @@ public final class GatewayOutput implements Agent {
     }
 
     public void onUnstoredAnswer(int sessionId, DirectBuffer buffer, int offset, int length) {
-        subscriptions.onUnstoredAnswer(sessionId, buffer, offset, length);
+        long nextReportIndex = engine.getReports().getLastReportIndex(sessionId) + 1;
+        UnsafeBuffer answer = new UnsafeBuffer(new byte[length]);
+        answer.putBytes(0, buffer, offset, length);
+        subscribeOwnerIfFirst(sessionId, nextReportIndex);
+        subscriptions.onUnstoredAnswer(
+                sessionId, nextReportIndex, answer, environment.getClock().getNanoTime());
     }
 
     /** Counts a request whose answer is no stored report. */
