@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
+import java.util.function.Supplier;
 
 /** Lets one command at a time read and rewrite the files beside a cluster.toml. The lock ends with its process. */
 public final class ConfigLock {
@@ -18,12 +19,18 @@ public final class ConfigLock {
 
     private ConfigLock() {}
 
-    /** Runs {@code action} with the lock, or without it if this user can change no file in that directory. */
     public static void runLocked(Path configPath, Runnable action) {
+        callLocked(configPath, () -> {
+            action.run();
+            return true;
+        });
+    }
+
+    /** Runs {@code action} with the lock, or without it if this user can change no file in that directory. */
+    public static <T> T callLocked(Path configPath, Supplier<T> action) {
         Path directory = resolveDirectory(configPath);
         if (!Files.isWritable(directory)) {
-            action.run();
-            return;
+            return action.get();
         }
         Path lockPath = directory.resolve(FILE_NAME);
         try (FileChannel channel = openLockFile(directory, lockPath)) {
@@ -33,7 +40,7 @@ public final class ConfigLock {
                         "another command has held " + lockPath + " for " + TIMEOUT.toSeconds()
                                 + " s; nothing was changed");
             }
-            action.run();
+            return action.get();
         } catch (IOException e) {
             throw new ConfigException(lockPath, e);
         }

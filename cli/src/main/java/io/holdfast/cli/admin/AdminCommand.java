@@ -24,7 +24,7 @@ abstract class AdminCommand implements Runnable {
         }
     }
 
-    /** Tells whether the command rewrites a configuration file, or commits what it has read from one. */
+    /** Tells whether the command rewrites a configuration file. */
     boolean needsConfigLock() {
         return false;
     }

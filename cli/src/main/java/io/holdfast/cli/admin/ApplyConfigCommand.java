@@ -1,5 +1,6 @@
 package io.holdfast.cli.admin;
 
+import io.holdfast.cli.ConfigLock;
 import io.holdfast.cli.Output.Row;
 import io.holdfast.cli.operator.DefinitionChanges;
 import io.holdfast.cli.operator.OperatorClient;
@@ -24,13 +25,17 @@ public final class ApplyConfigCommand extends AdminCommand {
             description = "Also apply rows that may undo a later command, or that change a password.")
     private boolean isOverwrite;
 
-    @Override
-    boolean needsConfigLock() {
-        return true;
-    }
+    private record Result(DefinitionChanges changes, List<String> conflicts) {}
 
+    /** The output can be long, and a pager that blocks it must not keep the lock from a halt. */
     @Override
     void runCommand(ClusterFile file, OperatorClient client) {
+        Result result = ConfigLock.callLocked(file.path(), () -> applyFiles(file, client));
+        printResult(result.changes(), result.conflicts());
+        DefinitionChanges.requireNoConflict(result.conflicts());
+    }
+
+    private Result applyFiles(ClusterFile file, OperatorClient client) {
         DefinitionChanges changes = DefinitionChanges.findChanges(client, file);
         List<String> conflicts = new ArrayList<>(isOverwrite ? List.of() : changes.findReversals());
         if (isDryRun) {
@@ -39,6 +44,10 @@ public final class ApplyConfigCommand extends AdminCommand {
             DefinitionChanges.requireNoConflict(conflicts);
             changes.applyChanges(client);
         }
+        return new Result(changes, conflicts);
+    }
+
+    private void printResult(DefinitionChanges changes, List<String> conflicts) {
         List<String> descriptions =
                 changes.rows().stream().map(RowChange::describeChange).toList();
         List<String> lines = new ArrayList<>(descriptions);
@@ -52,6 +61,5 @@ public final class ApplyConfigCommand extends AdminCommand {
                         .addValue("changes", descriptions)
                         .addValue("conflicts", conflicts)
                         .addValue("unlisted_sessions", changes.unlistedSessions()));
-        DefinitionChanges.requireNoConflict(conflicts);
     }
 }

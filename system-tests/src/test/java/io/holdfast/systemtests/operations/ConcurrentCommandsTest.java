@@ -26,12 +26,14 @@ import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.AutoClose;
@@ -148,6 +150,27 @@ class ConcurrentCommandsTest {
         runCommand(master, "apply-config").assertExitCode(REFUSED);
 
         assertThat(listHaltedSymbols()).containsExactly("SYM0001");
+    }
+
+    @Test
+    void unreadOutputOfApplyConfigBlocksNoHalt() throws IOException {
+        Files.write(
+                master.instrumentsPath(),
+                IntStream.range(0, 8000).mapToObj("ADDED%d,0.01,1"::formatted).toList(),
+                StandardOpenOption.APPEND);
+        Process dryRun = Launcher.createProcess(List.of("apply-config", "--dry-run", "--config=" + master.path()))
+                .start();
+        try {
+            assertThat(dryRun.inputReader().readLine()).isEqualTo("instrument ADDED0: new");
+
+            runCommand(master, "instruments halt SYM0001").assertExitCode(0);
+
+            assertThat(dryRun.isAlive())
+                    .as("the dry run still waits for its reader")
+                    .isTrue();
+        } finally {
+            dryRun.destroyForcibly();
+        }
     }
 
     @Test
