@@ -100,7 +100,7 @@ final class TlsNetworkTest {
 
     @Test
     void closesTheSocketOfAPeerThatDoesNotRead() {
-        Simulator simulator = createSimulator(100, 0);
+        Simulator simulator = createSimulator(PAYLOAD_BYTES / 2, 0);
         SSLContext context = TestCertificates.createTrustedContext("TLSv1.3");
         ScriptedPeer server = new ScriptedPeer();
         server.sendBytes(new byte[PAYLOAD_BYTES]);
