@@ -171,7 +171,7 @@ class SequenceResetScenarioTest {
     }
 
     @Test
-    void sendsAnUnwrittenPendingNoticeBeforeItsOutcome() {
+    void sendsUnwrittenRejectsAndNoticesInTheirOrder() {
         SessionVenue venue = new SessionVenue(Policy.NONE);
         venue.pauseMatchers();
         venue.runForMs(1000);
@@ -187,7 +187,7 @@ class SequenceResetScenarioTest {
 
         assertThat(venue.listAllMessages())
                 .map(message -> getSeqNum(message) + " " + getField(message, 35) + getField(message, 150))
-                .containsExactly("1 A", "2 4", "3 86", "4 84");
+                .containsExactly("1 A", "2 j", "3 86", "4 84");
         assertThat(venue.waitForMessage("150=6")).contains("|97=Y|");
         venue.requestOrdStatus();
         venue.logOnWithReset(BACKUP);

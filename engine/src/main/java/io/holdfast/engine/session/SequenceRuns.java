@@ -32,7 +32,7 @@ public final class SequenceRuns {
 
     private static final int COLUMN_COUNT = 2;
 
-    /** The run after the session's last pending notice, from cluster version 4. */
+    /** The run after the session's last pending notice or BusinessMessageReject, from cluster version 4. */
     private static final int NOTICE_END_RUN = 0;
 
     /** The valid runs below it were numbered again by the last reset. */
@@ -178,8 +178,8 @@ public final class SequenceRuns {
         deliveredSeqNums.setValue(sessionId, 0, 0);
     }
 
-    /** Notes that the local message that was added last is a pending notice. */
-    void markNotice(int sessionId) {
+    /** Notes that the run that was added last is a local message. */
+    void markLocalMessage(int sessionId) {
         notices.setValue(sessionId, NOTICE_END_RUN, getEndRun(sessionId));
     }
 
@@ -219,7 +219,7 @@ public final class SequenceRuns {
                 long seqNum = takeSeqNum.getAsLong();
                 recorder.storeLocalRun(sessionId, seqNum, getEndRun(sessionId), run);
                 addRun(sessionId, seqNum, getField(sessionId, run, TARGET), 0);
-                markNotice(sessionId);
+                markLocalMessage(sessionId);
             } else {
                 numberReports.accept(getLastReportIndex(sessionId, run));
             }

@@ -23,10 +23,8 @@ import static io.holdfast.engine.session.SessionColumns.WAS_DELIVERY_UNCERTAIN;
 import io.holdfast.engine.memory.LongTable;
 import io.holdfast.engine.store.ReportStore;
 import io.holdfast.protocol.ClusterVersion;
-import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.CommandOutcome;
 import io.holdfast.protocol.sbe.Flag;
-import io.holdfast.protocol.sbe.PendingNoticeDecoder;
 import io.holdfast.protocol.sbe.SequenceRecordDecoder;
 import java.util.function.IntConsumer;
 import org.agrona.DirectBuffer;
@@ -370,8 +368,8 @@ public final class SessionNumbering {
             record.wrapBody(body);
             if (body.capacity() > 0) {
                 runs.addLocalMessage(sessionId, record.seqNum(), body, store);
-                if (isPendingNotice(body) && table.version.isAtLeast(ClusterVersion.V4)) {
-                    runs.markNotice(sessionId);
+                if (table.version.isAtLeast(ClusterVersion.V4)) {
+                    runs.markLocalMessage(sessionId);
                 }
             }
         }
@@ -381,11 +379,6 @@ public final class SessionNumbering {
             runs.raiseDeliveredSeqNum(
                     sessionId, Math.min(record.deliveredSeqNum(), table.getNextSeqNum(sessionId) - 1));
         }
-    }
-
-    private static boolean isPendingNotice(DirectBuffer message) {
-        return message.capacity() >= Messages.HEADER_LENGTH
-                && Messages.getTemplateId(message, 0) == PendingNoticeDecoder.TEMPLATE_ID;
     }
 
     private void freezeFrontier(int clientId, SequenceRecordDecoder record) {

@@ -1,9 +1,9 @@
 package io.holdfast.engine.session;
 
 /**
- * The runs that a reset numbers again, because an undelivered pending notice must keep its position among the reports.
+ * The runs that a reset numbers again, because an undelivered local message must keep its position among the reports.
  *
- * @param endRun the run after the last such notice
+ * @param endRun the run after the last such message
  */
 record UndeliveredRuns(long firstRun, long endRun, long reportCount, long localMessageCount) {
     static final UndeliveredRuns NONE = new UndeliveredRuns(0, 0, 0, 0);

@@ -8,8 +8,6 @@ import io.holdfast.gateway.broker.OutputQueue;
 import io.holdfast.gateway.buffer.ByteQueue;
 import io.holdfast.gateway.cluster.Fetch;
 import io.holdfast.gateway.cluster.FetchScheduler;
-import io.holdfast.protocol.Messages;
-import io.holdfast.protocol.sbe.BusinessRejectDecoder;
 import io.holdfast.protocol.sbe.FetchResendEncoder;
 import io.holdfast.protocol.sbe.FetchStatus;
 import io.holdfast.protocol.sbe.Flag;
@@ -210,7 +208,9 @@ final class Resender implements Fetch {
     private boolean tryResendItem(Range range, DirectBuffer buffer, int offset) {
         item.wrapAndApplyHeader(buffer, offset, headerDecoder);
         int messageOffset = item.limit() + ResendItemDecoder.messageHeaderLength();
-        if (isOmitted(range, Messages.getTemplateId(buffer, messageOffset))) {
+        if (range.isUnrequested
+                && item.reportIndex() != 0
+                && item.reportIndex() <= delivery.getDeliveredReportIndex()) {
             return true;
         }
         fillGap(range, item.seqNum());
@@ -229,13 +229,6 @@ final class Resender implements Fetch {
         range.lastReportIndex = Math.max(range.lastReportIndex, item.reportIndex());
         resentMessages.increment();
         return true;
-    }
-
-    /** After a reset, the RefSeqNum(45) of an earlier BusinessMessageReject would name another request. */
-    private boolean isOmitted(Range range, int templateId) {
-        return item.reportIndex() == 0
-                ? templateId == BusinessRejectDecoder.TEMPLATE_ID && item.possResend() == Flag.TRUE
-                : range.isUnrequested && item.reportIndex() <= delivery.getDeliveredReportIndex();
     }
 
     private void fillGap(Range range, long newSeqNum) {

@@ -196,9 +196,28 @@ final class MessageRecorder {
                 && request.getLink() == 0) {
             return event.getClOrdId();
         }
+        if (message.getFlag(Tags.POSS_RESEND)) {
+            return findRequestBeforeReset(seqNum, history);
+        }
         for (int index = event.getIndex(); index > 0; index--) {
             if (history.getEvent(index, request).getType().isSent() && request.getSeqNum() <= seqNum) {
                 return request.getType().isRequest() && request.getSeqNum() == seqNum ? index : 0;
+            }
+        }
+        return 0;
+    }
+
+    /** A reject with PossResend=Y was numbered again by a reset, so {@code seqNum} belongs to an earlier numbering. */
+    private int findRequestBeforeReset(int seqNum, SessionHistory history) {
+        boolean isBeforeReset = false;
+        for (int index = event.getIndex(); index > 0; index--) {
+            EventType type = history.getEvent(index, request).getType();
+            isBeforeReset |= type == EventType.LOGON && request.hasFlag(Event.RESET);
+            if (isBeforeReset
+                    && type.isRequest()
+                    && request.getSeqNum() == seqNum
+                    && request.getClOrdId() == event.getClOrdId()) {
+                return index;
             }
         }
         return 0;
