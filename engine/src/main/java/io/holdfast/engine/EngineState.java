@@ -81,7 +81,7 @@ final class EngineState {
                         : matching.getLastOrderId(),
                 matching::onSequenceReset);
         this.gateways = new GatewayTable(memory);
-        this.movingSessions = new MovingSessions(memory, directory, sessions::isLoggedOn, matching::cancelOnDisconnect);
+        this.movingSessions = new MovingSessions(memory, directory, sessions::isServed, matching::cancelOnDisconnect);
         this.numbering = new SessionNumbering(
                 directory,
                 sessions,

@@ -145,6 +145,21 @@ class SequenceResetScenarioTest {
     }
 
     @Test
+    void givesNoLateResponseToCommittedRequestsThatCrossTheLogout() {
+        SessionVenue venue = new SessionVenue(Policy.SCHEDULED_RESET);
+        venue.closeDay();
+
+        for (int count = 0; count < 5; count++) {
+            venue.broker.sendMessage("H", "11=X|55=SYM0|54=1");
+            venue.runForMs(500);
+        }
+        venue.logOnWithReset(PRIMARY);
+
+        assertThat(venue.broker.listMessages("35=j")).isEmpty();
+        assertThat(venue.broker.listMessages("150=I")).hasSize(5);
+    }
+
+    @Test
     void refusesTheOldNumbersOfABrokerThatMissedAScheduledReset() {
         SessionVenue venue = new SessionVenue(Policy.SCHEDULED_RESET);
         disconnectAndFill(venue, 3);

@@ -123,6 +123,12 @@ final class SessionVenue {
         cluster.waitUntil("the fills", () -> seller.listMessages("150=F").size() == fillCount);
     }
 
+    /** Returns the venue's Logout. */
+    String drainPrimary(int reconnectTimeoutS) {
+        SimulatedOperator.setDraining(simulator, cluster.gateways.getFirst(), true, reconnectTimeoutS);
+        return waitForMessage("35=5");
+    }
+
     void closeDay() {
         SimulatedOperator.closeDay(simulator, cluster.findLeader().orElseThrow());
         runForMs(200);

@@ -46,6 +46,23 @@ class UnansweredLogonPropertyTest {
     }
 
     @Test
+    void cancelsAtTheReconnectTimeoutIfTheGatewayIsLost() {
+        for (long delayNs = 0; delayNs < MAX_FAULT_DELAY_NS; delayNs += MAX_FAULT_DELAY_NS / SEED_COUNT) {
+            SessionVenue venue = new SessionVenue(Policy.CANCEL_ON_DISCONNECT);
+            venue.drainPrimary(RECONNECT_TIMEOUT_S);
+            venue.broker.tryLogOn(BACKUP, venue.broker.getNextSeqNum(), "141=N");
+            venue.simulator.runFor(delayNs);
+
+            venue.backup.powerOff();
+            venue.runForMs((RECONNECT_TIMEOUT_S + 2) * 1000L);
+
+            assertThat(venue.cluster.findLeader().orElseThrow().getGauge("resting_orders"))
+                    .as("the resting orders with delayNs=%d", delayNs)
+                    .isZero();
+        }
+    }
+
+    @Test
     void resetsNothingIfTheGatewayIsLost() {
         KnownIssue.expectFailure("the next inbound number", () -> {
             for (long delayNs = 0; delayNs < MAX_FAULT_DELAY_NS; delayNs += MAX_FAULT_DELAY_NS / SEED_COUNT) {
@@ -68,8 +85,7 @@ class UnansweredLogonPropertyTest {
     private static boolean checkSeed(int seed, Fault fault) {
         RandomGenerator random = new SplittableRandom(seed);
         SessionVenue venue = new SessionVenue(Policy.CANCEL_ON_DISCONNECT, seed);
-        SimulatedOperator.setDraining(venue.simulator, venue.cluster.gateways.getFirst(), true, RECONNECT_TIMEOUT_S);
-        int logoutSeqNum = getSeqNum(venue.waitForMessage("35=5"));
+        int logoutSeqNum = getSeqNum(venue.drainPrimary(RECONNECT_TIMEOUT_S));
         venue.broker.sendMessage("5", "58=Bye");
         venue.runForMs(100);
         int nextSeqNum = venue.broker.getNextSeqNum();

@@ -21,13 +21,13 @@ public final class MovingSessions {
 
     private final LongTable rows;
     private final SessionDirectory directory;
-    private final IntPredicate isLoggedOn;
+    private final IntPredicate isServed;
     private final IntConsumer cancelOnDisconnect;
     private long entryTimeNs;
 
     public MovingSessions(
-            StateMemory memory, SessionDirectory directory, IntPredicate isLoggedOn, IntConsumer cancelOnDisconnect) {
-        this.isLoggedOn = isLoggedOn;
+            StateMemory memory, SessionDirectory directory, IntPredicate isServed, IntConsumer cancelOnDisconnect) {
+        this.isServed = isServed;
         this.directory = directory;
         this.cancelOnDisconnect = cancelOnDisconnect;
         rows = new LongTable(memory, "moving-sessions", 1);
@@ -48,7 +48,7 @@ public final class MovingSessions {
             } else if (deadlineNs > NOT_MOVING) {
                 rows.setValue(FIRST_SESSION_ROW + sessionId, 0, OVERDUE);
                 // A provisional Logon may have been answered. If it was not, the end of its epoch applies the policy.
-                if (!isLoggedOn.test(sessionId)) {
+                if (!isServed.test(sessionId)) {
                     cancelOnDisconnect.accept(sessionId);
                 }
             }

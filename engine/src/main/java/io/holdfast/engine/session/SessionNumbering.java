@@ -179,7 +179,7 @@ public final class SessionNumbering {
                 || Math.max(nextInboundSeqNum, nextOutboundSeqNum) > MAX_SEQ_NUM) {
             return CommandOutcome.INVALID;
         }
-        if (table.isLoggedOn(sessionId) && !table.isOwnerLost(sessionId)) {
+        if (table.isServed(sessionId)) {
             return CommandOutcome.CONFLICT;
         }
         endEpoch(sessionId);

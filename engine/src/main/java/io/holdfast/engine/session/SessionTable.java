@@ -172,8 +172,9 @@ public final class SessionTable {
         return (int) rows.getValue(sessionId, OWNER_CLIENT_ID);
     }
 
-    boolean isOwnerLost(int sessionId) {
-        return lostClients.getFlag(getOwnerClientId(sessionId), 0);
+    /** Tells whether the session is logged on at a gateway that is not lost. */
+    public boolean isServed(int sessionId) {
+        return isLoggedOn(sessionId) && !lostClients.getFlag(getOwnerClientId(sessionId), 0);
     }
 
     /** Returns the runs that a deferred reset has yet to number. */

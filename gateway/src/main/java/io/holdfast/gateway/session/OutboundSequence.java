@@ -73,6 +73,10 @@ final class OutboundSequence {
         }
     }
 
+    boolean hasSentLogout() {
+        return hasSentLogout;
+    }
+
     long getLogonId() {
         return grant.logonId();
     }

@@ -95,9 +95,9 @@ final class SessionOutput {
         return !subscription.isOpen();
     }
 
-    /** Tells whether reports are late because the broker reads slowly, which a notice would only make worse. */
+    /** Tells whether reports are late because the broker reads slowly or has yet to log on again. A notice would not help. */
     boolean isBrokerBehind(long nowNs) {
-        return queue.isBrokerBehind(nowNs);
+        return outbound.hasSentLogout() || queue.isBrokerBehind(nowNs);
     }
 
     /** Returns true if a resend was completed. */
