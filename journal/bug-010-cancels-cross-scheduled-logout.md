@@ -8,6 +8,9 @@ Found by a model that tested the FIX session layer.
 
 **Fix.** That Logout now accepts crossing requests, like that of a move. Their reports follow the next Logon.
 
-**Test.** `SequenceResetScenarioTest.appliesACancelThatCrossesTheLogoutOfAScheduledReset`.
+Then a model that tested the fixes of Logons and resets found two holes, now closed. A malformed crossing message hid all
+requests behind it, and now gets a Reject. And a session that was disabled during the wait could still send requests.
+
+**Test.** `SequenceResetScenarioTest.appliesACancelThatCrossesTheLogoutOfAScheduledReset`, and `FixSessionMoveTest`.
 
 **Cost.** None.

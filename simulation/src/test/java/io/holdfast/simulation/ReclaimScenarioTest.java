@@ -43,7 +43,7 @@ class ReclaimScenarioTest {
         broker.sendMessage("H", "11=X|55=SYM0|54=1");
         simulator.runFor(1500 * MILLISECOND_NS);
         assertThat(broker.listMessages("35=j")).isEmpty();
-        broker.disconnect();
+        broker.closeConnection();
         simulator.runFor(100 * MILLISECOND_NS);
         faults.releaseOperations();
         cluster.repairAll();

@@ -40,6 +40,25 @@ class SequenceRepairScenarioTest {
     }
 
     @Test
+    void acceptsABrokerWhoseFailedLogonsAfterAScheduledResetReachItsOldNumber() {
+        SessionVenue venue = new SessionVenue(Policy.SCHEDULED_RESET);
+        venue.broker.closeConnection();
+        venue.closeDay();
+        venue.pauseMatchers();
+        venue.broker.tryLogOn(PRIMARY, 1, "141=N");
+        venue.runForMs(1000);
+        venue.broker.tryLogOn(PRIMARY, 2, "141=N");
+        venue.runForMs(1000);
+        venue.endFaults();
+
+        venue.broker.tryLogOn(PRIMARY, 3, "141=N");
+
+        String reply = venue.waitForMessage("56=S0");
+        KnownIssue.expectFailure(
+                "A scheduled reset is due", () -> assertThat(reply).contains("|35=A|"));
+    }
+
+    @Test
     void answersATooLowLogonWhileTheSessionsGatewayIsDown() {
         SessionVenue venue = new SessionVenue(Policy.NONE);
         venue.primary.powerOff();

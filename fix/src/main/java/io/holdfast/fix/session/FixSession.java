@@ -167,12 +167,15 @@ public final class FixSession {
         }
     }
 
-    /** Logs the broker out once its requests are answered. */
+    /** Logs the broker out once its requests are answered. A session that is already ending accepts no further request. */
     public void logOut(@Nullable String text, DisconnectReason reason) {
         if (state == State.ACTIVE) {
             logoutText = text;
             endReason = reason;
             state = State.ENDING;
+        } else {
+            acceptsRequestsAfterLogout = false;
+            maxLogoutWaitNs = Math.min(maxLogoutWaitNs, LOGOUT_REPLY_TIMEOUT_NS);
         }
     }
 
@@ -269,8 +272,7 @@ public final class FixSession {
                 && !message.getFlag(Tags.POSS_DUP_FLAG)
                 && message.hasBeginString(identity.getVersion())
                 && identity.matchesCompIds(message)
-                && !rules.isInaccurate(message.getTimestampNs(Tags.SENDING_TIME), epochNs, host.getInputDelayNs())
-                && rules.validator().validate(message, identity.getVersion()) == null;
+                && !rules.isInaccurate(message.getTimestampNs(Tags.SENDING_TIME), epochNs, host.getInputDelayNs());
     }
 
     /** Checks what must hold whatever the message's number is. Returns false if the session ends over it. */

@@ -1,5 +1,7 @@
 package io.holdfast.fix.session;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import org.junit.jupiter.api.Test;
 
 /** The venue has sent the Logout of a move, and waits at most 10 s for the answer. */
@@ -27,6 +29,23 @@ class FixSessionMoveTest {
                 .expectOutput("request 2")
                 .advanceClockMs(10)
                 .expectOutput("disconnect LOGOUT_BY_VENUE");
+    }
+
+    @Test
+    void acceptsTheRequestsBehindAMalformedOne() {
+        transcript.receiveMessage("35=D|34=2|11=A|").receiveOrder(3, "");
+
+        assertThat(transcript.takeOutput())
+                .hasSize(2)
+                .endsWith("request 3")
+                .first()
+                .asString()
+                .startsWith("35=3|");
+    }
+
+    @Test
+    void acceptsNoRequestOnceTheSessionIsDisabled() {
+        transcript.logOut().receiveOrder(2, "").advanceClockMs(1000).expectOutput("disconnect LOGOUT_BY_VENUE");
     }
 
     @Test

@@ -128,6 +128,11 @@ final class Transcript implements SessionHost {
         return this;
     }
 
+    Transcript logOut() {
+        session.logOut("Disabled", DisconnectReason.LOGOUT_BY_VENUE);
+        return this;
+    }
+
     Transcript setResending(boolean isResending) {
         this.isResending = isResending;
         return this;
