@@ -48,7 +48,7 @@ class SequenceRepairScenarioTest {
         venue.broker.tryLogOn(PRIMARY, 1, "141=N");
         venue.runForMs(1000);
         venue.broker.tryLogOn(PRIMARY, 2, "141=N");
-        venue.runForMs(1000);
+        venue.runForMs(3000);
         venue.endFaults();
 
         venue.broker.tryLogOn(PRIMARY, 3, "141=N");

@@ -7,6 +7,7 @@ import io.holdfast.platform.ConnectionHandler;
 import io.holdfast.platform.DetachedConnection;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Optional;
 import java.util.Queue;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
@@ -106,6 +107,15 @@ final class FaultyConnection implements Connection, ConnectionHandler {
     @Override
     public String getRemoteHost() {
         return getSocket().getRemoteHost();
+    }
+
+    @Override
+    public Optional<Connection> shutDownOutput() {
+        if (queuedBytes > 0 || getFaults().blocksSending()) {
+            return Connection.super.shutDownOutput();
+        }
+        isClosed = true;
+        return getSocket().shutDownOutput();
     }
 
     @Override
