@@ -12,4 +12,7 @@ the cluster does not record which resends were written.
 
 **Test:** `TrailMergerTest`.
 
+Two more numbers never reached the archive: that of a notice which a reset repeats, and those of a retired drop copy's last
+reports. The engine now stores both (`ArchivedNumbersTest`).
+
 **Cost:** A report can have several lines.

@@ -35,7 +35,6 @@ import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
-import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -152,7 +151,13 @@ class ArchiveTest {
         waitUntilReclaimed();
         int follower = cluster.waitForFollower();
         replaceDisk(follower);
+        DiskFaults faults = cluster.getNode(follower).getDisk().getFaults();
+        faults.hangOperations("archive/", DiskOperation.SYNC);
+        cluster.waitUntil(() -> cluster.getMatcher(follower).getMetrics().getNodeState() == NodeState.FOLLOWER);
+        cluster.simulator.runFor(5 * SECOND_NS);
+        assertThat(queryShownState(follower)).isEqualTo(NodeState.RECOVERING);
 
+        faults.releaseOperations();
         waitUntilShownAsFollower(follower);
         assertThat(countReports(follower, 0)).isEqualTo(2 * ORDER_COUNT);
     }
@@ -195,19 +200,14 @@ class ArchiveTest {
     }
 
     private void waitUntilShownAsFollower(int index) {
-        List<DirectBuffer> replies = operator.getMessages(index, NodeStatusDecoder.TEMPLATE_ID);
-        do {
-            replies.clear();
-            operator.sendMessage(index, TestMessages.encodeMessage(new QueryNodeEncoder(), _ -> {}));
-            cluster.simulator.runFor(5 * MILLISECOND_NS);
-        } while (operator.waitForMessage(index, new NodeStatusDecoder(), _ -> true)
-                                .state()
-                        != NodeState.FOLLOWER
-                && cluster.simulator.getNowNs() < 50 * SECOND_NS);
-        assertThat(operator.listMessages(index, NodeStatusDecoder::new)
-                        .getFirst()
-                        .state())
-                .isEqualTo(NodeState.FOLLOWER);
+        pollUntil(() -> queryShownState(index) == NodeState.FOLLOWER);
+    }
+
+    private NodeState queryShownState(int index) {
+        operator.getMessages(index, NodeStatusDecoder.TEMPLATE_ID).clear();
+        operator.sendMessage(index, TestMessages.encodeMessage(new QueryNodeEncoder(), _ -> {}));
+        return operator.waitForMessage(index, new NodeStatusDecoder(), _ -> true)
+                .state();
     }
 
     /** Includes the unfinished files. */

@@ -19,7 +19,7 @@ public final class AuditSource {
 
     public AuditSource(OperatorClient client) {
         this.client = client;
-        ClusterStatus status = client.queryMatchers();
+        ClusterStatus status = client.waitForMatchers();
         matcher = status.findLeader()
                 .map(leader -> CurrentMatchers.selectMatcher(client::queryMatchers, leader.commitIndex()))
                 .or(() -> status.listMatchersForReading().stream().findFirst())

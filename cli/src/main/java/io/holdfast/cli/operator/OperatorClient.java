@@ -75,6 +75,12 @@ public final class OperatorClient implements AutoCloseable {
         return queryNodes(config.listNodes(NodeId.Kind.MATCHER), STATUS_TIMEOUT);
     }
 
+    /** Like {@link #queryMatchers}, but repeats the query for a while if no matcher answers. */
+    public ClusterStatus waitForMatchers() {
+        return Polling.pollUntil(
+                this::queryMatchers, status -> !status.listMatchersForReading().isEmpty(), LEADER_TIMEOUT);
+    }
+
     public NodeId findLeader() {
         return queryLeader().node();
     }

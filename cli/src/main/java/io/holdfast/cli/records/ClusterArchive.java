@@ -142,7 +142,7 @@ public final class ClusterArchive implements Archive {
 
     /** Merges what the reachable matchers know. */
     Listing fetchListing() {
-        ClusterStatus status = client.queryMatchers();
+        ClusterStatus status = client.waitForMatchers();
         if (status.findLeader().isPresent()) {
             leaderSeenTime = Instant.now();
         }

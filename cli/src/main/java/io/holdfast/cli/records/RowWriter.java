@@ -11,21 +11,34 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.io.PrintStream;
 import java.io.UncheckedIOException;
+import java.time.Month;
 import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Writes rows as UTF-8, each with the same columns in the same order. */
 final class RowWriter {
+    private static final String MONTH_NAMES = Stream.of(Month.values())
+            .map(month -> month + "|" + month.name().substring(0, 3))
+            .collect(Collectors.joining("|"));
+
     /**
      * Text that a spreadsheet would run as a formula, or turn into a date or another number. An apostrophe is included,
      * so that removing one always gives the original.
      */
-    private static final Pattern INTERPRETED_TEXT =
-            Pattern.compile("(?s)[=+@'\\s\\p{Cc}-].*|(?!(0|[1-9]\\d{0,10})\\z)[\\d.][\\d.,:/%eE+ -]*");
+    private static final Pattern INTERPRETED_TEXT = Pattern.compile(
+            String.join(
+                    "|",
+                    "[=+@'\\s\\p{Cc}-].*",
+                    "true|false",
+                    "(?!(0|[1-9]\\d{0,10})\\z)[(\\p{Sc} -]*[\\d.][\\d.,:/%e+ )\\p{Sc}-]*([ap]m)?",
+                    "(?=.*\\d)[\\d., /-]*(" + MONTH_NAMES + ")[\\d.,: /-]*"),
+            Pattern.DOTALL | Pattern.CASE_INSENSITIVE);
 
     private static final int ROWS_PER_ERROR_CHECK = 4096;
 

@@ -29,6 +29,12 @@ class RowWriterTest {
                 "007",
                 "1E5",
                 "1-2",
+                "MAR27",
+                "1-Jan",
+                "TRUE",
+                "$5",
+                "(5)",
+                "1 PM",
                 "12345678901234567"
             })
     void marksTextThatSpreadsheetWouldInterpret(String text) throws IOException {
@@ -36,7 +42,7 @@ class RowWriterTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"", "A-17", "17", "0", "3f2a", "a,\"b\"\n=1", "a;=1", "é"})
+    @ValueSource(strings = {"", "A-17", "17", "0", "3f2a", "MAR", "MARS1", "TRUE1", "a,\"b\"\n=1", "a;=1", "é"})
     void keepsOtherTextInOneCell(String text) throws IOException {
         assertThat(readCsvCell(text)).isEqualTo(text);
     }

@@ -351,7 +351,7 @@ public final class SequenceRuns {
         return Math.clamp(streams.getFirstReportIndex(sessionId) - target, 0, getLength(sessionId, run));
     }
 
-    private void storeLastRun(int sessionId) {
+    public void storeLastRun(int sessionId) {
         long run = getEndRun(sessionId) - 1;
         long countAndFlag = run < getOldestRun(sessionId) ? 0 : getField(sessionId, run, COUNT_AND_FLAG);
         if (countAndFlag != 0) {
