@@ -2,6 +2,7 @@ package io.holdfast.simulation;
 
 import io.holdfast.config.ClusterConfig;
 import io.holdfast.config.GatewaySettings;
+import io.holdfast.config.InstrumentDefinition;
 import io.holdfast.config.MatcherSettings;
 import io.holdfast.config.SessionDefinition;
 import io.holdfast.config.SessionLimits;
@@ -16,6 +17,7 @@ import io.holdfast.loadgen.options.TrafficShape;
 import io.holdfast.matcher.MatcherOptions;
 import io.holdfast.platform.simulation.SimulatedNode;
 import io.holdfast.platform.simulation.Simulator;
+import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.FixVersion;
 import io.holdfast.protocol.sbe.SelfTradePolicy;
 import java.time.Duration;
@@ -28,6 +30,9 @@ import java.util.stream.IntStream;
 
 /** Draws the cluster and the workload of one seed. */
 final class SeedPlanner {
+    /** Seeds from this one on have long symbols, IDs and Parties, beside the controls. */
+    static final long FIRST_LONG_FIELDS_SEED = 3_000_000_000L;
+
     /** The values that a draw returns are listed by frequency. */
     private static final List<Integer> MATCHER_COUNTS = List.of(1, 3, 3, 3, 3, 5, 5, 5);
 
@@ -44,6 +49,7 @@ final class SeedPlanner {
     private final boolean closesDay;
     private final boolean reclaimsReports;
     private final boolean delaysCopies;
+    private boolean usesLongFields;
 
     /** {@code delaysCopies} selects what {@link LateCopySchedule} needs: time, a backup gateway and many gap fills. */
     SeedPlanner(RandomGenerator random, boolean delaysCopies) {
@@ -56,6 +62,7 @@ final class SeedPlanner {
     }
 
     ClusterPlan createClusterPlan(long seed) {
+        usesLongFields = seed >= FIRST_LONG_FIELDS_SEED;
         GatewaySettings defaults = GatewaySettings.DEFAULT;
         GatewaySettings gatewaySettings = new GatewaySettings(
                 defaults.logonTimeout(),
@@ -73,7 +80,7 @@ final class SeedPlanner {
                         IntStream.range(0, random.nextInt(1, 7))
                                 .mapToObj(index -> createSession(index, seed))
                                 .toList(),
-                        ClusterPlan.createInstruments(random.nextInt(1, 4)));
+                        usesLongFields ? createLongInstruments() : ClusterPlan.createInstruments(random.nextInt(1, 4)));
         return new ClusterPlan(
                 config.withLinkCompression(seed % 3 == 1), createMachines(), createMatcherOptions(seed), 256);
     }
@@ -103,10 +110,18 @@ final class SeedPlanner {
                         Draws.drawValue(random, delaysCopies ? List.of(20, 300, 300) : List.of(0, 0, 20, 300)))
                 .setTraffic(new TrafficShape(Draws.drawValue(random, List.of(1, 4, 30)), 0, 0))
                 .setUsesRegulatoryFields(plan.config().controls().calendar() != null)
+                .setUsesLongFields(usesLongFields)
                 .setSessions(sessions)
                 .setMisbehavior(misbehavior)
                 .setAudit(new AuditSettings(1, Integer.MAX_VALUE, PROGRESS_TIMEOUT))
                 .build();
+    }
+
+    private List<InstrumentDefinition> createLongInstruments() {
+        return IntStream.range(0, random.nextInt(2, 6))
+                .mapToObj(index -> new InstrumentDefinition(
+                        "S".repeat(random.nextInt(Messages.MAX_SYMBOL_LENGTH)) + index, Messages.PRICE_SCALE / 100, 1))
+                .toList();
     }
 
     private double drawDuplicateRatio() {

@@ -30,6 +30,7 @@ final class InstrumentMerger {
             Instrument source = latestBySymbol.put(target.symbol(), target);
             if (source != null) {
                 moveOrders(source, target);
+                state.bands.inheritReferencePrice(source.index(), index);
                 state.subscriptions.moveSubscriptions(state.policies.getSessionCount(), source.index(), index);
             }
         }

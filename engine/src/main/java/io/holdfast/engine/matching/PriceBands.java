@@ -39,6 +39,15 @@ final class PriceBands {
         }
     }
 
+    /** Copies the price of the last trade, unless a trade or an operator has given {@code targetIndex} another reference price. */
+    void inheritReferencePrice(int sourceIndex, int targetIndex) {
+        long definedPrice = getDefinedPrice(sourceIndex);
+        if (getDefinedPrice(targetIndex) == definedPrice
+                && records.getLong(targetIndex, REFERENCE_PRICE) == definedPrice) {
+            setReferencePrice(targetIndex, records.getLong(sourceIndex, REFERENCE_PRICE));
+        }
+    }
+
     void setReferencePrice(int instrumentIndex, long price) {
         records.putLong(instrumentIndex, REFERENCE_PRICE, price);
     }

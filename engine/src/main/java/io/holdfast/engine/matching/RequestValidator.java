@@ -147,8 +147,11 @@ final class RequestValidator {
 
     /** A request that only reduces exposure is also applied on a disabled session. */
     private Reason validateSender(Request request, boolean allowsDisabledSession) {
-        if (request.refusal != Reason.NONE
-                && !(request.refusal == Reason.STORAGE_BUDGET && allowsDisabledSession && state.isVersion3Active())) {
+        boolean isWaivable = (request.refusal == Reason.STORAGE_BUDGET && state.isVersion3Active())
+                || (request.refusal == Reason.THROTTLED
+                        && request.type == RequestType.REPLACE
+                        && state.isVersion4Active());
+        if (request.refusal != Reason.NONE && !(isWaivable && allowsDisabledSession)) {
             return request.refusal;
         }
         if (request.type != RequestType.MASS_STATUS && policies.isDropCopy(request.sessionId)) {

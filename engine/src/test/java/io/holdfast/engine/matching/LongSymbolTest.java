@@ -93,6 +93,18 @@ class LongSymbolTest {
     }
 
     @Test
+    void mergeKeepsTheBandAroundTheLastTrade() {
+        fixture.activateVersion(ClusterVersion.V3);
+        defineSymbols("CCC");
+        fixture.defineInstrument(ISIN, encoder -> encoder.bandBasisPoints(1000).referencePrice(100));
+        submitInIsin(createBuy(0, "b", 1, 110), createSell(1, "s", 1, 110));
+        defineSymbols("DDD");
+        fixture.defineInstrument(ISIN, encoder -> encoder.bandBasisPoints(1000).referencePrice(100));
+        fixture.activateVersion(ClusterVersion.V4);
+        assertReports(submitInIsin(createSell(1, "low", 1, 98)), "low 8/8 OUTSIDE_PRICE_BAND");
+    }
+
+    @Test
     void duplicateIsListedOnceAndKeepsItsSubscribers() {
         duplicateInstrument(
                 1,

@@ -19,6 +19,16 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** The results that cluster version 4 changes, beside those that a replay of version 3 must keep. */
 class Version4RulesTest {
     @ParameterizedTest
+    @CsvSource({"3, 40, CANCEL_REJECT b 8/1 THROTTLED", "4, 41, CANCEL_REJECT b 8/1 THROTTLED", "4, 40, b 5/2"})
+    void rateLimitDoesNotRefuseAReplaceThatEndsItsOrder(int clusterVersion, int quantity, String expected) {
+        MatchingFixture fixture = new MatchingFixture(WorkLimits.PRODUCTION, clusterVersion);
+        fixture.submitRequests(createBuy(0, "a", 100, 10), createSell(1, "s", 40, 10));
+        assertReports(
+                fixture.submitRequests(createReplace(0, "b", "a", quantity, 10).withRefusal(Reason.THROTTLED)),
+                expected);
+    }
+
+    @ParameterizedTest
     @CsvSource({"3, true, false", "3, false, false", "4, true, true", "4, false, true"})
     void massCancelledQuoteDoesNotCountAgainstALimit(int clusterVersion, boolean hasFirmLimit, boolean areAllAccepted) {
         MatchingFixture fixture = new MatchingFixture(WorkLimits.PRODUCTION, clusterVersion);

@@ -126,7 +126,9 @@ public final class RequestTranslator {
                 .receipt(Receipt.NONE)
                 .orderId(parseOrderId(message));
         Reason fault = encodeRequest(message, requestType);
-        encoder.refusal(refusal != Reason.NONE ? refusal : fault);
+        // The engine waives the rate limit for a replace that ends its order, and must still see its fault.
+        boolean isWaivable = refusal == Reason.THROTTLED && requestType == RequestType.REPLACE;
+        encoder.refusal(refusal == Reason.NONE || (isWaivable && fault != Reason.NONE) ? fault : refusal);
         encoder.putAttributes(attributes.getBuffer(), 0, attributes.getLength());
         return Messages.HEADER_LENGTH + encoder.encodedLength();
     }

@@ -109,6 +109,18 @@ class RegulatoryFieldsTest {
     }
 
     @Test
+    void faultOfAReplacePrecedesTheRateLimit() {
+        translator.translate(
+                Frames.parseMessage("G", "41=Z|" + Frames.ORDER + "526=" + "S".repeat(253) + "|"),
+                1,
+                1,
+                Reason.THROTTLED,
+                request,
+                0);
+        assertThat(StoredMessages.decodeRequest(request).refusal()).isEqualTo(Reason.REGULATORY_FIELDS_LIMIT);
+    }
+
+    @Test
     void repeatedKeptTagIsRejected() {
         translator = new RequestTranslator(() -> ClusterVersion.LATEST, List.of(5001));
         assertThat(translate("D", Frames.ORDER + "5001=A|5002=A|5002=B|")).isPositive();

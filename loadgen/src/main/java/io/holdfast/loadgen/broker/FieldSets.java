@@ -4,7 +4,7 @@ import io.holdfast.fix.codec.FixMessage;
 import io.holdfast.fix.codec.FixWriter;
 import io.holdfast.fix.codec.Tags;
 
-/** Writes and recognizes the numbered sets of regulatory fields: SecondaryClOrdID, OrderCapacity and one party. */
+/** Writes and recognizes the numbered sets of regulatory fields: SecondaryClOrdID, OrderCapacity and Parties. */
 final class FieldSets {
     /** The message has some of the fields, but not those of one set. */
     private static final byte INCONSISTENT = -1;
@@ -15,20 +15,30 @@ final class FieldSets {
     private static final char PROPRIETARY_SOURCE = 'D';
     private static final char CLIENT_ROLE = '3';
 
-    private FieldSets() {}
+    private static final int MAX_PARTY_COUNT = 12;
+    private static final String FURTHER_PARTY_ID = "P".repeat(74);
 
-    static void putFields(FixWriter writer, byte number) {
+    private final boolean isLong;
+
+    FieldSets(boolean isLong) {
+        this.isLong = isLong;
+    }
+
+    void putFields(FixWriter writer, byte number) {
         if (number != 0) {
             writer.putLong(Tags.SECONDARY_CL_ORD_ID, FIRST_SECONDARY_CL_ORD_ID + number);
             writer.putChar(Tags.ORDER_CAPACITY, getCapacity(number));
-            writer.putLong(Tags.NO_PARTY_IDS, 1);
+            writer.putLong(Tags.NO_PARTY_IDS, countParties(number));
             writer.putLong(Tags.PARTY_ID, FIRST_PARTY_ID + number);
             writer.putChar(Tags.PARTY_ID_SOURCE, PROPRIETARY_SOURCE);
             writer.putChar(Tags.PARTY_ROLE, CLIENT_ROLE);
+            for (int index = 1; index < countParties(number); index++) {
+                writer.putText(Tags.PARTY_ID, FURTHER_PARTY_ID);
+            }
         }
     }
 
-    static byte parseNumber(FixMessage message) {
+    byte parseNumber(FixMessage message) {
         if (!message.hasField(Tags.PARTY_ID)) {
             return message.hasField(Tags.SECONDARY_CL_ORD_ID) || message.hasField(Tags.ORDER_CAPACITY)
                     ? INCONSISTENT
@@ -39,10 +49,14 @@ final class FieldSets {
                 && number <= Byte.MAX_VALUE
                 && message.getLong(Tags.SECONDARY_CL_ORD_ID) == FIRST_SECONDARY_CL_ORD_ID + number
                 && message.getChar(Tags.ORDER_CAPACITY) == getCapacity((byte) number)
-                && message.getLong(Tags.NO_PARTY_IDS) == 1
+                && message.getLong(Tags.NO_PARTY_IDS) == countParties((byte) number)
                 && message.getChar(Tags.PARTY_ID_SOURCE) == PROPRIETARY_SOURCE
                 && message.getChar(Tags.PARTY_ROLE) == CLIENT_ROLE;
         return isOneSet ? (byte) number : INCONSISTENT;
+    }
+
+    private int countParties(byte number) {
+        return isLong ? 1 + number % MAX_PARTY_COUNT : 1;
     }
 
     private static char getCapacity(byte number) {

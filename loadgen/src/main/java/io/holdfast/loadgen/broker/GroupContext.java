@@ -54,9 +54,10 @@ final class GroupContext {
         this.random = plan.createRandom();
         this.generator = new OrderGenerator(options, plan.getTargetOrderCount(), random);
         this.metrics = metrics;
-        ClOrdIdFormat clOrdIdFormat = new ClOrdIdFormat(plan.runId());
-        this.encoder = new MessageEncoder(options, clOrdIdFormat, allocateBuffer(usesDirectBuffers));
-        this.recorder = new MessageRecorder(options.venue().instruments(), clOrdIdFormat);
+        ClOrdIdFormat clOrdIdFormat = new ClOrdIdFormat(plan.runId(), options.usesLongFields());
+        FieldSets fieldSets = new FieldSets(options.usesLongFields());
+        this.encoder = new MessageEncoder(options, clOrdIdFormat, fieldSets, allocateBuffer(usesDirectBuffers));
+        this.recorder = new MessageRecorder(options.venue().instruments(), clOrdIdFormat, fieldSets);
         this.readBuffer = allocateBuffer(usesDirectBuffers);
         this.dirtySessions = new ArrayDeque<>(plan.sessions().size() + 1);
         this.window = TOTAL_WINDOW / plan.groupCount();

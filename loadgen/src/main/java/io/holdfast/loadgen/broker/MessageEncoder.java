@@ -26,6 +26,7 @@ final class MessageEncoder {
     private final FixWriter writer = new FixWriter();
     private final UnsafeBuffer batch;
     private final ClOrdIdFormat clOrdIdFormat;
+    private final FieldSets fieldSets;
     private final UnsafeBuffer[] symbols;
     private final long[] tickSizes;
     private final int heartbeatSeconds;
@@ -33,7 +34,8 @@ final class MessageEncoder {
     private long nowNs;
     private long epochOffsetNs;
 
-    MessageEncoder(LoadOptions options, ClOrdIdFormat clOrdIdFormat, UnsafeBuffer batch) {
+    MessageEncoder(LoadOptions options, ClOrdIdFormat clOrdIdFormat, FieldSets fieldSets, UnsafeBuffer batch) {
+        this.fieldSets = fieldSets;
         this.batch = batch;
         this.clOrdIdFormat = clOrdIdFormat;
         this.symbols = options.venue().instruments().stream()
@@ -153,7 +155,7 @@ final class MessageEncoder {
             writer.putPrice(Tags.PRICE, request.getPriceTicks() * tickSizes[request.getSymbol()]);
         }
         writer.putChar(Tags.TIME_IN_FORCE, (char) request.getTimeInForce());
-        FieldSets.putFields(writer, request.getFieldSet());
+        fieldSets.putFields(writer, request.getFieldSet());
     }
 
     private void putSessionFields(EventType type, SessionPlan plan, Event message) {

@@ -30,12 +30,14 @@ final class MessageRecorder {
     private static final int CENTITICKS_PER_TICK = 100;
 
     private final ClOrdIdFormat clOrdIdFormat;
+    private final FieldSets fieldSets;
     private final Long2LongHashMap symbolsByHash = new Long2LongHashMap(Event.NO_SYMBOL);
     private final long[] tickSizes;
     private final Event event = new Event();
     private final Event request = new Event();
 
-    MessageRecorder(List<InstrumentDefinition> instruments, ClOrdIdFormat clOrdIdFormat) {
+    MessageRecorder(List<InstrumentDefinition> instruments, ClOrdIdFormat clOrdIdFormat, FieldSets fieldSets) {
+        this.fieldSets = fieldSets;
         this.clOrdIdFormat = clOrdIdFormat;
         this.tickSizes =
                 instruments.stream().mapToLong(InstrumentDefinition::tickSize).toArray();
@@ -134,7 +136,7 @@ final class MessageRecorder {
         short symbol = (short) symbolsByHash.get(hashField(message, Tags.SYMBOL));
         long tickSize = symbol == Event.NO_SYMBOL ? 1 : tickSizes[symbol];
         event.setExecType(execType);
-        event.setFieldSet(FieldSets.parseNumber(message));
+        event.setFieldSet(fieldSets.parseNumber(message));
         event.setSymbol(symbol);
         event.setSide((byte) message.getChar(Tags.SIDE));
         event.setExecId(parseIdentifier(message, Tags.EXEC_ID));

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param restingOrderCount how many orders are placed before the load, which then holds the book near that size
  * @param threadCount how many event loops share the sessions; 0 chooses by the rate and the machine
  * @param usesRegulatoryFields orders have those fields and include short sales, and half of the cancels and replaces name the OrderID alone
+ * @param usesLongFields IDs have 40 characters, and regulatory fields include up to twelve parties
  * @param tlsContext null for plain TCP
  */
 public record LoadOptions(
@@ -27,6 +28,7 @@ public record LoadOptions(
         int threadCount,
         TrafficShape traffic,
         boolean usesRegulatoryFields,
+        boolean usesLongFields,
         SessionSettings sessions,
         Misbehavior misbehavior,
         AuditSettings audit,
@@ -55,6 +57,7 @@ public record LoadOptions(
         private int threadCount;
         private TrafficShape traffic = TrafficShape.DEFAULT;
         private boolean usesRegulatoryFields;
+        private boolean usesLongFields;
         private VenueRules rules = VenueRules.UNKNOWN;
         private SessionSettings sessions = SessionSettings.DEFAULT;
         private Misbehavior misbehavior = Misbehavior.NONE;
@@ -106,6 +109,11 @@ public record LoadOptions(
             return this;
         }
 
+        public Builder setUsesLongFields(boolean usesLongFields) {
+            this.usesLongFields = usesLongFields;
+            return this;
+        }
+
         public Builder setUsesRegulatoryFields(boolean usesRegulatoryFields) {
             this.usesRegulatoryFields = usesRegulatoryFields;
             return this;
@@ -152,6 +160,7 @@ public record LoadOptions(
                     threadCount,
                     traffic,
                     usesRegulatoryFields,
+                    usesLongFields,
                     sessions,
                     misbehavior,
                     audit,
