@@ -14,7 +14,7 @@ instrument with that symbol, after which `apply-config` failed. An upgrade repla
 - At that activation, `InstrumentMerger` moves the orders and subscriptions of a duplicated instrument to the latest one,
   the older orders first. It cancels and reports an older order that crosses the later book, is off its tick, or is covered by
   a mass cancel of that symbol. Leaving two books would have broken price-time priority. A model that tested this fix found that the
-  merge forgot the price band's last trade, which it now copies.
+  merge forgot the price band's last trade, and did not tell a moved subscriber of a halt. It now does both.
 - Some first results cannot be known: those that depended on [timing](bug-003-decode-stage-symbols.md), a log that
   0fc5799f has already replayed differently, and its images of cluster version 2. The [checksum](bug-002-contradicted-replay.md)
   then stops the matcher, and the changelog gives the way on.

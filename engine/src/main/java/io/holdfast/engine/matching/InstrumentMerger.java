@@ -15,8 +15,10 @@ final class InstrumentMerger {
     private final Orders orders;
     private final OrderBooks books;
     private final OrderCloser closer;
+    private final StatusPublisher statusPublisher;
 
-    InstrumentMerger(MatchingState state, OrderCloser closer) {
+    InstrumentMerger(MatchingState state, OrderCloser closer, StatusPublisher statusPublisher) {
+        this.statusPublisher = statusPublisher;
         this.state = state;
         this.orders = state.orders;
         this.books = state.books;
@@ -32,6 +34,7 @@ final class InstrumentMerger {
                 moveOrders(source, target);
                 state.bands.inheritReferencePrice(source.index(), index);
                 state.subscriptions.moveSubscriptions(state.policies.getSessionCount(), source.index(), index);
+                statusPublisher.onInstrumentDefined(source, target);
             }
         }
     }

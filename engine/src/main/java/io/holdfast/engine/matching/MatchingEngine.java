@@ -70,7 +70,7 @@ public final class MatchingEngine {
         statusPublisher = new StatusPublisher(memory, state, validator, sweeps, reports);
         handler = new RequestHandler(state, validator, closer, matcher, sweeps, statusPublisher, reports);
         controls = new VenueControls(state, statusPublisher, this::cancelFirmOrders);
-        instrumentMerger = new InstrumentMerger(state, closer);
+        instrumentMerger = new InstrumentMerger(state, closer, statusPublisher);
         reclaimer = new MemoryReclaimer(memory, state);
         scanner = new OpenOrderScanner(state, reclaimer, reports);
         prefetcher = new RequestPrefetcher(state, sink);

@@ -3,6 +3,8 @@ package io.holdfast.engine.matching;
 import io.holdfast.engine.memory.LongTable;
 import io.holdfast.engine.memory.PrefetchQueue;
 import io.holdfast.engine.memory.StateMemory;
+import io.holdfast.engine.version.ActiveVersion;
+import io.holdfast.protocol.ClusterVersion;
 
 /**
  * Tells whether a session sent a ClOrdID after a held or resent request, which may be applied out of order. A request's
@@ -32,11 +34,17 @@ final class RequestPositions {
     /** By ClOrdID. 0 precedes every request. */
     private final LongTable positions;
 
+    /** By ClOrdID, from cluster version 4: by how much its MsgSeqNum exceeds MAX_SEQ_NUM. */
+    private final LongTable excessSeqNums;
+
+    private final ActiveVersion version;
     private final Orders orders;
 
     RequestPositions(StateMemory memory, Orders orders) {
         sessions = new LongTable(memory, "matching.positions.sessions", COLUMN_COUNT);
         positions = new LongTable(memory, "matching.positions.clOrdIds", 1);
+        excessSeqNums = new LongTable(memory, "matching.positions.excessSeqNums", 1);
+        version = new ActiveVersion(memory);
         this.orders = orders;
     }
 
@@ -55,6 +63,9 @@ final class RequestPositions {
             boolean followsReuse = request.noticeOrderId != 0 && request.noticeOrderId != orderId;
             long flag = request.isHeld && !request.isReceivedToday && !followsReuse ? POSSIBLE_DUPLICATE_BIT : 0;
             positions.setValue(clOrdId / HANDLES_PER_TEXT, 0, computePosition(request) | flag);
+            if (getExcessSeqNum(request) != 0) {
+                excessSeqNums.setValue(clOrdId / HANDLES_PER_TEXT, 0, getExcessSeqNum(request));
+            }
         }
     }
 
@@ -64,6 +75,9 @@ final class RequestPositions {
     }
 
     void removeClOrdId(int clOrdId) {
+        if (excessSeqNums.getFlag(clOrdId / HANDLES_PER_TEXT, 0)) {
+            excessSeqNums.setValue(clOrdId / HANDLES_PER_TEXT, 0, 0);
+        }
         if (positions.getFlag(clOrdId / HANDLES_PER_TEXT, 0)) {
             positions.setValue(clOrdId / HANDLES_PER_TEXT, 0, 0);
         }
@@ -79,11 +93,24 @@ final class RequestPositions {
         }
         long position = positions.getValue(clOrdId / HANDLES_PER_TEXT, 0);
         long requestPosition = computePosition(request);
-        boolean isOneNumbering =
-                Math.min(position, requestPosition) >> EPOCH_SHIFT > sessions.getValue(request.sessionId, RESET_EPOCH);
+        long epoch = position >>> EPOCH_SHIFT;
+        long requestEpoch = requestPosition >>> EPOCH_SHIFT;
+        boolean isOneNumbering = Math.min(epoch, requestEpoch) > sessions.getValue(request.sessionId, RESET_EPOCH);
         // A resend keeps the MsgSeqNum of its original, but not the epoch.
         boolean isOrderedBySeqNum = isOneNumbering && ((position | requestPosition) & RESENT_BIT) != 0;
-        return isOrderedBySeqNum ? getSeqNum(position) > getSeqNum(requestPosition) : position > requestPosition;
+        long excessSeqNum = excessSeqNums.getValue(clOrdId / HANDLES_PER_TEXT, 0);
+        if ((isOrderedBySeqNum || epoch == requestEpoch) && excessSeqNum != getExcessSeqNum(request)) {
+            return excessSeqNum > getExcessSeqNum(request);
+        }
+        return isOrderedBySeqNum
+                ? getSeqNum(position) > getSeqNum(requestPosition)
+                : Long.compareUnsigned(position, requestPosition) > 0;
+    }
+
+    private long getExcessSeqNum(Request request) {
+        return request.sentSeqNum > MAX_SEQ_NUM && version.isAtLeast(ClusterVersion.V4)
+                ? request.sentSeqNum - MAX_SEQ_NUM
+                : 0;
     }
 
     void prefetchSessions(int[] sessionIds, int sessionCount, PrefetchQueue queue) {

@@ -193,7 +193,8 @@ public final class PagedRegion {
         endAddress = (long) allocatedChunks.length() << chunkShift;
         updateViews();
         if (reservation != null) {
-            reservation.touchAhead(endAddress);
+            reservation.touchAhead(
+                    address >> chunkShift << chunkShift, BitUtil.align(address + length, 1L << chunkShift));
         }
     }
 

@@ -3,6 +3,7 @@ package io.holdfast.engine.memory;
 import static io.holdfast.engine.memory.HugePageAllocator.CHUNK_SIZE;
 
 import java.lang.foreign.MemorySegment;
+import java.util.BitSet;
 import java.util.Queue;
 import java.util.concurrent.Executor;
 import org.agrona.BitUtil;
@@ -22,7 +23,7 @@ public final class Reservation {
     private final MemorySegment segment;
     private final Executor background;
     private final Queue<MemorySegment> freeSegments;
-    private long touchedSize;
+    private final BitSet touchedPages = new BitSet();
     private volatile boolean isReleased;
 
     /** {@code background} runs its jobs in submission order. */
@@ -30,7 +31,7 @@ public final class Reservation {
         this.segment = segment;
         this.background = background;
         this.freeSegments = freeSegments;
-        touchAhead(0);
+        touchAhead(0, 0);
     }
 
     /** Leaves room for the offset of {@link #getBaseAddress}, and for a page of zeros at the end. */
@@ -47,12 +48,15 @@ public final class Reservation {
         return segment.address() + (long) Math.floorMod(nameHash, CACHE_SET_COUNT) * BitUtil.CACHE_LINE_LENGTH;
     }
 
-    /** Must precede any write above the previous {@code usedSize}. A small region stays within one huge page. */
-    void touchAhead(long usedSize) {
+    /** Must precede the first write from {@code startAddress} up to {@code usedSize}. A small region stays within one huge page. */
+    void touchAhead(long startAddress, long usedSize) {
         long targetSize =
                 Math.min(segment.byteSize(), MAX_BASE_OFFSET + usedSize + Math.min(usedSize, MAX_LOOKAHEAD_SIZE));
-        for (; touchedSize < targetSize; touchedSize += CHUNK_SIZE) {
-            MemorySegment hugePage = segment.asSlice(touchedSize, CHUNK_SIZE);
+        for (int page = touchedPages.nextClearBit((int) (startAddress / CHUNK_SIZE));
+                (long) page * CHUNK_SIZE < targetSize;
+                page = touchedPages.nextClearBit(page)) {
+            touchedPages.set(page);
+            MemorySegment hugePage = segment.asSlice((long) page * CHUNK_SIZE, CHUNK_SIZE);
             background.execute(() -> {
                 if (!isReleased) {
                     VirtualMemory.touchPages(hugePage);
@@ -66,7 +70,7 @@ public final class Reservation {
         isReleased = true;
         background.execute(() -> {
             // One call for the whole range would hold the process's mapping lock for too long.
-            for (long offset = 0; offset < touchedSize; offset += CHUNK_SIZE) {
+            for (long offset = 0; offset < (long) touchedPages.length() * CHUNK_SIZE; offset += CHUNK_SIZE) {
                 VirtualMemory.discardPages(segment.asSlice(offset, CHUNK_SIZE));
             }
             freeSegments.add(segment);

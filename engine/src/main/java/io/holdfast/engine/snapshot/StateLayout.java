@@ -57,7 +57,7 @@ public final class StateLayout {
                 """);
         addRegions(new Region(1, ClusterVersion.V4), """
                 matching.supersededBarriers matching.supersededBarriers.buckets matching.supersededBarriers.overflow
-                matching.supersededBarriers.sessions
+                matching.supersededBarriers.sessions matching.positions.excessSeqNums
                 """);
     }
 

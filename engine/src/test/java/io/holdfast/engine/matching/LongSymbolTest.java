@@ -112,13 +112,14 @@ class LongSymbolTest {
                         .withOrigClOrdId("subscription")
                         .withSide((char) MarketStatus.SUBSCRIBE));
         assertThat(listSymbols()).containsExactly("AAA", "BBB", "CCC", "DDD", ISIN);
+        fixture.defineInstrument(ISIN, 0, 1, 1, true);
+        assertThat(fixture.finishBackgroundWork()).isEmpty();
         fixture.activateVersion(ClusterVersion.V4);
         assertThat(fixture.submitRequests(new TestRequest(RequestType.SECURITY_LIST, 0, "x")
                         .withSymbol("")
                         .withSide('0')))
                 .map(TestReport::symbol)
                 .isEqualTo(listSymbols());
-        fixture.defineInstrument(ISIN, 0, 1, 1, true);
         assertThat(fixture.finishBackgroundWork()).map(TestReport::origClOrdId).containsExactly("subscription");
     }
 
