@@ -196,6 +196,18 @@ class RunningClusterTest {
     }
 
     @Test
+    void answersCanStopWithoutUsableBrokersFile() throws IOException {
+        Path brokersFile = directory.resolve("brokers.csv");
+        String content = Files.readString(brokersFile);
+        Files.writeString(brokersFile, "");
+        try {
+            runAdminCommand("can-stop", "gateway-0").assertFailure(REFUSED, "it is the only gateway");
+        } finally {
+            Files.writeString(brokersFile, content);
+        }
+    }
+
+    @Test
     void refusesUnknownSubjectsAndRunningMatcher() {
         runAdminCommand("cancel-firm", "F001").assertSuccess();
         runAdminCommand("cancel-firm", "ABSENT").assertFailure(REFUSED, "does not exist");

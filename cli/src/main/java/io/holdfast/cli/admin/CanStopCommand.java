@@ -9,11 +9,11 @@ import io.holdfast.cli.operator.NodeStatus;
 import io.holdfast.cli.operator.OperatorClient;
 import io.holdfast.cli.records.ClusterArchive;
 import io.holdfast.config.BrokerEntry;
+import io.holdfast.config.ConfigException;
 import io.holdfast.config.GatewayConfig;
 import io.holdfast.config.file.BrokersFile;
 import io.holdfast.config.file.ClusterFile;
 import io.holdfast.consensus.Membership;
-import io.holdfast.platform.FileStatus;
 import io.holdfast.platform.NodeId;
 import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.GatewaySet;
@@ -69,8 +69,16 @@ public final class CanStopCommand extends AdminCommand {
                 .filter(session -> session.isLoggedOn() && node.equals(session.owner()))
                 .map(session -> session.definition().senderCompId())
                 .toList();
-        List<BrokerEntry> brokers = FileStatus.isPresent(file.getBrokersPath()) ? file.readBrokers() : List.of();
-        return checkGateway(file.config().gateways(), status, node, sessionNames, brokers);
+        return checkGateway(file.config().gateways(), status, node, sessionNames, readBrokersIfPossible(file));
+    }
+
+    /** The file holds passwords, so an operator may lack it or the right to read it. Without rows the check is stricter. */
+    private static List<BrokerEntry> readBrokersIfPossible(ClusterFile file) {
+        try {
+            return file.readBrokers();
+        } catch (ConfigException e) {
+            return List.of();
+        }
     }
 
     static Optional<String> checkMatcher(
