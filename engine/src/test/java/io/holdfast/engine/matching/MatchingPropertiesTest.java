@@ -56,6 +56,8 @@ class MatchingPropertiesTest {
                 comparison.activateVersion2();
             } else if (step == 0 && activationStep == VERSION_4_FROM_START) {
                 comparison.activateVersion4();
+            } else if (step % 500 == 0 && activationStep == VERSION_4_FROM_START) {
+                comparison.resumeAfterForcedRecovery(step * 400_000_000_000L);
             }
             int sessionId = random.nextInt(SESSION_COUNT);
             switch (random.nextInt(300)) {

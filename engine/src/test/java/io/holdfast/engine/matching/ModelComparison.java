@@ -55,6 +55,12 @@ final class ModelComparison {
         model.isVersion4 = true;
     }
 
+    void resumeAfterForcedRecovery(long lastUsedId) {
+        fixture.engine.getControls().suspendTrading(1, lastUsedId);
+        fixture.engine.getControls().resumeTrading();
+        model.tradeCount = lastUsedId;
+    }
+
     void setHalted(boolean isHalted) {
         fixture.defineInstrument("AAA", 0, 1, 1, isHalted);
         model.haltedSymbols.clear();

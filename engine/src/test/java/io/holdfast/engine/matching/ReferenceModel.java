@@ -40,7 +40,7 @@ final class ReferenceModel {
 
     private long inboundSeqNum;
     private long orderCount;
-    private long tradeCount;
+    long tradeCount;
 
     private record Key(int sessionId, String clOrdId) {}
 
