@@ -711,6 +711,7 @@
     <field name="handoverLogonId" id="54" type="int64" sinceVersion="4" description="With handoverRequired: the waiting Logon"/>
     <field name="handoverInboundSeqNum" id="55" type="int64" sinceVersion="4" description="Its MsgSeqNum, or 0 for a reset"/>
     <field name="handoverExpectedSeqNum" id="56" type="int64" sinceVersion="4" description="Its NextExpectedMsgSeqNum, or 0"/>
+    <field name="sweepPending" id="59" type="Flag" sinceVersion="4" description="Reports of a mass request are still to come"/>
     <data name="appliedSeqNums" id="19" type="Payload" sinceVersion="3"
            description="A bitmap from nextInboundSeqNum on, of the requests whose resend will get no report"/>
   </sbe:message>

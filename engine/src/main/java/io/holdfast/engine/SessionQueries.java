@@ -2,6 +2,8 @@ package io.holdfast.engine;
 
 import io.holdfast.engine.session.SessionSummary;
 import io.holdfast.protocol.GatewaySet;
+import io.holdfast.protocol.Messages;
+import io.holdfast.protocol.sbe.SessionStateEncoder;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -159,6 +161,10 @@ public final class SessionQueries {
     /** Writes the SessionState for {@code clientId}. An unknown session has epoch 0. */
     public int encodeSessionState(int sessionId, int clientId, MutableDirectBuffer buffer, int offset) {
         int length = getState().sessions.encodeState(sessionId, clientId, buffer, offset);
+        new SessionStateEncoder()
+                .wrap(buffer, offset + Messages.HEADER_LENGTH)
+                .sweepPending(Messages.toFlag(
+                        getSessionEpoch(sessionId) > 0 && getState().matching.hasPendingSweep(sessionId)));
         return length + getState().heldRequests.encodeAppliedSeqNums(sessionId, buffer, offset + length);
     }
 

@@ -72,6 +72,10 @@ final class ScriptedBroker implements ConnectionHandler {
         return lastSeqNum + 1;
     }
 
+    void setNextSeqNum(int seqNum) {
+        lastSeqNum = seqNum - 1;
+    }
+
     boolean isClosed() {
         return isClosed;
     }

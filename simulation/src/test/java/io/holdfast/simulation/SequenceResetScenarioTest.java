@@ -160,6 +160,20 @@ class SequenceResetScenarioTest {
     }
 
     @Test
+    void keepsTheInboundGapIfAResetOnTheConnectionIsRefused() {
+        SessionVenue venue = new SessionVenue(Policy.NONE);
+        venue.broker.tryLogOn(PRIMARY, 4, "141=N");
+        venue.waitForMessage("35=2");
+
+        venue.broker.setNextSeqNum(1);
+        venue.broker.sendMessage("A", "98=0|108=30|141=Y");
+        venue.runForMs(100);
+
+        venue.broker.tryLogOn(PRIMARY, 5, "141=N");
+        assertThat(venue.waitForMessage("35=2")).contains("|7=3|");
+    }
+
+    @Test
     void refusesTheOldNumbersOfABrokerThatMissedAScheduledReset() {
         SessionVenue venue = new SessionVenue(Policy.SCHEDULED_RESET);
         disconnectAndFill(venue, 3);

@@ -371,6 +371,10 @@ public final class MatchingEngine {
         return sweeps.hasUnreportedExpiries(sessionId) || statusPublisher.mayHaveWork(sessionId);
     }
 
+    public boolean hasPendingSweep(int sessionId) {
+        return sweeps.hasUnreportedCancels(sessionId) || sweeps.hasStatusJobs(sessionId);
+    }
+
     /** Does one quantum of background work. Every replica must call it at the same positions in the log. */
     public void runBackgroundStep(long timestampNs) {
         boolean hadSweeps = sweeps.hasWork();

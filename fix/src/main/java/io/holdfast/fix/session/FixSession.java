@@ -20,6 +20,11 @@ public final class FixSession {
     /** After this long without input, a resend that has filled its gap will not bring the messages dropped behind it. */
     private static final long RESEND_IDLE_TIMEOUT_NS = 250_000_000L;
 
+    /** For how long the broker's Logout or reset waits for the remaining reports of its mass requests. */
+    private static final long MASS_ANSWER_TIMEOUT_NS = 5_000_000_000L;
+
+    private static final long NEVER = Long.MAX_VALUE;
+
     private final SessionHost host;
     private final SessionIdentity identity;
     private final SessionRules rules;
@@ -35,6 +40,7 @@ public final class FixSession {
     private byte[] resetLogonBytes = {};
     private boolean isHandlingGapFilledMessage;
     private boolean acceptsRequestsAfterLogout;
+    private long lastResponseNs = NEVER;
     private long logoutSentNs;
 
     /** From when the broker could have answered the Logout, and the venue would have read that answer. */
@@ -201,6 +207,10 @@ public final class FixSession {
         if (state != State.ENDING || host.hasUnansweredRequests()) {
             return state == State.ENDING;
         }
+        lastResponseNs = Math.min(lastResponseNs, nowNs);
+        if (nowNs - lastResponseNs < getMassAnswerTimeoutNs() && host.pollUnfinishedAnswers()) {
+            return true;
+        }
         if (resetLogon != null) {
             state = State.ENDED;
             host.restartSession(resetLogon, resetLogonBytes);
@@ -215,6 +225,11 @@ public final class FixSession {
             logoutAnswerableNs = nowNs;
         }
         return false;
+    }
+
+    /** Returns for how long the session has waited for the answer to the venue's Logout. */
+    public long getLogoutWaitNs() {
+        return nowNs - logoutSentNs;
     }
 
     public void rejectMessage(FixMessage message, SessionRejectReason reason, int refTag) {
@@ -240,11 +255,24 @@ public final class FixSession {
         return true;
     }
 
+    /** Before the Logout of a move, the broker's further requests wait unread, so that timeout is short. */
+    private long getMassAnswerTimeoutNs() {
+        if (endReason == DisconnectReason.LOGOUT_BY_BROKER) {
+            return MASS_ANSWER_TIMEOUT_NS;
+        }
+        return acceptsRequestsAfterLogout ? LOGOUT_REPLY_TIMEOUT_NS / 2 : 0;
+    }
+
     private void awaitLogout(boolean inputSuspended) {
+        if (inputSuspended) {
+            timer.onReceived(nowNs);
+        }
         if (inputSuspended || host.mayHaveUnreadOutput()) {
             logoutAnswerableNs = nowNs;
         }
-        if (nowNs - logoutAnswerableNs >= LOGOUT_REPLY_TIMEOUT_NS || nowNs - logoutSentNs >= maxLogoutWaitNs) {
+        if (nowNs - logoutAnswerableNs >= LOGOUT_REPLY_TIMEOUT_NS
+                || getLogoutWaitNs() >= maxLogoutWaitNs
+                || timer.hasInputTimedOut(nowNs)) {
             endSession();
         }
     }
@@ -300,7 +328,9 @@ public final class FixSession {
         if (msgType == MsgTypes.LOGON && message.getFlag(Tags.RESET_SEQ_NUM_FLAG)) {
             resetLogonBytes = new byte[length];
             message.getBuffer().getBytes(offset, resetLogonBytes);
-            onResetLogon(LogonRequest.decodeLogon(message, identity.getVersion(), rules, epochNs));
+            onResetLogon(
+                    LogonRequest.decodeLogon(message, identity.getVersion(), rules, epochNs),
+                    host.hasCredentials(message));
         } else if (msgType == MsgTypes.SEQUENCE_RESET && !message.getFlag(Tags.GAP_FILL_FLAG)) {
             if (validateMessage(message)) {
                 applySequenceReset(message);
@@ -318,13 +348,15 @@ public final class FixSession {
         }
     }
 
-    private void onResetLogon(LogonRequest request) {
+    private void onResetLogon(LogonRequest request, boolean hasCredentials) {
         if (request.problem() != null) {
             logOut(request.problem(), DisconnectReason.INVALID_LOGON);
             return;
         }
-        // No resend can fill a gap any more, so the requests behind it count as gap-filled.
-        skipTo(Math.max(inbound.getNextSeqNum(), inbound.getHighestEarlySeqNum() + 1));
+        if (hasCredentials) {
+            // No resend can fill a gap any more, so the requests behind it count as gap-filled.
+            skipTo(Math.max(inbound.getNextSeqNum(), inbound.getHighestEarlySeqNum() + 1));
+        }
         if (state == State.ACTIVE) {
             resetLogon = request;
             state = State.ENDING;

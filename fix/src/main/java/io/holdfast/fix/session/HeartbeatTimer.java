@@ -36,15 +36,28 @@ final class HeartbeatTimer {
         testRequestSent = false;
     }
 
+    /** The timeout of {@link #pollAction}, for a session that can send no TestRequest any more. */
+    boolean hasInputTimedOut(long nowNs) {
+        return nowNs - receivedNs >= getTestRequestDelayNs() + getResponseTimeoutNs();
+    }
+
     Action pollAction(long nowNs) {
-        if (testRequestSent && nowNs - testRequestNs >= Math.max(intervalNs * 9 / 10, MIN_RESPONSE_TIMEOUT_NS)) {
+        if (testRequestSent && nowNs - testRequestNs >= getResponseTimeoutNs()) {
             return Action.DISCONNECT;
         }
-        if (!testRequestSent && nowNs - receivedNs >= intervalNs * 3 / 2) {
+        if (!testRequestSent && nowNs - receivedNs >= getTestRequestDelayNs()) {
             testRequestSent = true;
             testRequestNs = nowNs;
             return Action.TEST_REQUEST;
         }
         return nowNs - sentNs >= intervalNs ? Action.HEARTBEAT : Action.NONE;
+    }
+
+    private long getTestRequestDelayNs() {
+        return intervalNs * 3 / 2;
+    }
+
+    private long getResponseTimeoutNs() {
+        return Math.max(intervalNs * 9 / 10, MIN_RESPONSE_TIMEOUT_NS);
     }
 }

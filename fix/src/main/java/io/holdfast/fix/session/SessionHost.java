@@ -27,6 +27,12 @@ public interface SessionHost extends GapQueueBudget {
     /** Ends this session once its output is written, and logs on again over the same connection with the unauthenticated {@code logonBytes}. */
     void restartSession(LogonRequest logon, byte[] logonBytes);
 
+    /** Returns true while a mass request that has had its first response has further reports to come. */
+    boolean pollUnfinishedAnswers();
+
+    /** Tells whether {@code logon} has the session's current username and password. */
+    boolean hasCredentials(FixMessage logon);
+
     /** Tells whether a slow reader may not yet have seen the last message. */
     boolean mayHaveUnreadOutput();
 

@@ -49,6 +49,17 @@ class FixSessionMoveTest {
     }
 
     @Test
+    void disconnectsALaggingReaderThatSendsNoHeartbeats() {
+        Transcript.startLoggedOn()
+                .setUnreadOutput(true)
+                .logOutForMove(300_000)
+                .advanceClockMs(71_000)
+                .expectOutput("35=5|34=2|58=Moving|")
+                .advanceClockMs(1000)
+                .expectOutput("disconnect LOGOUT_BY_VENUE");
+    }
+
+    @Test
     void disconnectsAtTheLowestBound() {
         transcript
                 .setInputSuspended(true)

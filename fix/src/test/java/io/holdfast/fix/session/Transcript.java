@@ -37,6 +37,7 @@ final class Transcript implements SessionHost {
     private long nowNs;
     private boolean hasUnansweredRequests;
     private boolean isResending;
+    private boolean mayHaveUnreadOutput;
     private boolean isInputSuspended;
 
     Transcript(long nextInboundSeqNum, long nextOutboundSeqNum) {
@@ -133,6 +134,11 @@ final class Transcript implements SessionHost {
         return this;
     }
 
+    Transcript setUnreadOutput(boolean mayHaveUnreadOutput) {
+        this.mayHaveUnreadOutput = mayHaveUnreadOutput;
+        return this;
+    }
+
     Transcript setResending(boolean isResending) {
         this.isResending = isResending;
         return this;
@@ -196,7 +202,17 @@ final class Transcript implements SessionHost {
 
     @Override
     public boolean mayHaveUnreadOutput() {
+        return mayHaveUnreadOutput;
+    }
+
+    @Override
+    public boolean pollUnfinishedAnswers() {
         return false;
+    }
+
+    @Override
+    public boolean hasCredentials(FixMessage logon) {
+        return true;
     }
 
     @Override

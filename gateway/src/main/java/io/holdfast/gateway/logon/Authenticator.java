@@ -2,7 +2,6 @@ package io.holdfast.gateway.logon;
 
 import io.holdfast.config.SessionDefinition;
 import io.holdfast.fix.codec.FixMessage;
-import io.holdfast.fix.codec.Tags;
 import io.holdfast.fix.session.DisconnectReason;
 import io.holdfast.gateway.session.SessionEntry;
 import java.util.HashMap;
@@ -41,20 +40,10 @@ final class Authenticator {
         if (failureCounts.getOrDefault(source, 0) >= maxFailuresPerWindow) {
             return DisconnectReason.TOO_MANY_FAILED_LOGONS;
         }
-        if (!hasCredentials(logon, definition)) {
+        if (!entry.hasCredentials(logon)) {
             failureCounts.merge(source, 1, Integer::sum);
             return DisconnectReason.BAD_CREDENTIALS;
         }
         return definition.enabled() ? null : DisconnectReason.SESSION_DISABLED;
-    }
-
-    /** FIX 4.2 defines neither Username nor Password, so its engines may send the password as RawData instead. */
-    private static boolean hasCredentials(FixMessage logon, SessionDefinition definition) {
-        boolean usesRawData = !logon.hasField(Tags.PASSWORD) && !logon.hasField(Tags.USERNAME);
-        int passwordTag = usesRawData ? Tags.RAW_DATA : Tags.PASSWORD;
-        return (usesRawData || definition.username().equals(logon.getString(Tags.USERNAME)))
-                && definition
-                        .passwordHash()
-                        .verifyPassword(logon.getBuffer(), logon.getOffset(passwordTag), logon.getLength(passwordTag));
     }
 }

@@ -24,6 +24,7 @@ import io.holdfast.protocol.sbe.LogonResolution;
 import io.holdfast.protocol.sbe.Reason;
 import io.holdfast.protocol.sbe.ReportDecoder;
 import io.holdfast.protocol.sbe.SessionStateDecoder;
+import java.util.concurrent.TimeUnit;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -42,6 +43,9 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
 
     /** Lets a slow reader reach the Logout of a scheduled reset, after which no resend recovers what it missed. */
     private static final long MAX_RESET_LOGOUT_WAIT_NS = 300_000_000_000L;
+
+    /** After this long without a leader, a Logout does not wait for further reports. */
+    private static final long MAX_ELECTION_NS = 1_000_000_000L;
 
     /** Membership of the scheduler's queues. */
     boolean queuedForWork;
@@ -74,6 +78,7 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
     private final Resender resender;
     private final FixSession protocol;
     private final RequiredLogout requiredLogout = new RequiredLogout();
+    private final MassAnswerTracker massAnswers = new MassAnswerTracker();
     private State state = State.CONNECTED;
     private @Nullable DisconnectReason closeReason;
     private @Nullable LogonRequest restartLogon;
@@ -188,6 +193,7 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
     public void onSessionState(SessionStateDecoder sessionState) {
         if (sessionState.handoverRequired() != Flag.TRUE) {
             requiredLogout.onSessionState(sessionState);
+            massAnswers.onSessionState(sessionState);
             scheduler.scheduleWork(this);
         } else if (isConnected() && !logonResolver.tryDeclineHandover(sessionState, protocol.getNextInboundSeqNum())) {
             // The broker has left, and its new Logon waits for this epoch's closing record.
@@ -315,7 +321,7 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
         if (!isResending() && keepAlive.repeatMessageIfDue(nowNs)) {
             scheduler.scheduleWork(this);
         }
-        if (requiredLogout.awaitsExpiries()) {
+        if (requiredLogout.awaitsExpiries() || massAnswers.needsSessionState()) {
             client.querySession(entry.getSessionId());
         }
         if (nowNs - client.getRecipient().getChangedNs() >= CONFIRMATION_DELAY_NS) {
@@ -418,6 +424,7 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
         if (refusal == null) {
             onOutputQueued();
         } else if (flow.addRequest(message, refusal, socket.getArrivalNs(), protocol)) {
+            massAnswers.onRequest(message.getMsgType());
             scheduler.scheduleTransmit(this);
         }
     }
@@ -457,6 +464,16 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
     public void restartSession(LogonRequest logon, byte[] logonBytes) {
         restartLogon = logon;
         restartLogonBytes = logonBytes;
+    }
+
+    @Override
+    public boolean pollUnfinishedAnswers() {
+        return massAnswers.pollUnsentReports(outbound.getReportIndex()) && client.getLeaderlessNs() < MAX_ELECTION_NS;
+    }
+
+    @Override
+    public boolean hasCredentials(FixMessage logon) {
+        return entry.hasCredentials(logon);
     }
 
     @Override
@@ -545,12 +562,22 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
         if (entry.getDefinition().limits().maxOrdersPerSecond() > 0 && client.getActiveVersion() >= ClusterVersion.V4) {
             outbound.appendOrderRateState(clock.getEpochNs() - admission.getOrderRefillNs(clock.getNowNs()));
         }
-        outbound.appendClosingRecord(protocol.canSendMessage() ? 0 : reconnectTimeoutS);
+        outbound.appendClosingRecord(computeRemainingReconnectTimeS());
         orders.releaseOrders();
         flow.releaseBudget();
         state = State.FINISHED;
         entry.setActive(null);
         return false;
+    }
+
+    /** The timeout counts from the venue's Logout. Returns 0 unless that was the Logout of a move. */
+    private int computeRemainingReconnectTimeS() {
+        return protocol.canSendMessage() || reconnectTimeoutS == 0
+                ? 0
+                : Math.clamp(
+                        reconnectTimeoutS - TimeUnit.NANOSECONDS.toSeconds(protocol.getLogoutWaitNs()),
+                        1,
+                        reconnectTimeoutS);
     }
 
     private void logOutIfFlooding() {

@@ -1,5 +1,7 @@
 package io.holdfast.gateway.session;
 
+import java.util.concurrent.TimeUnit;
+
 /**
  * A Logout after which the broker is expected at its other address.
  *
@@ -11,6 +13,9 @@ public record SessionMove(String logoutText, int reconnectTimeoutS, long maxLogo
     private static final long DEFAULT_MAX_LOGOUT_WAIT_NS = 40_000_000_000L;
 
     public SessionMove(String logoutText, int reconnectTimeoutS) {
-        this(logoutText, reconnectTimeoutS, DEFAULT_MAX_LOGOUT_WAIT_NS);
+        this(
+                logoutText,
+                reconnectTimeoutS,
+                Math.min(DEFAULT_MAX_LOGOUT_WAIT_NS, TimeUnit.SECONDS.toNanos(Math.max(1, reconnectTimeoutS))));
     }
 }
