@@ -7,16 +7,21 @@ import io.holdfast.loadgen.history.EventType;
 import io.holdfast.loadgen.history.Fault;
 import io.holdfast.loadgen.history.SessionHistory;
 import io.holdfast.loadgen.history.SessionProfile;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
 import org.agrona.collections.Int2IntHashMap;
 
 /** Checks that a resting order is cancelled without a request of its own exactly when a rule of the venue says so. */
 final class CancelChecker {
+    private record OvertakenMassCancel(short symbol, int requestIndex, int reportIndex) {}
+
+    private final SessionHistory history;
     private final SessionProfile profile;
     private final CheckOptions options;
     private final Findings findings;
@@ -25,15 +30,17 @@ final class CancelChecker {
     /** The event indexes of the mass cancels, by symbol. */
     private final Map<Short, NavigableSet<Integer>> sentMassCancels = new HashMap<>();
 
-    /** The event index of the last accepted mass cancel, by symbol. */
+    /** The event index of the last accepted mass cancel that was not overtaken, by symbol. */
     private final Int2IntHashMap acceptedMassCancels = new Int2IntHashMap(0);
 
+    private final List<OvertakenMassCancel> overtakenMassCancels = new ArrayList<>();
     private int firstDisconnectIndex = Integer.MAX_VALUE;
 
     /** The last disconnect that a Logon followed, so that the broker has seen its cancels. */
     private int lastRecoveredDisconnectIndex;
 
     CancelChecker(SessionHistory history, List<Fault> faults, CheckOptions options, Findings findings) {
+        this.history = history;
         this.profile = history.getProfile();
         this.options = options;
         this.findings = findings;
@@ -55,7 +62,12 @@ final class CancelChecker {
         }
     }
 
-    void addAcceptedMassCancel(Event request) {
+    void addAcceptedMassCancel(Event request, Event report, boolean mayBeOvertaken) {
+        if (mayBeOvertaken) {
+            overtakenMassCancels.add(
+                    new OvertakenMassCancel(request.getSymbol(), request.getIndex(), report.getIndex()));
+            return;
+        }
         acceptedMassCancels.put(
                 request.getSymbol(), Math.max(request.getIndex(), acceptedMassCancels.get(request.getSymbol())));
     }
@@ -76,11 +88,24 @@ final class CancelChecker {
 
     /** Takes an order that is still open at the end of the run. */
     void checkSurvivor(OrderState order) {
-        if (acceptedMassCancels.get(order.symbol) > order.requestIndex) {
+        if (acceptedMassCancels.get(order.symbol) > order.requestIndex
+                || overtakenMassCancels.stream().anyMatch(massCancel -> coversOrder(massCancel, order))) {
             findings.addViolation(ViolationKind.MISSING_CANCEL, () -> order + " after a mass cancel");
         } else if (isCancelledOnDisconnect(order) && order.acknowledgementIndex < lastRecoveredDisconnectIndex) {
             findings.addViolation(ViolationKind.MISSING_CANCEL, () -> order + " after a disconnect");
         }
+    }
+
+    /** Like an overtaken cancel, it spares an order of which a later replace was accepted first. */
+    private boolean coversOrder(OvertakenMassCancel massCancel, OrderState order) {
+        Event event = new Event();
+        return massCancel.symbol() == order.symbol
+                && massCancel.requestIndex() > order.requestIndex
+                && IntStream.range(massCancel.requestIndex(), massCancel.reportIndex())
+                        .noneMatch(index -> history.getEvent(index, event).getType() == EventType.EXECUTION_REPORT
+                                && event.getExecType() == Codes.REPLACED
+                                && event.getLink() > massCancel.requestIndex()
+                                && order.hasOrderIdOf(event));
     }
 
     private boolean hasMassCancelBetween(OrderState order, Event report) {

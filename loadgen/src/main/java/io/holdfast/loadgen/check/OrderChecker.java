@@ -53,7 +53,8 @@ final class OrderChecker {
             case CANCEL_REJECT -> checkCancelReject(report);
             case MASS_CANCEL_REPORT -> {
                 if (isAnswerTo(report, EventType.MASS_CANCEL) && report.getCode() != Codes.MASS_CANCEL_REJECTED) {
-                    cancelChecker.addAcceptedMassCancel(request);
+                    cancelChecker.addAcceptedMassCancel(
+                            request, report, pendingRequests.mayBeOvertaken(request, report));
                 }
             }
             default -> {

@@ -52,6 +52,11 @@ final class PendingRequests {
         }
     }
 
+    /** Tells whether a Logon between {@code request} and {@code outcome} may have reached none of its copies. */
+    boolean mayBeOvertaken(Event request, Event outcome) {
+        return records.mayMissCopiesAtLogon(request.getIndex(), outcome.getIndex());
+    }
+
     boolean isPending(int requestIndex) {
         return requestIndexes.contains(requestIndex);
     }
