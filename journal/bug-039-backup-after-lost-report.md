@@ -13,4 +13,8 @@ bytes, and names the file.
 
 **Test:** `DamagedRecordsTest.backsUpSegmentWithLostReport`.
 
-**Cost:** One message. Damage that a peer can repair fails the backup after 10 s instead of at once.
+**Cost:** One message. A damaged segment is downloaded twice.
+
+The first version kept the copy from before the repair. A model that tested it zeroed one block on one follower, where a
+reclaimed day met a retained one, and got a backup without 17 reports that the repair had fetched. The command now forces a new
+repair, and downloads the file again afterwards (`BackupRepairTest`).

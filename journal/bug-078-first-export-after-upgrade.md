@@ -14,3 +14,6 @@ in which 0fc5799f has already joined the two days stays as it is.
 **Test:** `ReportRetentionTest.archivesDayThatVersionOneClosedUnderItsOwnDate`.
 
 **Cost:** None.
+
+**Still open:** the joined file. Neither it nor the state holds the time or the position of the close within it.
+`archivesDayThatVersionOneClosedAfterActivationByEarlierRelease` is expected to fail.

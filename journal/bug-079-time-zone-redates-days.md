@@ -12,3 +12,7 @@ earlier release it commits the date of its own file.
 **Test:** `ArchiveTest.keepsDateOnReplacedDiskAfterChangeOfTimeZone`.
 
 **Cost:** Two fields, a state region and one command per day, from cluster version 4.
+
+A model that tested this fix found that a westward change made the dates decrease, so that `export` printed another date's
+expiries. The leader now keeps the previous date if that is up to two days ahead
+(`ArchiveTest.givesNoEarlierDateAfterWestwardChangeOfTimeZone`), and the commands join only consecutive days.

@@ -6,8 +6,10 @@
 
 **Cause:** Only a gateway's own process recorded its outages.
 
-**Fix:** The leader records a gateway that is silent for a second while it has sessions logged on, and the duration once
-it is heard again. If that matcher crashes first, the row has no duration.
+**Fix:** The leader records a gateway that is silent for a second while it has sessions logged on, and every
+matcher records its return. At first these lines joined any overlapping outage's row. A model that tested the fix saw a loss of
+the majority of 3 s listed with 13 s, and a second row after a leader change. A silence now has one row of its own
+(`HistoryRowsTest`).
 
 **Test:** `HistoryReplicationTest.recordsOutageOfCrashedGateway`.
 

@@ -1218,11 +1218,12 @@
     <field name="position" id="2" type="int64"/>
   </sbe:message>
 
-  <!-- After a StartBackup: starts the repair of a slice of a report segment. The answer is OK once no repair can restore what the slice lacks. -->
+  <!-- After a StartBackup: asks about a slice of a report segment. The answer is CONFLICT during its repair, then OK if it still lacks records that no repair can restore, and else NOT_FOUND. -->
   <sbe:message name="ConfirmBackupDamage" id="217" sinceVersion="4">
     <field name="commandId" id="1" type="int64"/>
     <field name="position" id="2" type="int64"
            description="In the file"/>
+    <field name="startsRepair" id="4" type="Flag"/>
     <data name="path" id="3" type="Text"/>
   </sbe:message>
 

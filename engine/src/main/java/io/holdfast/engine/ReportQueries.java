@@ -2,6 +2,7 @@ package io.holdfast.engine;
 
 import io.holdfast.engine.session.SequenceRuns;
 import io.holdfast.engine.store.ReportStore;
+import io.holdfast.engine.store.SliceState;
 import io.holdfast.platform.Clock;
 import io.holdfast.platform.FileExtent;
 import io.holdfast.protocol.sbe.FetchOpenOrdersDecoder;
@@ -96,8 +97,8 @@ public final class ReportQueries {
     }
 
     /** See {@link ReportStore#confirmDamage}. */
-    public boolean confirmDamage(String path, long offset) {
-        return getState().store.confirmDamage(new FileExtent(path, 0), offset);
+    public SliceState confirmDamage(String path, long offset, boolean startsRepair) {
+        return getState().store.confirmDamage(new FileExtent(path, 0), offset, startsRepair);
     }
 
     private EngineState getState() {

@@ -8,6 +8,7 @@ import io.holdfast.engine.archive.ClosedDays;
 import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.sbe.DefineVenueEncoder;
 import io.holdfast.protocol.sbe.MessageHeaderEncoder;
+import io.holdfast.testsupport.KnownIssue;
 import java.time.ZoneOffset;
 import java.util.concurrent.TimeUnit;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -91,6 +92,24 @@ class ReportRetentionTest {
         assertThat(days.getSealedDay(1).range().start())
                 .isPositive()
                 .isEqualTo(days.getSealedDay(0).range().end());
+    }
+
+    @Test
+    void archivesDayThatVersionOneClosedAfterActivationByEarlierRelease() {
+        startVenue(ClusterVersion.V1);
+        tradeAndClose(1);
+        byte[] activation = TestMessages.encodeActivation(ClusterVersion.V3);
+        new MessageHeaderEncoder().wrap(new UnsafeBuffer(activation), 0).version(ClusterVersion.V3);
+        fixture.applyCommands(activation);
+        tradeAndClose(25);
+
+        fixture.applyCommands(TestMessages.encodeActivation(ClusterVersion.V4));
+
+        KnownIssue.expectFailure(
+                "archived days",
+                () -> assertThat(fixture.engine.getArchive().getDays().getClosedCount())
+                        .as("archived days")
+                        .isEqualTo(2));
     }
 
     private void closeDay() {

@@ -28,14 +28,12 @@ final class GatewayOutageRecorder {
         this.liveness = liveness;
     }
 
-    /** Only a leader starts an outage, since another matcher may itself be cut off. */
+    /** Only a leader starts an outage, since another matcher may itself be cut off. Each records its end. */
     void pollGateways(boolean isLeader) {
         for (int clientId = 0; clientId < liveness.getGatewayCount(); clientId++) {
             if (!silentIds.get(clientId)) {
-                if (isLeader
-                        && liveness.getSilenceNs(clientId) >= History.MIN_OUTAGE_NS
-                        && !liveness.isRetired(clientId)) {
-                    startOutage(clientId);
+                if (liveness.getSilenceNs(clientId) >= History.MIN_OUTAGE_NS && !liveness.isRetired(clientId)) {
+                    startOutage(clientId, isLeader);
                 }
             } else if (liveness.isReachable(clientId) || liveness.isRetired(clientId)) {
                 endOutage(clientId);
@@ -43,17 +41,19 @@ final class GatewayOutageRecorder {
         }
     }
 
-    private void startOutage(int clientId) {
+    private void startOutage(int clientId, boolean isLeader) {
         silentIds.set(clientId);
         SessionQueries sessions = engine.getSessions();
         if (IntStream.range(0, sessions.getSessionCount())
                 .anyMatch(sessionId -> sessions.findConnectedClientId(sessionId) == clientId)) {
             long startTimeNs = clock.getEpochNanos() - liveness.getSilenceNs(clientId);
             outageStartTimesNs.put(clientId, startTimeNs);
-            history.recordEvent(
-                    History.Topic.OUTAGES,
-                    () -> createEvent(clientId, startTimeNs)
-                            .addField("cause", NodeId.ofGateway(clientId) + " fell silent"));
+            if (isLeader) {
+                history.recordEvent(
+                        History.Topic.OUTAGES,
+                        () -> createEvent(clientId, startTimeNs)
+                                .addField("cause", NodeId.ofGateway(clientId) + " fell silent"));
+            }
         }
     }
 

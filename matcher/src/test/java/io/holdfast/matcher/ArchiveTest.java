@@ -191,6 +191,21 @@ class ArchiveTest {
         assertThat(findFile(follower, 0)).isEqualTo(expectedFile);
     }
 
+    @Test
+    void givesNoEarlierDateAfterWestwardChangeOfTimeZone() {
+        for (int offsetHours : new int[] {13, -13}) {
+            cluster.setTradingDay(new TradingDay(LocalTime.of(17, 30), ZoneOffset.ofHours(offsetHours)));
+            cluster.getNodes().forEach(SimulatedNode::kill);
+            cluster.getNodes().forEach(SimulatedNode::start);
+            cluster.simulator.runFor(2 * SECOND_NS);
+            closeDay();
+            cluster.simulator.runFor(3 * SECOND_NS);
+        }
+
+        assertThat(findFile(0, 1).orElseThrow().date())
+                .isEqualTo(findFile(0, 0).orElseThrow().date());
+    }
+
     private void replaceDisk(int index) {
         int closeCount = operator.getCloseCount(index);
         cluster.getNode(index).kill();

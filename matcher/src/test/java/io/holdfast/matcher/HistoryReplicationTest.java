@@ -48,7 +48,7 @@ class HistoryReplicationTest {
         gateway.client.getNode().start();
         cluster.simulator.runFor(TestCluster.SECOND_NS);
 
-        assertThat(readEvents(cluster.getNode(cluster.waitForFollower()), "history/outages.copies.v1"))
+        assertThat(readEvents(cluster.getNode(cluster.waitForLeader()), "history/outages.v1"))
                 .satisfiesExactly(
                         start -> assertThat(start.fields()).containsEntry("cause", "gateway-0 fell silent"),
                         end -> assertThat(end.findNumber("duration_us").orElseThrow())

@@ -3,6 +3,7 @@ package io.holdfast.cli.admin;
 import io.holdfast.admin.History;
 import io.holdfast.admin.HistoryEvent;
 import io.holdfast.cli.Output.Row;
+import io.holdfast.platform.NodeId;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -10,8 +11,12 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
@@ -32,9 +37,7 @@ final class HistoryRows {
             case COMMANDS ->
                 sorted.stream().distinct().map(HistoryRows::createCommandRow).toList();
             case OUTAGES ->
-                groupByOverlap(sorted).stream()
-                        .map(HistoryRows::createOutageRow)
-                        .toList();
+                groupOutages(sorted).map(HistoryRows::createOutageRow).toList();
             case FAILOVERS ->
                 groupByTerm(sorted).stream().map(HistoryRows::createFailoverRow).toList();
         };
@@ -48,6 +51,51 @@ final class HistoryRows {
         return row;
     }
 
+    /** A gateway can be silent for days, so that gets a row apart from the other outages of that time. */
+    private static Stream<List<HistoryEvent>> groupOutages(List<HistoryEvent> events) {
+        Map<OptionalLong, List<HistoryEvent>> eventsBySilentGateway =
+                events.stream().collect(Collectors.groupingBy(event -> event.findNumber("silent_gateway")));
+        return eventsBySilentGateway.entrySet().stream()
+                .flatMap(entry -> entry.getKey().isEmpty()
+                        ? groupByOverlap(entry.getValue()).stream()
+                        : mergeSilences(entry.getValue()).stream()
+                                .filter(silence -> !isRecordedAsPause(
+                                        silence, (int) entry.getKey().getAsLong(), events))
+                                .map(List::of))
+                .sorted(Comparator.comparing(group -> group.getFirst().time()));
+    }
+
+    /** Returns one event for each silence of a gateway. Every leader records a start, and every matcher an end. */
+    private static List<HistoryEvent> mergeSilences(List<HistoryEvent> events) {
+        NavigableSet<Instant> endTimes = events.stream()
+                .filter(event -> event.fields().containsKey("duration_us"))
+                .map(HistoryRows::getEndTime)
+                .collect(Collectors.toCollection(TreeSet::new));
+        Map<Optional<Instant>, HistoryEvent> silencesByEndTime = new LinkedHashMap<>();
+        for (HistoryEvent event : events) {
+            if (event.fields().containsKey("cause")) {
+                Optional<Instant> endTime =
+                        Optional.ofNullable(endTimes.higher(event.time().plus(SAME_OUTAGE_MARGIN)));
+                HistoryEvent silence = new HistoryEvent(event.time(), new LinkedHashMap<>(event.fields()));
+                endTime.ifPresent(time -> silence.addDuration(
+                        "duration", Duration.between(event.time(), time).toNanos()));
+                silencesByEndTime.putIfAbsent(endTime, silence);
+            }
+        }
+        return List.copyOf(silencesByEndTime.values());
+    }
+
+    private static boolean isRecordedAsPause(HistoryEvent silence, int gatewayIndex, List<HistoryEvent> events) {
+        String cause = NodeId.ofGateway(gatewayIndex) + " was paused";
+        return events.stream()
+                .anyMatch(event -> cause.equals(event.fields().get("cause"))
+                        && Duration.between(event.time(), silence.time()).abs().compareTo(SAME_OUTAGE_MARGIN) <= 0);
+    }
+
+    private static Instant getEndTime(HistoryEvent event) {
+        return event.time().plus(event.findNumber("duration_us").orElse(0), ChronoUnit.MICROS);
+    }
+
     private static List<List<HistoryEvent>> groupByOverlap(List<HistoryEvent> events) {
         List<List<HistoryEvent>> groups = new ArrayList<>();
         Instant groupEndTime = Instant.MIN;
@@ -56,11 +104,7 @@ final class HistoryRows {
                 groups.add(new ArrayList<>());
             }
             groups.getLast().add(event);
-            // A gateway can be down for days, which must not hide the outages of that time in one row.
-            long durationUs = event.fields().containsKey("silent_gateway")
-                    ? 0
-                    : event.findNumber("duration_us").orElse(0);
-            Instant endTime = event.time().plus(durationUs, ChronoUnit.MICROS).plus(SAME_OUTAGE_MARGIN);
+            Instant endTime = getEndTime(event).plus(SAME_OUTAGE_MARGIN);
             groupEndTime = endTime.isAfter(groupEndTime) ? endTime : groupEndTime;
         }
         return groups;

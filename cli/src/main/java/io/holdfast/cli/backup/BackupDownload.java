@@ -28,10 +28,12 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -74,7 +76,7 @@ final class BackupDownload {
         Snapshot snapshot = downloadSnapshot();
         Map<String, String> checksumsByPath = new HashMap<>();
         for (FileExtent extent : snapshot.extents()) {
-            verifyExtent(extent, directory);
+            verifyExtent(snapshot, extent, directory);
             checksumsByPath.put(extent.path(), Objects.requireNonNull(checksums.get(extent)));
         }
         Membership membership = new Membership(config.matchers().size());
@@ -182,12 +184,22 @@ final class BackupDownload {
         return true;
     }
 
-    private void verifyExtent(FileExtent extent, Path directory) {
+    private void verifyExtent(Snapshot snapshot, FileExtent extent, Path directory) {
+        Set<Long> repairedOffsets = new HashSet<>();
         MutableBoolean isDamaged = new MutableBoolean();
         try {
+            verifier.verifyExtent(extent, offset -> repairedOffsets.add(offset) && tryRepairSlice(extent, offset));
+            if (repairedOffsets.isEmpty()) {
+                return;
+            }
+            // The copy lacks the records that the repairs have fetched.
+            if (!tryDownloadExtent(snapshot, snapshot.extents().indexOf(extent))) {
+                throw new IOException("the snapshot was replaced during the repair of " + extent.path());
+            }
             verifier.verifyExtent(extent, offset -> {
                 isDamaged.set(true);
-                return isDamageFinal(extent, offset);
+                return repairedOffsets.contains(offset)
+                        && querySlice(extent, offset, /* startsRepair= */ false) == CommandOutcome.OK;
             });
             if (isDamaged.get()) {
                 // The accepted damage would hide any that the backup's own disk has added.
@@ -203,13 +215,18 @@ final class BackupDownload {
         }
     }
 
-    /** Waits for the matcher's repair to find that the records are lost everywhere, or reclaimed. */
-    private boolean isDamageFinal(FileExtent extent, long offset) {
-        return client.queryNode(matcher).maxVersion() >= ClusterVersion.V4
-                && Polling.waitUntil(
-                        () -> client.requestOutcome(matcher, Requests.createConfirmBackupDamage(extent.path(), offset))
-                                == CommandOutcome.OK,
-                        REPAIR_TIMEOUT);
+    /** Returns whether the matcher has restored all that it can of the slice at {@code offset}. */
+    private boolean tryRepairSlice(FileExtent extent, long offset) {
+        if (client.queryNode(matcher).maxVersion() < ClusterVersion.V4) {
+            return false;
+        }
+        querySlice(extent, offset, /* startsRepair= */ true);
+        return Polling.waitUntil(
+                () -> querySlice(extent, offset, /* startsRepair= */ false) != CommandOutcome.CONFLICT, REPAIR_TIMEOUT);
+    }
+
+    private CommandOutcome querySlice(FileExtent extent, long offset, boolean startsRepair) {
+        return client.requestOutcome(matcher, Requests.createConfirmBackupDamage(extent.path(), offset, startsRepair));
     }
 
     private void limitRate(long byteCount) {

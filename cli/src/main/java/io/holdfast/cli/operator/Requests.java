@@ -282,11 +282,12 @@ public final class Requests {
                 .limit());
     }
 
-    public static NodeRequest createConfirmBackupDamage(String path, long position) {
+    public static NodeRequest createConfirmBackupDamage(String path, long position, boolean startsRepair) {
         return commandId -> encodeMessage((buffer, header) -> new ConfirmBackupDamageEncoder()
                 .wrapAndApplyHeader(buffer, 0, header)
                 .commandId(commandId)
                 .position(position)
+                .startsRepair(Messages.toFlag(startsRepair))
                 .path(path)
                 .limit());
     }

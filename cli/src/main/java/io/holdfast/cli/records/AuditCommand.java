@@ -80,10 +80,11 @@ public final class AuditCommand implements Runnable {
         if (days.isEmpty()) {
             throw new CommandException(CommandException.REFUSED, "no day closed on " + archivedDate);
         }
-        ArchivedHistory history =
-                new ArchivedHistory(new DateReader(archive, days, sessions), sessions, failovers, senderCompId);
-        printMessages(history::readMessages);
-        Archive.requireComplete(history.isComplete(), archivedDate);
+        List<ArchivedHistory> histories = DateReader.createReaders(archive, days, sessions).stream()
+                .map(reader -> new ArchivedHistory(reader, sessions, failovers, senderCompId))
+                .toList();
+        printMessages(consumer -> histories.forEach(history -> history.readMessages(consumer)));
+        Archive.requireComplete(histories.stream().allMatch(ArchivedHistory::isComplete), archivedDate);
         archive.requireWholeDate(archivedDate);
     }
 

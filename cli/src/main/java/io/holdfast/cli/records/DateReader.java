@@ -5,6 +5,7 @@ import io.holdfast.engine.archive.ItemDecoder;
 import io.holdfast.engine.archive.SealedDay;
 import io.holdfast.protocol.sbe.MessageHeaderDecoder;
 import io.holdfast.protocol.sbe.ReportDecoder;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,10 +25,24 @@ final class DateReader {
     private final SessionIdentities sessions;
     private final Map<ArchiveFile, Long> firstSharedExecIds = new HashMap<>();
 
-    DateReader(Archive archive, List<ArchiveFile> files, SessionIdentities sessions) {
+    private DateReader(Archive archive, List<ArchiveFile> files, SessionIdentities sessions) {
         this.archive = archive;
         this.files = files;
         this.sessions = sessions;
+    }
+
+    /** Returns one reader for each run of consecutive days in {@code files}. A date has several after a clock has stepped back. */
+    static List<DateReader> createReaders(Archive archive, List<ArchiveFile> files, SessionIdentities sessions) {
+        List<DateReader> readers = new ArrayList<>();
+        for (int start = 0, end = 1; end <= files.size(); end++) {
+            if (end == files.size()
+                    || files.get(end).day().dayNumber()
+                            != files.get(end - 1).day().dayNumber() + 1) {
+                readers.add(new DateReader(archive, files.subList(start, end), sessions));
+                start = end;
+            }
+        }
+        return readers;
     }
 
     /** Like {@link Archive#readDay}, except that {@code handler} learns whether a record belongs to the date. */

@@ -60,13 +60,17 @@ public final class ExportCommand implements Runnable {
         SessionIdentities sessions = new SessionIdentities();
         MessageHeaderDecoder header = new MessageHeaderDecoder();
         ReportDecoder report = new ReportDecoder();
-        return new DateReader(archive, files, sessions).readItems((message, isOfDay) -> {
-            if (isOfDay
-                    && Messages.getTemplateId(message, 0) == ReportDecoder.TEMPLATE_ID
-                    && isSelected(report.wrapAndApplyHeader(message, 0, header))) {
-                writer.writeRow(ReportRows.createExportRow(sessions.getOwner(report), report));
-            }
-        });
+        boolean isComplete = true;
+        for (DateReader reader : DateReader.createReaders(archive, files, sessions)) {
+            isComplete &= reader.readItems((message, isOfDay) -> {
+                if (isOfDay
+                        && Messages.getTemplateId(message, 0) == ReportDecoder.TEMPLATE_ID
+                        && isSelected(report.wrapAndApplyHeader(message, 0, header))) {
+                    writer.writeRow(ReportRows.createExportRow(sessions.getOwner(report), report));
+                }
+            });
+        }
+        return isComplete;
     }
 
     private boolean isSelected(ReportDecoder report) {

@@ -1,8 +1,10 @@
 package io.holdfast.engine.store;
 
 import io.holdfast.platform.ScrubCounters;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
+import java.util.Map;
 import java.util.SequencedSet;
 import java.util.Set;
 
@@ -16,6 +18,9 @@ final class DamagedSlices {
     private final Set<Long> slicesWaitingForPeers = new HashSet<>();
 
     private final Set<Long> slicesWithLostRecord = new HashSet<>();
+
+    /** For each slice whose requested repair has not ended, whether it has started. */
+    private final Map<Long, Boolean> requestedRepairs = new HashMap<>();
 
     private ScrubCounters counters = new ScrubCounters();
 
@@ -33,6 +38,7 @@ final class DamagedSlices {
     long rotateQueue() {
         long slice = queue.getFirst();
         queue.addLast(slice);
+        requestedRepairs.replace(slice, true);
         return slice;
     }
 
@@ -60,8 +66,22 @@ final class DamagedSlices {
         }
     }
 
-    boolean isIrreparable(long slice) {
-        return hasLostRecord(slice) || (sparseSlices.contains(slice) && !queue.contains(slice));
+    /** Gives a queued slice the next turn. A known loss says nothing about its other records until that has ended. */
+    void requestRepair(long slice) {
+        queue.addFirst(slice);
+        requestedRepairs.put(slice, false);
+    }
+
+    void onRepairEnded(long slice) {
+        requestedRepairs.remove(slice, true);
+    }
+
+    SliceState getState(long slice) {
+        if (queue.contains(slice)) {
+            boolean isFinal = hasLostRecord(slice) && !requestedRepairs.containsKey(slice);
+            return isFinal ? SliceState.IRREPARABLE : SliceState.UNDER_REPAIR;
+        }
+        return sparseSlices.contains(slice) ? SliceState.IRREPARABLE : SliceState.NO_KNOWN_DAMAGE;
     }
 
     boolean hasLostRecord(long slice) {

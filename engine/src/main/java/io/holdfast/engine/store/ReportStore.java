@@ -217,18 +217,21 @@ public final class ReportStore {
         markDamaged(toSlicePosition(file, offset), false);
     }
 
-    /** Queues a slice's repair, and tells whether that has found records that are lost on every matcher, or needed by none. */
-    public boolean confirmDamage(FileExtent file, long offset) {
+    /** Returns the state of the slice at {@code offset}. {@code startsRepair} queues it first, even if it is known to be sparse. */
+    public SliceState confirmDamage(FileExtent file, long offset, boolean startsRepair) {
         long segmentIndex = SegmentFormat.parseSegmentIndex(file.path());
         if (segmentIndex < 0
                 || segmentIndex > segments.getEndPosition() / config.segmentSize()
                 || offset < 0
                 || (!SegmentFormat.isCompacted(file.path()) && offset >= segments.getSegmentLength(segmentIndex))
                 || !isCurrentFile(segmentIndex, file)) {
-            return false;
+            return SliceState.NO_KNOWN_DAMAGE;
         }
-        markDamagedSlice(file, offset);
-        return damagedSlices.isIrreparable(getSlice(toSlicePosition(file, offset)));
+        if (startsRepair) {
+            markDamaged(toSlicePosition(file, offset), true);
+            damagedSlices.requestRepair(getSlice(toSlicePosition(file, offset)));
+        }
+        return damagedSlices.getState(getSlice(toSlicePosition(file, offset)));
     }
 
     public long getLiveBytes() {

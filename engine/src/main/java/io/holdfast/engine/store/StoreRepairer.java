@@ -197,6 +197,9 @@ public final class StoreRepairer {
     }
 
     private void endRepair() {
+        if (target != null && repair != null) {
+            target.store.damagedSlices.onRepairEnded(repair.slice);
+        }
         repair = null;
         missingRecord = null;
     }

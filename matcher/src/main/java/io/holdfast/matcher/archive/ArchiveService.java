@@ -31,6 +31,7 @@ import org.jspecify.annotations.Nullable;
 public final class ArchiveService {
     private static final long PLAN_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final int MAX_PENDING_READ_COUNT = 16;
+    private static final int MAX_ZONE_DIFFERENCE_DAYS = 2;
 
     /** What is assumed of a day that is not yet compressed. journal/archive.md has the measured ratio. */
     private static final int ASSUMED_COMPRESSION_RATIO = 3;
@@ -124,10 +125,17 @@ public final class ArchiveService {
 
     /** Returns the date to commit for a closed day: that of its file, if there is one. There is none before that is known. */
     public Optional<LocalDate> findDate(int dayNumber) {
-        return isListed || directory.getFailure() != null
-                ? Optional.of(describeFile(engine.getArchive().getDays().getDayId(dayNumber))
-                        .date())
-                : Optional.empty();
+        if (!isListed && directory.getFailure() == null) {
+            return Optional.empty();
+        }
+        ClosedDays days = engine.getArchive().getDays();
+        ArchiveFile file = describeFile(days.getDayId(dayNumber));
+        LocalDate previousDate = days.getDate(Math.max(0, dayNumber - 1), timeZone);
+        // A larger step back corrects a wrong clock, whose date must not pass to every later day.
+        boolean followsZoneChange = file.size() == 0
+                && previousDate.isAfter(file.date())
+                && !previousDate.isAfter(file.date().plusDays(MAX_ZONE_DIFFERENCE_DAYS));
+        return Optional.of(followsZoneChange ? previousDate : file.date());
     }
 
     /** Returns the earliest date of any close that this matcher has not applied. */

@@ -15,6 +15,7 @@ import io.holdfast.platform.Worker;
 import io.holdfast.platform.link.Link;
 import io.holdfast.protocol.sbe.CommandOutcome;
 import io.holdfast.protocol.sbe.ConfirmBackupDamageDecoder;
+import io.holdfast.protocol.sbe.Flag;
 import io.holdfast.protocol.sbe.MessageHeaderDecoder;
 import io.holdfast.protocol.sbe.ReadBackupDecoder;
 import io.holdfast.protocol.sbe.StartBackupDecoder;
@@ -89,10 +90,14 @@ final class BackupRequests {
         ConfirmBackupDamageDecoder request =
                 new ConfirmBackupDamageDecoder().wrapAndApplyHeader(buffer, offset, header);
         CommandOutcome outcome = CommandOutcome.FORBIDDEN;
-        if (minIndexesByLink.containsKey(link)) {
-            outcome = replica.isServing() && engine.getReports().confirmDamage(request.path(), request.position())
-                    ? CommandOutcome.OK
-                    : CommandOutcome.CONFLICT;
+        if (minIndexesByLink.containsKey(link) && replica.isServing()) {
+            outcome = switch (engine.getReports()
+                    .confirmDamage(
+                            request.path(), request.position(), request.startsRepairRaw() == Flag.TRUE.value())) {
+                case NO_KNOWN_DAMAGE -> CommandOutcome.NOT_FOUND;
+                case UNDER_REPAIR -> CommandOutcome.CONFLICT;
+                case IRREPARABLE -> CommandOutcome.OK;
+            };
         }
         OperatorReplies.sendResult(link, request.commandId(), outcome);
     }
