@@ -25,6 +25,7 @@ import org.agrona.ExpandableArrayBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** One firm fills a disk budget, and another holds almost nothing. */
@@ -39,7 +40,7 @@ class StorageLimitScenarioTest {
 
     @Test
     void endsMassStatusAnswersOnceTheirFirmIsRestricted() {
-        venue.exchangeMessages(heavy, 130_000, index -> addRoutingField(formatOrder("A" + index)));
+        venue.exchangeMessages(heavy, 100_000, index -> addRoutingField(formatOrder("A" + index)));
         assertThat(isRestricted()).isFalse();
 
         sendRequests(heavy, 3, index -> "AF|584=R" + index + "|585=7");
@@ -127,6 +128,46 @@ class StorageLimitScenarioTest {
         for (int index = 0; index < BATCH_SIZE; index++) {
             assertThat(responses.get(index)).contains("|35=8|", "=A" + index + "|");
         }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, false, false, 40", "false, true, false, 60", "false, false, true, 35"})
+    void hasRoomForTheCancelsOfARestrictedFirm(
+            boolean hasOrderParties, boolean hasCancelParties, boolean isOutage, int maxStorePercent) {
+        String parties = "|453=30" + ("|448=" + "P".repeat(20) + "|447=D|452=1").repeat(30);
+        int orderCount = 0;
+        while (!isRestricted() && (!hasCancelParties || orderCount < 150_000)) {
+            int firstIndex = orderCount;
+            venue.exchangeMessages(
+                    heavy,
+                    BATCH_SIZE,
+                    index -> formatOrder("A" + (firstIndex + index)) + (hasOrderParties ? parties : ""));
+            orderCount += BATCH_SIZE;
+        }
+
+        if (isOutage) {
+            venue.cluster.matchers.subList(1, 3).forEach(matcher -> matcher.node.pause());
+            venue.simulator.runFor(11 * SECOND_NS);
+        }
+
+        for (int count = 0; count < orderCount; count += 10 * BATCH_SIZE) {
+            int firstIndex = count;
+            sendRequests(
+                    heavy,
+                    10 * BATCH_SIZE,
+                    index -> formatCancel("C" + (firstIndex + index), "A" + (firstIndex + index))
+                            + (hasCancelParties ? parties : ""));
+            venue.receiveMessages(heavy, 10 * BATCH_SIZE);
+        }
+        venue.cluster.repairAll();
+        venue.cluster.waitUntilLive();
+
+        venue.cluster.waitUntil(
+                "the cancels are applied",
+                () -> venue.cluster.matchers.getFirst().getGauge("resting_orders") == 0);
+        venue.simulator.runFor(SECOND_NS);
+        assertThat(venue.getLeaderGauge("report_store_bytes")).isLessThan(DISK_BUDGET_BYTES * maxStorePercent / 100);
+        assertOtherFirmTrades();
     }
 
     @Test

@@ -420,6 +420,11 @@ public final class MatchingEngine {
         return state.clOrdIds.getSessionBytes(sessionId);
     }
 
+    /** See {@link OpenOrderSampler#estimateAttributeBytes}. */
+    public long estimateOpenAttributeBytes() {
+        return new OpenOrderSampler(state.orders).estimateAttributeBytes();
+    }
+
     public StorageQuota getStorageQuota() {
         return quota;
     }

@@ -46,6 +46,10 @@ public final class FirmAccount {
         dropCopyCount += count;
     }
 
+    boolean hasReserve() {
+        return reserveUseCount < RESERVED_ANSWER_COUNT && limits.hasReserve();
+    }
+
     boolean tryReserveAnswer() {
         boolean hasReserve = reserveUseCount < RESERVED_ANSWER_COUNT && limits.tryReserveAnswer();
         reserveUseCount += hasReserve ? 1 : 0;

@@ -176,6 +176,11 @@ public final class SessionAdmission {
         return venue.isCritical();
     }
 
+    /** Tells whether the session's cancels may take only the storage that the budgets reserve for their orders. */
+    public boolean isStorageUsedUp(long nowNs) {
+        return venue.isCritical() && isRestricted(nowNs) && !firm.hasReserve();
+    }
+
     /** Tells whether an answer that changes no order may be stored. */
     public boolean tryReserveAnswer(long nowNs) {
         return !isRestricted(nowNs) || firm.tryReserveAnswer();

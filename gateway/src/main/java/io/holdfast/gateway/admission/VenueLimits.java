@@ -47,6 +47,10 @@ public final class VenueLimits {
         restrictedSessions = BitSet.valueOf(bitmap);
     }
 
+    boolean hasReserve() {
+        return reserveUseCount < RESERVED_ANSWER_COUNT;
+    }
+
     boolean tryReserveAnswer() {
         reserveUseCount = Math.min(reserveUseCount + 1, RESERVED_ANSWER_COUNT + 1);
         return reserveUseCount <= RESERVED_ANSWER_COUNT;

@@ -297,7 +297,7 @@ final class LateResponder {
     private void sendResponse(OrderFlow flow, OutboundSequence outbound, DirectBuffer response, int length) {
         flow.removeHead();
         if (length > 0) {
-            outbound.sendLocalMessage(response, length);
+            outbound.sendLocalMessage(response, flow.isStorageUsedUp() ? 0 : length);
             records.skipCommitWait();
         }
     }

@@ -87,6 +87,11 @@ final class OrderFlow {
         return lastOrderSeqNum > lastAnsweredSeqNum;
     }
 
+    /** See {@link SessionAdmission#isStorageUsedUp}. */
+    boolean isStorageUsedUp() {
+        return admission.isStorageUsedUp(clock.getNowNs());
+    }
+
     boolean awaitsUnstoredAnswer() {
         return getFirstSeqNum(Long.MAX_VALUE) <= lastUnstoredSeqNum;
     }
@@ -122,6 +127,9 @@ final class OrderFlow {
                 .putLong(
                         offset + Messages.HEADER_LENGTH + OrderRequestEncoder.receiptEncodingOffset(),
                         Receipt.packReceipt(clock.getEpochNs() - (clock.getNowNs() - arrivalNs), client.getClientId()));
+        if (message.getMsgType() == MsgTypes.ORDER_CANCEL_REQUEST && refusal == Reason.NONE && isStorageUsedUp()) {
+            length = AttributeTruncation.truncateAttributes(queue.getBuffer(), offset);
+        }
         int sizeBefore = queue.getSizeBytes();
         long seqNum = message.getLong(Tags.MSG_SEQ_NUM);
         if (refusal != Reason.NONE

@@ -120,7 +120,7 @@ public final class BudgetMonitor {
                         engine.getVenue().getUsedStateBytes() + EXCESS_MEMORY_WEIGHT * excessBytes,
                         engine.getVenue().estimateImageBytes(),
                         logSizes)
-                .addDiskBytes(archiveBytes.getAsLong());
+                .addDiskBytes(archiveBytes.getAsLong() + engine.getVenue().estimateOpenAttributeBytes());
         StorageSize budget = members.findMajorityBudget(usage);
         updateRestrictedSessions(budget);
         metrics.setValues(usage, members.getOwnBudget(), restrictedSessions.cardinality());

@@ -75,7 +75,7 @@ final class QuotaPublisher {
         if (restrictedSessions.isEmpty() && nowNs < nextIdleBroadcastNs) {
             return;
         }
-        nextIdleBroadcastNs = nowNs + IDLE_INTERVAL_NS;
+        nextIdleBroadcastNs = restrictedSessions.isEmpty() ? nowNs + IDLE_INTERVAL_NS : nowNs;
         byte[] bitmap = restrictedSessions.toByteArray();
         int length = budgetState
                 .wrapAndApplyHeader(buffer, 0, header)
