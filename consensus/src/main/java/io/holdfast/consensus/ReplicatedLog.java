@@ -131,6 +131,12 @@ public interface ReplicatedLog extends Agent, LinkHandler {
      */
     void forceRecovery(int reachedSet);
 
+    /**
+     * Appends {@link StateMachine#createDataLossEntry} on a leader that old disks have elected without being forced. It does
+     * nothing while a gateway is reachable, or if this term has that entry already.
+     */
+    default void recordDataLoss() {}
+
     /** Makes a snapshot due now instead of at the next size threshold. */
     void requestSnapshot();
 

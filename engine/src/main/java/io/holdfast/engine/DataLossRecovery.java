@@ -1,6 +1,9 @@
 package io.holdfast.engine;
 
+import io.holdfast.engine.session.LostHistory;
 import io.holdfast.protocol.ClusterVersion;
+import io.holdfast.protocol.GatewaySet;
+import io.holdfast.protocol.sbe.Flag;
 import io.holdfast.protocol.sbe.RecordDataLossDecoder;
 import java.time.Instant;
 import java.util.concurrent.TimeUnit;
@@ -28,8 +31,24 @@ final class DataLossRecovery {
                 .suspendTrading(command.lastEntryTimeNs(), TimeUnit.NANOSECONDS.toMicros(elapsedNs));
         if (state.version.isAtLeast(ClusterVersion.V4)) {
             state.matching.getControls().setLatestDataLossTimeNs(command.lastEntryTimeNs());
+            if (command.isUnobserved() != Flag.TRUE) {
+                endConnections(state);
+            }
         }
         // The ExecID of a pending notice is made of its session's epoch.
         state.numbering.raiseEpochs(TimeUnit.NANOSECONDS.toSeconds(elapsedNs));
+    }
+
+    /** A gateway that still runs has state of the lost entries, so it is fenced and stops. */
+    private static void endConnections(EngineState state) {
+        for (int sessionId = 0; sessionId < state.directory.getSessionCount(); sessionId++) {
+            LostHistory.distrustDelivery(sessionId, state.sessions, state.numbering, state.streams);
+        }
+        for (int clientId = 0; clientId < GatewaySet.MAX_ID_COUNT; clientId++) {
+            if (state.clients.getEpoch(clientId) > 0) {
+                state.clients.startEpoch(clientId, /* incarnation= */ 0, /* journalMark= */ 0);
+                state.numbering.orphanSessions(clientId, /* isJournalTrusted= */ false);
+            }
+        }
     }
 }

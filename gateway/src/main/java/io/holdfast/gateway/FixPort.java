@@ -6,16 +6,17 @@ import io.holdfast.platform.ListeningSocket;
 import io.holdfast.platform.Network;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
+import java.util.function.IntSupplier;
 
 /** The brokers' port. A drain closes it, because QuickFIX/J tries its backup address only after a failed connection attempt. */
 final class FixPort {
     private final Network network;
     private final InetSocketAddress address;
     private final LogonService logons;
-    private final int maxConnectionCount;
+    private final IntSupplier maxConnectionCount;
     private ListeningSocket socket;
 
-    FixPort(Network network, InetSocketAddress address, LogonService logons, int maxConnectionCount) {
+    FixPort(Network network, InetSocketAddress address, LogonService logons, IntSupplier maxConnectionCount) {
         this.maxConnectionCount = maxConnectionCount;
         this.network = network;
         this.address = address;
@@ -61,6 +62,7 @@ final class FixPort {
     }
 
     private ListeningSocket openSocket() {
-        return network.listen(address, connection -> logons.acceptConnection(connection, maxConnectionCount));
+        return network.listen(
+                address, connection -> logons.acceptConnection(connection, maxConnectionCount.getAsInt()));
     }
 }

@@ -159,7 +159,7 @@ public final class GatewayNode implements Agent {
                 createFixNetwork(config.fixTls(), environment),
                 addresses.getFixBindAddress(),
                 logons,
-                environment
+                () -> environment
                         .getDescriptorBudget()
                         .getMaxBrokerConnectionCount(config.listNodes().size()));
         History history = new History(environment);

@@ -5,7 +5,8 @@ public record DescriptorBudget(int descriptorCount) {
     public static final DescriptorBudget UNLIMITED = new DescriptorBudget(Integer.MAX_VALUE);
     public static final int MAX_HANDSHAKE_COUNT = 256;
 
-    private static final int MAX_METRICS_CONNECTION_COUNT = 1024;
+    /** The HTTP server reads its limit once, so this also fits 1,024 descriptors, in case the limit is lowered later. */
+    private static final int MAX_METRICS_CONNECTION_COUNT = 64;
     /** The JVM's own files, a gateway's data files and selectors, and the operators' links. */
     private static final int GATEWAY_FILE_COUNT = 128;
     /** A link, and the file of that node's held requests. */

@@ -7,9 +7,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.holdfast.config.GatewaySettings;
 import io.holdfast.config.MatcherSettings;
 import io.holdfast.platform.simulation.SimulatedDisk;
+import io.holdfast.platform.simulation.SimulatedNode;
 import io.holdfast.platform.simulation.Simulator;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -52,6 +55,61 @@ class DataLossScenarioTest {
         tradeUntilEveryDiskIsLost();
 
         assertThat(identifiers).hasSize(3 * 8 + 2 + 2 * 2).doesNotHaveDuplicates();
+    }
+
+    @Test
+    void derivesIdsFromTheCommandsClockIfEveryMatchersIsBehind() {
+        simulator = new Simulator(1, plan.machines());
+        cluster = new SimulatedCluster(plan, simulator, new RunReport(simulator, false));
+        broker = new ScriptedBroker(simulator, plan.createBroker(0));
+        for (MatcherMember matcher : cluster.matchers) {
+            matcher.node.getDisk().wipe();
+            matcher.node.shiftWallClock(-SimulatedNode.START_EPOCH_NS / 2);
+        }
+        cluster.members.forEach(ClusterMember::startIfStopped);
+        simulator.runFor(SECOND_NS);
+
+        cluster.matchers.forEach(
+                matcher -> SimulatedOperator.forceRecovery(simulator, matcher, SimulatedNode.START_EPOCH_NS));
+        logOn();
+
+        assertThat(findField(expectResponse("D", "11=EARLY" + TERMS + 1, "11=EARLY"), 17))
+                .matches("17=[0-9]{15}");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void stopsRunningGatewayOnlyIfItHasSeenALostEntry(boolean isEntryLost) {
+        simulator = new Simulator(1, plan.machines());
+        cluster = new SimulatedCluster(plan, simulator, new RunReport(simulator, false));
+        cluster.repairAll();
+        cluster.waitUntilLive();
+        simulator.runFor(SECOND_NS);
+        MatcherMember survivor = cluster.findLeader().orElseThrow();
+        if (isEntryLost) {
+            survivor.node.kill();
+            simulator.runFor(SECOND_NS);
+        }
+        for (MatcherMember matcher : cluster.matchers) {
+            matcher.node.kill();
+            if (!matcher.equals(survivor)) {
+                matcher.node.getDisk().wipe();
+            }
+        }
+        cluster.forgetAppliedEntries();
+        cluster.matchers.forEach(ClusterMember::startIfStopped);
+        simulator.runFor(SECOND_NS);
+
+        cluster.matchers.forEach(matcher -> matcher.getLog().forceRecovery(0));
+        simulator.runFor(SECOND_NS);
+
+        assertThat(cluster.findLeader()).isPresent();
+        Optional<String> stopReason = cluster.gateways.getFirst().node.getStopReason();
+        if (isEntryLost) {
+            assertThat(stopReason).get().asString().contains("the leader has another process");
+        } else {
+            assertThat(stopReason).isEmpty();
+        }
     }
 
     /** Uses two OrderIDs, a trade's ID, four ExecIDs of the engine and that of a pending notice. */

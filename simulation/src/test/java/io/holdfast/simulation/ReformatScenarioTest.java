@@ -190,6 +190,22 @@ class ReformatScenarioTest {
         assertThat(gateways).allMatch(gateway -> gateway.hasState(NodeState.READY));
     }
 
+    @Test
+    void ignoresGatewayWithOldDataAfterForcedRecoveryFromFormattedDisk() {
+        startAndWait(members);
+        GatewayMember oldGateway = gateways.getFirst();
+        formatAllExcept(oldGateway);
+        matchers.stream().skip(1).forEach(matcher -> matcher.node.getDisk().wipe());
+        matchers.forEach(ClusterMember::startIfStopped);
+        simulator.runFor(SECOND_NS);
+        matchers.forEach(matcher -> matcher.getLog().forceRecovery(0));
+        startAndWait(List.copyOf(matchers));
+
+        oldGateway.startIfStopped();
+
+        assertStopsAsForeign(oldGateway);
+    }
+
     /** Each restart of all nodes raises the term. */
     private void runCluster(int restartCount) {
         startAndWait(members);

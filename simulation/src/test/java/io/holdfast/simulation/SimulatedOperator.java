@@ -15,6 +15,7 @@ import io.holdfast.protocol.sbe.CloseDayEncoder;
 import io.holdfast.protocol.sbe.CommandOutcome;
 import io.holdfast.protocol.sbe.CommandResultDecoder;
 import io.holdfast.protocol.sbe.DrainGatewayEncoder;
+import io.holdfast.protocol.sbe.ForceRecoveryEncoder;
 import io.holdfast.protocol.sbe.MessageHeaderDecoder;
 import io.holdfast.protocol.sbe.MessageHeaderEncoder;
 import io.holdfast.protocol.sbe.MoveSessionEncoder;
@@ -54,6 +55,14 @@ final class SimulatedOperator implements Agent, LinkHandler {
                 .wrapAndApplyHeader(new ExpandableArrayBuffer(), 0, new MessageHeaderEncoder())
                 .scheduledTimeNs(0);
         commitCommand(simulator, leader, new UnsafeBuffer(closeDay.buffer(), 0, closeDay.limit()));
+    }
+
+    /** {@code holdfast force-recovery MATCHER}. */
+    static void forceRecovery(Simulator simulator, MatcherMember matcher, long operatorTimeNs) {
+        ForceRecoveryEncoder command = new ForceRecoveryEncoder()
+                .wrapAndApplyHeader(new ExpandableArrayBuffer(), 0, new MessageHeaderEncoder())
+                .operatorTimeNs(operatorTimeNs);
+        sendMessage(simulator, matcher, new UnsafeBuffer(command.buffer(), 0, command.limit()));
     }
 
     /** {@code holdfast resume}. */

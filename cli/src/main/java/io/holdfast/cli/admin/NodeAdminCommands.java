@@ -39,7 +39,7 @@ public final class NodeAdminCommands {
         return status;
     }
 
-    private static void requireLossRecording(ClusterStatus status) {
+    static void requireLossRecording(ClusterStatus status) {
         for (NodeStatus node : status.nodes()) {
             if (node.state() != null && node.maxVersion() < ClusterVersion.V3) {
                 throw new CommandException(
@@ -135,6 +135,8 @@ public final class NodeAdminCommands {
             description =
                     "Let a recovering matcher vote although absent disks may hold committed entries that it lacks.")
     public static final class ForceRecovery extends AdminCommand {
+        private static final String SUSPENSION_NOTE = "the last entry that survived";
+
         @Parameters(arity = "0..1", paramLabel = "MATCHER", description = "By default every recovering matcher.")
         private @Nullable String matcherName;
 
@@ -148,18 +150,12 @@ public final class NodeAdminCommands {
                 throw new IllegalArgumentException("force-recovery can lose acknowledged orders; start the absent "
                         + "matchers instead, or confirm with --accept-data-loss");
             }
+            if (namedMatcher == null && tryRecordLossThroughLeader(client)) {
+                return;
+            }
             ClusterStatus status = queryLeaderlessCluster(client);
-            requireLossRecording(status);
             List<NodeId> matchers = namedMatcher == null ? listRecoveringMatchers(status) : List.of(namedMatcher);
-            int reachedMatcherSet = status.nodes().stream()
-                    .filter(node -> node.state() != null)
-                    .mapToInt(node -> Membership.toSet(node.node().index()))
-                    .sum();
-            Broadcast broadcast = Broadcast.sendToNodes(
-                    client,
-                    matchers,
-                    Requests.createForceRecovery(
-                            reachedMatcherSet, TimeUnit.MILLISECONDS.toNanos(System.currentTimeMillis())));
+            Broadcast broadcast = forceMatchers(client, matchers, status);
             // The first matchers can elect a leader, after which the last one is no longer recovering.
             if (broadcast.confirmedNodes().size() <= file.config().matchers().size() / 2) {
                 broadcast.checkFailures();
@@ -170,6 +166,48 @@ public final class NodeAdminCommands {
             output.printResult(
                     "Opened the recovery gate of " + broadcast.describeNodes() + ": " + note + ".",
                     broadcast.toRow().addValue("note", note));
+        }
+
+        /** Old disks elect a leader by themselves once the gateways that contradicted them are stopped. */
+        private boolean tryRecordLossThroughLeader(OperatorClient client) {
+            ClusterStatus status = client.getStatus(OperatorClient.STATUS_TIMEOUT);
+            NodeStatus leader = status.findLeader().orElse(null);
+            if (leader == null
+                    || findSuspensionNote(status).isPresent()
+                    || status.listGateways().stream().anyMatch(gateway -> gateway.state() != null)) {
+                return false;
+            }
+            Broadcast broadcast = forceMatchers(client, List.of(leader.node()), status);
+            broadcast.checkFailures();
+            String note = Polling.pollUntil(
+                            () -> findSuspensionNote(client.queryMatchers()),
+                            Optional::isPresent,
+                            Duration.ofSeconds(10))
+                    .orElseThrow(
+                            () -> new CommandException(
+                                    CommandException.REFUSED,
+                                    "the cluster has a leader, which has recorded no loss; it does so only while it reaches no gateway"));
+            output.printResult(
+                    "Recorded the loss through " + leader.node() + ": " + note + ".",
+                    broadcast.toRow().addValue("note", note));
+            return true;
+        }
+
+        private static Optional<String> findSuspensionNote(ClusterStatus status) {
+            return status.findLeader().map(NodeStatus::note).filter(note -> note.contains(SUSPENSION_NOTE));
+        }
+
+        private static Broadcast forceMatchers(OperatorClient client, List<NodeId> matchers, ClusterStatus status) {
+            requireLossRecording(status);
+            int reachedMatcherSet = status.nodes().stream()
+                    .filter(node -> node.isMatcher() && node.state() != null)
+                    .mapToInt(node -> Membership.toSet(node.node().index()))
+                    .sum();
+            return Broadcast.sendToNodes(
+                    client,
+                    matchers,
+                    Requests.createForceRecovery(
+                            reachedMatcherSet, TimeUnit.MILLISECONDS.toNanos(System.currentTimeMillis())));
         }
 
         private static String describeRecovery(OperatorClient client, boolean isMajorityForced) {
@@ -183,7 +221,7 @@ public final class NodeAdminCommands {
             }
             return Objects.requireNonNullElse(
                     leader.note(),
-                    "a matcher runs an earlier release, so trading is NOT suspended and IDs may be issued again");
+                    "the leader has recorded no loss, so trading is NOT suspended and IDs may be issued again");
         }
     }
 

@@ -37,6 +37,10 @@ final class Leader {
     private final HandoverPolicy handoverPolicy;
     private final SuccessorSelector selector;
     private final DurationSampler replicationSampler;
+
+    /** That of the last entry which the disk held when this process started. */
+    private final long startupTimestampNs;
+
     private long termStartIndex;
     private long majorityContactNs;
     private long reviewedNs;
@@ -44,6 +48,7 @@ final class Leader {
     private @Nullable ReplicationStream successor;
     private long handoverDeadlineNs;
     private boolean isHandoverSent;
+    private boolean hasRecordedLoss;
     private boolean isSnapshotImminent;
 
     Leader(
@@ -61,6 +66,7 @@ final class Leader {
         this.logClock = logClock;
         config = replica.config;
         log = replica.log;
+        startupTimestampNs = log.getLastTimestampNs();
         streams = Arrays.stream(replica.peers)
                 .map(peer -> new ReplicationStream(replica, peer, maxMessageBytes))
                 .toArray(ReplicationStream[]::new);
@@ -84,12 +90,14 @@ final class Leader {
     }
 
     /** Appends the term's first entry and starts to lead, unless the log has no room yet. */
-    boolean tryStartTerm(boolean recordsLoss, long nowNs) {
-        DirectBuffer firstEntry = recordsLoss ? applier.createDataLossEntry() : EMPTY_PAYLOAD;
+    boolean tryStartTerm(boolean recordsLoss, boolean isLossUnobserved, long nowNs) {
+        DirectBuffer firstEntry =
+                recordsLoss ? applier.createDataLossEntry(log.getLastTimestampNs(), isLossUnobserved) : EMPTY_PAYLOAD;
         if (!appendEntry(firstEntry, 0, firstEntry.capacity(), nowNs)) {
             return false;
         }
         termStartIndex = log.getLastIndex();
+        hasRecordedLoss = recordsLoss;
         majorityContactNs = replica.detector.getRunningTimeNs(nowNs);
         reviewedNs = nowNs;
         reviewedIndex = termStartIndex;
@@ -124,6 +132,13 @@ final class Leader {
         replicationSampler.onStarted(log.getLastIndex(), nowNs);
         replicateEntries(nowNs);
         return true;
+    }
+
+    void recordLoss() {
+        if (!hasRecordedLoss) {
+            DirectBuffer entry = applier.createDataLossEntry(startupTimestampNs, /* isUnobserved= */ false);
+            hasRecordedLoss = propose(entry, 0, entry.capacity());
+        }
     }
 
     void onLinkReset(int member, long nowNs) {

@@ -319,6 +319,13 @@ public final class RaftLog implements ReplicatedLog {
     }
 
     @Override
+    public void recordDataLoss() {
+        if (leader.isEstablished() && replica.clientCount == 0) {
+            leader.recordLoss();
+        }
+    }
+
+    @Override
     public Optional<Snapshot> leaseSnapshot(long minIndex) {
         return server.leaseSnapshot(minIndex, clock.getNanoTime());
     }

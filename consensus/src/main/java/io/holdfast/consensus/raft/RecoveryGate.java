@@ -93,6 +93,13 @@ final class RecoveryGate {
         }
     }
 
+    /** Emptied gateways report no commit at all, which proves nothing. */
+    boolean holdsEveryObservedEntry() {
+        return replica.clientCount >= witnesses.countClients()
+                && witnesses.getPosition().getIndex() > 0
+                && replica.getLastPosition().covers(witnesses.getPosition());
+    }
+
     boolean hasBeenForced() {
         return hasBeenForced;
     }

@@ -36,8 +36,8 @@ public final class Applier {
         reader = log.createReader(CHUNKS_PER_LOAD);
     }
 
-    public DirectBuffer createDataLossEntry() {
-        return stateMachine.createDataLossEntry(log.getLastTimestampNs());
+    public DirectBuffer createDataLossEntry(long lastTimestampNs, boolean isUnobserved) {
+        return stateMachine.createDataLossEntry(lastTimestampNs, isUnobserved);
     }
 
     /** Returns 0 while the state machine holds no usable state. */

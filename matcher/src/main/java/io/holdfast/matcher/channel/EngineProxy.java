@@ -132,10 +132,11 @@ public final class EngineProxy implements StateMachine {
     }
 
     @Override
-    public DirectBuffer createDataLossEntry(long lastTimestampNs) {
+    public DirectBuffer createDataLossEntry(long lastTimestampNs, boolean isUnobserved) {
         return DataLossEntry.encodeEntry(
                 lastTimestampNs,
-                Math.max(minRecoveryTimeNs, environment.getClock().getEpochNanos()));
+                Math.max(minRecoveryTimeNs, environment.getClock().getEpochNanos()),
+                isUnobserved);
     }
 
     /** Keeps a clock that is behind from deriving IDs that an earlier forced recovery has issued. */

@@ -62,13 +62,14 @@ public final class NodeControl {
 
     /** Both arguments are negative for the command of an earlier release. */
     CommandOutcome forceRecovery(int reachedMatcherSet, long operatorTimeNs) {
-        if (replica.getRole() != Role.RECOVERING) {
+        if (replica.getRole() != Role.RECOVERING && !(replica.isLeader() && reachedMatcherSet > 0)) {
             return CommandOutcome.CONFLICT;
         }
-        LOG.warn("an operator opens the recovery gate");
+        LOG.warn("an operator forces a recovery");
         log.executeCommand(replicatedLog -> {
             log.getEngineProxy().setMinRecoveryTimeNs(operatorTimeNs);
             replicatedLog.forceRecovery(Math.max(0, reachedMatcherSet));
+            replicatedLog.recordDataLoss();
         });
         return CommandOutcome.OK;
     }

@@ -96,6 +96,9 @@ public final class ClusterBinding implements PeerFilter {
         isServing = true;
         if (!ids.coversMajority() && provisionalIds.coversMajority()) {
             storeIds(provisionalIds);
+        } else if (ids.isUnknown() && !provisionalIds.isUnknown()) {
+            // A restored or formatted matcher has begun another cluster, to which no gateway's earlier data belongs.
+            generateOwnId();
         }
     }
 
@@ -106,11 +109,15 @@ public final class ClusterBinding implements PeerFilter {
         if (gatewayIds.coversMajority()) {
             storeIds(gatewayIds);
         } else if (nowNs >= adoptionDeadlineNs) {
-            long formatId = FormatIds.generateId(environment.getRandom());
-            storeIds(FormatIds.ofFormattedNode(matcherIds.length, nodeId, formatId));
-            matcherIds[nodeId.index()] = ids;
-            invalidationListener.run();
+            generateOwnId();
         }
+    }
+
+    private void generateOwnId() {
+        long formatId = FormatIds.generateId(environment.getRandom());
+        storeIds(FormatIds.ofFormattedNode(matcherIds.length, nodeId, formatId));
+        matcherIds[nodeId.index()] = ids;
+        invalidationListener.run();
     }
 
     /** Replacements link to a surviving minority, so that they can tell the operator what is lost, and be forced. */

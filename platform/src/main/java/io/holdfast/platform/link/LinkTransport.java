@@ -100,8 +100,10 @@ public final class LinkTransport implements Transport {
 
     @Override
     public void listen(InetSocketAddress address, LinkHandler handler) {
-        int maxHandshakeCount = environment.getDescriptorBudget().getMaxHandshakeCount();
-        network.listen(address, connection -> acceptConnection(connection, handler, maxHandshakeCount));
+        network.listen(
+                address,
+                connection -> acceptConnection(
+                        connection, handler, environment.getDescriptorBudget().getMaxHandshakeCount()));
     }
 
     @Override

@@ -51,4 +51,19 @@ class ForcedRecoveryTest {
             runCommand(cluster, "force-recovery", "--accept-data-loss").assertExitCode(CommandException.REFUSED);
         }
     }
+
+    @Test
+    void recordsTheLossThroughALeaderOnlyWhileEveryGatewayIsStopped() {
+        try (TestCluster cluster = TestCluster.startCluster(1, 1, "")) {
+            runCommand(cluster, "force-recovery", "--accept-data-loss").assertExitCode(CommandException.REFUSED);
+            cluster.getNodes().stopNode(NodeId.ofGateway(0));
+
+            runCommand(cluster, "force-recovery", "--accept-data-loss").assertExitCode(0);
+
+            cluster.startAllNodes();
+            try (FixClient broker = cluster.logOnNewSession(0)) {
+                broker.expectResponse(formatBuy("A", "SYM0000", 10, "5"), "150=8|103=2");
+            }
+        }
+    }
 }

@@ -37,6 +37,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Follows the operations guide through patching, adding, retiring and replacing nodes, and through an outage. */
 @Execution(ExecutionMode.SAME_THREAD)
@@ -219,18 +221,28 @@ class MaintenanceTest {
                 .containsPattern("( +[\\d.]+){6} +matcher-. +the leader handed over: it was asked to");
     }
 
-    @Test
-    void keepsFileDescriptorsForItsOwnFiles() throws Exception {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void keepsFileDescriptorsForItsOwnFiles(boolean isLimitLoweredLater) throws Exception {
         NodeId matcher = NodeId.ofMatcher(1);
         NodeId gateway = NodeId.ofGateway(0);
         for (NodeId node : List.of(matcher, gateway)) {
             nodes.stopNode(node);
             ProcessBuilder builder = Launcher.createProcess(
                     List.of("local", "start", "--dir=" + cluster.getDirectory(), node.toString()));
-            builder.command().addAll(0, List.of("bash", "-c", "ulimit -n 1024 && exec \"$@\"", "bash"));
+            if (!isLimitLoweredLater) {
+                builder.command().addAll(0, List.of("bash", "-c", "ulimit -n 1024 && exec \"$@\"", "bash"));
+            }
             CommandRun.runProcess(builder).assertExitCode(0);
         }
         cluster.startAllNodes();
+        for (NodeId node : List.of(matcher, gateway)) {
+            CommandRun.runProcess(new ProcessBuilder(
+                            "prlimit",
+                            "--nofile=1024",
+                            "--pid=" + nodes.findProcess(node).orElseThrow().pid()))
+                    .assertExitCode(0);
+        }
         ClusterConfig config = nodes.getConfig();
         List<SocketChannel> idleConnections = new ArrayList<>();
         try (VenueTraffic traffic = new VenueTraffic(cluster)) {

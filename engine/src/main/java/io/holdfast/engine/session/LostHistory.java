@@ -1,0 +1,21 @@
+package io.holdfast.engine.session;
+
+import static io.holdfast.engine.session.SessionColumns.CLOSED;
+import static io.holdfast.engine.session.SessionColumns.CONNECTION;
+import static io.holdfast.engine.session.SessionColumns.IS_FROZEN;
+import static io.holdfast.engine.session.SessionColumns.POSS_RESEND_REPORT_INDEX;
+
+/** What the entries that a forced recovery has given up mean for the sessions. */
+public final class LostHistory {
+    private LostHistory() {}
+
+    /** They may have delivered any report, and a gateway's journal may number reports whose indexes now go to others. */
+    public static void distrustDelivery(
+            int sessionId, SessionTable table, SessionNumbering numbering, ReportStreams streams) {
+        numbering.finalizeLogon(sessionId);
+        table.rows.raiseValue(sessionId, POSS_RESEND_REPORT_INDEX, streams.getLastReportIndex(sessionId));
+        if (table.rows.getValue(sessionId, CONNECTION) != CLOSED) {
+            table.rows.setFlag(sessionId, IS_FROZEN, true);
+        }
+    }
+}
