@@ -21,7 +21,8 @@ Matchers 0 and 1 serve, and 2 never runs. Then 0 is down, 1 is restored to its j
 reports a commit, 1 and 2 elect a leader of an empty venue.
 
 No rule can prevent that while a new cluster may start with a bare majority. In the first start of 1 and 2 with 0 absent, both
-have the same bytes on disk and receive the same messages as here, so they must act alike. Two changes were considered:
+have the same bytes on disk and receive the same messages as here, so they must act alike. So the bug is open
+as a trade-off, not because no fix exists. Two changes were considered:
 
 | change | why not |
 | --- | --- |

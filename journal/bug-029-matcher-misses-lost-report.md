@@ -10,7 +10,8 @@ needed the answers of matchers that no longer ran. How the message was lost in t
 closes without reading what has arrived.
 
 **Fix.** `LossShutdown`: a matcher that knows of the loss keeps answering and repeats `RecordLost` every 100 ms, until every other
-member has sent its own. It stops after 5 s without that.
+member has sent its own. It stops after 5 s without that. A request for records that stays unanswered is now repeated too,
+since a stalled engine drops messages; that was found by reading, and has no test.
 
 **Test.** `RecordExchangeTest.stopsEveryMatcherWhenLastMessagesOfFirstStoppedOneAreLost`.
 
