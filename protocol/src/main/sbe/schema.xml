@@ -1093,6 +1093,8 @@
            description="This matcher has neither the file nor the reports from which to write it"/>
     <field name="openEpochDay" id="8" type="int32" sinceVersion="4"
            description="The earliest date of any close that this matcher has not applied"/>
+    <field name="reclaimed" id="9" type="Flag" sinceVersion="4"
+           description="This matcher knows its files, and no longer has the reports of the day"/>
   </sbe:message>
 
   <!-- From an operator or a matcher. The items of the ResultPage are one archive block, or empty if there is no intact one. -->

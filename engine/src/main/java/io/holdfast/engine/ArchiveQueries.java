@@ -53,6 +53,19 @@ public final class ArchiveQueries {
                         .anyMatch(state.matching::hasUnreportedExpiries);
     }
 
+    /** Like {@link #encodeBlock}, for an unchecked {@code address}, and only for the blocks that outlast the day's reports. */
+    public void encodeSessionBlock(BlockAddress address, Consumer<Optional<ArchiveBlock>> onEncoded) {
+        int dayNumber = address.day().dayNumber();
+        if (dayNumber >= getDays().getRemovedCount()
+                && dayNumber < getDays().getSealedCount()
+                && getDays().getDayId(dayNumber).equals(address.day())
+                && encoder.isSessionBlock(getDays().getSealedDay(dayNumber), address.index())) {
+            encodeBlock(address, onEncoded);
+        } else {
+            onEncoded.accept(Optional.empty());
+        }
+    }
+
     /** {@code onEncoded} gets nothing if this replica cannot compute the block now. */
     public void encodeBlock(BlockAddress address, Consumer<Optional<ArchiveBlock>> onEncoded) {
         EngineState state = stateSource.get();

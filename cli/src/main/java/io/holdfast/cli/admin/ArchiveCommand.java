@@ -65,7 +65,9 @@ public final class ArchiveCommand {
                 showDefaultValue = CommandLine.Help.Visibility.NEVER)
         private Path directory = Path.of("");
 
-        @Option(names = "--accept-data-loss", description = "Give up the days of which no matcher has a copy.")
+        @Option(
+                names = "--accept-data-loss",
+                description = "Give up the days and blocks of which no matcher has a copy.")
         private boolean acceptsDataLoss;
 
         @Override
@@ -84,7 +86,10 @@ public final class ArchiveCommand {
             List<ClusterArchive.Day> movedDays =
                     selectDays(archive.getLastListing().days());
             new MoveTarget(directory)
-                    .storeDays(archive, files, archive.getLastListing().toCatalog());
+                    .storeDays(
+                            (day, consumer) -> archive.readSurvivingBlocks(day, membership, consumer, this::acceptLoss),
+                            files,
+                            archive.getLastListing().toCatalog());
             if (!movedDays.isEmpty()) {
                 DirectBuffer command = Requests.encodeRemoveArchivedDays(
                         movedDays.getLast().file().day().dayNumber() + 1);
@@ -98,6 +103,13 @@ public final class ArchiveCommand {
             output.printResult(
                     "Moved " + files.size() + " days to " + directory + ".",
                     new Row().addValue("day_count", files.size()));
+        }
+
+        private void acceptLoss(String block) {
+            if (!acceptsDataLoss) {
+                throw new CommandException(CommandException.UNAVAILABLE, "no matcher has " + block);
+            }
+            System.err.println("holdfast: giving up " + block);
         }
 
         private List<ClusterArchive.Day> selectDays(List<ClusterArchive.Day> days) {

@@ -87,7 +87,12 @@ final class BackupDownload {
         archive.getLastListing().days().stream()
                 .filter(day -> day.isLost(membership))
                 .forEach(day -> printLoss(day.file().getPath()));
-        DirectoryArchive.copyDays(archive, files, disk, ArchiveFile::getPath, this::limitRate);
+        DirectoryArchive.copyDays(
+                (file, consumer) -> archive.readSurvivingBlocks(file, membership, consumer, BackupDownload::printLoss),
+                files,
+                disk,
+                ArchiveFile::getPath,
+                this::limitRate);
         List<String> archivePaths = files.stream().map(ArchiveFile::getPath).toList();
         archive.getLastListing().toCatalog().writeFile(disk, BackupDirectory.CATALOG_PATH);
         for (String path : Stream.concat(archivePaths.stream(), Stream.of(BackupDirectory.CATALOG_PATH))

@@ -10,6 +10,7 @@ import io.holdfast.engine.archive.ArchiveBlock;
 import io.holdfast.engine.archive.ArchiveFile;
 import io.holdfast.engine.archive.BlockAddress;
 import io.holdfast.engine.archive.DayId;
+import io.holdfast.platform.DiskFile;
 import io.holdfast.platform.NodeId;
 import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.sbe.ClosedDayInfoDecoder;
@@ -24,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
@@ -44,8 +46,15 @@ public final class ClusterArchive implements Archive {
      * @param holders the matchers that have its file
      * @param damagedSet the member set of the holders whose file waits for a repair
      * @param missingSet the member set of the matchers that can get the file only from a peer
+     * @param reclaimedSet the member set of the matchers that cannot compute its blocks again
      */
-    public record Day(ArchiveFile file, boolean isRemoved, List<NodeId> holders, int damagedSet, int missingSet) {
+    public record Day(
+            ArchiveFile file,
+            boolean isRemoved,
+            List<NodeId> holders,
+            int damagedSet,
+            int missingSet,
+            int reclaimedSet) {
         static Day decodeMessage(NodeId matcher, ClosedDayInfoDecoder info) {
             DayId id = new DayId(info.dayNumber(), info.sealTimeNs());
             return new Day(
@@ -53,7 +62,8 @@ public final class ClusterArchive implements Archive {
                     info.removed() == Flag.TRUE,
                     info.fileSize() > 0 ? List.of(matcher) : List.of(),
                     info.damaged() == Flag.TRUE ? Membership.toSet(matcher.index()) : 0,
-                    info.missing() == Flag.TRUE ? Membership.toSet(matcher.index()) : 0);
+                    info.missing() == Flag.TRUE ? Membership.toSet(matcher.index()) : 0,
+                    info.reclaimed() == Flag.TRUE ? Membership.toSet(matcher.index()) : 0);
         }
 
         /** Tells whether every matcher has said that it neither has the file nor can write it. */
@@ -67,11 +77,12 @@ public final class ClusterArchive implements Archive {
                 return this;
             }
             return new Day(
-                    holders.isEmpty() ? other.file : file,
+                    holders.isEmpty() ? other.file : file.withSize(Math.max(file.size(), other.file.size())),
                     isRemoved || other.isRemoved,
                     Stream.concat(holders.stream(), other.holders.stream()).toList(),
                     damagedSet | other.damagedSet,
-                    missingSet | other.missingSet);
+                    missingSet | other.missingSet,
+                    reclaimedSet | other.reclaimedSet);
         }
 
         /** Tells whether the day has a copy, but none on a majority without {@code matcher}. */
@@ -227,20 +238,53 @@ public final class ClusterArchive implements Archive {
 
     @Override
     public ArchiveBlock readBlock(ArchiveFile file, BlockAddress address) {
+        return findBlock(file, address, /* mayBeLost= */ false).orElseThrow();
+    }
+
+    /** Like {@link #readBlocks}, but passes a block that no matcher has or can compute to {@code onLoss}, and goes on. */
+    public void readSurvivingBlocks(
+            ArchiveFile file, Membership membership, Consumer<ArchiveBlock> consumer, Consumer<String> onLoss) {
+        boolean mayBeLost = lastListing.days.stream()
+                .anyMatch(day -> day.file.equals(file) && membership.getComplement(day.reclaimedSet) == 0);
+        BlockAddress address = BlockAddress.ofFirstBlock(file.day());
+        boolean hasNext = true;
+        while (hasNext) {
+            Optional<ArchiveBlock> block = findBlock(file, address, mayBeLost);
+            if (block.isPresent()) {
+                consumer.accept(block.get());
+                address = address.skipBlock(block.get());
+                hasNext = !block.get().isLast();
+            } else {
+                onLoss.accept("block " + address.index() + " of " + file.getPath());
+                // The lost block may be the last one, and has at least this length.
+                address = new BlockAddress(
+                        file.day(), address.index() + 1, address.expectedOffset() + DiskFile.BLOCK_SIZE);
+                hasNext = address.expectedOffset() < file.size();
+            }
+        }
+    }
+
+    /** Returns nothing only if {@code mayBeLost} holds and every matcher has answered. */
+    private Optional<ArchiveBlock> findBlock(ArchiveFile file, BlockAddress address, boolean mayBeLost) {
         List<String> failures = new ArrayList<>();
+        boolean isLost = mayBeLost;
         while (failures.size() < matchers.size()) {
             NodeId matcher = matchers.getFirst();
             try {
                 Optional<ArchiveBlock> block =
                         address.decodeResponse(client.readBytes(matcher, address::encodeRequest));
                 if (block.isPresent()) {
-                    return block.get();
+                    return block;
                 }
                 failures.add(matcher + " has no intact copy");
             } catch (CommandException e) {
                 failures.add(e.getMessage());
+                isLost = false;
             }
             Collections.rotate(matchers, -1);
+        }
+        if (isLost) {
+            return Optional.empty();
         }
         throw new CommandException(
                 CommandException.UNAVAILABLE,

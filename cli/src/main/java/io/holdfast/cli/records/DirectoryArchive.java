@@ -16,8 +16,10 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.LocalDate;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
@@ -82,7 +84,7 @@ public final class DirectoryArchive implements Archive {
 
     /** Copies {@code files} to {@code disk}, fsyncs them and reads them back. {@code onTransferred} may limit the rate. */
     public static void copyDays(
-            Archive source,
+            BiConsumer<ArchiveFile, Consumer<ArchiveBlock>> source,
             List<ArchiveFile> files,
             Disk disk,
             Function<ArchiveFile, String> toPath,
@@ -94,11 +96,17 @@ public final class DirectoryArchive implements Archive {
             String temporaryPath = toPath.apply(file) + ".tmp";
             try (DiskFile copy = disk.openDirectFile(temporaryPath)) {
                 copy.truncate(0);
-                source.readBlocks(
-                        file, limitRate.andThen(block -> buffer.writeBytes(copy, copy.getSize(), block.getBytes())));
+                List<BlockAddress> addresses = new ArrayList<>();
+                source.accept(file, limitRate.andThen(block -> {
+                    addresses.add(new BlockAddress(file.day(), block.getIndex(), copy.getSize()));
+                    buffer.writeBytes(copy, copy.getSize(), block.getBytes());
+                }));
                 copy.sync();
-                if (!copyFinder.readAllBlocks(copy, file.day(), limitRate)) {
-                    throw new CommandException("the copy " + temporaryPath + " failed its read-back");
+                for (BlockAddress address : addresses) {
+                    limitRate.accept(copyFinder
+                            .findBlock(copy::read, copy.getSize(), address)
+                            .orElseThrow(
+                                    () -> new CommandException("the copy " + temporaryPath + " failed its read-back")));
                 }
             }
             disk.renameFile(temporaryPath, toPath.apply(file));

@@ -1,16 +1,20 @@
 package io.holdfast.cli.records;
 
+import io.holdfast.engine.archive.ArchiveBlock;
 import io.holdfast.engine.archive.ArchiveFile;
 import io.holdfast.platform.DataDirectory;
 import io.holdfast.platform.FileDisk;
 import io.holdfast.platform.FileStatus;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 
 /** The directory of an {@code archive move}, which is about to hold the only copy of some days. */
 public record MoveTarget(Path directory) {
     /** Copies {@code files} and {@code catalog} durably. Throws first if the copies would be deleted or unreadable here. */
-    public void storeDays(Archive source, List<ArchiveFile> files, DayCatalog catalog) {
+    public void storeDays(
+            BiConsumer<ArchiveFile, Consumer<ArchiveBlock>> source, List<ArchiveFile> files, DayCatalog catalog) {
         if (FileStatus.isPresent(directory.resolve(ArchiveFile.OWNER_MARKER_NAME))
                 || FileStatus.isPresent(
                         directory.toAbsolutePath().normalize().resolveSibling(DataDirectory.IDENTITY_FILE))) {

@@ -32,6 +32,7 @@ class BackupDownloadTest {
                         dayNumber < removedCount,
                         List.of(),
                         0,
+                        0,
                         0))
                 .toList();
     }

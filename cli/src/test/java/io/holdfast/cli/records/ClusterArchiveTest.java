@@ -45,6 +45,7 @@ class ClusterArchiveTest {
                 /* isRemoved= */ false,
                 IntStream.of(holderIndexes).mapToObj(NodeId::ofMatcher).toList(),
                 damagedSet,
+                0,
                 0);
     }
 }

@@ -95,11 +95,7 @@ class DirectoryArchiveTest {
     }
 
     private void storeCatalog(LocalDate openDate, ArchiveFile... days) {
-        new MoveTarget(directory)
-                .storeDays(
-                        new DirectoryArchive(directory, DirectoryArchiveTest::failToConnect),
-                        List.of(),
-                        new DayCatalog(List.of(days), openDate));
+        new MoveTarget(directory).storeDays((_, _) -> {}, List.of(), new DayCatalog(List.of(days), openDate));
     }
 
     private static DayCatalog failToConnect() {

@@ -42,7 +42,7 @@ public final class BlockEncoder {
             int index,
             Consumer<Optional<ArchiveBlock>> onEncoded) {
         long sessionsOffset = (long) index * sliceSize;
-        if (sessionsOffset < day.sessionsLength()) {
+        if (isSessionBlock(day, index)) {
             byte[] items = sessions.copyBytes(
                     sessionsOffset, (int) Math.min(sliceSize, day.sessionsLength() - sessionsOffset));
             worker.submit(new ResultTask<>(
@@ -68,6 +68,10 @@ public final class BlockEncoder {
             boolean isFinal = slice.gapPositions.longStream().allMatch(store::isRecordLost);
             onEncoded.accept(isFinal ? Optional.of(block) : Optional.empty());
         }));
+    }
+
+    public boolean isSessionBlock(SealedDay day, int index) {
+        return index >= 0 && (long) index * sliceSize < day.sessionsLength();
     }
 
     private PositionRange getSliceRange(SealedDay day, int index) {

@@ -37,7 +37,8 @@ public final class ArchiveService {
     private static final int ASSUMED_COMPRESSION_RATIO = 3;
 
     /** A closed day, with the size of this matcher's file. The flags are those of ClosedDayInfo. */
-    public record DayInfo(ArchiveFile file, boolean isRemoved, boolean isDamaged, boolean isMissing) {}
+    public record DayInfo(
+            ArchiveFile file, boolean isRemoved, boolean isDamaged, boolean isMissing, boolean isReclaimed) {}
 
     private final Engine engine;
     private final Replica replica;
@@ -120,7 +121,10 @@ public final class ArchiveService {
                         file,
                         file.day().dayNumber() < days.getRemovedCount(),
                         file.size() > 0 && writer.hasJob(file.day()),
-                        isListed && isMissing(file.day())));
+                        isListed && isMissing(file.day()),
+                        isListed
+                                && file.day().dayNumber() < days.getClosedCount()
+                                && engine.getArchive().isReclaimed(file.day().dayNumber())));
     }
 
     /** Returns the date to commit for a closed day: that of its file, if there is one. There is none before that is known. */
@@ -160,11 +164,13 @@ public final class ArchiveService {
         }
         pendingReadCount++;
         long commandId = request.commandId();
-        directory.readBlock(BlockAddress.decodeRequest(request), block -> {
-            pendingReadCount--;
-            byte[] bytes = block.map(ArchiveBlock::getBytes).orElse(new byte[0]);
-            OperatorReplies.sendBytes(link, commandId, bytes);
-        });
+        BlockSource file = directory::readBlock;
+        file.withFallback(engine.getArchive()::encodeSessionBlock)
+                .readBlock(BlockAddress.decodeRequest(request), block -> {
+                    pendingReadCount--;
+                    byte[] bytes = block.map(ArchiveBlock::getBytes).orElse(new byte[0]);
+                    OperatorReplies.sendBytes(link, commandId, bytes);
+                });
         return true;
     }
 
@@ -188,7 +194,8 @@ public final class ArchiveService {
     }
 
     private boolean isMissing(DayId day) {
-        return !directory.getFiles().containsKey(day) && engine.getArchive().isReclaimed(day.dayNumber());
+        ArchiveFile file = directory.getFiles().get(day);
+        return (file == null || file.size() == 0) && engine.getArchive().isReclaimed(day.dayNumber());
     }
 
     private void listFiles() {

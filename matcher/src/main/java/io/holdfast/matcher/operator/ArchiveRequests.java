@@ -45,6 +45,7 @@ final class ArchiveRequests {
                     .removed(Messages.toFlag(day.isRemoved()))
                     .damaged(Messages.toFlag(day.isDamaged()))
                     .missing(Messages.toFlag(day.isMissing()))
+                    .reclaimed(Messages.toFlag(day.isReclaimed()))
                     .openEpochDay((int) archive.getOpenDate().toEpochDay());
             page.addItem(item, item.capacity());
         }

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.holdfast.cli.CommandException;
 import io.holdfast.cli.records.ClusterArchive;
 import io.holdfast.engine.archive.ArchiveFile;
+import io.holdfast.platform.DiskFile;
 import io.holdfast.platform.NodeId;
 import io.holdfast.systemtests.fixture.CommandRun;
 import io.holdfast.systemtests.fixture.FixClient;
@@ -94,6 +95,33 @@ class DamagedRecordsTest {
 
         runCommand(cluster, "archive", "move", "--through=2999-01-01", "--to=" + link)
                 .assertExitCode(CommandException.INVALID_INPUT);
+    }
+
+    @Test
+    void copiesOtherBlocksOfDayWithLostBlock() throws IOException {
+        ClusterArchive archive = new ClusterArchive(cluster.getNodes().getClient());
+        for (int closeCount = 0; closeCount < 3; closeCount++) {
+            runCommand(cluster, "close-day").assertExitCode(0);
+            archive.waitForFiles(days -> days);
+        }
+        ArchiveFile file = archive.listDays().getFirst().file();
+        try (FileChannel channel = FileChannel.open(
+                cluster.getNodes().getDataDirectory(MATCHER).resolve(file.getPath()), StandardOpenOption.WRITE)) {
+            // The first block has the sessions, which the state still holds.
+            channel.write(ByteBuffer.allocate(2 * DiskFile.BLOCK_SIZE), 0);
+            channel.force(true);
+        }
+
+        assertThat(runBackup("backup").assertExitCode(0))
+                .contains("lacks block 1 of " + file.getPath())
+                .doesNotContain("block 0", "block 2");
+        Path target = outputDirectory.resolve("moved");
+        runCommand(cluster, "archive", "move", "--through=2999-01-01", "--to=" + target)
+                .assertExitCode(CommandException.UNAVAILABLE);
+        runCommand(cluster, "archive", "move", "--through=2999-01-01", "--to=" + target, "--accept-data-loss")
+                .assertExitCode(0);
+        assertThat(Files.size(target.resolve(file.getName())))
+                .isStrictlyBetween((long) DiskFile.BLOCK_SIZE, file.size());
     }
 
     private CommandRun runBackup(String name) {

@@ -19,6 +19,7 @@ import io.holdfast.systemtests.fixture.FixClient;
 import io.holdfast.systemtests.fixture.ReceivedMessage;
 import io.holdfast.systemtests.fixture.TestCluster;
 import io.holdfast.systemtests.fixture.TestSession;
+import io.holdfast.testsupport.KnownIssue;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -179,6 +180,33 @@ class RecordsTest {
                 .isBetween(startTime, Instant.now());
         assertThat(lines.get(3)).contains("|orig_cl_ord_id=A|symbol=OWN|side=1|price=6|order_quantity=30|");
         assertThat(lines.get(4)).contains("|resubmitted=true|failover_term=");
+    }
+
+    @Test
+    void auditsRetiredDropCopyOnlyFromTheArchive() {
+        ReceivedMessage copy;
+        try (FixClient dropCopy = cluster.logOnNewSession(0, "sender_comp_id=COPY", "firm=OWNER", "drop_copy=true");
+                FixClient broker = cluster.logOnNewSession(0, "firm=OWNER")) {
+            broker.expectResponse(formatBuy("A", cluster.allocateSymbol(), 1, "1") + "|59=1", "150=0");
+            copy = dropCopy.expectMessage("11=A");
+            dropCopy.logOut();
+            cluster.waitUntilLoggedOut(dropCopy.getSession());
+        }
+        cluster.addSession("sender_comp_id=COPY", "firm=OWNER");
+
+        String output = runCommand(cluster, "audit", "COPY").assertExitCode(CommandException.FAILED);
+        KnownIssue.expectFailure(
+                "the retained trail",
+                () -> assertThat(output).as("the retained trail").contains("|11=A|"));
+        runCommand(cluster, "close-day").assertExitCode(0);
+        checkAudit(
+                runCommand(
+                        cluster,
+                        "audit",
+                        "COPY",
+                        "--date",
+                        listDays().get(0).get("date").asText()),
+                List.of(copy));
     }
 
     /** A lone matcher cannot rule out another close today. Asserts that failure, and returns the output before it. */
