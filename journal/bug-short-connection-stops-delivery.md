@@ -12,5 +12,6 @@ across the connections at one gateway. Counting a silent connection's output as 
 never seen the reply.
 
 **Test.** `SequenceResetScenarioTest.advancesDeliveryAlthoughEveryConnectionIsShort`.
+`repeatsNoWrittenReportAtAResetSoonAfterASilentConnection` shows what remains, and is expected to fail.
 
 **Cost.** A reset within those five minutes still repeats the reports since the gap, with 97=Y.

@@ -7,7 +7,9 @@ import static io.holdfast.simulation.SessionVenue.getSeqNum;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.holdfast.simulation.SessionVenue.Policy;
+import io.holdfast.testsupport.KnownIssue;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
@@ -86,6 +88,24 @@ class SequenceResetScenarioTest {
 
         venue.logOnWithReset(PRIMARY);
         assertThat(venue.broker.listMessages("35=8")).isEmpty();
+    }
+
+    @Test
+    void repeatsNoWrittenReportAtAResetSoonAfterASilentConnection() {
+        SessionVenue venue = new SessionVenue(Policy.NONE);
+        venue.logOn(PRIMARY);
+        venue.fillOrder(1);
+        venue.waitForMessage("150=F");
+        venue.logOn(PRIMARY);
+        venue.requestOrdStatus();
+
+        venue.logOnWithReset(PRIMARY);
+
+        List<String> reports = venue.broker.listMessages("35=8");
+        assertThat(reports).allMatch(report -> report.contains("|97=Y|"));
+        KnownIssue.expectFailure(
+                "the repeated reports",
+                () -> assertThat(reports).as("the repeated reports").isEmpty());
     }
 
     @Test
