@@ -12,6 +12,9 @@ close and the ClOrdID is free. Applying it always, as first proposed, would let 
 close has freed it. The same comparison lets a held cancel follow a ClOrdID that was reused after the close. No report tells
 the gateway the result, so it loads the session's ClOrdIDs again, from a replica that has the refusal.
 
+In seed 499 of the property test, that load overtook the old order's expiry report and changed nothing. It is now repeated
+while an open order has the ClOrdID.
+
 **Tests.** `ReusedClOrdIdNoticeScenarioTest.leadsAReplaceThatIsRefusedAfterAMissedCloseToItsOrder`,
 `ignoresARefusedDuplicateThatIsCommittedAfterAClose` and `OutageOutcomePropertyTest`.
 

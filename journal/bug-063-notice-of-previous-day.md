@@ -9,6 +9,9 @@
 **Fix.** Every lookup treats an order that finished before the reported start of the day as unknown. That start also moved
 when the schedule changed, which frees no ClOrdID; it now stays.
 
+A report that arrived after a missed close had counted for the new day, to allow for a log time that steps back. The
+matchers now lower the day's start in that case, so a report's time alone gives its day.
+
 **Tests.** `ReusedClOrdIdNoticeScenarioTest.describesNoOrderOfThePreviousDay`, `keepsTheDaysClOrdIdsWhenTheScheduleChanges`
 and `OutageOutcomePropertyTest`.
 

@@ -76,6 +76,10 @@ public final class DayCloser {
             // After the log time has stepped back, a close in its future would void every scheduled close until then.
             venue.setLastDayCloseTimeNs(timestampNs);
         }
+        if (timestampNs < getDayStartNs()) {
+            // Log time has stepped back, and a gateway tells the day of a report by its time.
+            venue.setKeptDayStartNs(timestampNs);
+        }
         long closeNs = getNextCloseTimeNs();
         if (!hasCommands || timestampNs < closeNs) {
             return false;
@@ -98,7 +102,7 @@ public final class DayCloser {
         } else {
             return false;
         }
-        venue.setKeptDayStartNs(0);
+        venue.setKeptDayStartNs(timestampNs);
         closeAction.closeDay(closeTimeNs, timestampNs);
         return true;
     }

@@ -123,7 +123,7 @@ final class VenueState extends LongTable {
         raiseValue(0, SEQUENCE_LEASE, sequenceLease);
     }
 
-    /** Returns the start of the day while a new schedule has moved the time of the last close, else 0. */
+    /** Returns an upper bound on the start of the trading day, or 0 if there is none. */
     long getKeptDayStartNs() {
         return keptDayStart.getValue(0, 0);
     }

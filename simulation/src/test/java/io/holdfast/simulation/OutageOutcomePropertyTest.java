@@ -42,7 +42,7 @@ class OutageOutcomePropertyTest extends RestingOrderScenario {
     private record Use(Order order, boolean isReusable) {}
 
     static LongStream createSeeds() {
-        return LongStream.rangeClosed(1, 40);
+        return LongStream.concat(LongStream.rangeClosed(1, 40), LongStream.of(499));
     }
 
     @ParameterizedTest

@@ -61,6 +61,18 @@ class ReusedClOrdIdNoticeScenarioTest extends RestingOrderScenario {
     }
 
     @Test
+    void describesNoOrderWhoseLastReportHasArrivedAfterTheClose() {
+        cluster.matchers.forEach(matcher -> simulator.getNetwork().blockDirection(matcher.node, primary));
+        assertResponse("D", "11=K" + TERMS.replace("59=1", "59=3"), "150=A");
+        closeDay();
+        endOutage();
+        assertResponse("H", "11=K" + BUY, "150=I|37=NONE");
+        startOutage();
+
+        assertCancelFindsNoOrder("K");
+    }
+
+    @Test
     void describesTheFirstOrderInTheNoticeOfAPossibleResend() {
         startOutage();
 

@@ -38,9 +38,6 @@ public final class OrderTracker {
     private final UnsafeBuffer text = new UnsafeBuffer();
     private final LongSupplier dayStartNs;
     private final LongSupplier reportedDayStartNs;
-    /** The lowest finishTimeNs of the current report's order. Log time can step back to before the start of its day. */
-    private long minFinishTimeNs;
-
     /** Both supply the start of the current trading day. Only {@code dayStartNs} assumes that a close occurs on schedule. */
     public OrderTracker(LongSupplier dayStartNs, LongSupplier reportedDayStartNs) {
         this.dayStartNs = dayStartNs;
@@ -48,8 +45,7 @@ public final class OrderTracker {
     }
 
     /** Records what {@code report}, of which no text has been read, says about its order. */
-    public void trackReport(OrderCache cache, ReportDecoder report, boolean precedesLogon, long nowNs) {
-        minFinishTimeNs = precedesLogon ? 0 : reportedDayStartNs.getAsLong();
+    public void trackReport(OrderCache cache, ReportDecoder report, long nowNs) {
         byte execType = report.execType();
         if (report.kind() != ReportKind.EXECUTION || execType == EXEC_TYPE_REJECTED || execType == EXEC_TYPE_STATUS) {
             if (!Messages.isQuery(report.requestType())) {
@@ -79,8 +75,9 @@ public final class OrderTracker {
         ReportDecoder report = openOrder.wrapAndApplyHeader(buffer, offset, headerDecoder);
         long key = readKey(cache, report);
         if (!cache.containsOrder(key)) {
-            minFinishTimeNs = reportedDayStartNs.getAsLong();
             readState(report);
+            // A listed order has the time of the replica's own clock.
+            state.finishTimeNs = Math.max(state.finishTimeNs, reportedDayStartNs.getAsLong());
             cache.putOrder(key, state, state.leavesQuantity == 0, nowNs);
         }
         long aliasKey = report.origClOrdIdLength() == 0 ? 0 : readKey(cache, report);
@@ -89,6 +86,14 @@ public final class OrderTracker {
                     aliasKey, report.reason() == Reason.EXPIRED ? AliasType.REUSABLE : AliasType.COMMITTED, key, nowNs);
         }
         return report.leavesQuantity() == 0;
+    }
+
+    /** Tells whether the other ClOrdID of the last {@link #loadOrder} belongs to an order whose end is not reported yet. */
+    public boolean isLoadedAliasTaken(OrderCache cache) {
+        openOrder.sbeRewind().skipClOrdId();
+        return openOrder.origClOrdIdLength() > 0
+                && isOrderOpen(cache, readKey(cache, openOrder))
+                && state.orderId != openOrder.orderId();
     }
 
     /**
@@ -341,8 +346,7 @@ public final class OrderTracker {
         state.leavesQuantity = report.leavesQuantity();
         state.ordStatus = report.ordStatus();
         // An expiry is reported after the close of its day.
-        state.finishTimeNs =
-                report.ordStatus() == STATUS_EXPIRED ? 0 : Math.max(minFinishTimeNs, report.transactTimeNs());
+        state.finishTimeNs = report.ordStatus() == STATUS_EXPIRED ? 0 : report.transactTimeNs();
     }
 
     /** Consumes the report's next text field, a ClOrdID, and returns its key. */

@@ -230,7 +230,7 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
         outbound.sendReport(report.buffer(), report.offset() - HEADER_LENGTH, findPendingStatus(reportIndex, report));
         flow.onReport(reportIndex, report, removeSkippedHead);
         if (report.sessionId() == entry.getSessionId()) {
-            orders.trackReport(report, reportIndex <= grant.lastReportIndex());
+            orders.trackReport(report);
         }
         metrics.reports.increment();
         onOutputQueued();

@@ -40,7 +40,7 @@ final class Preload implements FetchOwner {
         if (index == reportIndex + 1) {
             reportIndex = index;
             if (report.sessionId() == sessionId) {
-                orders.trackReport(report, /* precedesLogon= */ false);
+                orders.trackReport(report);
             }
         }
     }

@@ -178,8 +178,8 @@ final class ReportedOrders implements Fetch {
     }
 
     /** Takes note of one of the session's own reports, which has just been numbered. */
-    void trackReport(ReportDecoder report, boolean precedesLogon) {
-        orderTracker.trackReport(cache, report, precedesLogon, clock.getNowNs());
+    void trackReport(ReportDecoder report) {
+        orderTracker.trackReport(cache, report, clock.getNowNs());
     }
 
     @Override
@@ -220,6 +220,7 @@ final class ReportedOrders implements Fetch {
         for (; position < limit; position += LENGTH_PREFIX_SIZE + buffer.getInt(position)) {
             hasReachedFinishedOrders |=
                     orderTracker.loadOrder(cache, buffer, position + LENGTH_PREFIX_SIZE, clock.getNowNs());
+            needsReload |= isReloading && orderTracker.isLoadedAliasTaken(cache);
         }
         cursor = reply.cursor();
         complete |= cursor == 0

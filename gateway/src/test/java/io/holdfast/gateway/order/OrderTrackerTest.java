@@ -41,6 +41,18 @@ class OrderTrackerTest {
         assertThat(amendments.isEmpty()).isFalse();
     }
 
+    @Test
+    void chargesTheBudgetOnceForRepeatedCancelsOfAnOrder() {
+        ByteBudget budget = new ByteBudget(1L << 30);
+        PendingAmendments cancels = new PendingAmendments(budget);
+        cancels.addAmendment(/* isCancel= */ true, 2, 1, 0);
+        long usedBytes = budget.getUsedBytes();
+
+        cancels.addAmendment(/* isCancel= */ true, 3, 1, 0);
+
+        assertThat(budget.getUsedBytes()).isPositive().isEqualTo(usedBytes);
+    }
+
     private static OrderRequestDecoder createRequest(
             RequestType type, String clOrdId, String origClOrdId, long quantity) {
         UnsafeBuffer message = SbeMessages.encodeMessage(
