@@ -13,7 +13,8 @@ close has freed it. The same comparison lets a held cancel follow a ClOrdID that
 the gateway the result, so it loads the session's ClOrdIDs again, from a replica that has the refusal.
 
 In seed 499 of the property test, that load overtook the old order's expiry report and changed nothing. It is now repeated
-while an open order has the ClOrdID.
+while an open order has the ClOrdID. The first version also withheld notices from the start of that load, which a leader
+that commits nothing prolonged beyond 2 s (simulation seed 3000000934). It now does so only between its pages.
 
 **Tests.** `ReusedClOrdIdNoticeScenarioTest.leadsAReplaceThatIsRefusedAfterAMissedCloseToItsOrder`,
 `ignoresARefusedDuplicateThatIsCommittedAfterAClose` and `OutageOutcomePropertyTest`.

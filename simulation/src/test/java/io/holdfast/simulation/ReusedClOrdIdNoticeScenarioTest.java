@@ -7,6 +7,7 @@ import io.holdfast.platform.simulation.LinkConditions;
 import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.sbe.DefineVenueEncoder;
 import io.holdfast.protocol.sbe.MessageHeaderEncoder;
+import io.holdfast.protocol.sbe.NodeState;
 import io.holdfast.testsupport.KnownIssue;
 import org.agrona.ExpandableArrayBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -92,6 +93,19 @@ class ReusedClOrdIdNoticeScenarioTest extends RestingOrderScenario {
         startOutage();
 
         assertNotices(OPEN_STATE, "SELL");
+    }
+
+    @Test
+    void sendsNoticesWhileARefusedDuplicateAwaitsItsCommit() {
+        cutOffPrimary();
+        refuseReplace("SELL", "X");
+        simulator.getNetwork().healAll();
+        GatewayMember gateway = cluster.gateways.getFirst();
+        assertThat(simulator.runUntil(() -> gateway.hasState(NodeState.READY), SECOND_NS))
+                .isTrue();
+        cluster.matchers.forEach(matcher -> simulator.getNetwork().blockDirection(primary, matcher.node));
+
+        assertCancelFindsNoOrder("UNUSED");
     }
 
     @Test

@@ -58,7 +58,9 @@ final class ReportedOrders implements Fetch {
 
     private boolean isReloading;
 
-    /** A replica has every refusal of this connection once the session's records have reached this number. */
+    private long lastRefusalSeqNum;
+
+    /** A replica has every refusal from before the reload once the session's records have reached this number. */
     private long minNextSeqNum;
 
     /** The newest report whose effect the loaded orders may show. */
@@ -106,7 +108,7 @@ final class ReportedOrders implements Fetch {
 
     /** {@code seqNum} is that of the reject. Only the matchers know whether a close has freed a ClOrdID that is in use here. */
     void onRefusalHeld(long seqNum, boolean isClOrdIdInUse) {
-        minNextSeqNum = seqNum + 1;
+        lastRefusalSeqNum = seqNum;
         needsReload |= isClOrdIdInUse;
     }
 
@@ -119,6 +121,7 @@ final class ReportedOrders implements Fetch {
                 && clock.getNowNs() - loadStartNs >= RELOAD_INTERVAL_NS) {
             needsReload = false;
             isReloading = true;
+            minNextSeqNum = lastRefusalSeqNum + 1;
             loadStartNs = clock.getNowNs();
             fetches.schedule(this);
         }
@@ -126,7 +129,7 @@ final class ReportedOrders implements Fetch {
 
     /** Tells whether the cache holds every order that is open after the report {@code sentReportIndex}. */
     boolean hasAllOpenOrders(long sentReportIndex) {
-        return complete && !isReloading && !cache.hasDroppedOrders() && sentReportIndex >= lastReportIndex;
+        return complete && !cache.hasDroppedOrders() && sentReportIndex >= lastReportIndex;
     }
 
     /** Tells whether the cache may lack a ClOrdID of an order that is open or has finished today. */
