@@ -17,7 +17,7 @@ The archive keeps its jars and caches in directories named by the jars' checksum
 
 ## Test
 
-`ReleaseArchiveTest.ignoresJarsOfReleaseThatItWasUnpackedOver`.
+`ReleaseArchiveTest`, which installs the archive over an earlier jar and checks the class path.
 
 ## Cost
 

@@ -25,11 +25,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.parallel.Execution;
-import org.junit.jupiter.api.parallel.ExecutionMode;
 
 /** Deploys the release archive as docs/operations.md describes, with a temporary directory in the role of "/". */
-@Execution(ExecutionMode.SAME_THREAD)
 class ReleaseArchiveTest {
     private static final String COMMAND = "/opt/holdfast/bin/holdfast";
     private static final String CONFIG_OPTION = " --config /etc/holdfast/cluster.toml";
@@ -50,7 +47,7 @@ class ReleaseArchiveTest {
 
     @Test
     void tradesOnNodesStartedWithTheCommandsOfTheSystemdUnits() throws IOException, InterruptedException {
-        installArchive();
+        installArchiveOverEarlierRelease();
         runCommand(COMMAND + " init --dir /etc/holdfast --matchers 1 --gateways 1 --base-port " + ports.getBasePort());
         startUnit("matcher");
         startUnit("gateway");
@@ -76,8 +73,7 @@ class ReleaseArchiveTest {
         }
     }
 
-    @Test
-    void ignoresJarsOfReleaseThatItWasUnpackedOver() throws IOException {
+    private void installArchiveOverEarlierRelease() throws IOException {
         Path oldJar = Files.createDirectories(rootDirectory.resolve("opt/holdfast/lib"))
                 .resolve("holdfast-old.jar");
         new JarOutputStream(Files.newOutputStream(oldJar), new Manifest()).close();
