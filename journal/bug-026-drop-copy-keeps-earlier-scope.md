@@ -12,8 +12,11 @@ copies. Clearing `drop_copy` discards them. Discarding at every change was rejec
 copies. A retirement waits until no gateway can number the stream, and until the session has received the reports of its own
 earlier orders.
 
+A first version cut the whole stream. Two models that tested it found that the audit then lacked what had been sent, and a resend
+the session's own reports. Now only resends skip the copies.
+
 **Test.** `DropCopyTest.keepsItsCopiesWithinItsScope`, `discardsItsCopiesWhenItIsRetired` and
 `discardsNoUndeliveredReportOfItsOwnOrders`.
 
-**Cost.** A change of scope takes two steps. The stream's index is freed in one unsplit step. One new state region. Sessions
+**Cost.** A change of scope takes two steps. One new state region. Sessions
 that changed before version 4 keep their copies.

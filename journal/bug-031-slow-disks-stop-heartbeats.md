@@ -17,6 +17,9 @@ takes no number, so it needs no disk. Rejected:
 - Marking the journal as lost when it turns slow. That mark needs two slow fsyncs itself.
 - SequenceReset without GapFillFlag. A broker with an open gap would skip reports.
 
+The duplicates end after 6 s. A model that tested outages showed that without a bound they kept a broker on a gateway which had
+lost its links and its disk, while its order traded.
+
 By its source, QuickFIX C++ does not restart its timer for a duplicate. For such an engine the bug stays open.
 
 **Test.** `KeepAliveSenderTest`. Its `sendsNewHeartbeatsWhileNoRecordBecomesDurable` is expected to fail.

@@ -15,10 +15,12 @@ Refusals are stored up to 85% of a budget. From there, beyond the firm's reserve
   the ClOrdID that it sent last or that was accepted last, and both work.
 - A cancel that certainly has no live order gets an unstored OrderCancelReject. A first version gave it 380=0, for which a run at
   25,000 requests/s into 450 MiB had 136,255 FALSE_BUSINESS_REJECT.
-- A cancel of which the gateway cannot know that is stored, within a fixed `RequestAllowance`. If its unstored answer were lost,
-  the gateway could not tell whether the order was cancelled.
+- Beyond a fixed `RequestAllowance`, so does any other cancel that the matchers refuse, and a mass cancel is applied with an
+  unstored answer. A first version refused those at the gateway. A model that tested outages showed three ways in which valid
+  cancels then got 380=0.
 
 **Test.** `StorageLimitScenarioTest.boundsTheStorageOfRefusalsAndCancelsLiveOrdersInTime`, with seeded random requests.
 
 **Cost.** A new Reason. At that level, the ClOrdIDs between the last accepted and the latest one are unknown, a replace
-cannot end its order, and a session that has sent 2,000 invalid cancels of open orders gets 380=0 for valid ones too.
+cannot end its order, and an
+unstored outcome is lost if its connection ends first.

@@ -6,9 +6,9 @@ Found by a model that tested access, budgets and fairness.
 
 **Cause.** Nothing waived the copies, so they counted as undelivered reports for ever.
 
-**Fix.** Clearing `drop_copy` discards the session's stream, as for a [change of
+**Fix.** Clearing `drop_copy` waives the session's copies, as for a [change of
 scope](bug-026-drop-copy-keeps-earlier-scope.md).
 
 **Test.** `DropCopyTest.discardsItsCopiesWhenItIsRetired`.
 
-**Cost.** Neither a resend nor the live audit of a retired drop copy has its copies.
+**Cost.** No resend to a retired drop copy has its copies.

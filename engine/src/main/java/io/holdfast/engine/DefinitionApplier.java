@@ -2,7 +2,6 @@ package io.holdfast.engine;
 
 import io.holdfast.engine.matching.VenueControls;
 import io.holdfast.engine.session.SessionDirectory;
-import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.CommandOutcome;
 import io.holdfast.protocol.sbe.DefineCalendarDecoder;
@@ -59,10 +58,7 @@ final class DefinitionApplier {
         boolean isNew = knownId == SessionDirectory.NOT_FOUND;
         if (isNew || !state.directory.hasFingerprint(knownId, session.fileFingerprint())) {
             if (!isNew) {
-                if (state.version.isAtLeast(ClusterVersion.V4) && state.directory.isDropCopy(knownId)) {
-                    // A retirement empties the stream, and a seal stores no run of an empty one.
-                    state.runs.storeLastRun(knownId);
-                }
+
                 state.dropCopyScopes.prepareRedefinition(knownId, session);
             }
             int sessionId = state.directory.defineSession(senderCompId, session.firm(), buffer, offset, length);

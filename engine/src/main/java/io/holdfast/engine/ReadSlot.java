@@ -179,12 +179,18 @@ final class ReadSlot implements Worker.Task {
 
     private long resolveResend(EngineState state, FetchResendDecoder request) {
         long lastSeqNum = Math.min(request.toSeqNum(), state.sessions.getNextSeqNum(request.sessionId()) - 1);
+        int sessionId = request.sessionId();
+        SequenceRuns.ItemHandler handler = createItemHandler(state);
         return state.runs.resolveRange(
                 request.sessionId(),
                 request.fromSeqNum(),
                 Math.max(request.fromSeqNum(), lastSeqNum + 1),
                 seqNums.length,
-                createItemHandler(state));
+                (seqNum, reportIndex, isPossResend, pendingStatus, locator) -> {
+                    if (!state.dropCopyScopes.isDiscarded(sessionId, reportIndex)) {
+                        handler.onItem(seqNum, reportIndex, isPossResend, pendingStatus, locator);
+                    }
+                });
     }
 
     private SequenceRuns.ItemHandler createItemHandler(EngineState state) {

@@ -104,13 +104,37 @@ class DropCopyTest {
         assertThat(fixture.applyOperatorCommand(tradingSession)).isEqualTo(CommandOutcome.OK);
         assertThat(fixture.restoreSnapshot(fixture.takeSnapshot())).isTrue();
 
-        assertThat(fixture.engine.getReports().getFirstReportIndex(copy.sessionId))
-                .isEqualTo(4);
         assertThat(copy.logOn(PRIMARY, isReset).replyReportIndex()).isEqualTo(3);
         assertThat(copy.resendAll()).isEmpty();
+        fixture.applyCommands(TestMessages.encodeCloseDay(0));
+        fixture.finishBackgroundWork();
         copy.sendOrders(1);
-        assertThat(copy.readStoredReports()).containsExactly(copy.getReports().getLast());
-        assertThat(trader.readStoredReports()).hasSize(3);
+        fixture.applyCommands(TestMessages.encodeCloseDay(0));
+        fixture.finishBackgroundWork();
+        assertThat(fixture.engine.getReports().getFirstReportIndex(copy.sessionId))
+                .isEqualTo(4);
+        assertThat(fixture.engine.getReports().getFirstReportIndex(trader.sessionId))
+                .isOne();
+    }
+
+    @Test
+    void resendsOnlyItsOwnReportsAfterItsRetirement() {
+        EngineFixture fixture = new EngineFixture(1);
+        TestSession trader = fixture.addSession("F");
+        TestSession formerTrader = fixture.addSession("F");
+        trader.logOn(PRIMARY);
+        formerTrader.logOn(PRIMARY);
+        formerTrader.sendOrders(1);
+        trader.sendOrders(1, TestSession.SELL, 1);
+        fixture.applyOperatorCommand(encodeDropCopy(Flag.TRUE));
+        trader.sendOrders(2);
+        formerTrader.close(3, 3);
+
+        assertThat(fixture.applyOperatorCommand(TestMessages.encodeSession("S1", "F", _ -> {})))
+                .isEqualTo(CommandOutcome.OK);
+
+        formerTrader.logOn(PRIMARY);
+        assertThat(formerTrader.resendAll()).containsExactly("2=1", "3=2");
     }
 
     @Test

@@ -84,7 +84,10 @@ public final class Messages {
     /** Tells whether the matchers store the answer to a request with these fields only if it cancels an order. */
     public static boolean hasUnstoredAnswer(RequestType type, Reason refusal) {
         return refusal == Reason.STORAGE_REJECTED
-                || (refusal == Reason.STORAGE_BUDGET && (type == RequestType.STATUS || type == RequestType.CANCEL));
+                || (refusal == Reason.STORAGE_BUDGET
+                        && (type == RequestType.STATUS
+                                || type == RequestType.CANCEL
+                                || type == RequestType.MASS_CANCEL));
     }
 
     /** Tells whether {@code refusal} marks a replace that never executes, gets no stored report and leaves its ClOrdID reusable. */

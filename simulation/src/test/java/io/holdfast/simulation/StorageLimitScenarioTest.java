@@ -262,6 +262,45 @@ class StorageLimitScenarioTest {
         venue.cluster.compareReplicas();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void appliesValidCancelsAfterAnyNumberOfFutileOnes(boolean isOutage) {
+        venue.exchangeMessages(heavy, 2, index -> formatOrder("A" + index));
+        floodUntilRestricted();
+        long reportCount = -1;
+        for (int round = 0; reportCount < countStoredReports(); round++) {
+            assertThat(round).as("rounds in which refusals were stored").isLessThan(30);
+            reportCount = countStoredReports();
+            exchangeInTime(
+                    5000,
+                    index -> addRoutingField(
+                            index % 2 == 0
+                                    ? formatCancel(allocateId(), "A0").replace("54=1", "54=2")
+                                    : "q|11=" + allocateId() + "|530=1|55=SYM1"));
+        }
+        assertThat(venue.exchangeMessage(heavy, "q|11=BY-PRODUCT|530=3")).contains("|35=j|");
+        List<String> requests =
+                List.of(formatCancel("C0", "UNKNOWN"), formatCancel("C1", "A0"), "q|11=C2|530=1|55=SYM0");
+
+        if (isOutage) {
+            venue.cluster.matchers.subList(1, 3).forEach(matcher -> matcher.node.pause());
+        }
+        sendRequests(heavy, requests.size(), requests::get);
+        if (isOutage) {
+            assertThat(venue.receiveMessages(heavy, requests.size()))
+                    .allMatch(response -> response.contains("|150=6|"));
+            venue.cluster.repairAll();
+        }
+
+        venue.simulator.runFor(3 * SECOND_NS);
+        assertThat(venue.receiveMessages(heavy, 4))
+                .satisfiesExactly(
+                        outcome -> assertThat(outcome).contains("|35=9|", "|11=C0|"),
+                        outcome -> assertThat(outcome).contains("|150=4|", "|11=C1|"),
+                        outcome -> assertThat(outcome).contains("|35=r|", "|11=C2|", "|531=1|"),
+                        outcome -> assertThat(outcome).contains("|150=4|", "|11=A1|"));
+    }
+
     private List<String> exchangeInTime(int requestCount, IntFunction<String> formatRequest) {
         long startNs = venue.simulator.getNowNs();
         sendRequests(heavy, requestCount, formatRequest);

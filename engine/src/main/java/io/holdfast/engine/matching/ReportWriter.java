@@ -73,7 +73,9 @@ final class ReportWriter {
         encodeOrderOrRequest(request, 0);
         report.setKind(ReportKind.MASS_CANCEL);
         report.setOrder(orderId, status);
-        publishAnswer(request, request.sessionId, request.clOrdId, request.origClOrdId);
+        boolean isUnstored = state.hasUnstoredAnswer(request) && state.isVersion4Active();
+        publishAnswer(
+                request, request.sessionId, request.clOrdId, request.origClOrdId, isUnstored ? unstoredSink : sink);
     }
 
     /** Reports the only answer to a mass status request that was refused or selected no order. */

@@ -360,7 +360,9 @@ class RequestHandler {
 
     private void handleMassCancel(Request request, int hash) {
         Reason reason = validator.validateMassRequest(request, request.instrument);
-        storeClOrdId(request, hash, 0);
+        if (!state.hasUnstoredAnswer(request) || !state.isVersion4Active()) {
+            storeClOrdId(request, hash, 0);
+        }
         if (reason != Reason.NONE) {
             refuseUpdate(request, 0, reason);
             return;

@@ -12,15 +12,23 @@ import io.holdfast.protocol.sbe.Flag;
  * can only be retired, by clearing {@code drop_copy}, which discards them. Both rules start with cluster version 4.
  */
 public final class DropCopyScopes {
-    /** By session: its last report index when it became a drop copy. */
-    private final LongTable lastOwnReportIndexes;
+    /** The session's last report index when it became a drop copy. */
+    private static final int LAST_OWN_INDEX = 0;
+
+    // No resend has the reports after the first of these indexes, through the second. The audit trail keeps those that
+    // were sent.
+    private static final int DISCARDED_START_INDEX = 1;
+    private static final int DISCARDED_END_INDEX = 2;
+    private static final int COLUMN_COUNT = 3;
+
+    private final LongTable rows;
 
     private final SessionDirectory directory;
     private final SessionTable table;
     private final ReportStreams streams;
 
     public DropCopyScopes(StateMemory memory, SessionDirectory directory, SessionTable table, ReportStreams streams) {
-        this.lastOwnReportIndexes = new LongTable(memory, "drop-copies.own-reports", 1);
+        this.rows = new LongTable(memory, "drop-copies.own-reports", COLUMN_COUNT);
         this.directory = directory;
         this.table = table;
         this.streams = streams;
@@ -40,7 +48,7 @@ public final class DropCopyScopes {
         if (mayStillNumberReports(sessionId)) {
             return DefinitionConflict.DROP_COPY_LOGGED_ON;
         }
-        return table.getDeliveredReportIndex(sessionId) < lastOwnReportIndexes.getValue(sessionId, 0)
+        return table.getDeliveredReportIndex(sessionId) < rows.getValue(sessionId, LAST_OWN_INDEX)
                 ? DefinitionConflict.DROP_COPY_WITH_OWN_REPORTS
                 : DefinitionConflict.NONE;
     }
@@ -54,17 +62,26 @@ public final class DropCopyScopes {
                 table.rows.setValue(sessionId, SessionColumns.NEXT_SEQ_NUM, table.getNextOutboundSeqNum(sessionId));
             }
             table.waiveReports(sessionId, lastReportIndex);
-            streams.trimStream(sessionId, lastReportIndex + 1);
+            if (rows.getValue(sessionId, DISCARDED_END_INDEX) < streams.getFirstReportIndex(sessionId)) {
+                rows.setValue(sessionId, DISCARDED_START_INDEX, rows.getValue(sessionId, LAST_OWN_INDEX));
+            }
+            rows.setValue(sessionId, DISCARDED_END_INDEX, lastReportIndex);
         } else if (definition.dropCopy() == Flag.TRUE && !directory.isDropCopy(sessionId) && isActive()) {
-            lastOwnReportIndexes.setValue(sessionId, 0, lastReportIndex);
+            rows.setValue(sessionId, LAST_OWN_INDEX, lastReportIndex);
         }
+    }
+
+    /** {@code reportIndex} is 0 for a local message. */
+    public boolean isDiscarded(int sessionId, long reportIndex) {
+        return reportIndex <= rows.getValue(sessionId, DISCARDED_END_INDEX)
+                && reportIndex > rows.getValue(sessionId, DISCARDED_START_INDEX);
     }
 
     private boolean hasCopies(int sessionId) {
         return isActive()
                 && directory.isDropCopy(sessionId)
                 && streams.countReports(sessionId) > 0
-                && streams.getLastReportIndex(sessionId) > lastOwnReportIndexes.getValue(sessionId, 0);
+                && streams.getLastReportIndex(sessionId) > rows.getValue(sessionId, LAST_OWN_INDEX);
     }
 
     /** The records of an untrusted session's gateway are lost, and its next Logon skips their numbers. */

@@ -198,7 +198,7 @@ public final class OrderTable {
     }
 
     /** Returns a key that can be looked up and be the target of an alias. It is even, unlike that of a ClOrdID. */
-    public static long toOrderIdKey(long orderId) {
+    static long toOrderIdKey(long orderId) {
         return orderId << 1;
     }
 

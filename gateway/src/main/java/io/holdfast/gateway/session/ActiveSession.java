@@ -346,8 +346,7 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
         return protocol.canAcceptMessage()
                 && !flow.isFull()
                 && output.canAcceptResponse(client.getSequenceLease())
-                && (hasCredit() || gate.isExempt(socket.peekMessage()))
-                && (!admission.getAllowance().isUsedUp() || gate.canReadWithoutAllowance(socket.peekMessage()));
+                && (hasCredit() || gate.isExempt(socket.peekMessage()));
     }
 
     @Override

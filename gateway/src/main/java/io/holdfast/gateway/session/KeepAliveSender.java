@@ -13,6 +13,9 @@ final class KeepAliveSender {
     /** Exceeds a Heartbeat's wait in an outage with a healthy disk. Stock engines disconnect after 1.4 further intervals. */
     private static final long MAX_HEARTBEAT_DELAY_NS = 750_000_000L;
 
+    /** After this long the broker's timer may expire, so that it leaves a gateway which has lost both its disk and its links. */
+    private static final long MAX_HOLD_NS = 6_000_000_000L;
+
     private final OutputQueue queue;
     private final MessageEncoder encoder;
     private final FixMessage message;
@@ -29,8 +32,10 @@ final class KeepAliveSender {
 
     /** Returns true if it has queued a message. No resend may be in progress. */
     boolean repeatMessageIfDue(long nowNs) {
+        long delayNs = queue.getHeldNs(nowNs) - intervalNs;
         if (nowNs < nextRepeatNs
-                || queue.getHeldNs(nowNs) < intervalNs + MAX_HEARTBEAT_DELAY_NS
+                || delayNs < MAX_HEARTBEAT_DELAY_NS
+                || delayNs > MAX_HOLD_NS
                 || !queue.parseLastMessage(message)
                 || message.getMsgType() == MsgTypes.LOGOUT) {
             return false;

@@ -77,7 +77,7 @@ final class LateResponder {
         RequestQueue queue = flow.getQueue();
         for (int count = 0; count < MAX_RESPONSES_PER_STEP && flow.isResponseDue() && !records.isFull(); count++) {
             wrapHead(queue, orders);
-            if (hasUnstoredAnswer()) {
+            if (hasUnstoredAnswer() && !isCancel()) {
                 if (request.refusal() == Reason.STORAGE_REJECTED && !flow.isHeadCommitted()) {
                     holdRefusal(orders, outbound, isConnected);
                 }
@@ -120,25 +120,35 @@ final class LateResponder {
     void sendUnstoredAnswer(OrderFlow flow, ReportedOrders orders, OutboundSequence outbound, ReportDecoder answer) {
         RequestQueue queue = flow.getQueue();
         int requestOffset = queue.findTransmittedRequest(answer.inboundSeqNum());
-        if (requestOffset < 0
-                || Receipt.getTimeNs(request.wrapAndApplyHeader(queue.getBuffer(), requestOffset, headerDecoder)
+        boolean isQueued = requestOffset >= 0
+                && Receipt.getTimeNs(request.wrapAndApplyHeader(queue.getBuffer(), requestOffset, headerDecoder)
                                 .receipt())
-                        != Receipt.getTimeNs(Receipt.readReceipt(answer))) {
+                        == Receipt.getTimeNs(Receipt.readReceipt(answer));
+        // A cancel that has left the queue has had its pending notice, and this is its outcome.
+        boolean isCancelOutcome = flow.tryRecordUnstoredAnswer(answer)
+                && (answer.requestType() == RequestType.CANCEL || answer.requestType() == RequestType.MASS_CANCEL);
+        if (isQueued) {
+            while (queue.getHeadSeqNum() < answer.inboundSeqNum()) {
+                removeSkippedHead(flow, orders, outbound);
+            }
+            removeUnstoredHead(flow, orders);
+        } else if (!isCancelOutcome) {
             return;
         }
-        while (queue.getHeadSeqNum() < answer.inboundSeqNum()) {
-            removeSkippedHead(flow, orders, outbound);
+        if (!orders.getAmendments().isEmpty()) {
+            orders.getAmendments().onReport(answer, answer.inboundSeqNum(), orders.getCache());
         }
         requestBytes.wrap(answer.buffer(), answer.offset() - HEADER_LENGTH, HEADER_LENGTH + answer.sbeDecodedLength());
-        removeUnstoredHead(flow, orders);
         outbound.sendUnstoredMessage(requestBytes);
     }
 
-    /** Removes a request that gets no report. One whose unstored answer was lost has changed nothing, and is refused. */
+    /** Removes a request that gets no report. One whose unstored answer was lost is refused if it has changed nothing. */
     void removeSkippedHead(OrderFlow flow, ReportedOrders orders, OutboundSequence outbound) {
         RequestQueue queue = flow.getQueue();
         request.wrapAndApplyHeader(queue.getBuffer(), queue.getHeadOffset(), headerDecoder);
-        if (hasUnstoredAnswer()) {
+        boolean mayHaveCanceled =
+                request.requestType() == RequestType.MASS_CANCEL || (isCancel() && request.possDup() == Flag.TRUE);
+        if (hasUnstoredAnswer() && !mayHaveCanceled) {
             metrics.unavailableRejects.increment();
             rejects.encodeUnavailableReject(request, BusinessRejectReason.CLUSTER_UNAVAILABLE, clock.getEpochNs());
             outbound.sendUnstoredMessage(rejects.getBuffer());

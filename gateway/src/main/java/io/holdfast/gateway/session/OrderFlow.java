@@ -40,6 +40,7 @@ final class OrderFlow {
     private final LogonGrant grant;
     private final RequestQueue queue;
     private final long logonSeqNum;
+    private final long logonEpochNs;
 
     /** The numbers in the Logon's gap, counted from its start, whose held copies were answered. */
     private final BitSet answeredGapIndexes;
@@ -68,6 +69,7 @@ final class OrderFlow {
         admission = entry.getAdmission();
         grant = logon.grant();
         logonSeqNum = logon.request().seqNum();
+        logonEpochNs = clock.getEpochNs();
         answeredGapIndexes = grant.appliedSeqNums();
         bufferBudget = logon.socket().getBudget();
         queue = new RequestQueue(bufferBudget);
@@ -114,6 +116,30 @@ final class OrderFlow {
         return translator.isRequest(message.getMsgType(), entry.getDefinition().fixVersion());
     }
 
+    /** Tells whether the request's fields give no reason to refuse it. */
+    boolean isValidRequest(FixMessage message) {
+        int offset = queue.reserveRequest();
+        return translator.translate(
+                                message,
+                                entry.getSessionId(),
+                                grant.sessionEpoch(),
+                                Reason.NONE,
+                                queue.getBuffer(),
+                                offset)
+                        >= 0
+                && queue.getBuffer()
+                                .getByte(offset + Messages.HEADER_LENGTH + OrderRequestEncoder.refusalEncodingOffset())
+                        == Reason.NONE.value();
+    }
+
+    /** Takes note of an unstored answer. Returns false if it is a repeat, or belongs to an earlier connection. */
+    boolean tryRecordUnstoredAnswer(ReportDecoder answer) {
+        boolean isNew = answer.inboundSeqNum() > lastAnsweredSeqNum
+                && Receipt.getTimeNs(Receipt.readReceipt(answer)) >= logonEpochNs;
+        lastAnsweredSeqNum = isNew ? answer.inboundSeqNum() : lastAnsweredSeqNum;
+        return isNew;
+    }
+
     /** Queues a request. Returns false, after a Reject through {@code protocol}, if it cannot be represented. */
     boolean addRequest(FixMessage message, Reason refusal, long arrivalNs, FixSession protocol) {
         int offset = queue.reserveRequest();
@@ -127,7 +153,7 @@ final class OrderFlow {
                 .putLong(
                         offset + Messages.HEADER_LENGTH + OrderRequestEncoder.receiptEncodingOffset(),
                         Receipt.packReceipt(clock.getEpochNs() - (clock.getNowNs() - arrivalNs), client.getClientId()));
-        if (message.getMsgType() == MsgTypes.ORDER_CANCEL_REQUEST && refusal == Reason.NONE && isStorageUsedUp()) {
+        if (message.getMsgType() == MsgTypes.ORDER_CANCEL_REQUEST && isStorageUsedUp()) {
             length = AttributeTruncation.truncateAttributes(queue.getBuffer(), offset);
         }
         int sizeBefore = queue.getSizeBytes();

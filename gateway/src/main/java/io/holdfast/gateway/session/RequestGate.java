@@ -4,7 +4,6 @@ import io.holdfast.fix.codec.FixMessage;
 import io.holdfast.fix.codec.MsgTypes;
 import io.holdfast.fix.codec.Tags;
 import io.holdfast.fix.venue.RequestTranslator;
-import io.holdfast.gateway.admission.RequestAllowance;
 import io.holdfast.gateway.admission.SessionAdmission;
 import io.holdfast.gateway.cluster.ClusterClient;
 import io.holdfast.gateway.metrics.GatewayMetrics;
@@ -28,9 +27,6 @@ record RequestGate(
         OrderFlow flow,
         OutboundSequence outbound,
         UnansweredClOrdIds unansweredIds) {
-
-    /** After this long without a commit, a cancel no longer waits for earlier answers. */
-    private static final long OUTAGE_STALL_NS = 500_000_000L;
 
     /** Returns the refusal for the matchers to apply, which may be NONE, or null after a BusinessMessageReject. */
     @Nullable
@@ -75,26 +71,23 @@ record RequestGate(
                 && mayCancelOrder(message);
     }
 
-    /** Tells whether a session whose {@link RequestAllowance} is used up may send {@code message} now. */
-    boolean canReadWithoutAllowance(@Nullable FixMessage message) {
-        return message == null || !isCancel(message) || flow.isEmpty() || isOutage() || !mayCancelOrder(message);
-    }
-
     /** {@code refusal}, which may be NONE, applies only to a cancel that has no live order. */
     private @Nullable Reason limitCancel(FixMessage message, Reason refusal) {
         boolean mayCancel = mayCancelOrder(message);
+        boolean isUnstored = refusal == Reason.STORAGE_BUDGET && !tryStoreCancel(message, mayCancel);
         if (refusal == Reason.THROTTLED) {
             metrics.throttledRequests.increment();
-        } else if (refusal == Reason.STORAGE_BUDGET && !tryStoreCancel(message, mayCancel)) {
-            // A lost unstored answer becomes a refusal, which would be false for a cancel that has succeeded.
-            return (!mayCancel && canAnswerUnstored(RequestTranslator.getRequestType(message.getMsgType())))
-                    ? refusal
-                    : sendReject(message, refusal, /* isStored= */ false);
+        }
+        // The matchers apply a cancel whose refusal is STORAGE_BUDGET, which would hide a fault in the message.
+        if (isUnstored
+                && !(canAnswerUnstored(RequestTranslator.getRequestType(message.getMsgType()))
+                        && flow.isValidRequest(message))) {
+            return sendReject(message, refusal, /* isStored= */ false);
         }
         if (mayCancel) {
             addUnansweredId(message);
         }
-        return refusal == Reason.THROTTLED && !mayCancel ? refusal : Reason.NONE;
+        return (isUnstored || (refusal == Reason.THROTTLED && !mayCancel)) ? refusal : Reason.NONE;
     }
 
     private boolean tryStoreCancel(FixMessage message, boolean mayCancel) {
@@ -103,14 +96,10 @@ record RequestGate(
             return admission.tryReserveAnswer(clock.getNowNs())
                     || (!admission.isStorageCritical() && message.getMsgType() == MsgTypes.ORDER_CANCEL_REQUEST);
         }
-        if (!admission.isStorageCritical() || admission.tryReserveAnswer(clock.getNowNs())) {
-            return true;
-        }
-        RequestAllowance allowance = admission.getAllowance();
-        return (namesOpenOrder(message) && !isFilteredMassCancel(message))
-                ? allowance.tryAdmitOpenOrderCancel(
-                        isOutage(), orders.getCache().getOpenOrderCount())
-                : allowance.tryAdmitUncertainRequest();
+        return !admission.isStorageCritical()
+                || client.getActiveVersion() < ClusterVersion.V4
+                || admission.tryReserveAnswer(clock.getNowNs())
+                || admission.getAllowance().tryAdmitRequest();
     }
 
     private @Nullable Reason refuseRequest(FixMessage message, RequestType type, Reason refusal) {
@@ -132,7 +121,7 @@ record RequestGate(
         if (isStored
                 || (mayBeRepeat
                         && (!admission.isStorageCritical()
-                                || admission.getAllowance().tryAdmitUncertainRequest()))) {
+                                || admission.getAllowance().tryAdmitRequest()))) {
             return refusal;
         }
         if (type != RequestType.REPLACE) {
@@ -164,37 +153,18 @@ record RequestGate(
                 || !orders.hasAllOpenOrders(outbound.getReportIndex())
                 || (message.getLength(Tags.ORIG_CL_ORD_ID) == 0
                         ? orders.getCache().getOpenOrderCount() > 0
-                        : namesOpenOrder(message)
+                        : orders.mayLeadToOpenOrder(computeKey(message, Tags.ORIG_CL_ORD_ID))
                                 || unansweredIds.containsKey(computeKey(message, Tags.ORIG_CL_ORD_ID)));
-    }
-
-    private boolean namesOpenOrder(FixMessage message) {
-        if (message.getMsgType() == MsgTypes.ORDER_MASS_CANCEL_REQUEST) {
-            return orders.getCache().getOpenOrderCount() > 0;
-        }
-        return orders.mayLeadToOpenOrder(
-                message.getLength(Tags.ORIG_CL_ORD_ID) > 0
-                        ? computeKey(message, Tags.ORIG_CL_ORD_ID)
-                        : OrderTable.toOrderIdKey(Math.max(1, message.getLong(Tags.ORDER_ID))));
     }
 
     private void addUnansweredId(FixMessage message) {
         unansweredIds.addKey(computeKey(message, Tags.CL_ORD_ID), message.getLong(Tags.MSG_SEQ_NUM));
     }
 
-    private boolean isOutage() {
-        return client.getStallNs() >= OUTAGE_STALL_NS;
-    }
-
-    /** The cache has neither symbols nor sides. */
-    private static boolean isFilteredMassCancel(FixMessage message) {
-        return message.getMsgType() == MsgTypes.ORDER_MASS_CANCEL_REQUEST
-                && (message.hasField(Tags.SYMBOL) || message.hasField(Tags.SIDE));
-    }
-
     private boolean canAnswerUnstored(RequestType type) {
         return Messages.hasUnstoredAnswer(type, Reason.STORAGE_BUDGET)
-                && client.getActiveVersion() >= ClusterVersion.V3;
+                && client.getActiveVersion()
+                        >= (type == RequestType.MASS_CANCEL ? ClusterVersion.V4 : ClusterVersion.V3);
     }
 
     private long computeKey(FixMessage message, int tag) {

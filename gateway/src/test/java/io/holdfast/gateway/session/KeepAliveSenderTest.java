@@ -61,6 +61,20 @@ class KeepAliveSenderTest {
         KnownIssue.expectFailure("tag 43", () -> broker.expectMessage("43="));
     }
 
+    @Test
+    void stopsAfterSixSecondsSoThatTheBrokerCanMove() {
+        stallAllDisks();
+        for (int count = 0; count < 6; count++) {
+            broker.sendMessage("0", "");
+            broker.expectMessage("35=4|34=1|43=Y");
+        }
+
+        for (int count = 0; count < 3; count++) {
+            broker.sendMessage("0", "");
+            broker.expectSilence(1000);
+        }
+    }
+
     private void stallAllDisks() {
         fixture.getLeader().setCommitsOnReceipt(false);
         fixture.gatewayNode.getDisk().getFaults().hangOperations("journal");
