@@ -14,6 +14,8 @@ paced.
 The fair share stays. A session's requests take effect in order and TCP delivers them in order, so a cancel cannot be read
 before the messages ahead of it. A firm can send those faster than the venue can answer, so no finite rate keeps the 2 s.
 
+That holds for unbounded input. The slow period's 4,000 reports/s is a policy, which protects the other firms from repeated sweeps.
+
 **Test.** `RateLimitScenarioTest.answersACancelInTimeBehindOrdersAboveTheRateLimit`.
 `FairnessScenarioTest.answersACancelInTimeDuringASlowPeriod` is expected to fail.
 

@@ -16,6 +16,8 @@ The other ways out break higher promises:
 Storing them up to 85% would only postpone the limit, and take the room of the refused replaces' ClOrdIDs, which cancels
 need.
 
+That argument shows that some limit is needed. The figure of 10,000 is a policy.
+
 **Test.** `StorageLimitScenarioTest.resendsEveryAnswerOfARestrictedFirm`, which is expected to fail.
 
 **Cost.** None.
