@@ -3,7 +3,9 @@ package io.holdfast.simulation;
 import static io.holdfast.simulation.Durations.SECOND_NS;
 
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
 
@@ -17,6 +19,8 @@ final class ClockFaults {
     private final Simulation simulation;
     private final List<MatcherMember> minority;
     private final RandomGenerator random;
+    private final Set<ClusterMember> shiftedMatchers = new HashSet<>();
+    private long maxSmallOffsetNs;
     private boolean hasSetClockBack;
 
     ClockFaults(Simulation simulation, List<MatcherMember> minority, RandomGenerator random) {
@@ -27,9 +31,10 @@ final class ClockFaults {
 
     void shiftBySeconds(ClusterMember member) {
         long offsetNs = random.nextLong(-MAX_SMALL_OFFSET_NS, MAX_SMALL_OFFSET_NS);
-        if (!minority.contains(member)) {
+        if (member instanceof GatewayMember) {
             simulation.allowClockError(Math.abs(offsetNs));
-            simulation.declaredFaults.mayHaveWrongLogTime |= member instanceof MatcherMember;
+        } else {
+            maxSmallOffsetNs = Math.max(maxSmallOffsetNs, Math.abs(offsetNs));
         }
         setOffset(member, offsetNs);
     }
@@ -54,5 +59,12 @@ final class ClockFaults {
         simulation.report.printTrace(() -> "the clock of " + member.id + " is off by " + Duration.ofNanos(offsetNs));
         hasSetClockBack |= offsetNs < 0;
         member.setClockOffset(offsetNs);
+        if (member instanceof MatcherMember) {
+            shiftedMatchers.add(member);
+        }
+        if (shiftedMatchers.size() > simulation.cluster.matchers.size() / 2) {
+            simulation.allowClockError(maxSmallOffsetNs);
+            simulation.declaredFaults.mayHaveWrongLogTime = true;
+        }
     }
 }

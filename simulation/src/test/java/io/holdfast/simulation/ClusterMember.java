@@ -205,7 +205,9 @@ abstract sealed class ClusterMember permits MatcherMember, GatewayMember {
     }
 
     private Agent startProcess(Environment environment) {
-        faults.recordRestart(lastIterationNs);
+        if (simulator.getNowNs() > 0) {
+            faults.recordRestart(lastIterationNs);
+        }
         Agent agent = createAgent(environment);
         return nowNs -> {
             report.setNodeName(node.getName());

@@ -10,6 +10,7 @@ import io.holdfast.config.InstrumentDefinition;
 import io.holdfast.config.PriceBand;
 import io.holdfast.config.SessionDefinition;
 import io.holdfast.config.file.SessionsFile;
+import io.holdfast.loadgen.check.GatewayFaults.Interval;
 import io.holdfast.loadgen.check.VenueRules;
 import io.holdfast.platform.simulation.SimulatedNode;
 import io.holdfast.platform.simulation.Simulator;
@@ -78,7 +79,8 @@ final class ControlsSchedule {
         long loadEndNs = simulator.getNowNs() + loadNs;
         long blockDelayNs = random.nextLong(loadNs / 2);
         long liftNs = simulator.getNowNs() + blockDelayNs + random.nextLong(loadNs / 3);
-        simulation.declaredFaults.hasUsedKillSwitch = true;
+        long blockStartNs = simulation.getBrokerTimeNs() + blockDelayNs;
+        simulation.declaredFaults.killSwitchesByFirm.put(firm, new Interval(blockStartNs, Long.MAX_VALUE));
         simulator.schedule(blockDelayNs, () -> setBlocked(simulation, firm, true, liftNs));
         simulator.schedule(liftNs - simulator.getNowNs(), () -> {
             if (blockedNs != Long.MAX_VALUE) {

@@ -1,14 +1,22 @@
 package io.holdfast.simulation;
 
+import io.holdfast.loadgen.check.GatewayFaults.Interval;
 import io.holdfast.loadgen.check.VenueRules;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /** The faults of one run that excuse something in the brokers' record. */
 final class DeclaredFaults {
     boolean hasGatewayFault;
-    int operatorCloseCount;
-    boolean hasUsedKillSwitch;
+
+    /** From the sending of each close until its confirmation, if any, on the brokers' clock. */
+    final List<Interval> operatorCloses = new ArrayList<>();
+
+    /** When a kill switch may have entered the log, on the brokers' clock. */
+    final Map<String, Interval> killSwitchesByFirm = new HashMap<>();
+
     final List<VenueRules.FirmBlock> firmBlocks = new ArrayList<>();
     long maxClockErrorNs;
 

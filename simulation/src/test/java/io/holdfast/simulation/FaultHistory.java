@@ -18,6 +18,7 @@ final class FaultHistory {
 
     private final Simulator simulator;
     private final List<Interval> nodeFaults = new ArrayList<>();
+    private final List<Interval> drains = new ArrayList<>();
     private final Map<FaultHistory, List<Interval>> linkFaultsByPeer = new HashMap<>();
 
     FaultHistory(Simulator simulator) {
@@ -31,6 +32,15 @@ final class FaultHistory {
     /** Records a pause, a shutdown or a device fault that begins now. */
     void recordNodeFault(long durationNs) {
         nodeFaults.add(createInterval(durationNs));
+    }
+
+    /** Records a drain or a move that begins now. */
+    void recordDrain(long durationNs) {
+        drains.add(createInterval(durationNs));
+    }
+
+    boolean hasDrain(Interval interval) {
+        return drains.stream().anyMatch(interval::overlaps);
     }
 
     void recordRestart(long stopTimeNs) {

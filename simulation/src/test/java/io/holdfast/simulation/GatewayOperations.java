@@ -13,10 +13,7 @@ import java.util.random.RandomGenerator;
  * gateway. Nobody copies the new cluster.toml, so the other nodes know the change only from the log and from each other.
  */
 final class GatewayOperations {
-    /**
-     * These seeds have no session with cancel-on-disconnect, because the checker expects its cancels after every Logout.
-     * {@link DrainScenarioTest} covers such sessions.
-     */
+
     static final long FIRST_SEED = 20_000_000;
 
     private static final long RETRY_INTERVAL_NS = 500 * MILLISECOND_NS;
@@ -82,7 +79,9 @@ final class GatewayOperations {
         GatewayMember gateway = Draws.drawValue(random, cluster.gateways);
         recordOperation("drain", gateway);
         SimulatedOperator.setDraining(simulator, gateway, true, Draws.drawValue(random, RECONNECT_TIMEOUTS_S));
-        simulator.schedule(random.nextLong(RETRY_INTERVAL_NS, 4 * RETRY_INTERVAL_NS), () -> undoDrain(gateway));
+        long durationNs = random.nextLong(RETRY_INTERVAL_NS, 4 * RETRY_INTERVAL_NS);
+        gateway.faults.recordDrain(durationNs);
+        simulator.schedule(durationNs, () -> undoDrain(gateway));
     }
 
     private void undoDrain(GatewayMember gateway) {
@@ -99,6 +98,7 @@ final class GatewayOperations {
                 Draws.drawValue(random, simulation.plan.config().sessions()).senderCompId();
         for (GatewayMember gateway : cluster.gateways) {
             recordOperation("move", gateway);
+            gateway.faults.recordDrain(0);
             SimulatedOperator.moveSession(simulator, gateway, name, Draws.drawValue(random, RECONNECT_TIMEOUTS_S));
         }
     }

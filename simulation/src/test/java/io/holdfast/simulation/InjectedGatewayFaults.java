@@ -1,6 +1,7 @@
 package io.holdfast.simulation;
 
 import io.holdfast.loadgen.check.GatewayFaults;
+import io.holdfast.loadgen.history.Fault;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -14,8 +15,18 @@ record InjectedGatewayFaults(
         GatewayMember gateway, GatewayMember otherGateway, List<MatcherMember> matchers, long originNs)
         implements GatewayFaults {
     @Override
+    public boolean mayBeTargetOf(Fault fault) {
+        return fault.name().equals(gateway.id.toString());
+    }
+
+    @Override
     public boolean mayLoseDisk(Interval interval) {
         return gateway.faults.hasLostDisk(toSimulatorTime(interval));
+    }
+
+    @Override
+    public boolean mayDeferCancels(Interval connection) {
+        return gateway.faults.hasDrain(toSimulatorTime(connection));
     }
 
     @Override
@@ -33,6 +44,16 @@ record InjectedGatewayFaults(
                         && !holder.faults.hasLinkFault(gateway.faults, write)
                         && !holder.faults.hasLostDisk(new Interval(write.startNs(), read.endNs()))
                         && isReachable(holder, read));
+    }
+
+    /** Returns whether a fault or a drain of the gateway overlaps {@code connection}. */
+    boolean mayEndConnection(Interval connection, List<Fault> faults) {
+        return gateway.faults.hasNodeFault(toSimulatorTime(connection))
+                || gateway.faults.hasDrain(toSimulatorTime(connection))
+                || faults.stream()
+                        .filter(this::mayBeTargetOf)
+                        .anyMatch(fault -> connection.overlaps(
+                                new Interval(fault.timeNs(), fault.timeNs() + fault.gatewayOutageNs())));
     }
 
     private boolean isReachable(ClusterMember member, Interval interval) {

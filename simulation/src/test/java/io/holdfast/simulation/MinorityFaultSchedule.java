@@ -107,11 +107,11 @@ final class MinorityFaultSchedule {
         simulation.simulator.runFor(FAULT_INTERVAL_NS);
     }
 
-    /** A broker that delays itself gets late responses from a healthy cluster too. */
+    /** A broker that reads slowly gets late responses from a healthy cluster too. */
     private void checkNoLateResponse(SessionHistory history) {
         Event event = new Event();
         for (int index = 0;
-                index < history.getEventCount() && !history.getProfile().delaysItself();
+                index < history.getEventCount() && !simulation.mayReadSlowly(history.getProfile());
                 index++) {
             boolean isLate = history.getEvent(index, event).isPendingNotice()
                     || (event.getType() == EventType.BUSINESS_REJECT

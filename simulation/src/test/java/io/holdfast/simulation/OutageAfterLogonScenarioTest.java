@@ -31,7 +31,7 @@ class OutageAfterLogonScenarioTest {
         GatewayMember gateway = cluster.gateways.getFirst();
 
         simulation.runWithFaults(() -> {
-            simulation.markGatewayFault("connection reset", 0);
+            simulation.markGatewayFault(gateway.id.toString(), 0);
             simulation.simulator.getNetwork().resetConnections(gateway.node, simulation.brokerNode);
             cluster.waitUntil("the broker is disconnected", () -> simulation.getLoggedOnCount() == 0);
             cluster.waitUntil("the broker is logged on", () -> simulation.getLoggedOnCount() == 1);

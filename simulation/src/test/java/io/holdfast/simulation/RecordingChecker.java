@@ -4,20 +4,22 @@ import static io.holdfast.simulation.Durations.MILLISECOND_NS;
 
 import io.holdfast.loadgen.check.CheckOptions;
 import io.holdfast.loadgen.check.CheckResult;
-import io.holdfast.loadgen.check.GatewayFaults;
+import io.holdfast.loadgen.check.GatewayFaults.Interval;
 import io.holdfast.loadgen.check.HistoryChecker;
 import io.holdfast.loadgen.check.VenueRules;
-import io.holdfast.loadgen.check.ViolationKind;
 import io.holdfast.loadgen.history.DisconnectReason;
 import io.holdfast.loadgen.history.Event;
 import io.holdfast.loadgen.history.EventType;
+import io.holdfast.loadgen.history.Fault;
 import io.holdfast.loadgen.history.Recording;
 import io.holdfast.loadgen.history.SessionHistory;
 import io.holdfast.loadgen.history.SessionProfile;
 import io.holdfast.platform.simulation.SimulatedNode;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /** Checks what the brokers of one run recorded, and excuses only what the declared faults explain. */
 final class RecordingChecker {
@@ -41,31 +43,48 @@ final class RecordingChecker {
 
     void checkRecording(Recording recording) {
         long originNs = simulation.getBrokerOriginNs();
-        long nowNs = simulation.simulator.getNowNs();
+
         recording.sessions().forEach(history -> report.printTrace(() -> formatHistory(history, originNs)));
+        InjectedVenueEvents events = new InjectedVenueEvents(
+                simulation,
+                listDayCloses(),
+                recording.sessions().stream()
+                        .collect(Collectors.toMap(
+                                history -> history.getProfile().name(),
+                                history -> new LeaseUsage(history, plan.getSequenceLease()))));
         CheckOptions options = new CheckOptions(
-                mayExhaustLease() ? Duration.ofNanos(nowNs) : CheckOptions.DEFAULT.responseTimeout(),
+                CheckOptions.DEFAULT.responseTimeout(),
                 this::getGatewayFaults,
-                /* allowOperatorCancels= */ faults.hasUsedKillSwitch,
-                faults.operatorCloseCount > 0 || plan.getScheduledCloseNs() <= nowNs + faults.maxClockErrorNs,
+                events,
                 getCloseEpochNs(),
                 Duration.ofNanos(faults.maxClockErrorNs + MAX_LOG_TIME_ERROR_NS),
                 VenueRules.ofConfig(plan.config(), faults.firmBlocks));
         CheckResult result = HistoryChecker.checkRecordings(List.of(recording), options);
-        // A reclaimed range is gap-filled, as a lost report or a skipped lease is.
-        boolean mayHaveReclaimed = plan.reclaimsReports() && faults.operatorCloseCount > 1;
-        result.examples().stream()
-                .filter(violation -> !(mayHaveReclaimed && violation.kind() == ViolationKind.REPORT_GAP_FILLED))
-                .forEach(violation -> report.addFailure(violation.toString()));
+        result.examples().forEach(violation -> report.addFailure(violation.toString()));
         result.counts().forEach((counter, count) -> report.addCount("brokers " + counter, count));
+        // A reclaimed range is gap-filled, as a skipped lease is.
+        boolean mayHaveReclaimed = events.mayReclaimReports(originNs);
         long sequenceLease = plan.config().matcherSettings().sequenceLease();
         recording.sessions().stream()
                 .filter(history -> !mayHaveReclaimed || history.getEventCount() < sequenceLease)
                 .forEach(history -> checkNumbering(history, originNs));
-        recording.sessions().forEach(this::checkConnections);
+        recording.sessions().forEach(history -> checkConnections(history, recording.faults(), events));
     }
 
-    private GatewayFaults getGatewayFaults(String sessionName, int addressIndex) {
+    /** The scheduled close enters the log with the first entry after its time, which an outage may delay. */
+    private List<Interval> listDayCloses() {
+        List<Interval> closes = new ArrayList<>(faults.operatorCloses);
+        long earliestNs = plan.getScheduledCloseNs() - faults.maxClockErrorNs - MAX_LOG_TIME_ERROR_NS;
+        if (earliestNs <= simulation.simulator.getNowNs()) {
+            long originNs = simulation.getBrokerOriginNs();
+            long latestNs = report.findFirstCountNs(Simulation.SCHEDULED_CLOSE_COUNT_NAME)
+                    .orElse(simulation.simulator.getNowNs());
+            closes.add(new Interval(originNs + earliestNs, originNs + latestNs));
+        }
+        return closes;
+    }
+
+    private InjectedGatewayFaults getGatewayFaults(String sessionName, int addressIndex) {
         return new InjectedGatewayFaults(
                 getGateway(sessionName, addressIndex),
                 getGateway(sessionName, 1 - addressIndex),
@@ -85,16 +104,30 @@ final class RecordingChecker {
                 : SimulatedNode.START_EPOCH_NS + closeNs;
     }
 
-    private void checkConnections(SessionHistory history) {
+    /** Only a fault of its own gateway, its own backlog, its lease or its scheduled reset may end a connection. */
+    private void checkConnections(SessionHistory history, List<Fault> injectedFaults, InjectedVenueEvents events) {
+        SessionProfile profile = history.getProfile();
         Event event = new Event();
+        Event connect = new Event();
         for (int index = 0; index < history.getEventCount(); index++) {
-            if (history.getEvent(index, event).getType() == EventType.DISCONNECTED
-                    && LOSS_REASONS.contains(event.getDisconnectReason())
-                    && !mayLoseSession(history.getProfile())) {
-                report.addFailure("session lost without a gateway fault: "
-                        + history.getProfile().name() + " " + event);
+            EventType type = history.getEvent(index, event).getType();
+            if (type == EventType.CONNECTED) {
+                history.getEvent(index, connect);
+            } else if (type == EventType.DISCONNECTED && LOSS_REASONS.contains(event.getDisconnectReason())) {
+                Interval connection = new Interval(connect.getTimeNs(), event.getTimeNs());
+                if (!getGatewayFaults(profile.name(), connect.getCode()).mayEndConnection(connection, injectedFaults)
+                        && !simulation.mayReadSlowly(profile)
+                        && !events.leasesBySession().get(profile.name()).mayBeOversubscribed(index)
+                        && !(resetsAtEndOfDay(profile) && events.mayCloseDay(connection))) {
+                    report.addFailure("session lost without a fault of its gateway: " + profile.name() + " " + event);
+                }
             }
         }
+    }
+
+    private boolean resetsAtEndOfDay(SessionProfile profile) {
+        return plan.config().sessions().stream()
+                .anyMatch(session -> session.senderCompId().equals(profile.name()) && session.resetAtEndOfDay());
     }
 
     private void checkNumbering(SessionHistory history, long originNs) {
@@ -102,16 +135,6 @@ final class RecordingChecker {
                 .map(timeNs -> originNs + timeNs)
                 .toList();
         new ExactNumberingChecker(history, diskLossTimesNs, plan.getSequenceLease(), report).checkLogons();
-    }
-
-    /** A gateway that has used up a session's lease stops reading from it, and in the end disconnects it. */
-    private boolean mayExhaustLease() {
-        return report.getCount("metric gateway_pending_notices") + report.getCount("metric gateway_unavailable_rejects")
-                >= plan.getSequenceLease() / 2;
-    }
-
-    private boolean mayLoseSession(SessionProfile profile) {
-        return faults.hasGatewayFault || mayExhaustLease() || (simulation.hasSlowReaders() && profile.delaysItself());
     }
 
     private static String formatHistory(SessionHistory history, long originNs) {

@@ -2,7 +2,10 @@ package io.holdfast.simulation;
 
 import io.holdfast.platform.simulation.Simulator;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Supplier;
@@ -13,6 +16,7 @@ final class RunReport {
 
     private final List<String> failures = new ArrayList<>();
     private final SortedMap<String, Long> counts = new TreeMap<>();
+    private final Map<String, Long> firstCountTimesNs = new HashMap<>();
     private final Simulator simulator;
     private final boolean printsTrace;
     private String nodeName = "";
@@ -49,6 +53,12 @@ final class RunReport {
 
     void addCount(String name, long amount) {
         counts.merge(name, amount, Long::sum);
+        firstCountTimesNs.putIfAbsent(name, simulator.getNowNs());
+    }
+
+    /** Returns the simulator's time of the first {@link #addCount} for {@code name}. */
+    Optional<Long> findFirstCountNs(String name) {
+        return Optional.ofNullable(firstCountTimesNs.get(name));
     }
 
     /** Names the node whose code runs from now on. */

@@ -42,7 +42,6 @@ class ScheduledResetScenarioTest {
                 1000);
 
         simulation.runWithFaults(() -> {
-            simulation.markGatewayFault("scheduled reset", 0);
             simulation.simulator.runFor(CLOSE_NS + failureOffsetMs * MILLISECOND_NS - simulation.simulator.getNowNs());
             simulation.cluster.findLeader().orElseThrow().node.powerOff();
             simulation.simulator.runFor(300 * MILLISECOND_NS);

@@ -78,7 +78,7 @@ final class SeedPlanner {
                         gatewaySettings)
                 .withDefinitions(
                         IntStream.range(0, random.nextInt(1, 7))
-                                .mapToObj(index -> createSession(index, seed))
+                                .mapToObj(this::createSession)
                                 .toList(),
                         usesLongFields ? createLongInstruments() : ClusterPlan.createInstruments(random.nextInt(1, 4)));
         return new ClusterPlan(
@@ -174,12 +174,12 @@ final class SeedPlanner {
     }
 
     /** The first session always trades. */
-    private SessionDefinition createSession(int index, long seed) {
+    private SessionDefinition createSession(int index) {
         return ClusterPlan.createSession(
                 index,
                 random.nextInt(4) > 0 ? FixVersion.FIX_4_4 : FixVersion.FIX_5_0_SP2,
                 /* dropCopy= */ index > 0 && random.nextInt(6) == 0,
-                /* cancelOnDisconnect= */ random.nextInt(3) == 0 && !GatewayOperations.isUsedBy(seed),
+                /* cancelOnDisconnect= */ random.nextInt(3) == 0,
                 /* resetAtEndOfDay= */ false,
                 random.nextInt(4) > 0
                         ? SelfTradePolicy.ALLOW

@@ -186,6 +186,9 @@ final class SimulatedCluster {
                 .anyMatch(matcher ->
                         matcher.toString().contains("on the original disk, or run `holdfast confirm-disks`"));
         if (isAdvised) {
+            if (matchers.stream().allMatch(matcher -> matcher.faults.diskLossTimesNs.isEmpty())) {
+                report.addFailure("confirm-disks is advised although no matcher lost data: " + matchers);
+            }
             report.printTrace(() -> "the operator confirms the disks: " + matchers);
             report.addCount("disk confirmations", 1);
             matchers.forEach(

@@ -51,10 +51,14 @@ final class SimulatedOperator implements Agent, LinkHandler {
 
     /** {@code holdfast close-day}. */
     static void closeDay(Simulator simulator, MatcherMember leader) {
+        closeDay(simulator, leader, () -> {});
+    }
+
+    static void closeDay(Simulator simulator, MatcherMember leader, Runnable onSuccess) {
         CloseDayEncoder closeDay = new CloseDayEncoder()
                 .wrapAndApplyHeader(new ExpandableArrayBuffer(), 0, new MessageHeaderEncoder())
                 .scheduledTimeNs(0);
-        commitCommand(simulator, leader, new UnsafeBuffer(closeDay.buffer(), 0, closeDay.limit()));
+        commitCommand(simulator, leader, new UnsafeBuffer(closeDay.buffer(), 0, closeDay.limit()), onSuccess);
     }
 
     /** {@code holdfast force-recovery MATCHER}. */

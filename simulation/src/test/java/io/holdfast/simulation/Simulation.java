@@ -5,8 +5,10 @@ import static io.holdfast.simulation.Durations.SECOND_NS;
 
 import io.holdfast.loadgen.broker.BrokerFleet;
 import io.holdfast.loadgen.broker.Phase;
+import io.holdfast.loadgen.check.GatewayFaults.Interval;
 import io.holdfast.loadgen.history.Fault;
 import io.holdfast.loadgen.history.Recording;
+import io.holdfast.loadgen.history.SessionProfile;
 import io.holdfast.loadgen.options.LoadOptions;
 import io.holdfast.platform.Clock;
 import io.holdfast.platform.simulation.SimulatedNode;
@@ -21,6 +23,8 @@ import java.util.random.RandomGenerator;
 final class Simulation {
     /** The load generator's own timeouts end each phase before this. */
     private static final long PHASE_TIMEOUT_NS = 1000 * SECOND_NS;
+
+    static final String SCHEDULED_CLOSE_COUNT_NAME = "log DayCloser: closing the trading day that ended at {}";
 
     final long seed;
     /** Once every node is live, all copies of held requests must have their outcomes within this time. */
@@ -138,14 +142,22 @@ final class Simulation {
                 && fleet.getProgress().synchronizedCount()
                         == plan.config().sessions().size();
         if (hasReadEveryReport || !plan.reclaimsReports()) {
-            declaredFaults.operatorCloseCount++;
-            SimulatedOperator.closeDay(simulator, leader);
+            List<Interval> closes = declaredFaults.operatorCloses;
+            int index = closes.size();
+            long sentNs = getBrokerTimeNs();
+            closes.add(new Interval(sentNs, Long.MAX_VALUE));
+            SimulatedOperator.closeDay(
+                    simulator, leader, () -> closes.set(index, new Interval(sentNs, getBrokerTimeNs())));
         }
     }
 
     /** Returns the start of the run on the brokers' clock. */
     long getBrokerOriginNs() {
         return getBrokerTimeNs() - simulator.getNowNs();
+    }
+
+    boolean mayReadSlowly(SessionProfile session) {
+        return hasSlowReaders() && session.delaysItself();
     }
 
     boolean hasSlowReaders() {
@@ -173,11 +185,10 @@ final class Simulation {
         cluster.compareReplicas();
     }
 
-    /** A close by the operator replaces one that is overdue. */
     private void waitForScheduledClose(long loadStartNs) {
         long closeNs = plan.getScheduledCloseNs();
-        if (declaredFaults.operatorCloseCount == 0 && closeNs > loadStartNs && closeNs < simulator.getNowNs()) {
-            cluster.waitUntil("the scheduled close of the day", () -> report.sumCounts("log DayCloser: closing") > 0);
+        if (closeNs > loadStartNs && closeNs < simulator.getNowNs()) {
+            cluster.waitUntil("the scheduled close of the day", () -> report.getCount(SCHEDULED_CLOSE_COUNT_NAME) > 0);
         }
     }
 

@@ -1,5 +1,6 @@
 package io.holdfast.loadgen.check;
 
+import io.holdfast.loadgen.check.GatewayFaults.Interval;
 import io.holdfast.loadgen.history.Codes;
 import io.holdfast.loadgen.history.DisconnectReason;
 import io.holdfast.loadgen.history.Event;
@@ -8,6 +9,7 @@ import io.holdfast.loadgen.history.Fault;
 import io.holdfast.loadgen.history.SessionHistory;
 import io.holdfast.loadgen.history.SessionProfile;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -23,7 +25,9 @@ final class CancelChecker {
 
     private final SessionHistory history;
     private final SessionProfile profile;
-    private final CheckOptions options;
+    private final GatewayRecords records;
+    private final VenueEvents venueEvents;
+    private final BitSet selfTradeCancels;
     private final Findings findings;
     private final boolean hasGatewayOutage;
 
@@ -34,29 +38,42 @@ final class CancelChecker {
     private final Int2IntHashMap acceptedMassCancels = new Int2IntHashMap(0);
 
     private final List<OvertakenMassCancel> overtakenMassCancels = new ArrayList<>();
-    private int firstDisconnectIndex = Integer.MAX_VALUE;
 
     /** The last disconnect that a Logon followed, so that the broker has seen its cancels. */
     private int lastRecoveredDisconnectIndex;
 
-    CancelChecker(SessionHistory history, List<Fault> faults, CheckOptions options, Findings findings) {
+    /** Adds the event index of each cancel that only self-trade prevention can explain to {@code selfTradeCancels}. */
+    CancelChecker(
+            SessionHistory history,
+            List<Fault> faults,
+            GatewayRecords records,
+            VenueEvents venueEvents,
+            BitSet selfTradeCancels,
+            Findings findings) {
         this.history = history;
         this.profile = history.getProfile();
-        this.options = options;
+        this.records = records;
+        this.venueEvents = venueEvents;
+        this.selfTradeCancels = selfTradeCancels;
         this.findings = findings;
         this.hasGatewayOutage = faults.stream().anyMatch(fault -> fault.gatewayOutageNs() > 0);
         Event event = new Event();
         int lastDisconnectIndex = 0;
+        long connectNs = Long.MIN_VALUE;
         for (int index = 0; index < history.getEventCount(); index++) {
             EventType type = history.getEvent(index, event).getType();
             if (type == EventType.MASS_CANCEL) {
                 sentMassCancels
                         .computeIfAbsent(event.getSymbol(), _ -> new TreeSet<>())
                         .add(index);
+            } else if (type == EventType.CONNECTED) {
+                connectNs = event.getTimeNs();
             } else if (type == EventType.LOGON) {
                 lastRecoveredDisconnectIndex = lastDisconnectIndex;
-            } else if (type == EventType.DISCONNECTED && event.getDisconnectReason() != DisconnectReason.LOGON_FAILED) {
-                firstDisconnectIndex = Math.min(firstDisconnectIndex, index);
+            } else if (type == EventType.DISCONNECTED
+                    && event.getDisconnectReason() != DisconnectReason.LOGON_FAILED
+                    && !records.getFaultsAt(index).mayDeferCancels(new Interval(connectNs, event.getTimeNs()))) {
+
                 lastDisconnectIndex = index;
             }
         }
@@ -74,14 +91,18 @@ final class CancelChecker {
 
     void checkUnsolicitedCancel(OrderState order, Event report) {
         findings.incrementCounter(Counter.UNSOLICITED_CANCELS);
-        boolean mayHaveDisconnected = report.getIndex() > firstDisconnectIndex || hasGatewayOutage;
-        boolean hasCause = report.getExecType() == Codes.EXPIRED
-                ? options.allowDayClose() && order.timeInForce == Codes.DAY
-                : options.allowOperatorCancels()
-                        || profile.selfTradePrevention()
+        Interval lifetime = records.getInterval(order.lastRequestIndex, report.getIndex());
+        boolean mayHaveDisconnected = !records.isOneConnection(order.lastRequestIndex, report.getIndex())
+                || (hasGatewayOutage && records.getFaultsAt(report.getIndex()).mayBeUnreachable(lifetime));
+        boolean isExpiry = report.getExecType() == Codes.EXPIRED;
+        boolean hasCause = isExpiry
+                ? venueEvents.mayCloseDay(lifetime) && order.timeInForce == Codes.DAY
+                : venueEvents.mayCancelOrders(profile.firm(), lifetime)
                         || hasMassCancelBetween(order, report)
                         || (isCancelledOnDisconnect(order) && mayHaveDisconnected);
-        if (!hasCause) {
+        if (!hasCause && !isExpiry && profile.selfTradePrevention()) {
+            selfTradeCancels.set(report.getIndex());
+        } else if (!hasCause) {
             findings.addViolation(ViolationKind.UNEXPECTED_CANCEL, report, "no request or disconnect explains it");
         }
     }

@@ -6,8 +6,6 @@ import java.time.Duration;
  * What the checker tolerates, because the brokers cannot observe its cause.
  *
  * @param responseTimeout the limit on the first response to a request while its connection lasts
- * @param allowOperatorCancels an operator may have cancelled orders
- * @param allowDayClose the day may have closed, which expires day orders and frees the ClOrdIDs of finished orders
  * @param closeEpochNs the scheduled close of the day, or {@link #NO_CLOSE}
  * @param maxClockError the limit on the difference between the venue's time and the brokers' clock
  * @param rules the venue's controls, which no recording holds
@@ -15,8 +13,8 @@ import java.time.Duration;
 public record CheckOptions(
         Duration responseTimeout,
         GatewayFaults.Lookup gateways,
-        boolean allowOperatorCancels,
-        boolean allowDayClose,
+        VenueEvents events,
+
         long closeEpochNs,
         Duration maxClockError,
         VenueRules rules) {
@@ -31,15 +29,13 @@ public record CheckOptions(
         this(
                 responseTimeout,
                 new GatewayFaults.Unknown(allowDiskLoss),
-                allowOperatorActions,
-                allowOperatorActions,
+                new VenueEvents.Unknown(allowOperatorActions, allowOperatorActions),
                 NO_CLOSE,
                 DEFAULT_MAX_CLOCK_ERROR,
                 VenueRules.UNKNOWN);
     }
 
     public CheckOptions withRules(VenueRules newRules) {
-        return new CheckOptions(
-                responseTimeout, gateways, allowOperatorCancels, allowDayClose, closeEpochNs, maxClockError, newRules);
+        return new CheckOptions(responseTimeout, gateways, events, closeEpochNs, maxClockError, newRules);
     }
 }

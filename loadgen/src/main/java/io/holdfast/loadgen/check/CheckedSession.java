@@ -7,6 +7,7 @@ import io.holdfast.loadgen.history.Recording;
 import io.holdfast.loadgen.history.SessionHistory;
 import io.holdfast.loadgen.history.SessionProfile;
 import io.holdfast.protocol.TradingCalendar;
+import java.util.BitSet;
 import java.util.Set;
 import java.util.function.Consumer;
 
@@ -19,6 +20,7 @@ final class CheckedSession {
     private final Findings findings;
     private final int[] messages;
     private final long epochOffsetNs;
+    private final BitSet selfTradeCancels = new BitSet();
 
     CheckedSession(SessionHistory history, Recording recording, CheckOptions options) {
         this.history = history;
@@ -43,6 +45,11 @@ final class CheckedSession {
 
     Findings getFindings() {
         return findings;
+    }
+
+    /** Returns the event indexes of the cancels that only self-trade prevention can explain. */
+    BitSet getSelfTradeCancels() {
+        return selfTradeCancels;
     }
 
     Event getEvent(int index, Event flyweight) {
@@ -76,14 +83,14 @@ final class CheckedSession {
 
     private void checkOrders(Recording recording, CheckOptions options) {
         GatewayRecords records = new GatewayRecords(history, options.gateways());
-        ClOrdIdChains chains = new ClOrdIdChains(history, records, options.allowDayClose());
+        ClOrdIdChains chains = new ClOrdIdChains(history, records, options.events());
         RequestChecker requestChecker = new RequestChecker(history, recording.faults(), records, options, findings);
         OrderChecker orderChecker = new OrderChecker(
                 history,
                 recording.formatVersion() == 1,
                 chains,
                 new PendingRequests(history, records, chains),
-                new CancelChecker(history, recording.faults(), options, findings),
+                new CancelChecker(history, recording.faults(), records, options.events(), selfTradeCancels, findings),
                 findings);
         TransactTimeChecker timeChecker = new TransactTimeChecker(history, recording, chains, options, findings);
         Event report = new Event();

@@ -1,5 +1,6 @@
 package io.holdfast.loadgen.check;
 
+import io.holdfast.loadgen.check.GatewayFaults.Interval;
 import io.holdfast.loadgen.history.Codes;
 import io.holdfast.loadgen.history.Event;
 import io.holdfast.loadgen.history.EventType;
@@ -17,7 +18,7 @@ final class ClOrdIdChains {
 
     private final SessionHistory history;
     private final GatewayRecords records;
-    private final boolean allowsDayClose;
+    private final VenueEvents venueEvents;
     private final Event event = new Event();
 
     /** By the index of each request that a matcher has accepted or refused for the order. */
@@ -31,14 +32,17 @@ final class ClOrdIdChains {
 
     private final Int2IntHashMap reuseAcceptanceIndexes = new Int2IntHashMap(0);
 
-    ClOrdIdChains(SessionHistory history, GatewayRecords records, boolean allowsDayClose) {
+    private long lastReportNs = Long.MIN_VALUE;
+
+    ClOrdIdChains(SessionHistory history, GatewayRecords records, VenueEvents venueEvents) {
         this.history = history;
         this.records = records;
-        this.allowsDayClose = allowsDayClose;
+        this.venueEvents = venueEvents;
         this.orders = new OrderState[history.getEventCount()];
     }
 
     void addResponse(Event response) {
+        lastReportNs = response.getTimeNs();
         hasResponse.set(response.getLink());
         if (response.getType() == EventType.CANCEL_REJECT) {
             hasCancelReject.set(response.getLink());
@@ -54,6 +58,7 @@ final class ClOrdIdChains {
 
     void addAcceptedRequest(Event request, Event report, OrderState order) {
         orders[request.getIndex()] = order;
+        order.lastRequestIndex = Math.max(order.lastRequestIndex, request.getIndex());
         if (request.reusesClOrdId()) {
             reuseAcceptanceIndexes.put(request.getIndex(), report.getIndex());
         }
@@ -77,9 +82,22 @@ final class ClOrdIdChains {
         }
     }
 
-    /** The close of the day forgets the finished orders, and frees their ClOrdIDs. */
+    /** A close of the day forgets the orders that have finished before it, and frees their ClOrdIDs. */
     boolean mayBeForgotten(@Nullable OrderState order) {
-        return order == null || (allowsDayClose && !order.isOpen());
+        return order == null || (!order.isOpen() && mayCloseDaySince(order.lastRequestIndex));
+    }
+
+    /** As a known issue, the venue dates the copy of a held request before any close that its gateway has missed. */
+    boolean mayBeReused(int clOrdId) {
+        OrderState order = orders[clOrdId];
+        boolean mayBeBackdated = lateOutcomeIndexes.containsKey(clOrdId)
+                && venueEvents.mayCloseDay(new Interval(Long.MIN_VALUE, lastReportNs));
+        return order == null || mayBeForgotten(order) || (mayBeBackdated && !order.isOpen());
+    }
+
+    private boolean mayCloseDaySince(int requestIndex) {
+        return venueEvents.mayCloseDay(
+                new Interval(history.getEvent(requestIndex, event).getTimeNs(), lastReportNs));
     }
 
     /**
@@ -93,8 +111,8 @@ final class ClOrdIdChains {
             return null;
         }
         OrderState first = findOrderOfRequest(clOrdId, report);
-        int reuseIndex = allowsDayClose ? findReuseIndex(clOrdId, requestIndex) : 0;
-        if (reuseIndex == 0 || (first != null && first.isOpen())) {
+        int reuseIndex = findReuseIndex(clOrdId, requestIndex);
+        if (reuseIndex == 0 || !mayCloseDaySince(clOrdId) || (first != null && first.isOpen())) {
             return first;
         }
         OrderState second = findOrderOfRequest(reuseIndex, report);

@@ -90,7 +90,7 @@ final class FirmChecker {
         });
     }
 
-    private static boolean isAcceptance(Event report) {
+    static boolean isAcceptance(Event report) {
         return report.getLink() != 0 && (report.getExecType() == Codes.NEW || report.getExecType() == Codes.REPLACED);
     }
 }

@@ -1,5 +1,7 @@
 package io.holdfast.loadgen.check;
 
+import io.holdfast.loadgen.history.Fault;
+
 /** What the injector of faults knows about one gateway, and brokers cannot observe. Times are on the brokers' clock. */
 public interface GatewayFaults {
     /** Maps the addresses of the sessions to their gateways. */
@@ -23,8 +25,18 @@ public interface GatewayFaults {
         }
 
         @Override
+        public boolean mayBeTargetOf(Fault fault) {
+            return true;
+        }
+
+        @Override
         public boolean mayLoseDisk(Interval interval) {
             return allowDiskLoss;
+        }
+
+        @Override
+        public boolean mayDeferCancels(Interval connection) {
+            return false;
         }
 
         @Override
@@ -38,7 +50,12 @@ public interface GatewayFaults {
         }
     }
 
+    boolean mayBeTargetOf(Fault fault);
+
     boolean mayLoseDisk(Interval interval);
+
+    /** Returns whether a drain or a move, which defers cancel-on-disconnect, may have ended {@code connection}. */
+    boolean mayDeferCancels(Interval connection);
 
     /** Returns whether the gateway may have been down or cut off from a matcher during {@code interval}. */
     boolean mayBeUnreachable(Interval interval);

@@ -103,7 +103,8 @@ final class GatewayRecords {
         return Objects.requireNonNull(addressesByConnectIndex.floorKey(index));
     }
 
-    private GatewayFaults getFaultsAt(int index) {
+    /** Returns the faults of the gateway of the last connection at or before {@code index}. */
+    GatewayFaults getFaultsAt(int index) {
         return getFaults(Objects.requireNonNull(addressesByConnectIndex.get(getConnectIndex(index))));
     }
 
@@ -111,7 +112,7 @@ final class GatewayRecords {
         return gateways.getFaults(history.getProfile().name(), addressIndex);
     }
 
-    private Interval getInterval(int firstIndex, int lastIndex) {
+    Interval getInterval(int firstIndex, int lastIndex) {
         return new Interval(
                 history.getEvent(firstIndex, event).getTimeNs(),
                 history.getEvent(lastIndex, event).getTimeNs());

@@ -8,6 +8,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Checks the recordings of one run against the venue's promises. The result does not depend on thread scheduling. */
@@ -72,6 +73,13 @@ public final class HistoryChecker {
         VenueRules rules = options.rules();
         if (allSessionsRecorded) {
             findings.addAll(PriceBandChecker.checkTrades(trading, rules.instruments(), getCutoffEpochNs()));
+        }
+        if (allSessionsRecorded && !options.events().mayHaveForeignOrders()) {
+            trading.stream()
+                    .collect(Collectors.groupingBy(
+                            session -> session.getProfile().firm()))
+                    .values()
+                    .forEach(sessions -> findings.addAll(SelfTradeChecker.checkFirm(sessions, getCutoffEpochNs())));
         }
         mapAll(
                         rules.controls().firms(),

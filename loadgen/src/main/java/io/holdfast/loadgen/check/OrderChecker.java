@@ -174,7 +174,7 @@ final class OrderChecker {
     }
 
     private boolean isClOrdIdInUse() {
-        return request.reusesClOrdId() && !chains.mayBeForgotten(chains.getOrder(request.getClOrdId()));
+        return request.reusesClOrdId() && !chains.mayBeReused(request.getClOrdId());
     }
 
     private void addToChain(Event report, OrderState order) {
@@ -229,7 +229,6 @@ final class OrderChecker {
             findings.addViolation(ViolationKind.STATUS_MISMATCH, report, order);
         } else if (isHeldCancel
                 && !isDuplicate
-                && !history.getProfile().hasCancelRateLimit()
                 && order.isOpen()
                 && order.hasSymbolAndSideOf(request)
                 && order.termsRequestIndex < request.getIndex()) {

@@ -18,6 +18,9 @@ final class OrderState {
     /** The new order or the last accepted replace. */
     int termsRequestIndex;
 
+    /** The last accepted request of any type. The order cannot have finished before that was sent. */
+    int lastRequestIndex;
+
     int currentClOrdId;
     int quantity;
     int priceTicks;

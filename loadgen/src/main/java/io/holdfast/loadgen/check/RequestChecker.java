@@ -1,5 +1,6 @@
 package io.holdfast.loadgen.check;
 
+import io.holdfast.loadgen.check.GatewayFaults.Interval;
 import io.holdfast.loadgen.history.Codes;
 import io.holdfast.loadgen.history.Event;
 import io.holdfast.loadgen.history.EventType;
@@ -19,6 +20,7 @@ final class RequestChecker {
     private final List<Fault> faults;
     private final long responseTimeoutNs;
     private final GatewayRecords records;
+    private final VenueEvents venueEvents;
     private final Findings findings;
     private final Event request = new Event();
 
@@ -41,6 +43,7 @@ final class RequestChecker {
         this.faults = faults;
         this.responseTimeoutNs = options.responseTimeout().toNanos();
         this.records = records;
+        this.venueEvents = options.events();
         this.findings = findings;
         this.outcomes = new Outcome[history.getEventCount()];
         this.firstResponseNs = new long[history.getEventCount()];
@@ -70,12 +73,14 @@ final class RequestChecker {
 
     /** Checks the requests that got no outcome or a late response, once all responses are in. */
     void checkCompleteness() {
-        // Both describe the rest of the connection of the event at index.
+        // These describe the rest of the connection of the event at index.
+        int connectionEndIndex = history.getEventCount();
         long lastReceivedNs = NO_MESSAGE;
         boolean hasResendRequest = false;
         for (int index = history.getEventCount() - 1; index > 0; index--) {
             EventType type = history.getEvent(index, request).getType();
             if (type == EventType.DISCONNECTED) {
+                connectionEndIndex = index;
                 lastReceivedNs = NO_MESSAGE;
                 hasResendRequest = false;
             } else if (type.isReceived()) {
@@ -84,7 +89,7 @@ final class RequestChecker {
             } else if (type.isRequest()) {
                 findings.incrementCounter(Counter.REQUESTS);
                 checkOutcomeExists();
-                checkResponseTime(lastReceivedNs, hasResendRequest);
+                checkResponseTime(connectionEndIndex, lastReceivedNs, hasResendRequest);
             }
         }
     }
@@ -180,29 +185,29 @@ final class RequestChecker {
      * Without a response on its connection, a request is timed until the last message on it, which proves that the gateway
      * still ran. The close proves nothing, because it may come long after a power loss.
      */
-    private void checkResponseTime(long lastReceivedNs, boolean hasResendRequest) {
+    private void checkResponseTime(int connectionEndIndex, long lastReceivedNs, boolean hasResendRequest) {
         long writtenNs = request.getWrittenNs();
         long responseNs = firstResponseNs[request.getIndex()];
         long waitEndNs = Math.min(responseNs, lastReceivedNs);
         boolean isUnanswered = responseNs > lastReceivedNs;
         boolean isWithdrawn = isUnanswered && hasResendRequest && request.hasFlag(Event.GAP_FILLED);
-        if (writtenNs == 0
-                || waitEndNs == NO_MESSAGE
-                || isWithdrawn
-                || history.getProfile().delaysItself()) {
+        if (writtenNs == 0 || waitEndNs == NO_MESSAGE || isWithdrawn) {
             return;
         }
         long waitNs = waitEndNs - writtenNs;
-        if (waitNs > responseTimeoutNs && !overlapsGatewayOutage(writtenNs, waitEndNs)) {
+        if (waitNs > responseTimeoutNs
+                && !venueEvents.mayDelayResponses(history.getProfile(), new Interval(writtenNs, waitEndNs))
+                && !overlapsGatewayOutage(records.getFaultsAt(connectionEndIndex), writtenNs, waitEndNs)) {
             String description = isUnanswered ? "no response on its connection in " : "first response after ";
             findings.addViolation(ViolationKind.RESPONSE_TIMEOUT, request, description + waitNs / 1_000_000 + " ms");
         }
     }
 
-    /** Returns true if a gateway outage delayed the response, and the response came in time after that outage. */
-    private boolean overlapsGatewayOutage(long writtenNs, long responseNs) {
+    /** Returns true if an outage of {@code gateway} delayed the response, and the response came in time after that outage. */
+    private boolean overlapsGatewayOutage(GatewayFaults gateway, long writtenNs, long responseNs) {
         return faults.stream()
                 .anyMatch(fault -> fault.gatewayOutageNs() > 0
+                        && gateway.mayBeTargetOf(fault)
                         && fault.timeNs() < responseNs
                         && responseNs - Math.max(writtenNs, fault.timeNs() + fault.gatewayOutageNs())
                                 <= responseTimeoutNs);

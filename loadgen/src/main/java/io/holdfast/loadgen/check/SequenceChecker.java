@@ -5,6 +5,8 @@ import io.holdfast.loadgen.history.Event;
 import io.holdfast.loadgen.history.EventType;
 import io.holdfast.loadgen.history.SessionHistory;
 import java.util.Arrays;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 import org.agrona.collections.IntArrayList;
 import org.agrona.collections.Long2LongHashMap;
 import org.agrona.collections.LongHashSet;
@@ -14,7 +16,6 @@ import org.agrona.collections.LongHashSet;
  * MsgSeqNum order, once each.
  */
 final class SequenceChecker {
-    private static final int NEVER = Integer.MAX_VALUE;
 
     /** In a sort key, orders a gap fill before the other messages with its number. */
     private static final long NOT_GAP_FILL = 1L << 31;
@@ -35,7 +36,13 @@ final class SequenceChecker {
     private int logonCount;
     private int address = -1;
     private boolean hasPossResend;
-    private int firstRepeatableIndex = NEVER;
+    private long connectNs = Long.MIN_VALUE;
+
+    /** When the last connection that got a Logon reply began. That Logon has made up for every earlier loss of a disk. */
+    private long loggedOnConnectNs = Long.MIN_VALUE;
+
+    /** The event indexes of the moves, the resets, and the connections after a lost disk. */
+    private final NavigableSet<Integer> takeoverIndexes = new TreeSet<>();
 
     SequenceChecker(SessionHistory history, CheckOptions options, Findings findings) {
         this.history = history;
@@ -60,9 +67,13 @@ final class SequenceChecker {
         return distinctMessages;
     }
 
-    /** Returns true if a move, a lost disk or a reset came before the event at {@code index}. */
-    private boolean isAfterTakeover(int index) {
-        return index > firstRepeatableIndex;
+    /** Returns true if a move, a lost disk or a reset came between the first transmission of {@code message} and {@code index}. */
+    private boolean hasTakeoverBetween(Event message, int index) {
+        Integer takeoverIndex = takeoverIndexes.lower(index);
+        // Distinct status messages can have equal bodies, so their original is unknown.
+        boolean isOriginalUnknown =
+                message.hasFlag(Event.POSS_DUP) || message.getType().isMarketStatus();
+        return takeoverIndex != null && (isOriginalUnknown || takeoverIndex > message.getIndex());
     }
 
     private void countSessionEvent() {
@@ -72,7 +83,9 @@ final class SequenceChecker {
                     allowRepeats();
                 }
                 address = event.getCode();
+                connectNs = event.getTimeNs();
             }
+            case LOGON -> loggedOnConnectNs = connectNs;
             case DISCONNECTED -> countDisconnect();
             case SENT_RESEND_REQUEST -> {
                 if (event.getCode() != 0) {
@@ -93,7 +106,7 @@ final class SequenceChecker {
     private boolean mayHaveLostDisk() {
         return options.gateways()
                 .getFaults(history.getProfile().name(), address)
-                .mayLoseDisk(new GatewayFaults.Interval(Long.MIN_VALUE, event.getTimeNs()));
+                .mayLoseDisk(new GatewayFaults.Interval(loggedOnConnectNs, event.getTimeNs()));
     }
 
     private String describeLastExchange() {
@@ -114,7 +127,7 @@ final class SequenceChecker {
     }
 
     private void allowRepeats() {
-        firstRepeatableIndex = Math.min(firstRepeatableIndex, event.getIndex());
+        takeoverIndexes.add(event.getIndex());
     }
 
     private void checkArrival() {
@@ -214,13 +227,22 @@ final class SequenceChecker {
             findings.incrementCounter(Counter.REPEATED_REPORTS);
             repeatedIdentities.add(getIdentity());
             history.getEvent(firstIndex, original);
-            if (!isAfterTakeover(event.getIndex())) {
-                findings.addViolation(ViolationKind.ILLEGAL_REPEAT, event, "no move, lost disk or reset came before");
+            if (!hasTakeoverBetween(original, event.getIndex())) {
+                findings.addViolation(
+                        ViolationKind.ILLEGAL_REPEAT, event, "no move, lost disk or reset followed " + original);
             } else if (!hasSameBody(/* ignoresPendingStatus= */ true)) {
                 findings.addViolation(ViolationKind.ILLEGAL_REPEAT, event, "the body differs from " + original);
             }
         }
         return distinctMessages.toIntArray();
+    }
+
+    /** Returns when the broker sent the request that {@link #event} refers to, or the start of the history. */
+    private long getEarliestCreationNs() {
+        int requestIndex = history.getProfile().dropCopy() ? 0 : Math.max(event.getLink(), event.getClOrdId());
+        return requestIndex == 0
+                ? Long.MIN_VALUE
+                : history.getEvent(requestIndex, original).getTimeNs();
     }
 
     private long getIdentity() {
@@ -236,7 +258,10 @@ final class SequenceChecker {
         for (int position = 0; position < gapFilledMessages.size(); position++) {
             history.getEvent(gapFilledMessages.getInt(position), event);
             boolean isLocal = event.isPendingNotice() || event.getType() == EventType.BUSINESS_REJECT;
-            if (isLocal ? firstRepeatableIndex == NEVER : !repeatedIdentities.contains(getIdentity())) {
+            boolean isTakenOver = isLocal
+                    ? hasTakeoverBetween(event, history.getEventCount())
+                    : repeatedIdentities.contains(getIdentity());
+            if (!isTakenOver && !options.events().mayReclaimReports(getEarliestCreationNs())) {
                 findings.addViolation(ViolationKind.REPORT_GAP_FILLED, event, "a gap fill covers its number");
             }
         }

@@ -27,7 +27,9 @@ class HeldRequestCheckTest {
     private static final int OTHER_REASON = 99;
 
     private final SessionHistory history = new SessionHistory(
-            new SessionProfile("S", "F", false, false, false, false, false, false), ChunkPool.createOnHeap(), 0);
+            new SessionProfile("S", "F", false, false, false, false, /* hasCancelRateLimit= */ true, false),
+            ChunkPool.createOnHeap(),
+            0);
     private int nextSeqNum = 1;
     private long closeEpochNs = CheckOptions.NO_CLOSE;
     private boolean allowsDayClose = true;
@@ -153,6 +155,21 @@ class HeldRequestCheckTest {
         assertThat(findViolations()).containsExactly(ViolationKind.TIME_IN_FORCE_IGNORED);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {PRIMARY, BACKUP})
+    void acceptsRepeatOnlyIfAMoveFollowedTheOriginal(int addressIndex) {
+        logOn(BACKUP);
+        Event cancel = sendRequest(EventType.CANCEL, order.getIndex());
+        receiveReport(cancel, Codes.CANCELED).setExecId(2);
+        logOn(addressIndex);
+        Event repeat = receiveReport(cancel, Codes.CANCELED);
+        repeat.setExecId(2);
+        repeat.addFlag(Event.POSS_RESEND);
+
+        assertThat(findViolations())
+                .isEqualTo(addressIndex == PRIMARY ? Set.of() : Set.of(ViolationKind.ILLEGAL_REPEAT));
+    }
+
     private void overtakeCancel(int addressIndex) {
         Event cancel = holdCancel();
         logOn(addressIndex);
@@ -223,8 +240,7 @@ class HeldRequestCheckTest {
         CheckOptions options = new CheckOptions(
                 defaults.responseTimeout(),
                 defaults.gateways(),
-                /* allowOperatorCancels= */ false,
-                allowsDayClose,
+                new VenueEvents.Unknown(/* allowOperatorCancels= */ false, allowsDayClose),
                 closeEpochNs,
                 defaults.maxClockError(),
                 VenueRules.UNKNOWN);

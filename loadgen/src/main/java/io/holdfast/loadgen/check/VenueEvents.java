@@ -1,0 +1,50 @@
+package io.holdfast.loadgen.check;
+
+import io.holdfast.loadgen.check.GatewayFaults.Interval;
+import io.holdfast.loadgen.history.SessionProfile;
+
+/** What the operator of a run knows about the venue, and brokers cannot observe. Times are on the brokers' clock. */
+public interface VenueEvents {
+    /** Each allowed event may have occurred at any time, and for any firm. */
+    record Unknown(boolean allowOperatorCancels, boolean allowDayClose) implements VenueEvents {
+        @Override
+        public boolean mayCancelOrders(String firm, Interval interval) {
+            return allowOperatorCancels;
+        }
+
+        @Override
+        public boolean mayCloseDay(Interval interval) {
+            return allowDayClose;
+        }
+
+        @Override
+        public boolean mayReclaimReports(long createdNs) {
+            return false;
+        }
+
+        @Override
+        public boolean mayHaveForeignOrders() {
+            return true;
+        }
+
+        @Override
+        public boolean mayDelayResponses(SessionProfile session, Interval interval) {
+            return session.delaysItself();
+        }
+    }
+
+    /** Returns whether an operator's command may have cancelled an order of {@code firm} with the lifetime {@code interval}. */
+    boolean mayCancelOrders(String firm, Interval interval);
+
+    /** A close expires day orders and frees the ClOrdIDs of finished orders. */
+    boolean mayCloseDay(Interval interval);
+
+    /** Returns whether a report that was created at or after {@code createdNs} may have outlived its retention. */
+    boolean mayReclaimReports(long createdNs);
+
+    /** Returns whether the books may hold orders that this run did not send. */
+    boolean mayHaveForeignOrders();
+
+    /** Returns whether the session's own backlog, or an exhausted lease, may have suspended the response timeout. */
+    boolean mayDelayResponses(SessionProfile session, Interval interval);
+}
