@@ -4,11 +4,10 @@
 
 **Symptom:** After 8 delivered copies and `drop_copy=false`, `audit` exited with 0 without a line.
 
-**Cause:** The retirement empties the session's stream, so that its reports are freed and no resend can reach them.
+**Cause:** The retirement emptied the session's stream, so that its reports are freed and no resend can reach them.
 
-**Fix:** Only in part: while the day of the retirement is retained, `audit` exits with 1 and points to `--date`, which
-has the messages. Keeping them for the trail but not for resends was not attempted.
+**Fix:** The stream stays until its days are reclaimed, and only resends skip the copies.
 
-**Test:** `RecordsTest.auditsRetiredDropCopyOnlyFromTheArchive`, whose check of the retained trail is expected to fail.
+**Test:** `RecordsTest.auditsRetiredDropCopy`.
 
 **Cost:** None.

@@ -73,16 +73,6 @@ public final class AuditCommand implements Runnable {
         }
         source.listFailoverDelays().forEach(failovers::addDelay);
         printMessages(source.openHistory(getSessionId())::readMessages);
-        long retirementTimeNs = sessions.findRetirementTimeNs(getSessionId());
-        if (retirementTimeNs > 0
-                && new ClusterArchive(client)
-                        .listDays().stream()
-                                .noneMatch(day -> day.reclaimedSet() != 0
-                                        && day.file().day().sealTimeNs() > retirementTimeNs)) {
-            throw new CommandException("the output may lack the messages from before "
-                    + Output.formatTime(retirementTimeNs) + ", when " + senderCompId
-                    + " ceased to be a drop copy; read them with --date once their day has closed");
-        }
     }
 
     private void printArchivedDate(Archive archive, LocalDate archivedDate) {

@@ -87,17 +87,6 @@ final class SessionIdentities {
         return getLastIdentity(sessionId, definition -> definition.timeNs <= timeNs);
     }
 
-    /** Returns when the session last ceased to be a drop copy under cluster version 4, or a negative value. */
-    long findRetirementTimeNs(int sessionId) {
-        long timeNs = UNKNOWN;
-        boolean wasDropCopy = false;
-        for (Definition definition : Objects.requireNonNull(definitionsById.get(sessionId))) {
-            timeNs = (wasDropCopy && !definition.identity.isDropCopy()) ? definition.timeNs : timeNs;
-            wasDropCopy = definition.identity.isDropCopy();
-        }
-        return timeNs;
-    }
-
     private SessionIdentity getLastIdentity(int sessionId, Predicate<Definition> isInForce) {
         SequencedSet<Definition> definitions = Objects.requireNonNull(definitionsById.get(sessionId));
         return definitions.reversed().stream().filter(isInForce).findFirst().orElse(definitions.getFirst()).identity;

@@ -19,7 +19,6 @@ import io.holdfast.systemtests.fixture.FixClient;
 import io.holdfast.systemtests.fixture.ReceivedMessage;
 import io.holdfast.systemtests.fixture.TestCluster;
 import io.holdfast.systemtests.fixture.TestSession;
-import io.holdfast.testsupport.KnownIssue;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -183,7 +182,7 @@ class RecordsTest {
     }
 
     @Test
-    void auditsRetiredDropCopyOnlyFromTheArchive() {
+    void auditsRetiredDropCopy() {
         ReceivedMessage copy;
         try (FixClient dropCopy = cluster.logOnNewSession(0, "sender_comp_id=COPY", "firm=OWNER", "drop_copy=true");
                 FixClient broker = cluster.logOnNewSession(0, "firm=OWNER")) {
@@ -194,10 +193,7 @@ class RecordsTest {
         }
         cluster.addSession("sender_comp_id=COPY", "firm=OWNER");
 
-        String output = runCommand(cluster, "audit", "COPY").assertExitCode(CommandException.FAILED);
-        KnownIssue.expectFailure(
-                "the retained trail",
-                () -> assertThat(output).as("the retained trail").contains("|11=A|"));
+        checkAudit(runCommand(cluster, "audit", "COPY"), List.of(copy));
         runCommand(cluster, "close-day").assertExitCode(0);
         checkAudit(
                 runCommand(
