@@ -667,6 +667,8 @@
     <field name="sessionId" id="1" type="int32"
            description="Dense, from 0"/>
     <field name="version" id="2" type="int64"/>
+    <field name="disabledVersion" id="4" type="int64" sinceVersion="4"
+           description="The last version in which the session was disabled, or 0. A gateway can miss that version"/>
     <data name="definition" id="3" type="Payload"
            description="A DefineSession"/>
   </sbe:message>

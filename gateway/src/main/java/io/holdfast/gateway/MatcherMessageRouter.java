@@ -132,6 +132,7 @@ final class MatcherMessageRouter {
         directory.defineSession(
                 definition.sessionId(),
                 definition.version(),
+                definition.disabledVersion(),
                 SessionDefinition.decodeMessage(buffer, definitionOffset));
     }
 }

@@ -33,6 +33,7 @@ public final class SessionDirectory {
     private static final int IS_ENABLED = 4;
     private static final int IS_DROP_COPY = 5;
     private static final int RESETS_AT_END_OF_DAY = 6;
+    private static final int DISABLED_VERSION = 7;
     private static final int COLUMN_COUNT = 8;
 
     private final LongTable rows;
@@ -172,6 +173,9 @@ public final class SessionDirectory {
             rows.setValue(sessionId, FINGERPRINT, decoder.fileFingerprint());
         }
         rows.setValue(sessionId, VERSION, version);
+        if (decoder.enabled() != Flag.TRUE && activeVersion.isAtLeast(ClusterVersion.V4)) {
+            rows.setValue(sessionId, DISABLED_VERSION, version);
+        }
         rows.setValue(sessionId, DEFINITION_LENGTH, length);
         rows.setValue(sessionId, FIRM_ID, firms.findOrAddId(firm));
         rows.setFlag(sessionId, IS_ENABLED, decoder.enabled() == Flag.TRUE);
@@ -191,6 +195,7 @@ public final class SessionDirectory {
         encoder.wrapAndApplyHeader(buffer, offset, headerEncoder)
                 .sessionId(sessionId)
                 .version(getVersion(sessionId))
+                .disabledVersion(rows.getValue(sessionId, DISABLED_VERSION))
                 .putDefinition(scratch, 0, length);
         return Messages.HEADER_LENGTH + encoder.encodedLength();
     }

@@ -65,6 +65,17 @@ class AttributesTest {
     }
 
     @Test
+    void reportOfCancelHasAllEntriesOfPartiesOrNone() {
+        String parties = formatEntry(453, "p".repeat(247)).repeat(4) + formatEntry(453, "last");
+        String cancelFields = formatEntry(50, "r".repeat(237)) + SEPARATOR + formatEntry(526, "s".repeat(100));
+        fixture.submitRequests(createBuy(0, "a", 5, 1).withAttributes(SEPARATOR + parties));
+
+        assertThat(fixture.submitRequests(createCancel(0, "b", "a").withAttributes(cancelFields)))
+                .map(TestReport::attributes)
+                .containsExactly(cancelFields + formatEntry(AttributeFormat.TRUNCATION_TAG, ""));
+    }
+
+    @Test
     void version3AcceptsRequestThatDisplacesRegulatoryFieldsAndMarksItAsTruncated() {
         MatchingFixture fixture = new MatchingFixture(WorkLimits.PRODUCTION, ClusterVersion.V3);
         String routing = formatEntry(50, "r".repeat(100));

@@ -40,6 +40,7 @@ public final class FixSession {
     private byte[] resetLogonBytes = {};
     private boolean isHandlingGapFilledMessage;
     private boolean acceptsRequestsAfterLogout;
+    private boolean isResetDue;
     private long lastResponseNs = NEVER;
     private long logoutSentNs;
 
@@ -133,7 +134,7 @@ public final class FixSession {
         lastInputNs = nowNs;
         timer.onReceived(nowNs);
         if (state == State.AWAITING_LOGOUT) {
-            onMessageAfterLogout(message, epochNs);
+            onMessageAfterLogout(message, offset, length, epochNs);
         } else if (checkHeader(message, epochNs)) {
             sequenceMessage(message, offset, length, epochNs);
             processQueuedMessages();
@@ -200,6 +201,12 @@ public final class FixSession {
         acceptsRequestsAfterLogout = true;
         logOut(text, DisconnectReason.LOGOUT_BY_VENUE);
         return true;
+    }
+
+    /** Like {@link #logOutForMove}. No later connection can fill a gap, so the requests behind one are handled at the end. */
+    public void logOutForReset(String text, long maxWaitNs) {
+        isResetDue = true;
+        logOutForMove(text, maxWaitNs);
     }
 
     /** Completes a logout or a reset that waited for answers. Returns true while it still waits. */
@@ -277,13 +284,15 @@ public final class FixSession {
         }
     }
 
-    private void onMessageAfterLogout(FixMessage message, long epochNs) {
+    private void onMessageAfterLogout(FixMessage message, int offset, int length, long epochNs) {
         int msgType = message.getMsgType();
         if (msgType == MsgTypes.LOGOUT) {
             consumeIfExpected(message);
             endSession();
-        } else if (acceptsRequestsAfterLogout && isValidNextMessage(message, epochNs)) {
-            if (MsgTypes.isSessionMessage(msgType)) {
+        } else if (acceptsRequestsAfterLogout && hasValidHeader(message, epochNs)) {
+            if (!isNextMessage(message) || (isResetDue && inbound.getFirstQueuedSeqNum() != 0)) {
+                queueRequestUntilReset(message, offset, length);
+            } else if (MsgTypes.isSessionMessage(msgType)) {
                 // The broker reads nothing after the Logout, and asks again for any gap at its next Logon.
                 consumeIfExpected(message);
             } else {
@@ -294,11 +303,25 @@ public final class FixSession {
     }
 
     /** Any other message, and so all that follow it, is left to the next connection's ResendRequest. */
-    private boolean isValidNextMessage(FixMessage message, long epochNs) {
+    private boolean isNextMessage(FixMessage message) {
         return message.getLong(Tags.MSG_SEQ_NUM) == inbound.getNextSeqNum()
                 && message.getMsgType() != MsgTypes.SEQUENCE_RESET
-                && !message.getFlag(Tags.POSS_DUP_FLAG)
-                && message.hasBeginString(identity.getVersion())
+                && !message.getFlag(Tags.POSS_DUP_FLAG);
+    }
+
+    private void queueRequestUntilReset(FixMessage message, int offset, int length) {
+        long seqNum = message.getLong(Tags.MSG_SEQ_NUM);
+        if (isResetDue
+                && seqNum >= inbound.getNextSeqNum()
+                && InboundSequence.isInRange(seqNum + 1)
+                && !MsgTypes.isSessionMessage(message.getMsgType())) {
+            logoutAnswerableNs = nowNs;
+            inbound.queueMessage(seqNum, message.getBuffer(), offset, length);
+        }
+    }
+
+    private boolean hasValidHeader(FixMessage message, long epochNs) {
+        return message.hasBeginString(identity.getVersion())
                 && identity.matchesCompIds(message)
                 && !rules.isInaccurate(message.getTimestampNs(Tags.SENDING_TIME), epochNs, host.getInputDelayNs());
     }
@@ -354,8 +377,7 @@ public final class FixSession {
             return;
         }
         if (hasCredentials) {
-            // No resend can fill a gap any more, so the requests behind it count as gap-filled.
-            skipTo(Math.max(inbound.getNextSeqNum(), inbound.getHighestEarlySeqNum() + 1));
+            skipGaps();
         }
         if (state == State.ACTIVE) {
             resetLogon = request;
@@ -471,9 +493,14 @@ public final class FixSession {
         }
     }
 
+    /** No resend can fill a gap any more, so the requests behind it count as gap-filled. */
+    private void skipGaps() {
+        skipTo(Math.max(inbound.getNextSeqNum(), inbound.getHighestEarlySeqNum() + 1));
+    }
+
     /** A request that has arrived gets an answer, even if the broker's engine gap-fills it with the lost ones. */
     private void skipTo(long newSeqNum) {
-        while (state == State.ACTIVE
+        while (canAcceptMessage()
                 && inbound.getFirstQueuedSeqNum() != 0
                 && inbound.getFirstQueuedSeqNum() < newSeqNum) {
             inbound.advanceTo(inbound.getFirstQueuedSeqNum());
@@ -517,6 +544,9 @@ public final class FixSession {
     }
 
     private void endSession() {
+        if (isResetDue && acceptsRequestsAfterLogout) {
+            skipGaps();
+        }
         state = State.ENDED;
         host.disconnect(endReason, true);
     }

@@ -60,6 +60,18 @@ class FixSessionMoveTest {
     }
 
     @Test
+    void handlesRequestsBehindAGapBeforeAScheduledReset() {
+        Transcript.startLoggedOn()
+                .receiveOrder(3, "")
+                .logOutForReset()
+                .expectOutput("35=2|34=2|7=2|16=0|", "35=5|34=3|58=Reset|")
+                .receiveMessage("35=4|34=2|43=Y|123=Y|36=3|")
+                .receiveOrder(5, "")
+                .receiveMessage("35=5|34=6|")
+                .expectOutput("stale request 3", "stale request 5", "disconnect LOGOUT_BY_VENUE");
+    }
+
+    @Test
     void disconnectsAtTheLowestBound() {
         transcript
                 .setInputSuspended(true)

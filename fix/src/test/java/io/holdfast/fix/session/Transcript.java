@@ -123,6 +123,11 @@ final class Transcript implements SessionHost {
         return this;
     }
 
+    Transcript logOutForReset() {
+        session.logOutForReset("Reset", Duration.ofSeconds(10).toNanos());
+        return logOutForMove(10_000);
+    }
+
     Transcript logOutForMove(long maxWaitMs) {
         session.logOutForMove("Moving", Duration.ofMillis(maxWaitMs).toNanos());
         session.continueEnding(nowNs);

@@ -266,7 +266,7 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
             return continueSettling();
         }
         if (requiredLogout.isDue(outbound.getReportIndex())) {
-            protocol.logOutForMove("The venue requires a new Logon", MAX_RESET_LOGOUT_WAIT_NS);
+            protocol.logOutForReset("The venue requires a new Logon", MAX_RESET_LOGOUT_WAIT_NS);
         }
         if (protocol.canSendMessage()) {
             logonGate.openIfDue(orders, outbound.getReportIndex(), output.isBacklogged());

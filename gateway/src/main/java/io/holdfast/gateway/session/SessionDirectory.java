@@ -56,8 +56,9 @@ public final class SessionDirectory {
         return entry == null ? 0 : entry.getFirm().countOpenOrders();
     }
 
-    /** Stores {@code definition}, unless a later version is already held, and logs out a session that it disables. */
-    public void defineSession(int sessionId, long definitionVersion, SessionDefinition definition) {
+    /** Stores {@code definition}, unless a later version is already held, and logs out a session that was disabled meanwhile. */
+    public void defineSession(
+            int sessionId, long definitionVersion, long disabledVersion, SessionDefinition definition) {
         if (definitionVersion <= version) {
             return;
         }
@@ -69,7 +70,8 @@ public final class SessionDirectory {
         entry.setDefinition(definition, firm);
         entriesByCompId.put(definition.senderCompId(), entry);
         ActiveSession active = entry.getActive();
-        if (active != null && !definition.enabled()) {
+        boolean wasDisabled = entry.raiseDisabledVersion(disabledVersion);
+        if (active != null && (wasDisabled || !definition.enabled())) {
             active.logOut("The session has been disabled");
         }
     }

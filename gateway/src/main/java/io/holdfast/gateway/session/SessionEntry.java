@@ -17,6 +17,7 @@ public final class SessionEntry {
     private FirmEntry firm;
     private @Nullable ActiveSession active;
     private int lastOwnedEpoch;
+    private long disabledVersion;
 
     SessionEntry(int sessionId, SessionDefinition definition, FirmEntry firm, VenueLimits limits) {
         this.sessionId = sessionId;
@@ -77,6 +78,13 @@ public final class SessionEntry {
         firm.sessions().add(this);
         firm.account().addDropCopies(definition.dropCopy() ? 1 : 0);
         admission.setFirm(firm.account());
+    }
+
+    /** Returns whether the session was disabled since its previous definition at this gateway. */
+    boolean raiseDisabledVersion(long version) {
+        boolean isNew = version > disabledVersion;
+        disabledVersion = Math.max(disabledVersion, version);
+        return isNew;
     }
 
     void setActive(@Nullable ActiveSession active) {

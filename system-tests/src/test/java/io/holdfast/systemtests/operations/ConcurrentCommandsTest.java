@@ -20,6 +20,7 @@ import io.holdfast.platform.NodeId;
 import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.sbe.MessageHeaderEncoder;
 import io.holdfast.systemtests.fixture.CommandRun;
+import io.holdfast.systemtests.fixture.FixClient;
 import io.holdfast.systemtests.fixture.TestCluster;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
@@ -170,6 +171,23 @@ class ConcurrentCommandsTest {
                     .isTrue();
         } finally {
             dryRun.destroyForcibly();
+        }
+    }
+
+    @Test
+    void gatewayThatMissesDisableBeforeEnableStillLogsTheSessionOut() {
+        try (FixClient broker = cluster.logOnNewSession(0, "sender_comp_id=LEAKED")) {
+            cluster.getNodes().pauseNode(GATEWAY);
+            // After the matcher's restart, the gateway has no link on which the two definitions could wait.
+            cluster.getNodes().killNode(MATCHER);
+            cluster.getNodes().startNode(MATCHER);
+            TestCluster.waitUntil(
+                    "a leader", () -> operator.queryMatchers().findLeader().isPresent());
+            runCommand(master, "sessions disable LEAKED").assertExitCode(0);
+            runCommand(master, "sessions enable LEAKED").assertExitCode(0);
+            cluster.getNodes().resumeNode(GATEWAY);
+
+            broker.expectMessage("35=5|58=The session has been disabled");
         }
     }
 

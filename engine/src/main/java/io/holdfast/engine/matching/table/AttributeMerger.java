@@ -4,6 +4,7 @@ import static io.holdfast.protocol.AttributeFormat.ENTRY_HEADER_LENGTH;
 
 import io.holdfast.engine.version.ActiveVersion;
 import io.holdfast.protocol.AttributeFormat;
+import io.holdfast.protocol.ClusterVersion;
 
 /**
  * Combines a request's attributes with its order's. The request's routing fields replace all of the order's, and each of
@@ -15,6 +16,7 @@ public final class AttributeMerger {
     private final Attributes merged = new Attributes();
     private final ActiveVersion version;
     private boolean isComplete;
+    private int omittedTag;
 
     public AttributeMerger(ActiveVersion version) {
         this.version = version;
@@ -67,9 +69,14 @@ public final class AttributeMerger {
 
     private void appendRegulatoryEntry(Attributes source, int start) {
         int end = findEntryEnd(source, start);
-        if (getTag(source, start) == AttributeFormat.TRUNCATION_TAG
-                || merged.length + end - start > getRegulatoryEnd()) {
+        int tag = getTag(source, start);
+        boolean isWholeFieldRequired = version.isAtLeast(ClusterVersion.V4);
+        if (tag == AttributeFormat.TRUNCATION_TAG
+                || (isWholeFieldRequired && !isComplete && tag == omittedTag)
+                || merged.length + (isWholeFieldRequired ? findFieldEnd(source, start) : end) - start
+                        > getRegulatoryEnd()) {
             isComplete = false;
+            omittedTag = tag;
         } else {
             appendBytes(source, start, end);
         }
@@ -88,6 +95,15 @@ public final class AttributeMerger {
             position = findEntryEnd(attributes, position);
         }
         return position;
+    }
+
+    /** Parties take consecutive entries with one tag, which can end inside a party. */
+    private static int findFieldEnd(Attributes attributes, int start) {
+        int end = start;
+        while (end < attributes.length && getTag(attributes, end) == getTag(attributes, start)) {
+            end = findEntryEnd(attributes, end);
+        }
+        return end;
     }
 
     private static int getTag(Attributes attributes, int position) {
