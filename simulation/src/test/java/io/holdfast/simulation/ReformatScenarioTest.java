@@ -46,7 +46,7 @@ class ReformatScenarioTest {
             members.forEach(this::writeFirstVersionIdentity);
         }
         runCluster(restartCount);
-        startAndWait(formatAllExcept(oldMatcher));
+        startWithConfirmedDisks(formatAllExcept(oldMatcher));
         matchers.get(0).node.kill();
         simulator.runFor(SECOND_NS);
         MatcherMember remaining = matchers.get(1);
@@ -69,7 +69,7 @@ class ReformatScenarioTest {
         gateways.forEach(ClusterMember::startIfStopped);
         startOldMatcher();
 
-        startAndWait(formatted);
+        startWithConfirmedDisks(formatted);
 
         assertThat(matchers.get(0).getLog().getTerm())
                 .isLessThan(oldMatcher.getLog().getTerm());
@@ -80,7 +80,7 @@ class ReformatScenarioTest {
     void bindsNoReplacementToMatcherWithOldData() {
         runCluster(3);
         List<ClusterMember> formatted = formatAllExcept(oldMatcher);
-        startAndWait(formatted);
+        startWithConfirmedDisks(formatted);
         matchers.forEach(matcher -> matcher.node.kill());
         matchers.get(0).node.getDisk().wipe();
         matchers.get(0).startIfStopped();
@@ -250,6 +250,15 @@ class ReformatScenarioTest {
         try (DiskFile file = member.node.getDisk().openFile(DataDirectory.IDENTITY_FILE)) {
             file.write(ByteBuffer.wrap(text.getBytes(StandardCharsets.UTF_8)), 0);
         }
+    }
+
+    /** The first start of a new cluster with a bare majority needs {@code confirm-disks}. */
+    private void startWithConfirmedDisks(List<ClusterMember> formatted) {
+        formatted.forEach(ClusterMember::startIfStopped);
+        matchers.stream()
+                .filter(formatted::contains)
+                .forEach(matcher -> matcher.getLog().confirmDisk());
+        startAndWait(formatted);
     }
 
     private void startAndWait(List<ClusterMember> started) {

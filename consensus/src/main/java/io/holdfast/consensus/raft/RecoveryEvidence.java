@@ -138,9 +138,8 @@ final class RecoveryEvidence {
         if (!hasTimedOut(quorumSinceNs, nowNs)) {
             return restartedCount;
         }
-        boolean isNewCluster =
-                longestLog.getIndex() == 0 && witnesses.getPosition().getIndex() == 0;
-        return isNewCluster ? 0 : Math.min(unconfirmedCount, membership.getToleratedOldDiskCount());
+        // Empty logs are no exception: a disk that is restored to its just-formatted state looks new.
+        return Math.min(unconfirmedCount, membership.getToleratedOldDiskCount());
     }
 
     private boolean hasTimedOut(long sinceNs, long nowNs) {

@@ -8,7 +8,6 @@ import io.holdfast.platform.simulation.DiskOperation;
 import io.holdfast.platform.simulation.SimulatedDisk;
 import io.holdfast.platform.simulation.SimulatedNetwork;
 import io.holdfast.platform.simulation.SimulatedNode;
-import io.holdfast.testsupport.KnownIssue;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -21,12 +20,16 @@ class RecoveryGateTest {
     private static final long MS = SimulatedCluster.MS;
 
     @Test
-    void startsNewClusterWithMajorityOnly() {
+    void startsNewClusterWithMajorityOnlyAfterConfirmation() {
         SimulatedCluster cluster = new SimulatedCluster(1, 5);
         startMembers(cluster, 0, 3);
         assertNoLeader(cluster);
 
         startMembers(cluster, 4);
+        assertNoLeader(cluster);
+        assertThat(cluster.getLog(0).findWaitReason()).contains("matcher-1, matcher-2", "confirm-disks");
+
+        IntStream.of(0, 3, 4).forEach(member -> cluster.getLog(member).confirmDisk());
         cluster.waitForConvergence();
 
         startMembers(cluster, 1, 2);
@@ -530,20 +533,16 @@ class RecoveryGateTest {
         SimulatedCluster cluster = new SimulatedCluster(1, 3);
         SimulatedDisk.Image formatted = cluster.getNode(1).getDisk().captureImage();
         startMembers(cluster, 0, 1);
+        IntStream.of(0, 1).forEach(member -> cluster.getLog(member).confirmDisk());
         cluster.waitForCommits();
         cluster.getNode(0).powerOff();
         restartOnImage(cluster.getNode(1), formatted);
         startMembers(cluster, 2);
-        IntStream.of(1, 2).forEach(member -> cluster.getStateMachine(member).isStuck = true);
 
-        cluster.runFor(2000 * MS);
+        assertNoLeader(cluster);
 
-        String description = "entries that were committed without the only current disk";
-        KnownIssue.expectFailure(
-                description,
-                () -> assertThat(cluster.getLog(1).getCommitIndex())
-                        .as(description)
-                        .isZero());
+        startMembers(cluster, 0);
+        cluster.waitForConvergence();
     }
 
     /** Returns a recovering cluster of three in which only member 0 has a disk, with a snapshot. */
