@@ -8,12 +8,13 @@ closed 6.6 s early.
 **Cause.** A silent member counted with the latest of all agreed times and the log's last timestamp. Both followed the fast
 clock, which so voted twice.
 
-**Fix.** It counts with the earliest agreed time of the members whose clocks still match theirs. A clock that was already
+**Fix.** It counts with the lower median agreed time of the members whose clocks still match theirs. A clock that was already
 wrong is thereby ignored in either direction. If a drift begins only after the third matcher has gone, a slow clock and a
 fast one look the same to both members; the slower is taken, so no order expires early.
+The first version took the minimum, and a model that checked its record of requests found that one slow clock then outvoted two right ones.
 
-**Test.** `LogTimeTest.ignoresClockThatBecomesFastInBareMajority`. `ignoresDriftingClockInBareMajority` guards the slow
-direction.
+**Test.** `LogTimeTest.ignoresClockThatBecomesFastInBareMajority`. `ignoresDriftingClockInBareMajority` and
+`ignoresOneClockThatBecomesSlowBesideSeveralRightOnes` guard the slow direction.
 
-**Cost.** In a bare majority, a clock that begins to run slow now delays the time, and so does a lasting message delay above
+**Cost.** With two of three matchers, a clock that begins to run slow now delays the time, and so does a lasting message delay above
 100 ms.

@@ -2,6 +2,7 @@ package io.holdfast.consensus.raft;
 
 import io.holdfast.consensus.ReplicatedLog;
 import io.holdfast.platform.Clock;
+import java.util.Arrays;
 
 /**
  * Computes the agreed time: the latest time that the wall clocks of a majority have reached. Every time is kept as an
@@ -20,6 +21,7 @@ final class LogClock {
     private final Replica replica;
     private final Clock clock;
     private final long[] memberOffsetsNs;
+    private final long[] synchronizedOffsetsNs;
     private long agreedOffsetNs = Long.MIN_VALUE;
     private boolean hasAgreement;
     private boolean isUpdateDue = true;
@@ -30,6 +32,7 @@ final class LogClock {
         this.replica = replica;
         this.clock = clock;
         memberOffsetsNs = new long[replica.membership.memberCount()];
+        synchronizedOffsetsNs = new long[memberOffsetsNs.length];
         updatedNs = clock.getNanoTime();
     }
 
@@ -98,25 +101,30 @@ final class LogClock {
 
     /**
      * Each member carries the agreement forward at the rate of its own clock. So those whose clocks still match it count
-     * first, and of several the slowest, because a late close does less harm than an early one.
+     * first, with their lower median, because a late close does less harm than an early one.
      */
     private long findPreviousOffsetNs(long nowNs) {
         long ownOffsetNs = getOwnOffsetNs();
         long continuedNs = hasAgreement ? agreedOffsetNs : Long.MAX_VALUE;
-        long synchronizedNs =
-                hasAgreement && isSynchronized(ownOffsetNs, agreedOffsetNs) ? ownOffsetNs : Long.MAX_VALUE;
+        int synchronizedCount = 0;
+        if (hasAgreement && isSynchronized(ownOffsetNs, agreedOffsetNs)) {
+            synchronizedOffsetsNs[synchronizedCount++] = ownOffsetNs;
+        }
         for (Peer peer : replica.peers) {
             if (!peer.isHeard(nowNs) || peer.agreedOffsetNs == Long.MIN_VALUE) {
                 continue;
             }
             if (isSynchronized(peer.clockOffsetNs, peer.agreedOffsetNs)) {
-                synchronizedNs = Math.min(synchronizedNs, peer.agreedOffsetNs);
+                synchronizedOffsetsNs[synchronizedCount++] = peer.agreedOffsetNs;
             } else if (!hasAgreement) {
                 continuedNs = Math.min(continuedNs, peer.agreedOffsetNs);
             }
         }
-        long offsetNs = synchronizedNs == Long.MAX_VALUE ? continuedNs : synchronizedNs;
-        return offsetNs == Long.MAX_VALUE ? replica.log.getLastTimestampNs() - nowNs : offsetNs;
+        if (synchronizedCount > 0) {
+            Arrays.sort(synchronizedOffsetsNs, 0, synchronizedCount);
+            return synchronizedOffsetsNs[(synchronizedCount - 1) / 2];
+        }
+        return continuedNs == Long.MAX_VALUE ? replica.log.getLastTimestampNs() - nowNs : continuedNs;
     }
 
     private static boolean isSynchronized(long clockNs, long agreedNs) {

@@ -128,6 +128,19 @@ class LogTimeTest {
         assertLogTimeIsTrue(cluster);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {5, 7})
+    void ignoresOneClockThatBecomesSlowBesideSeveralRightOnes(int memberCount) {
+        SimulatedCluster cluster = SimulatedCluster.startLoaded(1, memberCount);
+        IntStream.rangeClosed(1, memberCount / 2)
+                .forEach(distance ->
+                        cluster.getNode(cluster.findFollower(distance)).kill());
+
+        runWithDrift(cluster, cluster.getNode(cluster.findFollower(memberCount - 1)), -8);
+
+        assertLogTimeIsTrue(cluster);
+    }
+
     private static void runWithDrift(SimulatedCluster cluster, SimulatedNode node, int driftPercent) {
         for (int step = 0; step < 30; step++) {
             node.shiftWallClock(driftPercent * MS);
