@@ -11,6 +11,9 @@ could do the same, up to its lease.
 **Fix.** A restriction lasts while there is no leader. The leader also tells each gateway how many bytes of uncommitted
 records fit below 85% of the budgets. Beyond that, the gateway restricts all firms by itself.
 
+A model that tested outages found that seven firms' reserves still took 200 MiB from 56% to 97%. The reserves now end once the
+backlog is a quarter above its limit.
+
 **Test.** `StorageLimitScenarioTest.storesNoMoreOfAnOutageThanFits` and
 `SessionAdmissionTest.keepsARestrictionUntilALeaderHasBeenSilentAboutIt`.
 

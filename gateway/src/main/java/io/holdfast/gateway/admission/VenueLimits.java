@@ -19,6 +19,7 @@ public final class VenueLimits {
     private boolean isCritical;
     private long maxBacklogBytes = Long.MAX_VALUE;
     private boolean isBacklogExceeded;
+    private boolean hasBacklogRoomForReserve = true;
     private int reserveUseCount;
     private BitSet restrictedSessions = new BitSet();
     private long expiryNs = Long.MIN_VALUE;
@@ -31,6 +32,8 @@ public final class VenueLimits {
     /** Only a leader ends a restriction. {@code backlogBytes} of uncommitted records will take storage once they commit. */
     public void updateRestrictions(long backlogBytes, long leaderlessNs, long nowNs) {
         isBacklogExceeded = backlogBytes > maxBacklogBytes;
+        // The reserves are fixed counts, which a small budget cannot hold on top of the backlog.
+        hasBacklogRoomForReserve = backlogBytes - maxBacklogBytes <= maxBacklogBytes / 4;
         if (leaderlessNs > 0 && nowNs - leaderlessNs < expiryNs) {
             expiryNs = nowNs + VALIDITY_NS;
         }
@@ -48,12 +51,12 @@ public final class VenueLimits {
     }
 
     boolean hasReserve() {
-        return reserveUseCount < RESERVED_ANSWER_COUNT;
+        return hasBacklogRoomForReserve && reserveUseCount < RESERVED_ANSWER_COUNT;
     }
 
     boolean tryReserveAnswer() {
         reserveUseCount = Math.min(reserveUseCount + 1, RESERVED_ANSWER_COUNT + 1);
-        return reserveUseCount <= RESERVED_ANSWER_COUNT;
+        return hasBacklogRoomForReserve && reserveUseCount <= RESERVED_ANSWER_COUNT;
     }
 
     public boolean isRestricted(int sessionId, long nowNs) {

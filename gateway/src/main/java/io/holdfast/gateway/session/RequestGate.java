@@ -49,7 +49,11 @@ record RequestGate(
         Reason refusal =
                 admission.admitRequest(type, isStale, entry.getDefinition().limits(), clock.getNowNs());
         if (refusal != Reason.NONE) {
-            return refuseRequest(message, type, refusal);
+            Reason decision = refuseRequest(message, type, refusal);
+            // The matchers waive both limits for a replace that ends its order, so neither may hide a fault.
+            boolean isWaivable =
+                    type == RequestType.REPLACE && (decision == Reason.THROTTLED || decision == Reason.STORAGE_BUDGET);
+            return (isWaivable && !flow.isValidRequest(message)) ? Reason.NONE : decision;
         }
         if (type == RequestType.NEW_ORDER
                 && !admission.admitOrder(entry.getFirm().hasOrderCapacity(orderTable), orders.isComplete())) {

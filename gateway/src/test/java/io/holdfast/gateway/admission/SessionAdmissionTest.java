@@ -16,6 +16,7 @@ import io.holdfast.protocol.sbe.RequestType;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 
 class SessionAdmissionTest {
@@ -204,6 +205,18 @@ class SessionAdmissionTest {
         }
         venue.updateRestrictions(0, 0, nowNs + SECOND_NS);
         assertThat(admission.isRestricted(nowNs + SECOND_NS)).isFalse();
+    }
+
+    @Test
+    void endsTheReservesOnceTheBacklogIsAQuarterAboveItsLimit() {
+        UnsafeBuffer state =
+                SbeMessages.encodeMessage(new BudgetStateEncoder(), fields -> fields.maxBacklogBytes(1000));
+        venue.onBudgetState(new BudgetStateDecoder().wrapAndApplyHeader(state, 0, new MessageHeaderDecoder()), nowNs);
+
+        venue.updateRestrictions(1250, SECOND_NS, nowNs);
+        assertThat(admission.tryReserveAnswer(nowNs)).isTrue();
+        venue.updateRestrictions(1251, SECOND_NS, nowNs);
+        assertThat(admission.tryReserveAnswer(nowNs)).isFalse();
     }
 
     private int countUntilFlooding(boolean isGarbled) {

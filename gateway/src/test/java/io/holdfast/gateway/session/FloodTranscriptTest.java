@@ -47,6 +47,16 @@ class FloodTranscriptTest {
     }
 
     @Test
+    void hidesNoFaultOfAReplaceBehindTheStorageLimit() {
+        BrokerConnection broker = logOnWithOrder(fixture);
+        restrictSession(broker, 9999);
+
+        broker.sendMessage("G", "11=Y|41=LIVE|55=SYM0|65=WI|54=1|38=90|40=2|44=10");
+
+        assertThat(fixture.waitForOrder(1).refusal()).isEqualTo(Reason.UNSUPPORTED_INSTRUCTION);
+    }
+
+    @Test
     void throttlesNoCancelByOrderIdWhileTheSessionHasOpenOrders() {
         SessionDefinition session = GatewayFixture.createSession(0);
         GatewayFixture limited = new GatewayFixture(List.of(new SessionDefinition(
