@@ -11,6 +11,9 @@ it.
 **Fix.** Before it responds to late requests, the gateway reads the socket as far as its read-ahead of 256 KiB allows. The
 requests of a closed connection end with its epoch.
 
+A model that tested this fix hid the close behind 2,500 orders. After a pause of 2 s or more, a gateway now reads for 1 s
+before it responds to late requests.
+
 **Tests.** `LateRequestScenarioTest.holdsNoCancelThatIsReadAfterItsBrokerHasLeft`.
 
 **Cost.** One more read for each batch of late responses.

@@ -11,6 +11,10 @@ observations cannot replace that.
 it has had such reports for 0.5 s without hearing that gateway itself. That time lets a running gateway dial again after an
 outage of the whole network.
 
+A model that tested this fix found two faults. With the link between two gateways down, a stall of both started a new series of
+reports and fired after 1.4 s; a matcher now ignores a link that closed before it last refuted a report. And a restarted gateway
+reported nothing; it now counts each peer's silence from its own start.
+
 **Still open.** A leader that has only just started or resumed can trade those orders for up to 0.5 s. It cannot tell that
 case from a network outage, and holding every other broker's requests meanwhile would prolong the outage. The link of a host
 that vanishes closes only after 2 s, which adds to the timeout.

@@ -1,14 +1,15 @@
-# Open: a held cancel's ClOrdID executes again on the same day
+# The ClOrdID of a held cancel executed again on the same day
 
-Found by a model that [made the checks strict](strict-checks.md).
+**Found by** a model that tightened the checkers, in simulation.
 
-**How it showed.** In the simulation only, first in seed 1000000143. A gateway is cut off, the day closes, and then the broker
-sends a cancel and moves. The copy cancels the order. A new order with the cancel's ClOrdID is accepted.
+**Symptom.** A cut-off gateway missed a close and then held a cancel. After a move, a new order with that ClOrdID was
+accepted.
 
-**Cause.** The matchers date the copy before the close that its gateway has missed, so `RequestHandler.storeClOrdId` leaves
-its ClOrdID reusable.
+**Cause.** An overtaken request counted for the earlier day whenever the day had closed after its connection's last committed
+message.
 
-**Fix.** None was tried. The next step is to count the ClOrdID as today's if `Request.isReceivedToday` and no later request has it.
+**Fix.** Its ClOrdID is today's if the gateway received it after the close.
 
-**Test.** `MissedCloseScenarioTest.refusesClOrdIdOfHeldCancelAfterCloseThatItsGatewayHasMissed`, expected to fail.
-`ClOrdIdChains.mayBeReused` keeps the checker's earlier exception for such ClOrdIDs, and must lose it with the fix.
+**Tests.** `LateRequestScenarioTest.usesUpTheClOrdIdOfACancelThatIsHeldAfterAMissedClose`.
+
+**Cost.** From cluster version 4.

@@ -175,6 +175,9 @@ public final class GatewayNode implements Agent {
                         peerLinks,
                         new OperatorGuard(nodeId, environment.getClock(), history, credentials.keyring(), operators)));
         config.getGatewaySet().streamMembers().mapToObj(NodeId::ofGateway).forEach(peer -> {
+            if (peer.index() != index) {
+                peerLinks.expectPeer(peer);
+            }
             if (peer.index() < index) {
                 transport.dial(peer, config.getOperatorAddress(peer), peerLinks);
             } else if (peer.index() > index) {

@@ -33,6 +33,11 @@ final class PeerLossReporter implements LinkHandler {
         reportNs = clock.getNanoTime();
     }
 
+    /** Counts the silence of {@code peer} from now until its first link. */
+    void expectPeer(NodeId peer) {
+        closeTimesNs.put(peer, clock.getNanoTime());
+    }
+
     void onMatcherLinkOpened(Link link) {
         if (link.getPeerMaxVersion() >= ClusterVersion.V4) {
             matcherLinks.put(link.getPeer(), link);

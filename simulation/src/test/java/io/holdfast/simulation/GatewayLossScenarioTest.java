@@ -81,6 +81,34 @@ class GatewayLossScenarioTest {
     }
 
     @Test
+    void doesNotFireForAStallOfBothGatewaysWhileTheyHaveNoLink() {
+        venue.simulator.getNetwork().partition(venue.primary, venue.backup);
+        venue.runForMs(10_000);
+        venue.primary.pause();
+        venue.backup.pause();
+        venue.runForMs(450);
+        venue.backup.resume();
+        venue.runForMs(900);
+
+        venue.endFaults();
+
+        assertThat(venue.requestOrdStatus()).isEqualTo("0");
+    }
+
+    @Test
+    void firesSoonAfterAnOutageInWhichTheOtherGatewayHasRestarted() {
+        cluster.members.forEach(member -> member.node.kill());
+        gateway.isInService = false;
+        venue.backup.start();
+        venue.runForMs(10_000);
+        venue.endFaults();
+
+        venue.runForMs(700);
+
+        assertThat(countRestingOrders()).isZero();
+    }
+
+    @Test
     void firesForAGatewayThatOnlyTheConfigurationRetires() {
         List<GatewayConfig> gateways = gateway.getConfig().gateways();
         venue.primary.kill();

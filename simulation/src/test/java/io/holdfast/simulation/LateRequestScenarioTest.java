@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.holdfast.protocol.ClusterVersion;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A request that reaches the matchers late must not contradict what its broker was told meanwhile. */
 class LateRequestScenarioTest extends RestingOrderScenario {
@@ -14,11 +16,15 @@ class LateRequestScenarioTest extends RestingOrderScenario {
         startVenue(ClusterVersion.LATEST);
     }
 
-    @Test
-    void holdsNoCancelThatIsReadAfterItsBrokerHasLeft() {
+    @ParameterizedTest
+    @ValueSource(ints = {0, 2500})
+    void holdsNoCancelThatIsReadAfterItsBrokerHasLeft(int laterOrderCount) {
         cutOffPrimary();
         primary.pause();
         broker.sendMessage("F", "11=C|41=X" + BUY);
+        for (int index = 0; index < laterOrderCount; index++) {
+            broker.sendMessage("D", "11=O" + index + TERMS);
+        }
         broker.closeConnection();
         simulator.runFor(12 * SECOND_NS);
         logOn(true, true);
@@ -46,6 +52,19 @@ class LateRequestScenarioTest extends RestingOrderScenario {
 
         assertResponse("H", "11=Y" + BUY, "150=I|" + OPEN_STATE);
         assertThat(broker.listMessages("150=4")).hasSize(600).allMatch(report -> report.matches(".*\\|11=O\\d+\\|.*"));
+    }
+
+    @Test
+    void usesUpTheClOrdIdOfACancelThatIsHeldAfterAMissedClose() {
+        cutOffPrimary();
+        closeDay();
+        assertResponse("F", "11=C|41=X" + BUY, "150=6");
+        logOn(true, true);
+        endOutage();
+        simulator.runFor(SECOND_NS);
+        assertLastMessage("11=C", "150=4");
+
+        assertResponse("D", "11=C" + TERMS, "150=8|103=6");
     }
 
     @Test

@@ -4,7 +4,6 @@ import static io.holdfast.simulation.Durations.SECOND_NS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.holdfast.protocol.ClusterVersion;
-import io.holdfast.testsupport.KnownIssue;
 import org.junit.jupiter.api.Test;
 
 /** A gateway is cut off and holds a cancel. The broker moves, gets the outcome, and uses the cancel's ClOrdID again. */
@@ -29,7 +28,7 @@ class MissedCloseScenarioTest extends RestingOrderScenario {
 
         reuseClOrdIdOfHeldCancel();
 
-        KnownIssue.expectFailure("the answer to the reuse", this::assertReuseIsRefused);
+        assertReuseIsRefused();
     }
 
     private void reuseClOrdIdOfHeldCancel() {

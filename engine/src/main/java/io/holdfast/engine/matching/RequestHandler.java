@@ -244,10 +244,13 @@ class RequestHandler {
 
     /** Returns the ClOrdID's handle. One of an earlier day is reusable, and yields to a reusable one of today. */
     int storeClOrdId(Request request, int hash, int order) {
-        boolean isReusable = request.isFromEarlierDay || Messages.isRefusedByGateway(request.refusal);
+        // A gateway that has missed the close may have received the request after it.
+        boolean isOfEarlierDay = request.isFromEarlierDay
+                && (!request.isReceivedToday || findClOrdId(request.sessionId, request.clOrdId, hash) != 0);
+        boolean isReusable = isOfEarlierDay || Messages.isRefusedByGateway(request.refusal);
         int storedHash = isReusable ? ClOrdIds.toReusableHash(hash) : hash;
-        boolean isHidden = request.isFromEarlierDay
-                && (order == 0 || findClOrdId(request.sessionId, request.clOrdId, storedHash) != 0);
+        boolean isHidden =
+                isOfEarlierDay && (order == 0 || findClOrdId(request.sessionId, request.clOrdId, storedHash) != 0);
         if (order == 0 && !isReusable) {
             removeEarlierRefusal(request);
         }

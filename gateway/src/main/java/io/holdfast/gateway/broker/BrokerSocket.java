@@ -24,6 +24,9 @@ public final class BrokerSocket implements ConnectionHandler {
     /** Suspensions that are closer than this belong to one period of back pressure. */
     private static final long BACK_PRESSURE_GAP_NS = 1_000_000_000L;
 
+    /** A broker may have left during such a pause of the gateway, with more input than the read-ahead before its close. */
+    private static final long LONG_PAUSE_NS = 2_000_000_000L;
+
     private final Connection connection;
     private final InputScheduler scheduler;
     private final InputQueue input;
@@ -101,7 +104,10 @@ public final class BrokerSocket implements ConnectionHandler {
         updateReadInterest();
     }
 
-    /** Reads ahead, and returns true if the broker has closed the connection. The listener learns that after the last message. */
+    /**
+     * Reads ahead, and returns true if the broker has closed the connection, or for 1 s after a long pause. The listener learns
+     * of a close after the last message.
+     */
     public boolean pollEndOfStream() {
         while (!closed && canRead()) {
             long tail = inputBytes.getTail();
@@ -117,7 +123,7 @@ public final class BrokerSocket implements ConnectionHandler {
             scheduleTurn();
         }
         updateReadInterest();
-        return false;
+        return scheduler.getRecentPauseNs(BACK_PRESSURE_GAP_NS) >= LONG_PAUSE_NS;
     }
 
     @Override

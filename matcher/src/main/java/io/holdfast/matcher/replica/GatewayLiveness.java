@@ -55,13 +55,13 @@ public final class GatewayLiveness {
     public void recordMessage(int clientId) {
         trackGateway(clientId);
         lastHeardNs[clientId] = runningTimeNs;
-        getLossReports(clientId).recordMessage(runningTimeNs);
+        getLossReports(clientId).recordMessage(runningTimeNs, lastIterationNs);
     }
 
     /** Takes note that another gateway has had no link to {@code clientId} for {@code silenceNs}. */
     public void recordLossReport(int clientId, long silenceNs) {
         if (clientId >= 0 && clientId < getGatewayCount()) {
-            getLossReports(clientId).recordReport(silenceNs, runningTimeNs);
+            getLossReports(clientId).recordReport(silenceNs, runningTimeNs, lastIterationNs);
         }
     }
 

@@ -13,7 +13,14 @@ final class LossReports {
     private long silenceNs;
     private long heardNs;
 
-    void recordReport(long reportedSilenceNs, long nowNs) {
+    /** The monotonic time at which the gateway was last heard in spite of reports. A link that closed earlier proves nothing. */
+    private long refutedNs = Long.MIN_VALUE;
+
+    /** Unlike {@code nowNs}, {@code monotonicNs} includes this node's pauses. */
+    void recordReport(long reportedSilenceNs, long nowNs, long monotonicNs) {
+        if (monotonicNs - reportedSilenceNs < refutedNs) {
+            return;
+        }
         if (nowNs - reportNs >= MAX_REPORT_GAP_NS) {
             seriesStartNs = nowNs;
         }
@@ -22,7 +29,9 @@ final class LossReports {
     }
 
     /** Takes note of a message from the gateway itself. */
-    void recordMessage(long nowNs) {
+    void recordMessage(long nowNs, long monotonicNs) {
+        boolean isReported = nowNs - reportNs < MAX_REPORT_GAP_NS && nowNs - seriesStartNs >= MAX_REPORT_GAP_NS;
+        refutedNs = isReported ? monotonicNs : refutedNs;
         heardNs = nowNs;
     }
 
