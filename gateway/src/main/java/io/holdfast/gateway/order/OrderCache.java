@@ -118,6 +118,11 @@ public final class OrderCache {
         return owner.evictedFinishTimeNs >= epochNs;
     }
 
+    /** Like {@link #hasEvictedOrdersSince}, for the orders of any session. */
+    boolean hasTableEvictedOrdersSince(long epochNs) {
+        return table.getEvictedFinishTimeNs() >= epochNs;
+    }
+
     /** Lets the table drop every order of this cache, also those that are stored later. */
     public void releaseOrders() {
         table.removeOwner(owner);

@@ -62,6 +62,7 @@ final class OrderStorage {
 
     private int lastOwnerId = OrderRecords.NO_OWNER;
     private int nextEvictedShardIndex;
+    private long evictedFinishTimeNs = Long.MIN_VALUE;
 
     OrderStorage(OrderRecords records, long maxBytes) {
         this.records = records;
@@ -72,6 +73,11 @@ final class OrderStorage {
 
     long getMaxOpenOrderCount() {
         return (long) maxShardSlots * shards.length * OPEN_ORDER_LOAD / 100;
+    }
+
+    /** Returns the latest finishTimeNs of any owner's order that has lost a ClOrdID. */
+    long getEvictedFinishTimeNs() {
+        return evictedFinishTimeNs;
     }
 
     long getSizeBytes() {
@@ -197,6 +203,7 @@ final class OrderStorage {
             owner.hasDroppedOrders = true;
         } else {
             owner.evictedFinishTimeNs = Math.max(owner.evictedFinishTimeNs, records.getFinishTimeNs(order));
+            evictedFinishTimeNs = Math.max(evictedFinishTimeNs, owner.evictedFinishTimeNs);
         }
         records.removeReference(record);
     }

@@ -40,6 +40,10 @@ public final class OrderTable {
         storage.reserveCapacity(sessionCount);
     }
 
+    long getEvictedFinishTimeNs() {
+        return storage.getEvictedFinishTimeNs();
+    }
+
     long getSeed() {
         return seed;
     }

@@ -3,6 +3,7 @@ package io.holdfast.gateway.order;
 import static io.holdfast.protocol.Messages.HEADER_LENGTH;
 
 import io.holdfast.protocol.Messages;
+import io.holdfast.protocol.Receipt;
 import io.holdfast.protocol.sbe.Flag;
 import io.holdfast.protocol.sbe.MessageHeaderDecoder;
 import io.holdfast.protocol.sbe.MessageHeaderEncoder;
@@ -111,7 +112,7 @@ public final class OrderTracker {
             linkKey(cache, key, AliasType.REUSABLE, request, nowNs);
         } else {
             setUnreportedState(request);
-            state.finishTimeNs = reportedDayStartNs.getAsLong();
+            state.finishTimeNs = Math.max(reportedDayStartNs.getAsLong(), Receipt.getTimeNs(request.receipt()));
             cache.removeKey(key, nowNs);
             cache.putOrder(key, state, true, nowNs);
             cache.addAlias(key, AliasType.REUSABLE, key, nowNs);
@@ -128,6 +129,11 @@ public final class OrderTracker {
     /** Tells whether {@code cache} has lost a ClOrdID of an order that finished on the current trading day. */
     public boolean hasEvictedTodaysOrders(OrderCache cache) {
         return cache.hasEvictedOrdersSince(dayStartNs.getAsLong());
+    }
+
+    /** Tells whether {@link #hasEvictedTodaysOrders} holds for any session, and so may soon hold for {@code cache}. */
+    public boolean isTableEvicting(OrderCache cache) {
+        return cache.hasTableEvictedOrdersSince(dayStartNs.getAsLong());
     }
 
     public boolean isOrderOpen(OrderCache cache, long key) {

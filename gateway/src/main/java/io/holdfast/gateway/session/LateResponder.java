@@ -92,7 +92,8 @@ final class LateResponder {
                 if (request.requestType() == RequestType.REPLACE || mayReuseRefusedClOrdId(orders, outbound)) {
                     holdRefusal(orders, outbound, isConnected);
                 } else if (request.requestType() == RequestType.NEW_ORDER
-                        && orders.mayLackClOrdIds(outbound.getReportIndex())) {
+                        && (orders.mayLackClOrdIds(outbound.getReportIndex())
+                                || orderTracker.isTableEvicting(orders.getCache()))) {
                     // A cancel that names an unknown ClOrdID would get no notice.
                     orderTracker.trackRefusedRequest(orders.getCache(), request, clock.getNowNs());
                 }

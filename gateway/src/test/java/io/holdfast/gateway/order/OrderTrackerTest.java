@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.holdfast.gateway.buffer.ByteBudget;
 import io.holdfast.gateway.fixture.SbeMessages;
 import io.holdfast.protocol.Messages;
+import io.holdfast.protocol.Receipt;
 import io.holdfast.protocol.sbe.MessageHeaderDecoder;
 import io.holdfast.protocol.sbe.OrderRequestDecoder;
 import io.holdfast.protocol.sbe.OrderRequestEncoder;
@@ -53,12 +54,31 @@ class OrderTrackerTest {
         assertThat(budget.getUsedBytes()).isPositive().isEqualTo(usedBytes);
     }
 
+    @Test
+    void keepsARefusedOrderWhileTheTableEvictsOlderOnes() {
+        OrderTracker todaysTracker = new OrderTracker(() -> 0, () -> 0);
+        OrderTable table = new OrderTable(1, 1L << 20);
+        OrderCache quietCache = new OrderCache(table);
+        OrderCache busyCache = new OrderCache(table);
+        OrderState finished = new OrderState();
+        finished.finishTimeNs = MINUTE_NS;
+        assertThat(todaysTracker.isTableEvicting(quietCache)).isFalse();
+
+        todaysTracker.trackRefusedRequest(quietCache, createRequest(RequestType.NEW_ORDER, "X", "", 40), 0);
+        new SplittableRandom(1).longs(100_000).forEach(key -> busyCache.putOrder(key | 1, finished, true, 0));
+
+        assertThat(todaysTracker.isTableEvicting(quietCache)).isTrue();
+        assertThat(todaysTracker.namesUnknownOrder(quietCache, createRequest(RequestType.CANCEL, "C", "X", 0)))
+                .isFalse();
+    }
+
     private static OrderRequestDecoder createRequest(
             RequestType type, String clOrdId, String origClOrdId, long quantity) {
         UnsafeBuffer message = SbeMessages.encodeMessage(
                 new OrderRequestEncoder(),
                 request -> request.requestType(type)
                         .inboundSeqNum(2)
+                        .receipt(Receipt.packReceipt(2 * MINUTE_NS, 0))
                         .quantity(quantity)
                         .clOrdId(clOrdId)
                         .origClOrdId(origClOrdId));
