@@ -12,6 +12,8 @@ clock, which so voted twice.
 wrong is thereby ignored in either direction. If a drift begins only after the third matcher has gone, a slow clock and a
 fast one look the same to both members; the slower is taken, so no order expires early.
 The first version took the minimum, and a model that checked its record of requests found that one slow clock then outvoted two right ones.
+It also found that a pause of 4 s made the right member adopt the wrong one's time; a member now stays matched over a pause.
+Only real processes show that case, since simulated monotonic clocks do not drift.
 
 **Test.** `LogTimeTest.ignoresClockThatBecomesFastInBareMajority`. `ignoresDriftingClockInBareMajority` and
 `ignoresOneClockThatBecomesSlowBesideSeveralRightOnes` guard the slow direction.

@@ -107,7 +107,8 @@ final class LogClock {
         long ownOffsetNs = getOwnOffsetNs();
         long continuedNs = hasAgreement ? agreedOffsetNs : Long.MAX_VALUE;
         int synchronizedCount = 0;
-        if (hasAgreement && isSynchronized(ownOffsetNs, agreedOffsetNs)) {
+        // After a gap, a clock that still matches the last agreement shows that the monotonic clock has not jumped.
+        if (agreedOffsetNs != Long.MIN_VALUE && isSynchronized(ownOffsetNs, agreedOffsetNs)) {
             synchronizedOffsetsNs[synchronizedCount++] = ownOffsetNs;
         }
         for (Peer peer : replica.peers) {

@@ -141,6 +141,24 @@ class LogTimeTest {
         assertLogTimeIsTrue(cluster);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {8, -8})
+    void ignoresDriftingClockAfterPauseOfTheOnlyRightOne(int driftPercent) {
+        SimulatedCluster cluster = SimulatedCluster.startLoaded(1, 3);
+        SimulatedNode drifting = cluster.getNode(cluster.findLeader());
+        SimulatedNode paused = cluster.getNode(cluster.findFollower(2));
+        runWithDrift(cluster, drifting, driftPercent);
+        cluster.getNode(cluster.findFollower(1)).kill();
+        cluster.runFor(500 * MS);
+
+        paused.pause();
+        cluster.runFor(2100 * MS);
+        paused.resume();
+        runWithDrift(cluster, drifting, driftPercent);
+
+        assertLogTimeIsTrue(cluster);
+    }
+
     private static void runWithDrift(SimulatedCluster cluster, SimulatedNode node, int driftPercent) {
         for (int step = 0; step < 30; step++) {
             node.shiftWallClock(driftPercent * MS);
