@@ -6,9 +6,12 @@
 
 **Cause:** The command ignored the pending status of a numbered message, and `NumberedRun` did not store it.
 
-**Fix:** The command applies it, and from cluster version 4 `NumberedRun` holds it. Days that were archived earlier lack
-it for good.
+**Fix:** The command applies it, and from cluster version 4 `NumberedRun` holds it.
 
-**Test:** `RecordsPropertyTest`.
+**Open:** A day that was numbered before version 4 lacks it in the archive. Deriving it from the preceding notice was
+considered and not built: the status also depends on whether the notice's connection was still open, which the archive
+does not record. The live audit has it for as long as the day is retained.
+
+**Test:** `RecordsPropertyTest`. `ArchivedNumbersTest.storesPendingStatusOfDayArchivedUnderVersion3` is expected to fail.
 
 **Cost:** One byte per `NumberedRun`.

@@ -9,8 +9,11 @@ archive.
 
 **Fix:** Matchers serve all earlier definitions. From cluster version 4, each also holds its time and the last numbered
 report, so that a notice, and a fill that waited for the broker during the change, get the version in which they were
-sent. A report that is repeated after the change is still printed in the earlier version.
+sent.
 
-**Test:** `RecordsPropertyTest`, `SessionIdentitiesTest`.
+That still printed the earlier version for a report that a reset repeats after the change, because both of its lines have
+one report index. Each numbered message now has the index of its run, and each definition that of the next run.
 
-**Cost:** One message, and 16 bytes per definition.
+**Test:** `RecordsPropertyTest`, `SessionIdentitiesTest`, and `AuditAfterResetTest` for the repeat.
+
+**Cost:** One message, 20 bytes per definition, and 4 per `NumberedRun` and `ResendItem`.

@@ -744,6 +744,8 @@
     <field name="possResend" id="3" type="Flag"/>
     <field name="pendingStatus" id="5" type="char" sinceVersion="2"
            description="Not 0: it replaces the report's ordStatus"/>
+    <field name="runIndex" id="6" type="int32" sinceVersion="4"
+           description="As in NumberedRun"/>
     <data name="message" id="4" type="Payload"
            description="A Report, PendingNotice or BusinessReject"/>
   </sbe:message>
@@ -1120,6 +1122,8 @@
            description="Of the definition"/>
     <field name="numberedReportIndex" id="10" type="int64" sinceVersion="4"
            description="The reports of the session after this one were sent under the definition"/>
+    <field name="endRunIndex" id="11" type="int32" sinceVersion="4"
+           description="So were the session's runs from this one on, which may repeat earlier messages"/>
     <data name="senderCompId" id="6" type="Text"/>
     <data name="targetCompId" id="7" type="Text"/>
     <data name="firm" id="8" type="Text"/>
@@ -1137,6 +1141,8 @@
            description="Of the session's last report before this record"/>
     <field name="pendingStatus" id="7" type="char" sinceVersion="4"
            description="Not 0: the reports were sent with this OrdStatus(39)"/>
+    <field name="runIndex" id="8" type="int32" sinceVersion="4"
+           description="Counts the session's runs from 0, across resets"/>
   </sbe:message>
 
   <!-- A request, which is stored as it is: a failover delayed what the gateway received between the two times. -->

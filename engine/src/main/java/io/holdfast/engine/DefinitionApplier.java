@@ -70,7 +70,11 @@ final class DefinitionApplier {
                     sessionId,
                     state.matching.getLastExecId(),
                     timestampNs,
-                    state.sessions.getNumberedReportIndex(sessionId));
+                    // A reset moves the session's index back, but not that of its last run.
+                    Math.max(
+                            state.sessions.getNumberedReportIndex(sessionId),
+                            state.runs.getLastRunReportIndex(sessionId)),
+                    state.runs.getEndRun(sessionId));
             listener.onSessionDefined(sessionId, state.directory.getVersion(sessionId));
         }
     }

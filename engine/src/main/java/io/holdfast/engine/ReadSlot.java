@@ -32,6 +32,7 @@ final class ReadSlot implements Worker.Task {
     private final long[] reportIndexes;
     private final boolean[] possResendFlags;
     private final byte[] pendingStatuses;
+    private final int[] runIndexes;
     private final MutableDirectBuffer items = new ExpandableArrayBuffer();
     private final MutableDirectBuffer reply = new ExpandableArrayBuffer();
     private final MessageHeaderEncoder header = new MessageHeaderEncoder();
@@ -55,6 +56,7 @@ final class ReadSlot implements Worker.Task {
         this.reportIndexes = new long[maxMessageCount];
         this.possResendFlags = new boolean[maxMessageCount];
         this.pendingStatuses = new byte[maxMessageCount];
+        this.runIndexes = new int[maxMessageCount];
     }
 
     boolean isIdle() {
@@ -186,16 +188,17 @@ final class ReadSlot implements Worker.Task {
                 request.fromSeqNum(),
                 Math.max(request.fromSeqNum(), lastSeqNum + 1),
                 seqNums.length,
-                (seqNum, reportIndex, isPossResend, pendingStatus, locator) -> {
+                (seqNum, reportIndex, isPossResend, pendingStatus, runIndex, locator) -> {
                     if (!state.dropCopyScopes.isDiscarded(sessionId, reportIndex)) {
-                        handler.onItem(seqNum, reportIndex, isPossResend, pendingStatus, locator);
+                        handler.onItem(seqNum, reportIndex, isPossResend, pendingStatus, runIndex, locator);
                     }
                 });
     }
 
     private SequenceRuns.ItemHandler createItemHandler(EngineState state) {
-        return (seqNum, reportIndex, isPossResend, pendingStatus, locator) -> {
+        return (seqNum, reportIndex, isPossResend, pendingStatus, runIndex, locator) -> {
             pendingStatuses[messages.getMessageCount()] = pendingStatus;
+            runIndexes[messages.getMessageCount()] = runIndex;
             seqNums[messages.getMessageCount()] = seqNum;
             reportIndexes[messages.getMessageCount()] = reportIndex;
             possResendFlags[messages.getMessageCount()] = isPossResend;
@@ -221,6 +224,7 @@ final class ReadSlot implements Worker.Task {
                     .reportIndex(reportIndexes[i])
                     .possResend(Messages.toFlag(possResendFlags[i]))
                     .pendingStatus(pendingStatuses[i])
+                    .runIndex(runIndexes[i])
                     .putMessage(messages.getBuffer(), messages.getOffset(i), messages.getLength(i));
             items.putInt(length, HEADER_LENGTH + item.encodedLength());
             length = item.limit();

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.holdfast.engine.archive.ArchiveBlock;
 import io.holdfast.engine.archive.BlockAddress;
 import io.holdfast.engine.archive.ItemDecoder;
+import io.holdfast.engine.session.SequenceRuns;
+import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.CommandOutcome;
 import io.holdfast.protocol.sbe.Flag;
@@ -14,6 +16,9 @@ import io.holdfast.protocol.sbe.MessageHeaderDecoder;
 import io.holdfast.protocol.sbe.MessageHeaderEncoder;
 import io.holdfast.protocol.sbe.NumberedRunDecoder;
 import io.holdfast.protocol.sbe.PendingNoticeEncoder;
+import io.holdfast.protocol.sbe.ResendBatchDecoder;
+import io.holdfast.protocol.sbe.ResendItemDecoder;
+import io.holdfast.testsupport.KnownIssue;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -37,11 +42,46 @@ class ArchivedNumbersTest {
         assertThat(fixture.applyOperatorCommand(TestMessages.encodeSession("S1", "G", _ -> {})))
                 .isEqualTo(CommandOutcome.OK);
 
-        assertThat(archiveRuns(copy)).singleElement().matches(run -> run.firstSeqNum() == 2 && run.reportCount() == 3);
+        assertThat(archiveRuns(fixture, copy))
+                .singleElement()
+                .matches(run -> run.firstSeqNum() == 2 && run.reportCount() == 3);
     }
 
     @Test
     void storesNewNumberOfNoticeThatResetRepeats() {
+        recordNotice();
+        resetWithoutDelivery();
+
+        List<NumberedRunDecoder> runs = archiveRuns(fixture, trader);
+        assertThat(runs).extracting(NumberedRunDecoder::possResend).containsExactly(Flag.FALSE, Flag.TRUE);
+        assertThat(runs.getLast().firstReportIndex() + runs.getLast().reportCount())
+                .isEqualTo(runs.getFirst().firstReportIndex());
+    }
+
+    @Test
+    void keepsPossResendOfNoticeInLiveTrailAfterSecondReset() {
+        recordNotice();
+        resetWithoutDelivery();
+        resetWithoutDelivery();
+
+        CompletableFuture<List<Flag>> possResendFlags = new CompletableFuture<>();
+        fixture.engine
+                .getReports()
+                .fetchTrail(trader.sessionId, SequenceRuns.FIRST_TRAIL_CURSOR, (buffer, offset, _) -> {
+                    UnsafeBuffer items = new UnsafeBuffer();
+                    new ResendBatchDecoder()
+                            .wrapAndApplyHeader(buffer, offset, new MessageHeaderDecoder())
+                            .wrapItems(items);
+                    possResendFlags.complete(Messages.splitItems(items).stream()
+                            .map(item -> new ResendItemDecoder()
+                                    .wrapAndApplyHeader(item, 0, new MessageHeaderDecoder())
+                                    .possResend())
+                            .toList());
+                });
+        assertThat(fixture.waitFor(possResendFlags)).containsExactly(Flag.FALSE, Flag.TRUE, Flag.TRUE);
+    }
+
+    private void recordNotice() {
         trader.logOn(EngineFixture.PRIMARY);
         byte[] notice = TestMessages.encodeMessage(buffer -> new PendingNoticeEncoder()
                 .wrapAndApplyHeader(buffer, 0, new MessageHeaderEncoder())
@@ -54,8 +94,10 @@ class ArchivedNumbersTest {
         fixture.applyRequests(
                 EngineFixture.PRIMARY,
                 TestMessages.encodeRecord(trader.sessionId, trader.getEpoch(), record -> record.seqNum(2), notice));
-        trader.close(0, 0);
+    }
 
+    private void resetWithoutDelivery() {
+        trader.close(0, 0);
         byte[] logon = TestMessages.encodeLogon(
                 trader.sessionId, fixture.log.size(), 1, fixture.log.size(), /* isReset= */ true);
         new LogonEncoder()
@@ -64,14 +106,29 @@ class ArchivedNumbersTest {
                 .directoryVersion(fixture.engine.getSessions().getDirectoryVersion());
         fixture.applyRequests(EngineFixture.PRIMARY, logon);
         trader.sendWatermark(0, 0);
-
-        List<NumberedRunDecoder> runs = archiveRuns(trader);
-        assertThat(runs).extracting(NumberedRunDecoder::possResend).containsExactly(Flag.FALSE, Flag.TRUE);
-        assertThat(runs.getLast().firstReportIndex() + runs.getLast().reportCount())
-                .isEqualTo(runs.getFirst().firstReportIndex());
     }
 
-    private List<NumberedRunDecoder> archiveRuns(TestSession session) {
+    @Test
+    void storesPendingStatusOfDayArchivedUnderVersion3() {
+        assertThat(archivePendingStatus(ClusterVersion.V4)).isEqualTo((byte) '6');
+        byte pendingStatus = archivePendingStatus(ClusterVersion.V3);
+
+        KnownIssue.expectFailure(
+                "archived pendingStatus",
+                () -> assertThat(pendingStatus).as("archived pendingStatus").isEqualTo((byte) '6'));
+    }
+
+    /** Archives one report that was sent with 39=6, and returns the pendingStatus of its run. */
+    private static byte archivePendingStatus(int clusterVersion) {
+        EngineFixture fixture = new EngineFixture(1, EngineConfig.forSimulation(), clusterVersion);
+        TestSession trader = fixture.addSession("F");
+        trader.logOn(EngineFixture.PRIMARY);
+        trader.sendOrders(1);
+        trader.sendRecord(record -> record.reportIndex(1).pendingStatus((byte) '6'));
+        return archiveRuns(fixture, trader).getFirst().pendingStatus();
+    }
+
+    private static List<NumberedRunDecoder> archiveRuns(EngineFixture fixture, TestSession session) {
         fixture.applyCommands(TestMessages.encodeCloseDay(0));
         fixture.finishBackgroundWork();
         List<NumberedRunDecoder> runs = new ArrayList<>();
@@ -81,12 +138,14 @@ class ArchivedNumbersTest {
             }
         });
         assertThat(BlockAddress.readAllBlocks(
-                        fixture.engine.getArchive().getDays().getDayId(0), this::encodeBlock, decoder::decodeBlock))
+                        fixture.engine.getArchive().getDays().getDayId(0),
+                        address -> encodeBlock(fixture, address),
+                        decoder::decodeBlock))
                 .isTrue();
         return runs.stream().filter(run -> run.sessionId() == session.sessionId).toList();
     }
 
-    private Optional<ArchiveBlock> encodeBlock(BlockAddress address) {
+    private static Optional<ArchiveBlock> encodeBlock(EngineFixture fixture, BlockAddress address) {
         CompletableFuture<Optional<ArchiveBlock>> block = new CompletableFuture<>();
         fixture.engine.getArchive().encodeBlock(address, block::complete);
         return fixture.waitFor(block);

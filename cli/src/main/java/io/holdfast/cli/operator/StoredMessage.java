@@ -14,8 +14,13 @@ import org.agrona.concurrent.UnsafeBuffer;
  *
  * @param seqNum its MsgSeqNum, or 0 if none is known
  * @param reportIndex 0 for a message that a gateway originated
+ * @param runIndex of the run that numbered it, or negative if none is known
  */
-public record StoredMessage(long seqNum, long reportIndex, boolean isPossResend, DirectBuffer body) {
+public record StoredMessage(long seqNum, long reportIndex, boolean isPossResend, int runIndex, DirectBuffer body) {
+    public StoredMessage(long seqNum, long reportIndex, boolean isPossResend, DirectBuffer body) {
+        this(seqNum, reportIndex, isPossResend, ResendItemDecoder.runIndexNullValue(), body);
+    }
+
     public boolean isReport() {
         return reportIndex != 0;
     }
@@ -28,7 +33,7 @@ public record StoredMessage(long seqNum, long reportIndex, boolean isPossResend,
         UnsafeBuffer copy = new UnsafeBuffer(new byte[body.capacity()]);
         copy.putBytes(0, body, 0, body.capacity());
         copy.putByte(Messages.HEADER_LENGTH + ReportDecoder.ordStatusEncodingOffset(), pendingStatus);
-        return new StoredMessage(seqNum, reportIndex, isPossResend, copy);
+        return new StoredMessage(seqNum, reportIndex, isPossResend, runIndex, copy);
     }
 
     static StoredMessage decodeReportDelivery(DirectBuffer item) {
@@ -42,7 +47,12 @@ public record StoredMessage(long seqNum, long reportIndex, boolean isPossResend,
         ResendItemDecoder decoder = new ResendItemDecoder();
         DirectBuffer body = new UnsafeBuffer();
         decoder.wrapAndApplyHeader(item, 0, new MessageHeaderDecoder()).wrapMessage(body);
-        return new StoredMessage(decoder.seqNum(), decoder.reportIndex(), decoder.possResend() == Flag.TRUE, body)
+        return new StoredMessage(
+                        decoder.seqNum(),
+                        decoder.reportIndex(),
+                        decoder.possResend() == Flag.TRUE,
+                        decoder.runIndex(),
+                        body)
                 .withPendingStatus(decoder.pendingStatus());
     }
 }

@@ -146,7 +146,8 @@ final class ArchivedHistory {
                         run.firstReportIndex(),
                         run.firstReportIndex() + run.reportCount(),
                         run.possResend() == Flag.TRUE,
-                        run.pendingStatus()));
+                        run.pendingStatus(),
+                        run.runIndex()));
             } else if (run.reportCount() < 0) {
                 Optional.ofNullable(localMessagesByRun.get(run.firstReportIndex() + run.reportCount()))
                         .ifPresent(this::passLocalMessage);
@@ -156,7 +157,7 @@ final class ArchivedHistory {
         private void passLocalMessage(DirectBuffer body) {
             localMessagesByRun.put(run.firstReportIndex(), body);
             onNumbering.accept(new TrailMerger.LocalMessage(
-                    new StoredMessage(run.firstSeqNum(), 0, run.possResend() == Flag.TRUE, body)));
+                    new StoredMessage(run.firstSeqNum(), 0, run.possResend() == Flag.TRUE, run.runIndex(), body)));
         }
 
         private boolean isReportFor(int sessionId) {

@@ -82,8 +82,12 @@ record AuditRecord(SessionIdentities sessions, FailoverIndex failovers, int sess
         DirectBuffer body = message.body();
         ReportEncoder encoder = new ReportEncoder();
         SessionIdentity session = isReport()
-                ? sessions.getReportRecipient(sessionId, wrapReport().execId(), message.reportIndex())
-                : sessions.getIdentityAt(sessionId, encoder.getTransactTimeNs(body, 0));
+                ? sessions.getReportRecipient(
+                        sessionId, wrapReport().execId(), message.reportIndex(), message.runIndex())
+                : sessions.getIdentityAt(
+                        sessionId,
+                        encoder.getTransactTimeNs(body, 0),
+                        message.isPossResend() ? message.runIndex() : -1);
         byte[] bytes = new byte[FixWriter.MAX_ENCODED_LENGTH];
         FixWriter writer = new FixWriter();
         writer.begin(

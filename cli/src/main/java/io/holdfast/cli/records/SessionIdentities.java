@@ -23,7 +23,22 @@ final class SessionIdentities {
     private static final long UNKNOWN = ArchivedSessionDecoder.timeNsNullValue();
 
     /** The fields are those of ArchivedSession. */
-    private record Definition(long lastExecId, long timeNs, long numberedReportIndex, SessionIdentity identity) {}
+    private record Definition(
+            long lastExecId, long timeNs, long numberedReportIndex, int endRunIndex, SessionIdentity identity) {
+        boolean precedesRun(int runIndex) {
+            return endRunIndex >= 0 && runIndex >= endRunIndex;
+        }
+
+        boolean precedesReport(long execId, long reportIndex, int runIndex) {
+            if (numberedReportIndex == UNKNOWN || reportIndex == 0) {
+                return lastExecId < execId;
+            }
+            // The last run before the definition can grow after it.
+            return (runIndex < 0 || runIndex == endRunIndex - 1)
+                    ? numberedReportIndex < reportIndex
+                    : precedesRun(runIndex);
+        }
+    }
 
     private final Int2ObjectHashMap<SequencedSet<Definition>> definitionsById = new Int2ObjectHashMap<>();
     private final Int2ObjectHashMap<NavigableMap<Long, SessionIdentity>> identitiesById = new Int2ObjectHashMap<>();
@@ -31,7 +46,7 @@ final class SessionIdentities {
 
     /** {@code identity} applies to the reports after {@code lastExecId}. */
     void addIdentity(int sessionId, long lastExecId, SessionIdentity identity) {
-        addDefinition(sessionId, new Definition(lastExecId, UNKNOWN, UNKNOWN, identity));
+        addDefinition(sessionId, new Definition(lastExecId, UNKNOWN, UNKNOWN, -1, identity));
     }
 
     boolean isEmpty() {
@@ -47,6 +62,7 @@ final class SessionIdentities {
                         session.lastExecId(),
                         session.timeNs(),
                         session.numberedReportIndex(),
+                        session.endRunIndex(),
                         new SessionIdentity(
                                 session.senderCompId(),
                                 session.targetCompId(),
@@ -74,17 +90,18 @@ final class SessionIdentities {
                         "session " + report.sessionId() + " was added during the command; repeat it"));
     }
 
-    /** Returns the identity under which a report went out, which may be long after it was stored. {@code reportIndex} may be 0. */
-    SessionIdentity getReportRecipient(int sessionId, long execId, long reportIndex) {
-        return getLastIdentity(
-                sessionId,
-                definition -> (definition.numberedReportIndex == UNKNOWN || reportIndex == 0)
-                        ? definition.lastExecId < execId
-                        : definition.numberedReportIndex < reportIndex);
+    /**
+     * Returns the identity under which a report went out, which may be long after it was stored. An unknown
+     * {@code reportIndex} is 0, and an unknown {@code runIndex} is negative.
+     */
+    SessionIdentity getReportRecipient(int sessionId, long execId, long reportIndex, int runIndex) {
+        return getLastIdentity(sessionId, definition -> definition.precedesReport(execId, reportIndex, runIndex));
     }
 
-    SessionIdentity getIdentityAt(int sessionId, long timeNs) {
-        return getLastIdentity(sessionId, definition -> definition.timeNs <= timeNs);
+    /** For a local message of {@code timeNs}. {@code repeatRunIndex} is negative unless a reset has repeated it. */
+    SessionIdentity getIdentityAt(int sessionId, long timeNs, int repeatRunIndex) {
+        return getLastIdentity(
+                sessionId, definition -> definition.timeNs <= timeNs || definition.precedesRun(repeatRunIndex));
     }
 
     private SessionIdentity getLastIdentity(int sessionId, Predicate<Definition> isInForce) {

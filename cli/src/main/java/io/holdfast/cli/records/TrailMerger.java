@@ -23,12 +23,13 @@ final class TrailMerger {
     record LocalMessage(StoredMessage message) implements Numbering {}
 
     /** Consecutive reports under consecutive numbers. */
-    record Run(long firstSeqNum, long firstIndex, long endIndex, boolean isPossResend, byte pendingStatus)
+    record Run(long firstSeqNum, long firstIndex, long endIndex, boolean isPossResend, byte pendingStatus, int runIndex)
             implements Numbering {
         /** A seal stores an unfinished run, which is stored again once it has ended. */
         boolean isContinuedBy(Run next) {
             return next.endIndex >= endIndex
-                    && next.equals(new Run(firstSeqNum, firstIndex, next.endIndex, isPossResend, pendingStatus));
+                    && next.equals(new Run(
+                            firstSeqNum, firstIndex, next.endIndex, isPossResend, pendingStatus, next.runIndex));
         }
     }
 
@@ -95,9 +96,13 @@ final class TrailMerger {
                 nextReportIndex = Math.clamp(endIndex, fromIndex, run.endIndex);
                 reportsByIndex.subMap(fromIndex, nextReportIndex).forEach((index, report) -> {
                     unnumberedIndexes.remove(index);
-                    consumer.accept(
-                            new StoredMessage(run.firstSeqNum + index - run.firstIndex, index, run.isPossResend, report)
-                                    .withPendingStatus(run.pendingStatus));
+                    consumer.accept(new StoredMessage(
+                                    run.firstSeqNum + index - run.firstIndex,
+                                    index,
+                                    run.isPossResend,
+                                    run.runIndex,
+                                    report)
+                            .withPendingStatus(run.pendingStatus));
                 });
                 yield nextReportIndex == run.endIndex;
             }

@@ -32,6 +32,6 @@ class TrailMergerTest {
     }
 
     private static TrailMerger.Run createRun(long firstSeqNum, long firstIndex, long endIndex) {
-        return new TrailMerger.Run(firstSeqNum, firstIndex, endIndex, /* isPossResend= */ false, (byte) 0);
+        return new TrailMerger.Run(firstSeqNum, firstIndex, endIndex, /* isPossResend= */ false, (byte) 0, 0);
     }
 }

@@ -34,12 +34,12 @@ public final class ArchivedSessions {
     /** Adds the sessions that earlier cluster versions have defined. */
     public void importSessions() {
         for (int sessionId = 0; directory.hasSession(sessionId); sessionId++) {
-            addSession(sessionId, 0, 0, 0);
+            addSession(sessionId, 0, 0, 0, 0);
         }
     }
 
     /** Adds the session's current definition, for the reports after {@code lastExecId}. */
-    public void addSession(int sessionId, long lastExecId, long timeNs, long numberedReportIndex) {
+    public void addSession(int sessionId, long lastExecId, long timeNs, long numberedReportIndex, long endRunIndex) {
         if (!version.isAtLeast(ClusterVersion.V3)) {
             return;
         }
@@ -52,7 +52,8 @@ public final class ArchivedSessions {
                 .dropCopy(Messages.toFlag(directory.isDropCopy(sessionId)))
                 .venueWide(Messages.toFlag(definition.venueWide() == Flag.TRUE))
                 .timeNs(timeNs)
-                .numberedReportIndex(numberedReportIndex);
+                .numberedReportIndex(numberedReportIndex)
+                .endRunIndex((int) endRunIndex);
         encoder.limit(encoder.offset()
                 + version.pinLayout(
                         item,

@@ -27,7 +27,7 @@ public final class RunRecorder {
 
     /** Precedes a record that does not name the session to which it goes. {@code seqNum} is 0 for a report. */
     public void storeRecipient(int sessionId, long seqNum) {
-        storeRun(sessionId, seqNum, 0, 0, false, (byte) 0);
+        storeRun(sessionId, seqNum, 0, 0, false, (byte) 0, 0);
     }
 
     /** Numbers the local message of {@code sourceRun} as {@code run}. If the two are equal, that message is the next record. */
@@ -38,7 +38,8 @@ public final class RunRecorder {
                 version.isAtLeast(ClusterVersion.V4) ? run : 0,
                 sourceRun - run,
                 sourceRun != run,
-                (byte) 0);
+                (byte) 0,
+                run);
     }
 
     void storeRun(
@@ -47,7 +48,8 @@ public final class RunRecorder {
             long firstReportIndex,
             long reportCount,
             boolean isPossResend,
-            byte pendingStatus) {
+            byte pendingStatus,
+            long run) {
         if (version.isAtLeast(ClusterVersion.V3)) {
             encoder.sessionId(sessionId)
                     .firstSeqNum(firstSeqNum)
@@ -55,7 +57,8 @@ public final class RunRecorder {
                     .reportCount(reportCount)
                     .possResend(Messages.toFlag(isPossResend))
                     .lastReportIndex(streams.getLastReportIndex(sessionId))
-                    .pendingStatus(pendingStatus);
+                    .pendingStatus(pendingStatus)
+                    .runIndex((int) run);
             int blockLength = version.pinLayout(
                     message, 0, NumberedRunEncoder.pendingStatusEncodingOffset(), NumberedRunEncoder.BLOCK_LENGTH);
             store.appendMessage(message, 0, Messages.HEADER_LENGTH + blockLength);

@@ -19,7 +19,7 @@ public final class SequenceRuns {
     private static final int FIRST_SEQ_NUM = 0;
     /** The first report index, or the locator of a local message. */
     private static final int TARGET = 1;
-    /** From the top: the pending status byte, the report count and one bit for PossResend. Zero marks a local message. */
+    /** From the top: the pending status byte, the report count and one bit for PossResend. A count of 0 marks a local message. */
     private static final int COUNT_AND_FLAG = 2;
 
     private static final int PENDING_STATUS_SHIFT = Long.SIZE - Byte.SIZE;
@@ -35,10 +35,7 @@ public final class SequenceRuns {
     /** The run after the session's last pending notice or BusinessMessageReject, from cluster version 4. */
     private static final int NOTICE_END_RUN = 0;
 
-    /** The valid runs below it were numbered again by the last reset. */
-    private static final int RENUMBERED_END_RUN = 1;
-
-    private static final int NOTICE_COLUMN_COUNT = 2;
+    private static final int NOTICE_COLUMN_COUNT = 1;
 
     /** Bounds the work of one reset. A connection's unwritten output and queued requests make fewer runs. */
     private static final int MAX_RENUMBERED_RUN_COUNT = 1 << 16;
@@ -56,7 +53,8 @@ public final class SequenceRuns {
 
     /** Receives the resendable messages of a range. {@code reportIndex} is 0 for a local message. */
     public interface ItemHandler {
-        void onItem(long seqNum, long reportIndex, boolean isPossResend, byte pendingStatus, long locator);
+        void onItem(
+                long seqNum, long reportIndex, boolean isPossResend, byte pendingStatus, int runIndex, long locator);
     }
 
     public SequenceRuns(StateMemory memory, ReportStreams streams, SegmentTable segments, RunRecorder recorder) {
@@ -135,7 +133,7 @@ public final class SequenceRuns {
         long last = getEndRun(sessionId) - 1;
         if (last >= getFirstRun(sessionId)) {
             long countAndFlag = getField(sessionId, last, COUNT_AND_FLAG);
-            if (countAndFlag != 0
+            if (!isLocalMessage(sessionId, last)
                     && (countAndFlag & ~COUNT_MASK) == flag
                     && getEndSeqNum(sessionId, last) == firstSeqNum
                     && getField(sessionId, last, TARGET) + getLength(sessionId, last) == firstReportIndex) {
@@ -145,6 +143,14 @@ public final class SequenceRuns {
         }
         storeLastRun(sessionId);
         addRun(sessionId, firstSeqNum, firstReportIndex, count << 1 | flag);
+    }
+
+    /** Returns the last report index of the session's last run, or 0 unless that run holds reports. */
+    public long getLastRunReportIndex(int sessionId) {
+        long run = getEndRun(sessionId) - 1;
+        return (run < getOldestRun(sessionId) || isLocalMessage(sessionId, run))
+                ? 0
+                : getLastReportIndex(sessionId, run);
     }
 
     /** Returns an upper bound on the session's stored local messages. */
@@ -218,13 +224,12 @@ public final class SequenceRuns {
                 storeLastRun(sessionId);
                 long seqNum = takeSeqNum.getAsLong();
                 recorder.storeLocalRun(sessionId, seqNum, getEndRun(sessionId), run);
-                addRun(sessionId, seqNum, getField(sessionId, run, TARGET), 0);
+                addRun(sessionId, seqNum, getField(sessionId, run, TARGET), /* countAndFlag= */ 1);
                 markLocalMessage(sessionId);
             } else {
                 numberReports.accept(getLastReportIndex(sessionId, run));
             }
         }
-        notices.setValue(sessionId, RENUMBERED_END_RUN, getEndRun(sessionId));
     }
 
     void raiseDeliveredSeqNum(int sessionId, long seqNum) {
@@ -292,15 +297,16 @@ public final class SequenceRuns {
     private void passItem(int sessionId, long run, long index, ItemHandler handler) {
         long target = getField(sessionId, run, TARGET);
         long countAndFlag = getField(sessionId, run, COUNT_AND_FLAG);
-        long reportIndex = countAndFlag == 0 ? 0 : target + index;
+        long reportIndex = isLocalMessage(sessionId, run) ? 0 : target + index;
         if (reportIndex != 0 && streams.isPurged(sessionId, reportIndex)) {
             return;
         }
         handler.onItem(
                 getField(sessionId, run, FIRST_SEQ_NUM) + index,
                 reportIndex,
-                reportIndex == 0 ? isRenumbered(sessionId, run) : (countAndFlag & 1) != 0,
+                (countAndFlag & 1) != 0,
                 (byte) (countAndFlag >> PENDING_STATUS_SHIFT),
+                (int) run,
                 reportIndex == 0 ? target : streams.getLocator(sessionId, reportIndex));
     }
 
@@ -317,16 +323,12 @@ public final class SequenceRuns {
         return Locator.getPosition(lastLocator) < segments.getReclaimPosition();
     }
 
-    private boolean isRenumbered(int sessionId, long run) {
-        return run >= getFirstRun(sessionId) && run < notices.getValue(sessionId, RENUMBERED_END_RUN);
-    }
-
     private long getLastReportIndex(int sessionId, long run) {
         return getField(sessionId, run, TARGET) + getLength(sessionId, run) - 1;
     }
 
     private boolean isLocalMessage(int sessionId, long run) {
-        return getField(sessionId, run, COUNT_AND_FLAG) == 0;
+        return (getField(sessionId, run, COUNT_AND_FLAG) & COUNT_MASK) == 0;
     }
 
     private boolean isLocalMessageReclaimed(long position) {
@@ -354,14 +356,15 @@ public final class SequenceRuns {
     public void storeLastRun(int sessionId) {
         long run = getEndRun(sessionId) - 1;
         long countAndFlag = run < getOldestRun(sessionId) ? 0 : getField(sessionId, run, COUNT_AND_FLAG);
-        if (countAndFlag != 0) {
+        if ((countAndFlag & COUNT_MASK) != 0) {
             recorder.storeRun(
                     sessionId,
                     getField(sessionId, run, FIRST_SEQ_NUM),
                     getField(sessionId, run, TARGET),
                     getLength(sessionId, run),
                     (countAndFlag & 1) != 0,
-                    (byte) (countAndFlag >> PENDING_STATUS_SHIFT));
+                    (byte) (countAndFlag >> PENDING_STATUS_SHIFT),
+                    run);
         }
     }
 
@@ -388,7 +391,7 @@ public final class SequenceRuns {
         return firstValidRuns.getValue(sessionId, 0);
     }
 
-    private long getEndRun(int sessionId) {
+    public long getEndRun(int sessionId) {
         return elements.getEndIndex(sessionId) / RUN_SIZE;
     }
 

@@ -1,0 +1,101 @@
+package io.holdfast.systemtests.operations;
+
+import static io.holdfast.systemtests.fixture.CommandRun.runCommand;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.holdfast.cli.records.ClusterArchive;
+import io.holdfast.systemtests.fixture.FixClient;
+import io.holdfast.systemtests.fixture.Orders;
+import io.holdfast.systemtests.fixture.ReceivedMessage;
+import io.holdfast.systemtests.fixture.TestCluster;
+import io.holdfast.systemtests.fixture.TestSession;
+import io.holdfast.testsupport.KnownIssue;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The live and the archived {@code audit} of a fill that a refused Logon has numbered, and a reset numbers again. */
+class AuditAfterResetTest {
+    @AutoClose
+    private final TestCluster cluster = TestCluster.startCluster(1, 1, "");
+
+    private final TestSession session = cluster.addSession();
+
+    @BeforeEach
+    void numberFillWithoutSendingIt() {
+        String symbol = cluster.allocateSymbol();
+        try (FixClient buyer = new FixClient(session);
+                FixClient seller = new FixClient(cluster.addSession())) {
+            buyer.logOn(cluster.getFixAddress(0));
+            buyer.expectResponse(Orders.formatBuy("B", symbol, 1, "5"), "150=0");
+            buyer.logOut();
+            cluster.waitUntilLoggedOut(session);
+            seller.logOn(cluster.getFixAddress(0));
+            seller.expectResponse(Orders.formatSell("S", symbol, 1, "5"), "150=0");
+            seller.expectMessage("150=F");
+            buyer.setNextSeqNum(1);
+            buyer.sendLogon(cluster.getFixAddress(0), "108=30");
+            assertThat(buyer.expectMessage("35=5").getValue(58)).contains("too low");
+        }
+    }
+
+    @Test
+    void printsRepeatedReportInNewFixVersion() {
+        String fill = receiveFillAfterReset(cluster.addSession(
+                "sender_comp_id=" + session.senderCompId(), "firm=" + session.firm(), "begin_string=FIX.4.2"));
+
+        assertThat(fill).startsWith("8=FIX.4.2|").contains("|97=Y|", "|150=2|");
+        assertThat(readAudits()).allSatisfy(messages -> {
+            assertThat(messages.getFirst()).startsWith("8=FIX.4.4|");
+            assertThat(messages.getLast()).isEqualTo(fill);
+        });
+    }
+
+    @Test
+    void omitsSeqNumThatWasNeverSent() {
+        String fill = receiveFillAfterReset(session);
+
+        for (List<String> messages : readAudits()) {
+            assertThat(messages).containsOnlyOnce(fill);
+            KnownIssue.expectFailure(
+                    "lines of the fill",
+                    () -> assertThat(messages)
+                            .filteredOn(message -> message.contains("|150=F|"))
+                            .as("lines of the fill")
+                            .hasSize(1));
+        }
+    }
+
+    private String receiveFillAfterReset(TestSession currentSession) {
+        try (FixClient buyer = new FixClient(currentSession)) {
+            buyer.logOnWithReset(cluster.getFixAddress(0));
+            ReceivedMessage fill = buyer.expectMessage("11=B|39=2");
+            buyer.logOut();
+            cluster.waitUntilLoggedOut(currentSession);
+            return removeSendingTime(fill.text());
+        }
+    }
+
+    /** Returns the messages of the live audit, and those of the archived one. */
+    private List<List<String>> readAudits() {
+        runCommand(cluster, "close-day").assertExitCode(0);
+        ClusterArchive archive = new ClusterArchive(cluster.getNodes().getClient());
+        archive.waitForFiles(days -> days);
+        String dateOption = "--date=" + archive.listDays().getLast().file().date();
+        return Stream.of(
+                        runCommand(cluster, "audit", session.senderCompId()),
+                        runCommand(cluster, "audit", session.senderCompId(), dateOption))
+                .map(audit -> audit.assertExitCode(0)
+                        .lines()
+                        .map(AuditAfterResetTest::removeSendingTime)
+                        .toList())
+                .toList();
+    }
+
+    /** Also removes CheckSum(10), which covers SendingTime(52). */
+    private static String removeSendingTime(String message) {
+        return message.replaceAll("\\|(52|10)=[^|]*", "");
+    }
+}
