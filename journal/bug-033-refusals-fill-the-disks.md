@@ -20,6 +20,8 @@ Refusals are stored up to 85% of a budget. From there, beyond the firm's reserve
   cancels then got 380=0.
 
 **Test.** `StorageLimitScenarioTest.boundsTheStorageOfRefusalsAndCancelsLiveOrdersInTime`, with seeded random requests.
+`resendsEveryAnswerOfARestrictedFirm`, `recoversTheAnswerOfARestrictedFirmAfterADisconnect` and
+`resolvesTheClOrdIdOfEveryRefusedReplaceOfARestrictedFirm` show what remains, and are expected to fail.
 
 **Cost.** A new Reason. At that level, the ClOrdIDs between the last accepted and the latest one are unknown, a replace
 cannot end its order, and an

@@ -18,4 +18,5 @@ session has, and ages like a finished order. `bench steady outage --share-cluste
 requests/s, had 88 violations before and none after, in one run each. `OrderTrackerTest.keepsARefusedOrderWhileTheTableEvictsOlderOnes`
 holds the eviction order.
 
-**Tests.** `ReusedClOrdIdNoticeScenarioTest.respondsToTheCancelOfAnOrderThatIsNotLoadedYet` is expected to fail.
+**Tests.** `ReusedClOrdIdNoticeScenarioTest.respondsToTheCancelOfAnOrderThatIsNotLoadedYet` and
+`respondsToTheCancelOfAnEvictedOrder` are expected to fail.

@@ -20,7 +20,8 @@ case from a network outage, and holding every other broker's requests meanwhile 
 that vanishes closes only after 2 s, which adds to the timeout.
 
 **Tests.** `GatewayLossScenarioTest.firesSoonAfterAnOutageInWhichTheGatewayWasLost`, and two cases in which it must not fire.
-`firesBeforeTradingResumesAfterAnOutageInWhichTheGatewayWasLost` is expected to fail.
+`firesBeforeTradingResumesAfterAnOutageInWhichTheGatewayWasLost` and `firesSoonAfterAnOutageAtWhoseEndTheOtherGatewayStarts` are
+expected to fail.
 
 **Cost.** The message `LostGateway`. A gateway that was cut off from all nodes for the timeout has 0.5 s to return after the
 others, instead of 3 s.

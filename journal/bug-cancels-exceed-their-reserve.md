@@ -14,6 +14,7 @@ cancel is applied without its own fields if they exceed 32 bytes, and its notice
 rejected, because its order would stay live.
 
 **Test.** `StorageLimitScenarioTest.hasRoomForTheCancelsOfARestrictedFirm`.
+`keepsTheRoutingAndRegulatoryFieldsOfARestrictedFirmsCancel` shows the omitted fields, and is expected to fail.
 
 **Cost.** Orders with long fields reach the budget earlier: 34,500 with 30 Parties fit in the test's 200 MiB, where 42,000
 did.

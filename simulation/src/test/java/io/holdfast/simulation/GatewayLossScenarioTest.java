@@ -109,6 +109,22 @@ class GatewayLossScenarioTest {
     }
 
     @Test
+    void firesSoonAfterAnOutageAtWhoseEndTheOtherGatewayStarts() {
+        cluster.members.forEach(member -> member.node.kill());
+        gateway.isInService = false;
+        venue.runForMs(10_000);
+        venue.endFaults();
+
+        venue.runForMs(700);
+
+        KnownIssue.expectFailure(
+                "resting orders",
+                () -> assertThat(countRestingOrders()).as("resting orders").isZero());
+        venue.runForMs(2500);
+        assertThat(countRestingOrders()).isZero();
+    }
+
+    @Test
     void firesForAGatewayThatOnlyTheConfigurationRetires() {
         List<GatewayConfig> gateways = gateway.getConfig().gateways();
         venue.primary.kill();

@@ -173,6 +173,35 @@ class ReusedClOrdIdNoticeScenarioTest extends RestingOrderScenario {
         assertLastMessage("11=C", "35=9|37=2");
     }
 
+    @Test
+    void respondsToTheCancelOfAnEvictedOrder() {
+        primary.kill();
+        primary.setMaxHeapBytes(1 << 20);
+        endOutage();
+        logOn(false, true);
+        for (int index = 0; index < 30_000; index++) {
+            broker.sendMessage("D", "11=IOC" + index + TERMS.replace("59=1", "59=3"));
+            if (index % 100 == 0) {
+                simulator.runFor(10 * Durations.MILLISECOND_NS);
+            }
+        }
+        simulator.runFor(2 * SECOND_NS);
+        cutOffPrimary();
+        assertNotices(OPEN_STATE, "X");
+
+        broker.sendMessage("F", "11=C|41=SELL|55=SYM0|54=2");
+        simulator.runFor(2 * SECOND_NS);
+
+        KnownIssue.expectFailure(
+                "the responses",
+                () -> assertThat(broker.listMessages("11=C"))
+                        .as("the responses")
+                        .isNotEmpty());
+        endOutage();
+        simulator.runFor(SECOND_NS);
+        assertLastMessage("11=C", "35=9|37=2");
+    }
+
     private void assertCancelFindsNoOrder(String origClOrdId) {
         assertNotices("37=NONE|14=0|151=0", origClOrdId);
         endOutage();

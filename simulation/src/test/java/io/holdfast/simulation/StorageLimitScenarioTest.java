@@ -181,6 +181,59 @@ class StorageLimitScenarioTest {
     }
 
     @Test
+    void recoversTheAnswerOfARestrictedFirmAfterADisconnect() {
+        venue.exchangeMessage(heavy, formatOrder("A0"));
+        floodUntilRefusalsAreUnstored();
+        venue.cluster.matchers.subList(1, 3).forEach(matcher -> matcher.node.pause());
+        sendRequests(heavy, 2, List.of(formatCancel("C0", "UNKNOWN"), formatCancel("C1", "A0"))::get);
+        assertThat(venue.receiveMessages(heavy, 2)).allMatch(response -> response.contains("|150=6|"));
+        heavy.disconnect();
+        venue.simulator.runFor(SECOND_NS);
+        venue.cluster.repairAll();
+        venue.cluster.waitUntil(
+                "the held cancels are applied",
+                () -> venue.cluster.matchers.getFirst().getGauge("resting_orders") == 0);
+
+        heavy.logOn(/* isReset= */ true);
+        venue.simulator.runFor(SECOND_NS);
+
+        List<String> outcomes = venue.receiveMessages(heavy, 1);
+        assertThat(outcomes).anyMatch(outcome -> outcome.contains("|150=4|") && outcome.contains("|11=C1|"));
+        KnownIssue.expectFailure(
+                "the OrderCancelReject of C0",
+                () -> assertThat(outcomes)
+                        .as("the OrderCancelReject of C0")
+                        .anyMatch(outcome -> outcome.contains("|35=9|") && outcome.contains("|11=C0|")));
+    }
+
+    @Test
+    void resolvesTheClOrdIdOfEveryRefusedReplaceOfARestrictedFirm() {
+        venue.exchangeMessage(heavy, formatOrder("A0"));
+        floodUntilRefusalsAreUnstored();
+        assertThat(venue.exchangeMessages(heavy, 2, index -> formatReplace("R" + index, "A0")))
+                .allMatch(response -> response.contains("|35=9|"));
+
+        String outcome = venue.exchangeMessage(heavy, formatCancel("C0", "R0"));
+
+        KnownIssue.expectFailure("|102=1|", () -> assertThat(outcome).contains("|150=4|"));
+    }
+
+    @Test
+    void keepsTheRoutingAndRegulatoryFieldsOfARestrictedFirmsCancel() {
+        venue.exchangeMessages(heavy, 2, index -> formatOrder("A" + index));
+        floodUntilRefusalsAreUnstored();
+        String parties = "|453=1|448=TRADER|447=D|452=12";
+        assertThat(venue.exchangeMessage(heavy, formatCancel("C0", "A0") + parties))
+                .contains("|150=4|", "|448=TRADER|");
+
+        String report = venue.exchangeMessage(heavy, addRoutingField(formatCancel("C1", "A1")) + parties);
+
+        assertThat(report).contains("|150=4|", "|11=C1|");
+        KnownIssue.expectFailure("|57=D", () -> assertThat(report).contains("|57=D"));
+        KnownIssue.expectFailure("|448=TRADER|", () -> assertThat(report).contains("|448=TRADER|"));
+    }
+
+    @Test
     void restrictsNoOtherFirmWhileAPurgeIsCompacted() {
         ScriptedBroker other = venue.logOn(1);
         venue.exchangeMessages(other, 80_000, index -> formatOrder("A" + index));
@@ -316,6 +369,22 @@ class StorageLimitScenarioTest {
             venue.exchangeMessages(heavy, BATCH_SIZE, _ -> addRoutingField(formatStatus("UNKNOWN")));
         }
         venue.exchangeMessages(heavy, RESERVED_ANSWER_COUNT + BATCH_SIZE, _ -> formatStatus("UNKNOWN"));
+    }
+
+    /** Reaches 85% of the budget and uses up the allowance with refused cancels and replaces of the live order A0. */
+    private void floodUntilRefusalsAreUnstored() {
+        floodUntilRestricted();
+        long reportCount = -1;
+        for (int round = 0; reportCount < countStoredReports(); round++) {
+            assertThat(round).as("rounds in which refusals were stored").isLessThan(30);
+            reportCount = countStoredReports();
+            exchangeInTime(
+                    5000,
+                    index -> addRoutingField(
+                            index % 2 == 0
+                                    ? formatCancel(allocateId(), "A0").replace("54=1", "54=2")
+                                    : formatReplace(allocateId(), "A0")));
+        }
     }
 
     private void assertOtherFirmTrades() {
