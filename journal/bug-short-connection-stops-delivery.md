@@ -12,6 +12,7 @@ across the connections at one gateway. Counting a silent connection's output as 
 never seen the reply.
 
 **Test.** `SequenceResetScenarioTest.advancesDeliveryAlthoughEveryConnectionIsShort`.
-`repeatsNoWrittenReportAtAResetSoonAfterASilentConnection` shows what remains, and is expected to fail.
+`repeatsReportsWithPossResendAndOriginalExecIdAtAResetSoonAfterAConnectionLoss` covers an earlier reset.
 
-**Cost.** A reset within those five minutes still repeats the reports since the gap, with 97=Y.
+**Cost.** A reset within those five minutes still repeats the reports since the gap, with 97=Y and their original ExecIDs.
+The [FIX specification](../docs/fix-spec.md) allows that across a reset, so it is not a known issue.

@@ -7,15 +7,14 @@ import static io.holdfast.simulation.SessionVenue.getSeqNum;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.holdfast.simulation.SessionVenue.Policy;
-import io.holdfast.testsupport.KnownIssue;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A sequence reset waives only what was written to a connection that could read it. */
 class SequenceResetScenarioTest {
@@ -90,22 +89,29 @@ class SequenceResetScenarioTest {
         assertThat(venue.broker.listMessages("35=8")).isEmpty();
     }
 
-    @Test
-    void repeatsNoWrittenReportAtAResetSoonAfterASilentConnection() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void repeatsReportsWithPossResendAndOriginalExecIdAtAResetSoonAfterAConnectionLoss(boolean isGatewayKilled) {
         SessionVenue venue = new SessionVenue(Policy.NONE);
-        venue.logOn(PRIMARY);
+        if (!isGatewayKilled) {
+            venue.logOn(PRIMARY);
+        }
         venue.fillOrder(1);
-        venue.waitForMessage("150=F");
+        String execId = getField(venue.waitForMessage("150=F"), 17);
+        if (isGatewayKilled) {
+            venue.primary.kill();
+            venue.endFaults();
+        }
         venue.logOn(PRIMARY);
         venue.requestOrdStatus();
 
         venue.logOnWithReset(PRIMARY);
 
-        List<String> reports = venue.broker.listMessages("35=8");
-        assertThat(reports).allMatch(report -> report.contains("|97=Y|"));
-        KnownIssue.expectFailure(
-                "the repeated reports",
-                () -> assertThat(reports).as("the repeated reports").isEmpty());
+        assertThat(venue.broker.listMessages("35=8")).allMatch(report -> report.contains("|97=Y|"));
+        assertThat(venue.broker.listMessages("150=F"))
+                .singleElement()
+                .asString()
+                .contains("|17=" + execId + "|");
     }
 
     @Test
