@@ -7,7 +7,7 @@ in the scripted broker, the release recorder and the generator's field formats. 
 
 | change | why |
 | --- | --- |
-| [A just-formatted disk](bug-022-one-old-disk.md) cannot be fixed | The two histories are indistinguishable, but only if a new cluster starts with a bare majority, which the interface does not require. It is a trade-off against availability, as its entry now says. |
+| [A just-formatted disk](bug-022-one-old-disk.md) cannot be fixed | The two histories are indistinguishable, but only if a new cluster starts with a bare majority, which the interface does not require. It is a trade-off against availability, and 6de3400e has since fixed the bug. |
 | [Refusals at the storage limit](bug-033-refusals-fill-the-disks.md) | Right for the ClOrdIDs of refused replaces. It does not cover 380=0 for a valid cancel after 2,000 invalid ones: one cancel per live order is bounded, and "a cancel is never given up on". 55af50b8 followed, and was not reviewed. |
 | `version4AgreesWithReferenceModel` | Less strict: under the version that runs, requests with only an OrderID and the gateways' refusals are not compared with the model. |
 | [Cancel-on-disconnect after an outage](bug-108-gateway-lost-in-an-outage.md) cannot be earlier | Holding requests for 0.5 s would do it, so this is a trade-off too. |
@@ -31,3 +31,5 @@ in the scripted broker, the release recorder and the generator's field formats. 
 | A held cancel on a lost disk, and one behind an unreachable request | Right: nothing records the first, and two promises conflict for the second. |
 | 100,000 orders in `StorageLimitScenarioTest`, and smaller reserves in gateway fixtures | Set-up only, by their authors' descriptions. |
 | 380=0 for a transmitted subscription | Allowed: "a request that a matcher may have seen cannot truthfully be refused". |
+| `confirm-disks` before a first start with a bare majority | By its author's description, the assertions stay. The interface starts every node. |
+| A reproduction that waits for cluster version 3 or later | Set-up only: an upgrade now activates 4 directly. |

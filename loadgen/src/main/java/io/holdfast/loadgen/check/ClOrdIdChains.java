@@ -87,7 +87,7 @@ final class ClOrdIdChains {
         return order == null || (!order.isOpen() && mayCloseDaySince(order.lastRequestIndex));
     }
 
-    /** As a known issue, the venue dates the copy of a held request before any close that its gateway has missed. */
+    /** A gateway's wrong clock may date the copy of a held request before a close that the gateway has missed. */
     boolean mayBeReused(int clOrdId) {
         OrderState order = orders[clOrdId];
         boolean mayBeBackdated = lateOutcomeIndexes.containsKey(clOrdId)
