@@ -12,6 +12,8 @@ consistent with the new reports.
 **Fix.** From cluster version 4 it fences every gateway, orphans its sessions as untrusted, and freezes their numbering.
 Doing that always failed in the simulation, where a forced recovery loses nothing: pending notices were gap-filled and requests
 got no outcome. So it is left out if every gateway is reachable and the leader's log holds the last commit that they report.
+Gateways that run without knowing any commit, after a crash or on empty disks, pass that check too. Fencing them made seed 609
+repeat reports although nothing was lost, so that case is open: `DataLossScenarioTest.detectsLossBesideGatewayThatKnowsNoCommit`.
 
 **Test.** `DataLossRecoveryTest.acceptsNoRecordOfTheLostHistory` and
 `DataLossScenarioTest.stopsRunningGatewayOnlyIfItHasSeenALostEntry`.

@@ -9,6 +9,7 @@ import io.holdfast.config.MatcherSettings;
 import io.holdfast.platform.simulation.SimulatedDisk;
 import io.holdfast.platform.simulation.SimulatedNode;
 import io.holdfast.platform.simulation.Simulator;
+import io.holdfast.testsupport.KnownIssue;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -110,6 +111,40 @@ class DataLossScenarioTest {
         } else {
             assertThat(stopReason).isEmpty();
         }
+    }
+
+    @Test
+    void detectsLossBesideGatewayThatKnowsNoCommit() {
+        simulator = new Simulator(1, plan.machines());
+        cluster = new SimulatedCluster(plan, simulator, new RunReport(simulator, false));
+        broker = new ScriptedBroker(simulator, plan.createBroker(0));
+        cluster.repairAll();
+        logOn();
+        expectResponse("D", "11=DAY" + TERMS + 1, "11=DAY");
+        broker.disconnect();
+        simulator.runFor(SECOND_NS);
+        SimulatedOperator.closeDay(simulator, cluster.findLeader().orElseThrow());
+        simulator.runFor(SECOND_NS);
+        SimulatedDisk.Image copy = cluster.matchers.getFirst().node.getDisk().captureImage();
+        logOn();
+        cluster.waitUntil("the expiry", () -> !broker.listMessages("150=C").isEmpty());
+        broker.disconnect();
+        cluster.members.forEach(member -> member.node.powerOff());
+        cluster.matchers.forEach(matcher -> matcher.node.getDisk().wipe());
+        cluster.forgetAppliedEntries();
+        cluster.matchers.getFirst().node.getDisk().restoreImage(copy);
+
+        forceRecovery(0);
+        logOn();
+        cluster.waitUntil(
+                "the repeated expiry", () -> !broker.listMessages("150=C").isEmpty());
+
+        String description = "the repeat of a report that the lost history delivered";
+        KnownIssue.expectFailure(
+                description,
+                () -> assertThat(broker.listMessages("150=C").getFirst())
+                        .as(description)
+                        .contains("|97=Y|"));
     }
 
     /** Uses two OrderIDs, a trade's ID, four ExecIDs of the engine and that of a pending notice. */

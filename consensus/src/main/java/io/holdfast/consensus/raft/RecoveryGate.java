@@ -93,10 +93,9 @@ final class RecoveryGate {
         }
     }
 
-    /** Emptied gateways report no commit at all, which proves nothing. */
+    /** Tells whether every gateway is reachable, and none reports a commit that this log lacks. */
     boolean holdsEveryObservedEntry() {
         return replica.clientCount >= witnesses.countClients()
-                && witnesses.getPosition().getIndex() > 0
                 && replica.getLastPosition().covers(witnesses.getPosition());
     }
 
