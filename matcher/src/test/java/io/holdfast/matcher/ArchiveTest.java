@@ -27,6 +27,7 @@ import io.holdfast.protocol.sbe.RecordLostDecoder;
 import io.holdfast.protocol.sbe.RemoveArchivedDaysEncoder;
 import io.holdfast.protocol.sbe.ReportDecoder;
 import io.holdfast.protocol.sbe.SequenceRecordEncoder;
+import io.holdfast.testsupport.KnownIssue;
 import java.time.Duration;
 import java.time.LocalTime;
 import java.time.ZoneOffset;
@@ -173,6 +174,24 @@ class ArchiveTest {
 
         waitUntilShownAsFollower(follower);
         assertThat(findFile(follower, 0)).isEmpty();
+    }
+
+    @Test
+    void copiesDayWithLostBlockToReplacedDisk() {
+        expireFirstDay();
+        waitUntilReclaimed();
+        String path = findFile(0, 0).orElseThrow().getPath();
+        cluster.getNodes().forEach(node -> node.getDisk().flipBit(path, 5 * DiskFile.BLOCK_SIZE + 40, 0));
+        int follower = cluster.waitForFollower();
+        replaceDisk(follower);
+        waitUntilShownAsFollower(follower);
+        cluster.simulator.runFor(20 * SECOND_NS);
+
+        KnownIssue.expectFailure(
+                "copy of the intact blocks",
+                () -> assertThat(findFile(follower, 0))
+                        .as("copy of the intact blocks")
+                        .isPresent());
     }
 
     /** One of the two zones has another date than UTC, whatever the time of the close. */

@@ -98,8 +98,12 @@ public final class DirectoryArchive implements Archive {
                 copy.truncate(0);
                 List<BlockAddress> addresses = new ArrayList<>();
                 source.accept(file, limitRate.andThen(block -> {
-                    addresses.add(new BlockAddress(file.day(), block.getIndex(), copy.getSize()));
-                    buffer.writeBytes(copy, copy.getSize(), block.getBytes());
+                    // A reader counts BLOCK_SIZE for each lost block, and stops at the size of the file.
+                    long lostBlockCount = block.getIndex()
+                            - (addresses.isEmpty() ? 0L : addresses.getLast().index() + 1L);
+                    long offset = copy.getSize() + lostBlockCount * DiskFile.BLOCK_SIZE;
+                    addresses.add(new BlockAddress(file.day(), block.getIndex(), offset));
+                    buffer.writeBytes(copy, offset, block.getBytes());
                 }));
                 copy.sync();
                 for (BlockAddress address : addresses) {

@@ -4,18 +4,25 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.holdfast.cli.CommandException;
+import io.holdfast.engine.archive.ArchiveBlock;
 import io.holdfast.engine.archive.ArchiveFile;
 import io.holdfast.engine.archive.DayId;
+import io.holdfast.platform.DiskFile;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.LocalDate;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.zip.CRC32C;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Only the names of the archive files matter here, so they are empty. */
+/** The archive files are empty where only their names matter. */
 class DirectoryArchiveTest {
     private static final LocalDate DATE = LocalDate.of(2027, 1, 8);
     private static final ArchiveFile PREVIOUS_DAY = createDay(0, DATE.minusDays(1));
@@ -24,6 +31,33 @@ class DirectoryArchiveTest {
 
     @TempDir
     private Path directory;
+
+    /** {@link ClusterArchive#readSurvivingBlocks} counts BLOCK_SIZE for a lost block, and stops at the size of the file. */
+    @Test
+    void leavesGapForEachLostBlock() throws IOException {
+        new MoveTarget(directory)
+                .storeDays(
+                        (_, consumer) -> List.of(0, 4, 5).forEach(index -> consumer.accept(createBlock(index))),
+                        List.of(FIRST_DAY),
+                        new DayCatalog(List.of(FIRST_DAY), DATE));
+
+        assertThat(Files.size(directory.resolve(FIRST_DAY.getName()))).isEqualTo(6L * DiskFile.BLOCK_SIZE);
+    }
+
+    /** Returns a block of FIRST_DAY with one byte of content, in the format of docs/records.md. */
+    private static ArchiveBlock createBlock(int index) {
+        ByteBuffer bytes = ByteBuffer.allocate(33).order(ByteOrder.LITTLE_ENDIAN);
+        bytes.putInt(0).putInt(bytes.capacity()).put("HFAR".getBytes(StandardCharsets.US_ASCII));
+        bytes.putShort((short) 1).putShort((short) 0);
+        bytes.putLong(FIRST_DAY.day().sealTimeNs())
+                .putInt(FIRST_DAY.day().dayNumber())
+                .putInt(index);
+        CRC32C checksum = new CRC32C();
+        checksum.update(bytes.position(Integer.BYTES));
+        bytes.putInt(0, (int) checksum.getValue());
+        return ArchiveBlock.decodeBlock(new UnsafeBuffer(bytes), FIRST_DAY.day())
+                .orElseThrow();
+    }
 
     @Test
     void provesEndedDateWithoutCluster() throws IOException {
