@@ -2,16 +2,20 @@
 
 A model that wrote none of these changes read them, and every other removed line of a test or checker since 0fc5799f, except
 in the scripted broker, the release recorder and the generator's field formats. It ran nothing for the review.
+A second such model read the diffs of the later changes, and ran nothing either. Of the narrowed checkers in a33a7776, it
+reviewed only the two exceptions named below.
 
 ## Not accepted
 
 | change | why |
 | --- | --- |
 | [A just-formatted disk](bug-022-one-old-disk.md) cannot be fixed | The two histories are indistinguishable, but only if a new cluster starts with a bare majority, which the interface does not require. It is a trade-off against availability, and acdc40e3 has since fixed the bug. |
-| [Refusals at the storage limit](bug-033-refusals-fill-the-disks.md) | Right for the ClOrdIDs of refused replaces. It does not cover 380=0 for a valid cancel after 2,000 invalid ones: one cancel per live order is bounded, and "a cancel is never given up on". 55af50b8 followed, and was not reviewed. |
+| [Refusals at the storage limit](bug-033-refusals-fill-the-disks.md) | Right for the ClOrdIDs of refused replaces. It does not cover 380=0 for a valid cancel after 2,000 invalid ones: one cancel per live order is bounded, and "a cancel is never given up on". 55af50b8 followed: its test requires that valid cancels apply after the invalid ones, also through an outage. Its product code was not reviewed. |
 | `version4AgreesWithReferenceModel` | Less strict: under the version that runs, requests with only an OrderID and the gateways' refusals are not compared with the model. |
 | [Cancel-on-disconnect after an outage](bug-108-gateway-lost-in-an-outage.md) cannot be earlier | Holding requests for 0.5 s would do it, so this is a trade-off too. |
 | A wrong notice for a duplicate, and none for an order that is still loading | Their entries name designs that were not built. The proofs hold only for a missed close and for evicted orders. |
+| `ClOrdIdChains.mayBeReused` | Narrower than the exception that it replaced, but not allowed: "A ClOrdID belongs to its session for the trading day". It was kept for [a bug](bug-held-clordid-after-missed-close.md) that is now fixed. Its comment now cites a gateway's wrong clock, but the code requires neither a wrong clock nor a missed close: any earlier close excuses the reuse, once the order has ended, of a ClOrdID whose cancel or cancel reject came on a later connection. So seeds would miss that bug's return, which only scenario tests guard. The wrong-clock case is not among the known issues. |
+| The adapted reproduction of a refused unsubscription, as evidence of the fix | Less strict: one reject with any 380 other than 4 passes it, whatever its text and whatever follows. `LateRequestScenarioTest.saysThatATransmittedUnsubscriptionMayStillTakeEffect` does assert both codes and the text of 380=0. |
 
 ## Accepted
 
@@ -29,7 +33,9 @@ in the scripted broker, the release recorder and the generator's field formats. 
 | `MessageRecorder.findRejectedRequest` | It links a repeated BusinessMessageReject across a reset, which the interface allows, and drops no check. |
 | `CancelChecker.coversOrder` | An overtaken mass cancel spares an order with a later accepted replace, as the interface says of a cancel. |
 | A held cancel on a lost disk, and one behind an unreachable request | Right: nothing records the first, and two promises conflict for the second. |
-| 100,000 orders in `StorageLimitScenarioTest`, and smaller reserves in gateway fixtures | Set-up only, by their authors' descriptions. |
+| 100,000 orders in `StorageLimitScenarioTest`, and smaller reserves in gateway fixtures | Set-up only. The fixtures use reserves of 32 and 64 KiB, so they do not test the default of 8 MiB. |
 | 380=0 for a transmitted subscription | Allowed: "a request that a matcher may have seen cannot truthfully be refused". |
-| `confirm-disks` before a first start with a bare majority | By its author's description, the assertions stay. The interface starts every node. |
+| `confirm-disks` before a first start with a bare majority | Allowed: `local up` "Starts every node of `DIR/cluster.toml` that is not running", and no sentence promises a first start with fewer. `ReformatScenarioTest` changes only its set-up. `RecoveryGateTest` also asserts the wait and its reason, and its expected failure became a check that no leader is elected. The changelog has the new step. |
 | A reproduction that waits for cluster version 3 or later | Set-up only: an upgrade now activates 4 directly. |
+| `GatewayFaults.mayDeferCancels` | Allowed: "After the Logout of a drain or a move, cancel-on-disconnect fires when the reconnect timeout passes without a Logon, and not before." Stricter than before, when these seeds had no cancel-on-disconnect, and false in real runs. It is wider than that sentence: a move excuses every session's current connection at every gateway, however and whenever it ends. Seeds check neither that the deferred cancel fires nor that it waits. |
+| `repeatsReportsWithPossResendAndOriginalExecIdAtAResetSoonAfterAConnectionLoss`, in place of an expected failure | Less strict, and allowed: "Only after such a move, after a gateway lost its disk, or across a sequence reset can a report repeat under a new sequence number. It then carries PossResend(97)=Y and its original ExecID". "A reset waives only the resend of reports already written" limits what may be dropped. The check of 97=Y stays, and the fill's ExecID and a crash are new. The repeats were reclassified, not fixed. |
