@@ -39,3 +39,5 @@ reviewed only the two exceptions named below.
 | A reproduction that waits for cluster version 3 or later | Set-up only: an upgrade now activates 4 directly. |
 | `GatewayFaults.mayDeferCancels` | Allowed: "After the Logout of a drain or a move, cancel-on-disconnect fires when the reconnect timeout passes without a Logon, and not before." Stricter than before, when these seeds had no cancel-on-disconnect, and false in real runs. It is wider than that sentence: a move excuses every session's current connection at every gateway, however and whenever it ends. Seeds check neither that the deferred cancel fires nor that it waits. |
 | `repeatsReportsWithPossResendAndOriginalExecIdAtAResetSoonAfterAConnectionLoss`, in place of an expected failure | Less strict, and allowed: "Only after such a move, after a gateway lost its disk, or across a sequence reset can a report repeat under a new sequence number. It then carries PossResend(97)=Y and its original ExecID". "A reset waives only the resend of reports already written" limits what may be dropped. The check of 97=Y stays, and the fill's ExecID and a crash are new. The repeats were reclassified, not fixed. |
+| `RENUMBERED_END_RUN` leaves `state-layouts.txt` | No released format changes: e4be452, fbf729a and 0fc5799f lack the region `sequence-runs.notices`. |
+| [A pending status before version 4](bug-086-audit-loses-pending-status.md) cannot be restored | Right once only the archive has the day, given the entry's premise that it does not record the connection, which was not checked. While the day is retained the matchers still have the status, so for that time a fix is unbuilt, not impossible. |
