@@ -1,0 +1,55 @@
+package io.holdfast.simulation;
+
+import static io.holdfast.simulation.SessionVenue.BACKUP;
+import static io.holdfast.simulation.SessionVenue.getField;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.holdfast.simulation.SessionVenue.Policy;
+import io.holdfast.testsupport.KnownIssue;
+import org.junit.jupiter.api.Test;
+
+/** A gateway that reaches its backup but no matcher receives a cancel, and the session then logs on at the backup. */
+class OvertakenCancelScenarioTest {
+    private final SessionVenue venue = new SessionVenue(Policy.NONE);
+    private final ScriptedBroker standby = venue.createStandby();
+
+    @Test
+    void appliesACancelWithANoticeBeforeTheLogon() {
+        assertThat(requestOrdStatusAtBackup(1500)).isEqualTo("4");
+    }
+
+    @Test
+    void appliesACancelWithoutANoticeBeforeTheLogon() {
+        String ordStatus = requestOrdStatusAtBackup(100);
+
+        KnownIssue.expectFailure(
+                "OrdStatus after the Logon",
+                () -> assertThat(ordStatus).as("OrdStatus after the Logon").isEqualTo("4"));
+    }
+
+    /** Logs on {@code logonDelayMs} after the cancel, gap-fills it, and returns the first OrdStatus(39) of X. */
+    private String requestOrdStatusAtBackup(long logonDelayMs) {
+        venue.cluster.matchers.forEach(matcher -> venue.simulator.getNetwork().partition(venue.primary, matcher.node));
+        venue.runForMs(2500);
+        int cancelSeqNum = venue.broker.getNextSeqNum();
+        venue.broker.sendMessage("F", "11=C|41=X|55=SYM0|54=1");
+        venue.runForMs(logonDelayMs);
+
+        standby.tryLogOn(BACKUP, cancelSeqNum + 1, "141=N");
+        waitForMessage("35=A");
+        standby.resendMessage(cancelSeqNum, "4", "123=Y|36=" + standby.getNextSeqNum());
+        standby.sendMessage("H", "11=X|55=SYM0|54=1|790=S");
+        String ordStatus = getField(waitForMessage("790=S"), 39);
+
+        venue.runForMs(3000);
+        standby.sendMessage("H", "11=X|55=SYM0|54=1|790=FINAL");
+        assertThat(waitForMessage("790=FINAL")).contains("|39=4|");
+        return ordStatus;
+    }
+
+    private String waitForMessage(String field) {
+        venue.cluster.waitUntil(
+                "a message with " + field, () -> !standby.listMessages(field).isEmpty());
+        return standby.listMessages(field).getFirst();
+    }
+}
