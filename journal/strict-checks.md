@@ -32,7 +32,7 @@ knows the time and target of each fault.
 | 5 | A failing or damaged gateway disk counts as lost | Unchanged. |
 | 6 | A notice without an outcome | Unchanged, except that a node's first start no longer counts as a fault. |
 | 7 | Real runs call every node unreachable | Unchanged. |
-| 8 | Any close lets any finished order be forgotten | Narrowed to a close between its last accepted request and the answer. That found [a bug](bug-held-clordid-after-missed-close.md), which is fixed. `ClOrdIdChains.mayBeReused` still excuses such ClOrdIDs, although only a wrong gateway clock should need that. |
+| 8 | Any close lets any finished order be forgotten | Narrowed to a close between its last accepted request and the answer. That found [a bug](bug-held-clordid-after-missed-close.md), which is fixed. The exception that excused it is removed. |
 | 9 | A refusal that named an unreachable request | Unchanged. |
 | 10 | One wrong matcher clock | Narrowed to runs in which a majority had one. A gateway's clock still widens the tolerance for the run. |
 | 11 | No time limit for sessions that delay themselves | Narrowed to runs with a slow reader. |

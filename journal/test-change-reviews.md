@@ -14,7 +14,7 @@ reviewed only the two exceptions named below.
 | `version4AgreesWithReferenceModel` | Less strict: under the version that runs, requests with only an OrderID and the gateways' refusals are not compared with the model. |
 | [Cancel-on-disconnect after an outage](bug-108-gateway-lost-in-an-outage.md) cannot be earlier | Holding requests for 0.5 s would do it, so this is a trade-off too. |
 | A wrong notice for a duplicate, and none for an order that is still loading | Their entries name designs that were not built. The proofs hold only for a missed close and for evicted orders. |
-| `ClOrdIdChains.mayBeReused` | Narrower than the exception that it replaced, but not allowed: "A ClOrdID belongs to its session for the trading day". It was kept for [a bug](bug-held-clordid-after-missed-close.md) that is now fixed. Its comment now cites a gateway's wrong clock, but the code requires neither a wrong clock nor a missed close: any earlier close excuses the reuse, once the order has ended, of a ClOrdID whose cancel or cancel reject came on a later connection. So seeds would miss that bug's return, which only scenario tests guard. The wrong-clock case is not among the known issues. |
+| `ClOrdIdChains.mayBeReused` | Narrower than the exception that it replaced, but not allowed: "A ClOrdID belongs to its session for the trading day". It was kept for [a bug](bug-held-clordid-after-missed-close.md) that is now fixed. Its comment now cites a gateway's wrong clock, but the code requires neither a wrong clock nor a missed close: any earlier close excuses the reuse, once the order has ended, of a ClOrdID whose cancel or cancel reject came on a later connection. So seeds would miss that bug's return, which only scenario tests guard. The wrong-clock case is not among the known issues. It has since been removed, and the seeds of CI pass. |
 | The adapted reproduction of a refused unsubscription, as evidence of the fix | Less strict: one reject with any 380 other than 4 passes it, whatever its text and whatever follows. `LateRequestScenarioTest.saysThatATransmittedUnsubscriptionMayStillTakeEffect` does assert both codes and the text of 380=0. |
 
 ## Accepted

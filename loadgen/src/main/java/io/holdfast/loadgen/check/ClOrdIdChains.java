@@ -87,12 +87,8 @@ final class ClOrdIdChains {
         return order == null || (!order.isOpen() && mayCloseDaySince(order.lastRequestIndex));
     }
 
-    /** A gateway's wrong clock may date the copy of a held request before a close that the gateway has missed. */
     boolean mayBeReused(int clOrdId) {
-        OrderState order = orders[clOrdId];
-        boolean mayBeBackdated = lateOutcomeIndexes.containsKey(clOrdId)
-                && venueEvents.mayCloseDay(new Interval(Long.MIN_VALUE, lastReportNs));
-        return order == null || mayBeForgotten(order) || (mayBeBackdated && !order.isOpen());
+        return mayBeForgotten(orders[clOrdId]);
     }
 
     private boolean mayCloseDaySince(int requestIndex) {
