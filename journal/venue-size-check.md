@@ -1,0 +1,21 @@
+# The fixes at the venue's size
+
+These are all the runs with ISINs, at 40c989b on one quiet 32-vCPU machine: 5 matchers, 12 gateways, 4,000 sessions, 1,000 symbols of
+12 characters, 2 million resting orders, and `holdfast load --rate 150000`. None had a violation or a logout.
+
+| faults | timed load, s | worst wait, ms | BusinessMessageRejects | pending notices |
+| --- | --- | --- | --- | --- |
+| Two leader kills, each with a restart | 50 | 89 | 0 | 0 |
+| Nine leader pauses of 1 s, with HeartBtInt=1 | 45 | 16 | 0 | 0 |
+| Every matcher paused for 4 s | 22 | 5,485 | 444,094 | 286,788 |
+
+The rejects ended 2.35 s after the outage, which is a known issue. The disks did not stall in the run with pauses, so it does not
+show that heartbeats survive slow disks at this size.
+
+## Tests that failed once on an overloaded machine
+
+| test | load average | what is known |
+| --- | --- | --- |
+| `LeaderFaultBenchTest.measuresPartitionsUnderTheGivenFailureTimeout` | About 115 | A fault had no leader change. 32 such faults at a load of 80 each had one. The fault may have hit a matcher that had just stopped leading. |
+| `RecordsTest.explainsDelayedAndRefusedRequestsAfterResetAndWithoutLeader` | 60 to 80 | The line lacked `resubmitted=true`. The cause was not found. |
+| `ReleaseArchiveTest` | About 115 | `bin/package` took over the test's 60 s. The class now builds one archive instead of two. |
