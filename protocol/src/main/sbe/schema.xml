@@ -1033,6 +1033,8 @@
     <field name="forwardId" id="1" type="int64"/>
     <field name="byteCount" id="2" type="int32"
            description="The committed prefix of requests"/>
+    <data name="deferredSessionIds" id="3" type="Payload" sinceVersion="4"
+           description="A bitmap of the sessions whose requests in that prefix await a predecessor, and must be sent again"/>
   </sbe:message>
 
   <!-- From a gateway at which a Logon waits for the held requests of gatewayIndex. -->
@@ -1049,6 +1051,23 @@
            description="-1 if the sender has no uncommitted request of that gateway, else a number that each commit raises"/>
     <field name="endProgress" id="4" type="int64" sinceVersion="4"
            description="The progress at which all that the sender has now is committed, or negative if that is unknown"/>
+    <data name="deferredSessionIds" id="5" type="Payload" sinceVersion="4"
+           description="A bitmap of the sessions with copies below progress that still await a predecessor"/>
+  </sbe:message>
+
+  <!-- From the gateway of a Logon to the gateway of the session's last connection. -->
+  <sbe:message name="QueryUnansweredInput" id="156" sinceVersion="4">
+    <field name="queryId" id="1" type="int64"/>
+    <field name="sessionId" id="2" type="int32"/>
+    <field name="mustDisconnect" id="3" type="Flag"
+           description="The receiver closes the connection if it still has unanswered input"/>
+  </sbe:message>
+
+  <!-- The reply. With exists=FALSE, it follows the copies of all held requests on its link. -->
+  <sbe:message name="UnansweredInput" id="157" sinceVersion="4">
+    <field name="queryId" id="1" type="int64"/>
+    <field name="sessionId" id="2" type="int32"/>
+    <field name="exists" id="3" type="Flag"/>
   </sbe:message>
 
   <!-- ===== The archive of closed days, and what the audit trail needs besides reports. ===== -->

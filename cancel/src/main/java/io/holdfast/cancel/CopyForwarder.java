@@ -6,6 +6,7 @@ import io.holdfast.protocol.sbe.HeldCopiesCommittedDecoder;
 import io.holdfast.protocol.sbe.HeldCopiesDecoder;
 import io.holdfast.protocol.sbe.MessageHeaderEncoder;
 import java.nio.ByteBuffer;
+import java.util.BitSet;
 import org.agrona.MutableDirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -18,6 +19,7 @@ final class CopyForwarder {
     private static final long RETRY_DELAY_NS = 5_000_000L;
 
     final CopySpool spool;
+    private final DeferredCopies deferredCopies;
 
     private final CommitHeldCopiesEncoder encoder = new CommitHeldCopiesEncoder();
     private final MessageHeaderEncoder headerEncoder = new MessageHeaderEncoder();
@@ -34,6 +36,7 @@ final class CopyForwarder {
 
     CopyForwarder(CopySpool spool, int gatewayIndex, long nowNs) {
         this.spool = spool;
+        deferredCopies = new DeferredCopies(spool);
         forwardId = (long) gatewayIndex << Integer.SIZE;
         nextForwardNs = nowNs;
         deferredUntilNs = nowNs;
@@ -43,7 +46,10 @@ final class CopyForwarder {
     /** Stops leaving the copies to their gateway for a while. */
     CommitProgress expediteCopies(long nowNs) {
         expeditedUntilNs = nowNs + PROGRESS_TIMEOUT_NS;
-        return spool.getProgress();
+        deferredCopies.rewindIfDue(/* isLogonWaiting= */ true, nowNs);
+        CommitProgress progress = spool.getProgress();
+        return new CommitProgress(
+                progress.position(), progress.endPosition(), deferredCopies.getAwaitedSessionIds(nowNs));
     }
 
     /** Must be called before the requests of {@code copies} are added to the spool. */
@@ -61,6 +67,11 @@ final class CopyForwarder {
         if (head != null && reply.forwardId() == forwardId) {
             int byteCount = Math.clamp(reply.byteCount(), 0, head.remaining());
             head.position(head.position() + byteCount);
+            if (byteCount > 0) {
+                byte[] bitmap = new byte[reply.deferredSessionIdsLength()];
+                reply.getDeferredSessionIds(bitmap, 0, bitmap.length);
+                deferredCopies.onHeadConsumed(BitSet.valueOf(bitmap), nowNs);
+            }
             forwardId++;
             nextForwardNs = byteCount > 0 ? nowNs : nowNs + RETRY_DELAY_NS;
         }
@@ -72,6 +83,7 @@ final class CopyForwarder {
             spool.dropCopies();
             forwardId++;
         }
+        deferredCopies.rewindIfDue(/* isLogonWaiting= */ false, nowNs);
         spool.doWork(nowNs);
         if (!leader.hasLeader()) {
             deferredUntilNs = nowNs + PROGRESS_TIMEOUT_NS;

@@ -22,6 +22,8 @@ final class CopySpool {
     /** A block that stays unreadable must not hold back the copies behind it for ever. */
     private static final int READ_ATTEMPTS_PER_BLOCK = 50;
 
+    private static final long NO_OFFSET = Long.MAX_VALUE;
+
     private final CopyFile file;
     private final Worker worker;
     private final int gatewayCount;
@@ -34,6 +36,13 @@ final class CopySpool {
     private long headOffset;
     private long readOffset;
     private long endOffset;
+
+    /** Where the first batch with a deferred request starts. */
+    private long deferredOffset = NO_OFFSET;
+
+    /** The highest position before a {@link #tryRewind}. */
+    private long passedPosition;
+
     private boolean isBusy;
     private boolean isReading;
     private int failureCount;
@@ -57,7 +66,9 @@ final class CopySpool {
         long queuedBytes = unwrittenBytes + (long) unwrittenBatches.size() * ChunkFile.HEADER_LENGTH;
         return isEmpty()
                 ? CommitProgress.ALL_COMMITTED
-                : new CommitProgress(deletedBytes + committedOffset, deletedBytes + endOffset + queuedBytes);
+                : new CommitProgress(
+                        Math.max(passedPosition, deletedBytes + committedOffset),
+                        deletedBytes + endOffset + queuedBytes);
     }
 
     /** Queues {@code batch}, unless the disk is too far behind. Of batches written together, the last has its callback run. */
@@ -75,12 +86,34 @@ final class CopySpool {
         return isReading || !head.hasRemaining() ? null : head;
     }
 
+    /** Keeps the file, so that {@link #tryRewind} can return to the current head. */
+    void deferHead() {
+        deferredOffset = Math.min(deferredOffset, headOffset);
+    }
+
+    /** Tells whether every stored request has been consumed, deferred or not. */
+    boolean isAtEnd() {
+        return !head.hasRemaining() && readOffset == endOffset;
+    }
+
+    /** Goes back to the first deferred request, if there is one and {@link #isAtEnd} holds. */
+    boolean tryRewind() {
+        if (deferredOffset == NO_OFFSET || !isAtEnd()) {
+            return false;
+        }
+        passedPosition = deletedBytes + endOffset;
+        readOffset = deferredOffset;
+        deferredOffset = NO_OFFSET;
+        return true;
+    }
+
     /** Drops every copy, unless the worker is busy. */
     void dropCopies() {
         if (!isBusy) {
             removeUnwritten(unwrittenBatches.size());
             head.limit(0);
             readOffset = endOffset;
+            deferredOffset = NO_OFFSET;
         }
     }
 
@@ -92,7 +125,7 @@ final class CopySpool {
         // Reading and deleting go first, because they end what may make a write fail.
         if (!head.hasRemaining() && readOffset < endOffset) {
             readHead();
-        } else if (!head.hasRemaining() && endOffset > 0) {
+        } else if (!head.hasRemaining() && endOffset > 0 && deferredOffset == NO_OFFSET) {
             deleteFile();
         } else if (!unwrittenBatches.isEmpty()) {
             writeBatches();

@@ -107,12 +107,14 @@ public final class CopyStore {
             // Silence makes these requests count as unreachable.
             return;
         }
+        byte[] bitmap = progress.deferredSessionIds().toByteArray();
         HeldProgressEncoder reply = new HeldProgressEncoder()
                 .wrapAndApplyHeader(message, 0, new MessageHeaderEncoder())
                 .queryId(query.queryId())
                 .gatewayIndex(query.gatewayIndex())
                 .progress(progress.position())
-                .endProgress(progress.endPosition());
+                .endProgress(progress.endPosition())
+                .putDeferredSessionIds(bitmap, 0, bitmap.length);
         link.offer(message, 0, reply.limit());
     }
 
@@ -149,7 +151,8 @@ public final class CopyStore {
         link.offer(message, 0, reply.endPosition(endPosition).limit());
     }
 
-    private static void requireLayout(MessageLayout layout, DirectBuffer buffer, int offset, int length) {
+    /** Throws a {@link MalformedMessageException} unless the message fits in {@code length}. */
+    public static void requireLayout(MessageLayout layout, DirectBuffer buffer, int offset, int length) {
         if (layout.measureMessage(buffer, offset, length) == MessageLayout.MALFORMED) {
             throw new MalformedMessageException(
                     "templateId " + layout.getTemplateId() + " does not fit in length " + length);

@@ -136,6 +136,16 @@ public final class SessionQueries {
         return getState().heldRequests.isSettled(message);
     }
 
+    /** Tells whether a Logon waits for the end of the session's last connection, or for its held requests. */
+    public boolean isLogonWaiting(int sessionId) {
+        return getSessionEpoch(sessionId) > 0 && getState().sessions.isLogonWaiting(sessionId);
+    }
+
+    /** Tells whether some node may yet bring an earlier held request of the same session. */
+    public boolean lacksHeldPredecessor(DirectBuffer message) {
+        return getState().heldRequests.lacksPredecessor(message);
+    }
+
     /** Returns the gateway that may yet submit an earlier held request of the same session, or -1. */
     public int findHeldPredecessorOwner(DirectBuffer message) {
         return getState().heldRequests.findPredecessorOwner(message);

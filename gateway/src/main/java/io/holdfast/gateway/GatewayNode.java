@@ -126,7 +126,14 @@ public final class GatewayNode implements Agent {
                 new HeldReserve(environment, records, reserveBytes),
                 environment.getRandom().nextLong(),
                 environment.getClock().getNanoTime());
-        copyLinks = new CopyLinks(environment, matcherCount, config.getGatewaySet(), client, records, copySender);
+        copyLinks = new CopyLinks(
+                environment,
+                matcherCount,
+                config.getGatewaySet(),
+                client,
+                records,
+                copySender,
+                this::pollUnansweredInput);
         peerLinks = new PeerLossReporter(
                 copyLinks, environment.getClock(), config.matcherSettings().gatewayLostTimeout());
         membership = new MembershipView(
@@ -136,7 +143,7 @@ public final class GatewayNode implements Agent {
         logons = new LogonService(
                 clock,
                 client,
-                copyLinks.getPoller()::pollNodes,
+                copyLinks::pollNodes,
                 new RecordWriter(records),
                 directory,
                 inputScheduler,
@@ -247,6 +254,11 @@ public final class GatewayNode implements Agent {
 
     private static Network createFixNetwork(@Nullable TlsSettings tls, Environment environment) {
         return tls == null ? environment.getNetwork() : new TlsNetwork(environment, tls.createContext(), false);
+    }
+
+    private boolean pollUnansweredInput(int sessionId, boolean mustDisconnect) {
+        ActiveSession session = directory.findActive(sessionId);
+        return session != null && session.pollUnansweredInput(mustDisconnect);
     }
 
     private void publishState(long nowNs) {

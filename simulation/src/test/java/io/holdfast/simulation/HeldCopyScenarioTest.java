@@ -23,7 +23,9 @@ class HeldCopyScenarioTest {
 
     private final ClusterPlan plan =
             Scenarios.createPlan(ClusterPlan.createConfig(3, 2, MatcherSettings.DEFAULT, GatewaySettings.DEFAULT)
-                    .withDefinitions(List.of(ClusterPlan.createSession(0)), ClusterPlan.createInstruments(1)));
+                    .withDefinitions(
+                            List.of(ClusterPlan.createSession(0), ClusterPlan.createSession(1)),
+                            ClusterPlan.createInstruments(1)));
     private final Simulator simulator = new Simulator(1, plan.machines());
     private final SimulatedCluster cluster = new SimulatedCluster(plan, simulator, new RunReport(simulator, false));
     private final SimulatedNode origin = cluster.gateways.getFirst().node;
@@ -108,7 +110,7 @@ class HeldCopyScenarioTest {
     }
 
     @Test
-    void appliesTheCopiesBehindADamagedOne() {
+    void appliesTheCopiesBehindADamagedOneBeforeTheLogonReply() {
         SimulatedNode holder = startNode(3);
         IntStream.range(0, 3).forEach(this::holdCancel);
         origin.powerOff();
@@ -116,8 +118,12 @@ class HeldCopyScenarioTest {
         holder.getDisk().corruptByte(COPY_FILE, 4);
 
         startOtherNodes();
+        simulator.runFor(5 * SECOND_NS);
+        broker.logOnAtBackup(true);
+        broker.sendMessage("H", "11=O2|55=SYM0|54=1");
         waitUntilRestingOrderCount(1);
-
+        simulator.runFor(SECOND_NS);
+        assertThat(broker.listMessages("150=I")).singleElement().asString().contains("|39=4|");
         origin.start();
         waitUntilRestingOrderCount(0);
     }
@@ -193,9 +199,60 @@ class HeldCopyScenarioTest {
 
         List<String> outcomes = broker.listMessages("150=4");
         assertThat(outcomes).hasSize(2);
-        KnownIssue.expectFailure(
-                "the first outcome",
-                () -> assertThat(outcomes.getFirst()).as("the first outcome").contains("|11=C0|"));
+        assertThat(outcomes.getFirst()).contains("|11=C0|");
+    }
+
+    @Test
+    void appliesAnotherSessionsCopyAndLogonWithoutReorderingTheCancels() {
+        cluster.repairAll();
+        cluster.waitUntilLive();
+        ScriptedBroker otherBroker = new ScriptedBroker(simulator, plan.createBroker(1));
+        otherBroker.logOnAtBackup(true);
+        otherBroker.sendMessage("D", "11=X|55=SYM0|54=1|38=10|40=2|44=5");
+        simulator.runFor(SECOND_NS);
+        listOtherNodes().forEach(SimulatedNode::kill);
+        SimulatedNode holder = startNode(0);
+        holdCancel(0);
+        holdCancel(1);
+        otherBroker.sendMessage("F", "11=C|41=X|55=SYM0|54=1");
+        simulator.runFor(2 * SECOND_NS);
+        origin.pause();
+        holder.kill();
+        holder.getDisk().corruptByte(COPY_FILE, 4);
+
+        startOtherNodes();
+        simulator.runFor(3 * SECOND_NS);
+        assertThat(cluster.findLeader().orElseThrow().getGauge("resting_orders"))
+                .isEqualTo(3);
+        otherBroker.tryLogOn(SessionVenue.PRIMARY, 1, "141=Y");
+        cluster.waitUntil(
+                "the Logon reply", () -> !otherBroker.listMessages("35=A").isEmpty());
+        origin.resume();
+
+        assertOutcomes("C0", "C1");
+    }
+
+    @Test
+    void keepsTheOrderOfCopiesOnTwoNodesAfterTheirGatewayHasLostItsDisk() {
+        SimulatedNode firstHolder = startNode(3);
+        SimulatedNode secondHolder = startNode(0);
+        holdCancel(0);
+        firstHolder.kill();
+        holdCancel(1);
+        broker.disconnect();
+        origin.powerOff();
+        origin.getDisk().wipe();
+        secondHolder.kill();
+        secondHolder.getDisk().corruptByte(COPY_FILE, 4);
+
+        origin.start();
+        cluster.matchers.forEach(matcher -> matcher.node.start());
+        simulator.runFor(15 * SECOND_NS);
+        firstHolder.start();
+        waitUntilRestingOrderCount(1);
+        broker.logOn(true);
+
+        assertOutcomes("C0", "C1");
     }
 
     @Test
@@ -204,6 +261,13 @@ class HeldCopyScenarioTest {
         holder.getDisk().openFile("held/gateway-0.v2").close();
 
         assertThatThrownBy(holder::start).hasMessageContaining("held/gateway-0.v2 has format version 2");
+    }
+
+    private void assertOutcomes(String... expectedClOrdIds) {
+        simulator.runFor(2 * SECOND_NS);
+        assertThat(broker.listMessages("150=4"))
+                .map(message -> SessionVenue.getField(message, 11))
+                .containsExactly(expectedClOrdIds);
     }
 
     private void holdCancel(int orderIndex) {

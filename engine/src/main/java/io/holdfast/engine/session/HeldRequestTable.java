@@ -102,11 +102,16 @@ public final class HeldRequestTable {
 
     /** Returns the gateway that may yet submit a held request that precedes {@code message}, or NO_CLIENT. */
     public int findPredecessorOwner(DirectBuffer message) {
+        return lacksPredecessor(message) && sessions.mayHaveUncommittedRecords(request.sessionId())
+                ? sessions.getOwnerClientId(request.sessionId())
+                : SessionListener.NO_CLIENT;
+    }
+
+    /** Tells whether some node may yet bring a held request that precedes {@code message}. */
+    public boolean lacksPredecessor(DirectBuffer message) {
         int sessionId = loadRequest(message, 0).sessionId();
         boolean hasGap = isInOrder() && held.firstSeqNum() > sessions.rows.getValue(sessionId, NEXT_INBOUND_SEQ_NUM);
-        return hasGap && sessions.mayHaveUncommittedRecords(sessionId)
-                ? sessions.getOwnerClientId(sessionId)
-                : SessionListener.NO_CLIENT;
+        return hasGap && (sessions.mayHaveUncommittedRecords(sessionId) || sessions.mayHaveHeldRequests(sessionId));
     }
 
     /** Copies the HeldRequest at {@code offset} for {@link #admitLoadedRequest}, and returns its OrderRequest. */

@@ -229,7 +229,11 @@ public final class SessionTable {
     }
 
     public boolean isHandoverRequired(int sessionId) {
-        return rows.getFlag(sessionId, IS_HANDOVER_DUE) && mayHaveUncommittedRecords(sessionId);
+        return isLogonWaiting(sessionId) && mayHaveUncommittedRecords(sessionId);
+    }
+
+    public boolean isLogonWaiting(int sessionId) {
+        return rows.getFlag(sessionId, IS_HANDOVER_DUE);
     }
 
     /** A drop copy gets the expiries of its whole firm, or of the venue. */

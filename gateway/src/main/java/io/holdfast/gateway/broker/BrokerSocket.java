@@ -68,6 +68,10 @@ public final class BrokerSocket implements ConnectionHandler {
         return suspended;
     }
 
+    public boolean hasUnparsedInput() {
+        return suspended || scheduled;
+    }
+
     /** Returns when the current message was read, or the end of the last suspension if that is later. */
     public long getArrivalNs() {
         return arrivalNs;

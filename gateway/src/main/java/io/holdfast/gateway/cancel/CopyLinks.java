@@ -7,6 +7,7 @@ import io.holdfast.cancel.CopyStore;
 import io.holdfast.cancel.LeaderChannel;
 import io.holdfast.gateway.cluster.ClusterClient;
 import io.holdfast.gateway.journal.RecordStream;
+import io.holdfast.platform.Clock;
 import io.holdfast.platform.Environment;
 import io.holdfast.platform.NodeId;
 import io.holdfast.platform.link.Link;
@@ -15,24 +16,37 @@ import io.holdfast.platform.link.MalformedMessageException;
 import io.holdfast.protocol.GatewaySet;
 import io.holdfast.protocol.MessageLayout;
 import io.holdfast.protocol.Messages;
+import io.holdfast.protocol.sbe.Flag;
 import io.holdfast.protocol.sbe.HeldCopiesCommittedDecoder;
 import io.holdfast.protocol.sbe.HeldCopiesDecoder;
 import io.holdfast.protocol.sbe.HeldCopiesStoredDecoder;
 import io.holdfast.protocol.sbe.HeldProgressDecoder;
+import io.holdfast.protocol.sbe.MessageHeaderDecoder;
+import io.holdfast.protocol.sbe.MessageHeaderEncoder;
 import io.holdfast.protocol.sbe.QueryHeldProgressDecoder;
+import io.holdfast.protocol.sbe.QueryUnansweredInputDecoder;
+import io.holdfast.protocol.sbe.UnansweredInputDecoder;
+import io.holdfast.protocol.sbe.UnansweredInputEncoder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import org.agrona.DirectBuffer;
+import org.agrona.ExpandableArrayBuffer;
 
 /** Handles the links to other gateways, and the messages about copies of held requests on any link. */
 public final class CopyLinks implements LinkHandler, LeaderChannel {
+    private static final MessageLayout INPUT_QUERY_LAYOUT = new MessageLayout(QueryUnansweredInputDecoder.class);
+    private static final MessageLayout INPUT_REPLY_LAYOUT = new MessageLayout(UnansweredInputDecoder.class);
+
     private final ClusterClient client;
     private final RecordStream records;
     private final CopySender sender;
     private final CopyStore store;
     private final CopyPoller poller;
+    private final InputPoller inputPoller;
+    private final InputSource inputSource;
+    private final Clock clock;
 
     private List<NodeId> holderGateways = List.of();
 
@@ -41,18 +55,29 @@ public final class CopyLinks implements LinkHandler, LeaderChannel {
 
     private long damageWaitStartNs;
 
+    /** The connections of this gateway. */
+    @FunctionalInterface
+    public interface InputSource {
+        /** Tells whether the session may yet hold a request that it has received. With {@code mustDisconnect} it is closed instead. */
+        boolean pollUnansweredInput(int sessionId, boolean mustDisconnect);
+    }
+
     public CopyLinks(
             Environment environment,
             int matcherCount,
             GatewaySet gateways,
             ClusterClient client,
             RecordStream records,
-            CopySender sender) {
+            CopySender sender,
+            InputSource inputSource) {
+        this.inputSource = inputSource;
+        clock = environment.getClock();
         this.client = client;
         this.records = records;
         this.sender = sender;
         store = new CopyStore(environment, gateways.countMembers(), this);
         poller = new CopyPoller(NodeId.ofGateway(client.getClientId()), matcherCount, store);
+        inputPoller = new InputPoller(poller);
         // The next gateway is the backup of this one's sessions, and the previous one the primary of those moved here.
         setHolders(IntStream.of(
                 gateways.findNextMember(client.getClientId()), gateways.findPreviousMember(client.getClientId())));
@@ -71,8 +96,9 @@ public final class CopyLinks implements LinkHandler, LeaderChannel {
         links.forEach(this::onLinkOpened);
     }
 
-    public CopyPoller getPoller() {
-        return poller;
+    /** Tells whether a Logon that arrived at {@code logonNs} can overtake no request of its session on a reachable node. */
+    public boolean pollNodes(int sessionId, int gatewayIndex, long logonNs, long nowNs) {
+        return inputPoller.pollNodes(sessionId, gatewayIndex, logonNs, nowNs);
     }
 
     public void doWork(long nowNs) {
@@ -81,7 +107,8 @@ public final class CopyLinks implements LinkHandler, LeaderChannel {
         // The held requests after the journal's damage must not overtake the copies of those that it has destroyed.
         if (!records.isWaitingAtDamage() || !hasLeader()) {
             damageWaitStartNs = nowNs;
-        } else if (poller.pollNodes(client.getClientId(), damageWaitStartNs, nowNs)) {
+        } else if (poller.pollNodes(
+                client.getClientId(), sessionIds -> !sessionIds.isEmpty(), damageWaitStartNs, nowNs)) {
             records.passDamage();
         }
     }
@@ -114,6 +141,14 @@ public final class CopyLinks implements LinkHandler, LeaderChannel {
                     store.answerQuery(link, buffer, offset, length, this::getProgress);
                 case HeldProgressDecoder.TEMPLATE_ID ->
                     poller.onReply(link, CopyStore.decodeProgress(buffer, offset, length));
+                case QueryUnansweredInputDecoder.TEMPLATE_ID -> answerInputQuery(link, buffer, offset, length);
+                case UnansweredInputDecoder.TEMPLATE_ID -> {
+                    CopyStore.requireLayout(INPUT_REPLY_LAYOUT, buffer, offset, length);
+                    inputPoller.onReply(
+                            link,
+                            new UnansweredInputDecoder().wrapAndApplyHeader(buffer, offset, new MessageHeaderDecoder()),
+                            clock.getNanoTime());
+                }
                 default -> link.close("unexpected message template " + templateId);
             }
         } catch (MalformedMessageException e) {
@@ -130,6 +165,22 @@ public final class CopyLinks implements LinkHandler, LeaderChannel {
     @Override
     public void sendToLeader(DirectBuffer buffer, int length) {
         Objects.requireNonNull(client.getLeaderLink()).offer(buffer, 0, length);
+    }
+
+    private void answerInputQuery(Link link, DirectBuffer buffer, int offset, int length) {
+        CopyStore.requireLayout(INPUT_QUERY_LAYOUT, buffer, offset, length);
+        QueryUnansweredInputDecoder query =
+                new QueryUnansweredInputDecoder().wrapAndApplyHeader(buffer, offset, new MessageHeaderDecoder());
+        boolean exists = inputSource.pollUnansweredInput(query.sessionId(), query.mustDisconnect() == Flag.TRUE);
+        if (!exists) {
+            sender.flushCopies(clock.getNanoTime());
+        }
+        UnansweredInputEncoder reply = new UnansweredInputEncoder()
+                .wrapAndApplyHeader(new ExpandableArrayBuffer(), 0, new MessageHeaderEncoder())
+                .queryId(query.queryId())
+                .sessionId(query.sessionId())
+                .exists(Messages.toFlag(exists));
+        link.offer(reply.buffer(), 0, reply.limit());
     }
 
     private CommitProgress getProgress(int gatewayIndex) {

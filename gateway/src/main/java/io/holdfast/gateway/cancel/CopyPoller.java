@@ -7,19 +7,22 @@ import io.holdfast.platform.link.Link;
 import io.holdfast.protocol.sbe.HeldProgressDecoder;
 import io.holdfast.protocol.sbe.MessageHeaderEncoder;
 import io.holdfast.protocol.sbe.QueryHeldProgressEncoder;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.agrona.ExpandableArrayBuffer;
 import org.agrona.collections.Int2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
 
 /** Asks every node whether it has uncommitted held requests of a gateway, while a Logon waits for them. */
-public final class CopyPoller {
+final class CopyPoller {
     private static final long QUERY_INTERVAL_NS = 10_000_000L;
 
     /** A node that is silent for this long counts as unreachable. */
-    private static final long REPLY_TIMEOUT_NS = 250_000_000L;
+    static final long REPLY_TIMEOUT_NS = 250_000_000L;
 
     /** A node that commits nothing for this long cannot reach the leader or read its disk. */
     private static final long PROGRESS_TIMEOUT_NS = 1_000_000_000L;
@@ -55,6 +58,12 @@ public final class CopyPoller {
             return holder != null && holder.isDoneSince(sinceNs);
         }
 
+        boolean hasDeferredCopies(Predicate<BitSet> isAwaited, long nowNs) {
+            return holders.values().stream()
+                    .anyMatch(holder -> nowNs - holder.getReplyNs() < REPLY_TIMEOUT_NS
+                            && isAwaited.test(holder.getDeferredSessionIds()));
+        }
+
         /** Tells whether a node is still committing requests that it may have had at {@code sinceNs}. */
         boolean awaitsCommits(long sinceNs, long nowNs) {
             boolean hasUnfinishedHolder = false;
@@ -79,21 +88,23 @@ public final class CopyPoller {
 
     /**
      * Tells whether every reachable node has committed the requests of {@code gatewayIndex} that it had at {@code
-     * sinceNs}. The caller repeats the call until they have.
+     * sinceNs}. The caller repeats the call until they have. {@code isAwaited} tells whether it also waits for the deferred
+     * copies of a set of session IDs.
      */
-    public boolean pollNodes(int gatewayIndex, long sinceNs, long nowNs) {
+    boolean pollNodes(int gatewayIndex, Predicate<BitSet> isAwaited, long sinceNs, long nowNs) {
         Poll poll = pollsByGateway.get(gatewayIndex);
         if (poll == null || nowNs - poll.queryNs > REPLY_TIMEOUT_NS) {
             poll = new Poll(nowNs);
             pollsByGateway.put(gatewayIndex, poll);
         }
-        if (isDoneSince(gatewayIndex, poll, sinceNs)) {
+        if (isDoneSince(gatewayIndex, poll, sinceNs) && !poll.hasDeferredCopies(isAwaited, nowNs)) {
             return true;
         }
         if (nowNs - poll.queryNs >= QUERY_INTERVAL_NS) {
             sendQueries(gatewayIndex, poll, nowNs);
         }
         return !poll.awaitsCommits(sinceNs, nowNs)
+                && !poll.hasDeferredCopies(isAwaited, nowNs)
                 && nowNs - poll.startNs >= REPLY_TIMEOUT_NS
                 && nowNs - sinceNs >= REPLY_TIMEOUT_NS;
     }
@@ -101,6 +112,11 @@ public final class CopyPoller {
     /** Sets the gateways that get the copies of this one. */
     void setHolderGateways(List<NodeId> holderGateways) {
         this.holderGateways = holderGateways;
+    }
+
+    @Nullable
+    Link findGatewayLink(int gatewayIndex) {
+        return links.get(NodeId.ofGateway(gatewayIndex));
     }
 
     void addLink(Link link) {
@@ -116,7 +132,12 @@ public final class CopyPoller {
     void onReply(Link link, HeldProgressDecoder reply) {
         Poll poll = pollsByGateway.get(reply.gatewayIndex());
         if (poll != null) {
-            poll.addReply(link.getPeer(), reply.queryId(), new CommitProgress(reply.progress(), reply.endProgress()));
+            byte[] bitmap = new byte[reply.deferredSessionIdsLength()];
+            reply.getDeferredSessionIds(bitmap, 0, bitmap.length);
+            poll.addReply(
+                    link.getPeer(),
+                    reply.queryId(),
+                    new CommitProgress(reply.progress(), reply.endProgress(), BitSet.valueOf(bitmap)));
         }
     }
 

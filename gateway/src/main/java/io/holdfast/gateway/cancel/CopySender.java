@@ -128,6 +128,12 @@ public final class CopySender {
                 : new CommitProgress(committedPosition, endPosition);
     }
 
+    void flushCopies(long nowNs) {
+        if (!unsent.isEmpty()) {
+            sendCopies(nowNs);
+        }
+    }
+
     void onStored(Link link, long storedPosition) {
         for (Holder holder : holders) {
             if (holder.link.equals(link)) {

@@ -1,6 +1,7 @@
 package io.holdfast.gateway.cancel;
 
 import io.holdfast.cancel.CommitProgress;
+import java.util.BitSet;
 
 /** What one node's replies say about its held requests of one gateway. It can be done while later requests keep arriving. */
 final class HolderProgress {
@@ -44,6 +45,10 @@ final class HolderProgress {
 
     boolean hasUncommittedRequests() {
         return !progress.isAllCommitted();
+    }
+
+    BitSet getDeferredSessionIds() {
+        return progress.deferredSessionIds();
     }
 
     long getProgressNs() {

@@ -356,7 +356,8 @@ public final class LogonService {
     private void continueHandover(PendingLogon pending, SessionStateDecoder state) {
         boolean isClosed = state.handoverRequired() != Flag.TRUE;
         if (pending.awaitsHeldRequests && state.mayHaveHeldRequests() == Flag.TRUE) {
-            if (!heldRequests.pollNodes(state.ownerClientId(), pending.receivedNs, clock.getNowNs())) {
+            if (!heldRequests.pollNodes(
+                    state.sessionId(), state.ownerClientId(), pending.receivedNs, clock.getNowNs())) {
                 return;
             }
             pending.awaitsHeldRequests = false;

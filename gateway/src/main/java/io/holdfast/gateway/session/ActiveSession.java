@@ -201,6 +201,19 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
         }
     }
 
+    /** Tells whether a received request may yet be held. With {@code mustDisconnect}, the connection is closed instead. */
+    public boolean pollUnansweredInput(boolean mustDisconnect) {
+        if (!isConnected()) {
+            return false;
+        }
+        socket.onReadable();
+        boolean hasInput = !flow.isEmpty() || socket.hasUnparsedInput();
+        if (hasInput && mustDisconnect) {
+            disconnect(DisconnectReason.TAKEN_OVER, false);
+        }
+        return hasInput && isConnected();
+    }
+
     public void onLocalMessageCommitted() {
         outbound.onLocalMessageCommitted();
     }

@@ -9,6 +9,7 @@ import io.holdfast.engine.session.SessionListener;
 import io.holdfast.matcher.replica.GatewayLiveness;
 import io.holdfast.matcher.replica.Proposer;
 import io.holdfast.matcher.replica.Replica;
+import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.CommitHeldCopiesDecoder;
 import io.holdfast.protocol.sbe.HeldCopiesCommittedEncoder;
@@ -18,6 +19,7 @@ import io.holdfast.protocol.sbe.MessageHeaderEncoder;
 import io.holdfast.protocol.sbe.OrderRequestDecoder;
 import io.holdfast.protocol.sbe.RequestBatchEncoder;
 import java.util.ArrayDeque;
+import java.util.BitSet;
 import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
@@ -32,11 +34,11 @@ final class CopyCommitter {
     private static final int BATCH_HEADER_LENGTH =
             HEADER_LENGTH + RequestBatchEncoder.BLOCK_LENGTH + RequestBatchEncoder.requestsHeaderLength();
 
-    /** A copy overtakes an earlier one of its session only when the gateway that has both is silent for this long. */
+    /** Before cluster version 4 no holder can defer a copy, so one overtakes its predecessor once their gateway is silent for this long. */
     private static final long OWNER_TIMEOUT_NS = 10_000_000_000L;
 
     /**
-     * The same while the Logon of any of that gateway's sessions waits, because a holder forwards their copies in one queue.
+     * A copy overtakes its predecessor while its session's Logon waits, once their gateway is silent for this long.
      * It also counts from the last commit of any node's copies of that gateway.
      */
     private static final long HANDOVER_TIMEOUT_NS = 400_000_000L;
@@ -60,18 +62,31 @@ final class CopyCommitter {
 
     private record PendingReply(long entryNumber, Reply reply) {}
 
-    private record Reply(long forwardId, int byteCount, Consumer<DirectBuffer> receiver) {
+    private enum Action {
+        PROPOSE,
+        /** The holder goes on with the next copy, and sends this one again in its next pass. */
+        DEFER,
+        /** The holder sends this copy again before any later one. */
+        RETRY
+    }
+
+    private record Reply(long forwardId, int byteCount, BitSet deferredSessionIds, Consumer<DirectBuffer> receiver) {
+        Reply(long forwardId, int byteCount, Consumer<DirectBuffer> receiver) {
+            this(forwardId, byteCount, new BitSet(), receiver);
+        }
+
         long getGatewayIndex() {
             return forwardId >>> Integer.SIZE;
         }
 
         void sendReply() {
-            UnsafeBuffer reply = new UnsafeBuffer(new byte[HEADER_LENGTH + HeldCopiesCommittedEncoder.BLOCK_LENGTH]);
-            new HeldCopiesCommittedEncoder()
-                    .wrapAndApplyHeader(reply, 0, new MessageHeaderEncoder())
+            byte[] bitmap = deferredSessionIds.toByteArray();
+            HeldCopiesCommittedEncoder reply = new HeldCopiesCommittedEncoder()
+                    .wrapAndApplyHeader(new ExpandableArrayBuffer(), 0, new MessageHeaderEncoder())
                     .forwardId(forwardId)
-                    .byteCount(byteCount);
-            receiver.accept(reply);
+                    .byteCount(byteCount)
+                    .putDeferredSessionIds(bitmap, 0, bitmap.length);
+            receiver.accept(new UnsafeBuffer(reply.buffer(), 0, reply.limit()));
         }
     }
 
@@ -106,24 +121,39 @@ final class CopyCommitter {
         // The holders of a gateway's copies forward the same ones, which only the engine can tell apart.
         boolean isGatewayInFlight = pendingReplies.stream()
                 .anyMatch(pending -> pending.reply().getGatewayIndex() == forwardId >>> Integer.SIZE);
+        // For each logonId, the number after its last request in the batch.
         Long2LongHashMap nextSeqNums = new Long2LongHashMap(0);
+        BitSet deferredSessionIds = new BitSet();
         for (UnsafeBuffer request : Messages.splitItems(requests)) {
             int itemLength = LENGTH_PREFIX_SIZE + request.capacity();
             if (!engine.getSessions().isHeldRequestSettled(request)) {
-                if (isGatewayInFlight
-                        || batchLength + itemLength > proposer.getMaxCommandLength()
-                        || awaitsPredecessor(request, nextSeqNums)) {
+                if (isGatewayInFlight || batchLength + itemLength > proposer.getMaxCommandLength()) {
                     break;
                 }
-                batchLength = Messages.putItem(batch, batchLength, request, 0, request.capacity());
+                MessageHeaderDecoder header = new MessageHeaderDecoder();
+                HeldRequestDecoder held = new HeldRequestDecoder().wrapAndApplyHeader(request, 0, header);
+                OrderRequestDecoder order = new OrderRequestDecoder()
+                        .wrapAndApplyHeader(request, held.limit() + HeldRequestDecoder.requestHeaderLength(), header);
+                Action action = nextSeqNums.get(held.logonId()) == held.firstSeqNum()
+                        ? Action.PROPOSE
+                        : selectAction(request, order.sessionId(), forwardId >>> Integer.SIZE);
+                if (action == Action.RETRY) {
+                    break;
+                }
+                if (action == Action.DEFER) {
+                    deferredSessionIds.set(order.sessionId());
+                } else {
+                    nextSeqNums.put(held.logonId(), order.inboundSeqNum() + 1);
+                    batchLength = Messages.putItem(batch, batchLength, request, 0, request.capacity());
+                }
             }
             byteCount += itemLength;
         }
         if (batchLength == BATCH_HEADER_LENGTH) {
-            new Reply(forwardId, byteCount, receiver).sendReply();
+            new Reply(forwardId, byteCount, deferredSessionIds, receiver).sendReply();
         } else if (proposer.appendCommand(finishBatch(batchLength), 0, batchLength)) {
-            pendingReplies.add(
-                    new PendingReply(proposer.getGatheredEntryNumber(), new Reply(forwardId, byteCount, receiver)));
+            pendingReplies.add(new PendingReply(
+                    proposer.getGatheredEntryNumber(), new Reply(forwardId, byteCount, deferredSessionIds, receiver)));
         } else {
             new Reply(forwardId, 0, receiver).sendReply();
         }
@@ -150,24 +180,26 @@ final class CopyCommitter {
         pendingReplies.clear();
     }
 
-    /** {@code nextSeqNums} follows the batch: for each logonId, the number after its last request. */
-    private boolean awaitsPredecessor(DirectBuffer request, Long2LongHashMap nextSeqNums) {
-        MessageHeaderDecoder header = new MessageHeaderDecoder();
-        HeldRequestDecoder held = new HeldRequestDecoder().wrapAndApplyHeader(request, 0, header);
-        OrderRequestDecoder order = new OrderRequestDecoder()
-                .wrapAndApplyHeader(request, held.limit() + HeldRequestDecoder.requestHeaderLength(), header);
-        if (nextSeqNums.put(held.logonId(), order.inboundSeqNum() + 1) == held.firstSeqNum()) {
-            return false;
+    private Action selectAction(DirectBuffer request, int sessionId, long gatewayIndex) {
+        if (!engine.getSessions().lacksHeldPredecessor(request)) {
+            return Action.PROPOSE;
         }
         int ownerClientId = engine.getSessions().findHeldPredecessorOwner(request);
-        if (ownerClientId < 0 || ownerClientId >= liveness.getGatewayCount()) {
-            return false;
+        long silenceNs = ownerClientId < 0 || ownerClientId >= liveness.getGatewayCount()
+                ? Long.MAX_VALUE
+                : liveness.getSilenceNs(ownerClientId);
+        if (silenceNs < HANDOVER_TIMEOUT_NS) {
+            return Action.RETRY;
         }
-        long silenceNs = liveness.getSilenceNs(ownerClientId);
-        long idleNs = iterationNs - Math.max(leaderSinceNs, busyTimesNs.get(ownerClientId));
-        boolean isLogonWaiting = queryTimesNs.get(ownerClientId) > iterationNs - QUERY_TIMEOUT_NS
-                || engine.getSessions().isHandoverRequired(order.sessionId());
-        return Math.min(silenceNs, idleNs) < HANDOVER_TIMEOUT_NS || (silenceNs < OWNER_TIMEOUT_NS && !isLogonWaiting);
+        boolean isLogonWaiting = engine.getSessions().isLogonWaiting(sessionId);
+        if (!isLogonWaiting && engine.getActiveVersion() >= ClusterVersion.V4) {
+            return Action.DEFER;
+        }
+        long idleNs = iterationNs - Math.max(leaderSinceNs, busyTimesNs.get(gatewayIndex));
+        boolean mayOvertake = isLogonWaiting
+                || silenceNs >= OWNER_TIMEOUT_NS
+                || queryTimesNs.get(gatewayIndex) > iterationNs - QUERY_TIMEOUT_NS;
+        return mayOvertake && idleNs >= HANDOVER_TIMEOUT_NS ? Action.PROPOSE : Action.RETRY;
     }
 
     private boolean areHeldRequests(DirectBuffer requests) {
