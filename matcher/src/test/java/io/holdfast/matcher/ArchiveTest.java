@@ -8,6 +8,7 @@ import io.holdfast.config.StorageSettings;
 import io.holdfast.config.TradingDay;
 import io.holdfast.consensus.raft.RaftLog;
 import io.holdfast.engine.archive.ArchiveFile;
+import io.holdfast.engine.archive.BlockAddress;
 import io.holdfast.engine.archive.BlockFinder;
 import io.holdfast.engine.archive.ItemDecoder;
 import io.holdfast.platform.DiskFile;
@@ -27,7 +28,6 @@ import io.holdfast.protocol.sbe.RecordLostDecoder;
 import io.holdfast.protocol.sbe.RemoveArchivedDaysEncoder;
 import io.holdfast.protocol.sbe.ReportDecoder;
 import io.holdfast.protocol.sbe.SequenceRecordEncoder;
-import io.holdfast.testsupport.KnownIssue;
 import java.time.Duration;
 import java.time.LocalTime;
 import java.time.ZoneOffset;
@@ -187,11 +187,47 @@ class ArchiveTest {
         waitUntilShownAsFollower(follower);
         cluster.simulator.runFor(20 * SECOND_NS);
 
-        KnownIssue.expectFailure(
-                "copy of the intact blocks",
-                () -> assertThat(findFile(follower, 0))
-                        .as("copy of the intact blocks")
-                        .isPresent());
+        assertThat(listBlockIndexes(follower))
+                .hasSizeGreaterThan(5)
+                .isEqualTo(listBlockIndexes((follower + 1) % TestCluster.MATCHER_COUNT));
+    }
+
+    @Test
+    void copiesDayWithLostEndFromItsOnlyHolderAndRepairsItLater() {
+        expireFirstDay();
+        waitUntilReclaimed();
+        ArchiveFile file = findFile(0, 0).orElseThrow();
+        cluster.getNodes().forEach(SimulatedNode::powerOff);
+        SimulatedDisk.Image intactDisk = cluster.getNode(0).getDisk().captureImage();
+        cluster.getNode(0).getDisk().truncateFile(file.getPath(), 9 * DiskFile.BLOCK_SIZE);
+        cluster.getNode(1).getDisk().deleteFile(file.getPath());
+        cluster.getNode(2).getDisk().deleteFile(file.getPath());
+        cluster.getNodes().forEach(SimulatedNode::start);
+
+        List<Integer> expectedIndexes = listBlockIndexes(0);
+        pollUntil(() -> listBlockIndexes(1).equals(expectedIndexes)
+                && listBlockIndexes(2).equals(expectedIndexes));
+        assertThat(countReports(1, 0)).isEqualTo(-1);
+
+        cluster.getNode(0).powerOff();
+        cluster.getNode(0).getDisk().restoreImage(intactDisk);
+        cluster.getNode(0).start();
+        waitUntilArchivedEverywhere();
+    }
+
+    @Test
+    void repairsBlockBehindLostBlock() {
+        expireFirstDay();
+        waitUntilReclaimed();
+        String path = findFile(0, 0).orElseThrow().getPath();
+        cluster.getNodes().forEach(node -> node.getDisk().flipBit(path, 5 * DiskFile.BLOCK_SIZE + 40, 0));
+        List<Integer> expectedIndexes = listBlockIndexes(0);
+        cluster.getNode(0).getDisk().flipBit(path, 8 * DiskFile.BLOCK_SIZE + 40, 0);
+        assertThat(listBlockIndexes(0)).hasSize(expectedIndexes.size() - 1);
+        cluster.getNode(0).powerOff();
+        cluster.getNode(0).start();
+
+        pollUntil(() -> listBlockIndexes(0).equals(expectedIndexes));
     }
 
     /** One of the two zones has another date than UTC, whatever the time of the close. */
@@ -311,6 +347,23 @@ class ArchiveTest {
                 .flatMap(name -> ArchiveFile.parseName(name).stream())
                 .filter(file -> file.day().dayNumber() == dayNumber)
                 .findFirst();
+    }
+
+    /** Lists the intact blocks of day 0. */
+    private List<Integer> listBlockIndexes(int matcherIndex) {
+        ArchiveFile file = findFile(matcherIndex, 0).orElse(null);
+        if (file == null) {
+            return List.of();
+        }
+        try (DiskFile opened = cluster.getNode(matcherIndex).getDisk().openDirectFile(file.getPath())) {
+            BlockFinder finder = new BlockFinder();
+            return IntStream.range(0, (int) (opened.getSize() / DiskFile.BLOCK_SIZE))
+                    .filter(index -> finder.findBlock(
+                                    opened::read, opened.getSize(), new BlockAddress(file.day(), index, 0))
+                            .isPresent())
+                    .boxed()
+                    .toList();
+        }
     }
 
     private long countReports(int matcherIndex, int dayNumber) {

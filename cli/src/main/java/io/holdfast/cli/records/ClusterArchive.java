@@ -10,7 +10,6 @@ import io.holdfast.engine.archive.ArchiveBlock;
 import io.holdfast.engine.archive.ArchiveFile;
 import io.holdfast.engine.archive.BlockAddress;
 import io.holdfast.engine.archive.DayId;
-import io.holdfast.platform.DiskFile;
 import io.holdfast.platform.NodeId;
 import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.sbe.ClosedDayInfoDecoder;
@@ -256,9 +255,8 @@ public final class ClusterArchive implements Archive {
                 hasNext = !block.get().isLast();
             } else {
                 onLoss.accept("block " + address.index() + " of " + file.getPath());
-                // The lost block may be the last one, and has at least this length.
-                address = new BlockAddress(
-                        file.day(), address.index() + 1, address.expectedOffset() + DiskFile.BLOCK_SIZE);
+                address = address.skipLostBlock();
+                // The lost block may be the last one.
                 hasNext = address.expectedOffset() < file.size();
             }
         }

@@ -19,6 +19,7 @@ import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -73,10 +74,14 @@ public final class DirectoryArchive implements Archive {
     @Override
     public ArchiveBlock readBlock(ArchiveFile file, BlockAddress address) {
         Path path = directory.resolve(file.getName());
+        return findBlock(finder, path, address)
+                .orElseThrow(() -> new CommandException("block " + address.index() + " of " + path + " is damaged"));
+    }
+
+    static Optional<ArchiveBlock> findBlock(BlockFinder finder, Path path, BlockAddress address) {
         try (FileChannel channel = FileChannel.open(path)) {
-            return finder.findBlock((target, position) -> readBytes(channel, target, position), channel.size(), address)
-                    .orElseThrow(
-                            () -> new CommandException("block " + address.index() + " of " + path + " is damaged"));
+            return finder.findBlock(
+                    (target, position) -> readBytes(channel, target, position), channel.size(), address);
         } catch (IOException e) {
             throw new UncheckedIOException("cannot read " + path + ": " + e, e);
         }

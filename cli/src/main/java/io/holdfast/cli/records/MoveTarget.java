@@ -28,7 +28,17 @@ public record MoveTarget(Path directory) {
                             + ", a day of another cluster or from before a restore; name a new directory");
                 }
             }
-            DirectoryArchive.copyDays(source, files, disk, file -> findName(presentFiles, file), _ -> {});
+            DirectoryArchive.copyDays(
+                    (file, consumer) -> {
+                        BlockMerger merger =
+                                new BlockMerger(directory.resolve(findName(presentFiles, file)), file.day(), consumer);
+                        source.accept(file, merger::addBlock);
+                        merger.finishDay();
+                    },
+                    files,
+                    disk,
+                    file -> findName(presentFiles, file),
+                    _ -> {});
             catalog.writeFile(disk, DayCatalog.FILE_NAME);
             disk.syncDirectory("");
         }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.holdfast.cli.CommandException;
 import io.holdfast.engine.archive.ArchiveBlock;
 import io.holdfast.engine.archive.ArchiveFile;
+import io.holdfast.engine.archive.BlockAddress;
 import io.holdfast.engine.archive.DayId;
 import io.holdfast.platform.DiskFile;
 import java.io.IOException;
@@ -42,6 +43,24 @@ class DirectoryArchiveTest {
                         new DayCatalog(List.of(FIRST_DAY), DATE));
 
         assertThat(Files.size(directory.resolve(FIRST_DAY.getName()))).isEqualTo(6L * DiskFile.BLOCK_SIZE);
+    }
+
+    @Test
+    void keepsBlocksOfEarlierCopyThatTheClusterHasLost() {
+        for (List<Integer> indexes : List.of(List.of(0, 1, 2, 4), List.of(0, 3))) {
+            new MoveTarget(directory)
+                    .storeDays(
+                            (_, consumer) -> indexes.forEach(index -> consumer.accept(createBlock(index))),
+                            List.of(FIRST_DAY),
+                            new DayCatalog(List.of(FIRST_DAY), DATE));
+        }
+
+        Archive archive = new DirectoryArchive(directory, DirectoryArchiveTest::failToConnect);
+        for (int index = 0; index < 5; index++) {
+            assertThat(archive.readBlock(FIRST_DAY, new BlockAddress(FIRST_DAY.day(), index, 0))
+                            .getIndex())
+                    .isEqualTo(index);
+        }
     }
 
     /** Returns a block of FIRST_DAY with one byte of content, in the format of docs/records.md. */

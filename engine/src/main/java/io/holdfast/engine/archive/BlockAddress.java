@@ -1,5 +1,6 @@
 package io.holdfast.engine.archive;
 
+import io.holdfast.platform.DiskFile;
 import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.MessageHeaderEncoder;
 import io.holdfast.protocol.sbe.ReadArchiveBlockDecoder;
@@ -38,6 +39,11 @@ public record BlockAddress(DayId day, int index, long expectedOffset) {
     /** Returns the address that follows {@code block}, which is the one at this address. */
     public BlockAddress skipBlock(ArchiveBlock block) {
         return new BlockAddress(day, index + 1, expectedOffset + block.getPaddedLength());
+    }
+
+    /** Returns the next address if this block is lost. It had at least BLOCK_SIZE bytes, and a copy has as many zeros. */
+    public BlockAddress skipLostBlock() {
+        return new BlockAddress(day, index + 1, expectedOffset + DiskFile.BLOCK_SIZE);
     }
 
     /** Returns a ReadArchiveBlock. */

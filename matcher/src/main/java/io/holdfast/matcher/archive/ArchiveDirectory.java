@@ -53,6 +53,12 @@ final class ArchiveDirectory {
         return files;
     }
 
+    /** Returns 0 if {@code day} has no file. */
+    long getFileSize(DayId day) {
+        ArchiveFile file = files.get(day);
+        return file == null ? 0 : file.size();
+    }
+
     /** Returns the cause of a failed operation other than a read, until the next file is complete. */
     @Nullable
     String getFailure() {
@@ -96,9 +102,17 @@ final class ArchiveDirectory {
         submitTask(check, () -> {}, completion);
     }
 
-    /** Writes a block of the unfinished {@code file} and reads it back. The last one replaces any earlier file of the day. */
-    void writeBlock(ArchiveFile file, BlockAddress address, ArchiveBlock block, Completion completion) {
-        long size = address.skipBlock(block).expectedOffset();
+    /**
+     * Writes a block of the unfinished {@code file} and reads it back, or zeros for a lost one, which is null. With
+     * {@code endsFile}, the result replaces any earlier file of the day.
+     */
+    void writeBlock(
+            ArchiveFile file,
+            BlockAddress address,
+            @Nullable ArchiveBlock block,
+            boolean endsFile,
+            Completion completion) {
+        long size = (block == null ? address.skipLostBlock() : address.skipBlock(block)).expectedOffset();
         Runnable write = () -> {
             if (address.index() == 0) {
                 createOwnerMarker();
@@ -108,21 +122,24 @@ final class ArchiveDirectory {
                 if (temporary.getSize() < address.expectedOffset()) {
                     throw createFailure(temporaryPath + " has lost its earlier blocks");
                 }
-                output.writeBytes(temporary, address.expectedOffset(), block.getBytes());
-                if (block.isLast()) {
+                output.writeBytes(
+                        temporary,
+                        address.expectedOffset(),
+                        block == null ? new byte[DiskFile.BLOCK_SIZE] : block.getBytes());
+                if (endsFile) {
                     temporary.truncate(size);
                     temporary.sync();
                 }
             }
-            if (findBlock(temporaryPath, address).isEmpty()) {
+            if (block != null && findBlock(temporaryPath, address).isEmpty()) {
                 throw createFailure("block " + address.index() + " of " + temporaryPath + " failed its read-back");
             }
-            if (block.isLast()) {
+            if (endsFile) {
                 disk.renameFile(temporaryPath, file.getPath());
                 disk.syncDirectory(ArchiveFile.DIRECTORY);
             }
         };
-        submitTask(write, block.isLast() ? () -> addFiles(List.of(file.withSize(size))) : () -> {}, completion);
+        submitTask(write, endsFile ? () -> addFiles(List.of(file.withSize(size))) : () -> {}, completion);
     }
 
     /** A failed deletion is repeated after the next start. */

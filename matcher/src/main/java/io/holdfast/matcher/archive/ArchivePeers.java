@@ -47,6 +47,8 @@ final class ArchivePeers implements LinkHandler {
     private int sourceIndex;
     private long lastCommandId;
     private @Nullable Fetch fetch;
+    private int missAnswerCount;
+    private long maxAnsweredFileSize;
 
     /** {@code server} answers a peer's request. */
     ArchivePeers(Clock clock, int selfIndex, int memberCount, BiConsumer<Link, ReadArchiveBlockDecoder> server) {
@@ -77,7 +79,14 @@ final class ArchivePeers implements LinkHandler {
 
     /** Asks one peer after another, beginning with the one that supplied the last block. One fetch runs at a time. */
     void fetchBlock(BlockAddress address, Consumer<Optional<ArchiveBlock>> onRead) {
+        missAnswerCount = 0;
+        maxAnsweredFileSize = 0;
         askPeer(address, 0, onRead);
+    }
+
+    /** Returns the size of the peers' largest file of the day if all of them have answered the last fetch without a block, else 0. */
+    long getFileSizeIfBlockIsLost() {
+        return missAnswerCount == links.length - 1 ? maxAnsweredFileSize : 0;
     }
 
     void pollTimer(long nowNs) {
@@ -130,6 +139,8 @@ final class ArchivePeers implements LinkHandler {
             fetch = null;
             current.onRead.accept(block);
         } else {
+            missAnswerCount++;
+            maxAnsweredFileSize = Math.max(maxAnsweredFileSize, page.nextCursor());
             askNextPeer(current);
         }
     }

@@ -4,13 +4,13 @@ import io.holdfast.admin.OperatorReplies;
 import io.holdfast.config.ClusterConfig;
 import io.holdfast.config.TradingDay;
 import io.holdfast.engine.Engine;
-import io.holdfast.engine.archive.ArchiveBlock;
 import io.holdfast.engine.archive.ArchiveFile;
 import io.holdfast.engine.archive.BlockAddress;
 import io.holdfast.engine.archive.ClosedDays;
 import io.holdfast.engine.archive.DayId;
 import io.holdfast.matcher.replica.Replica;
 import io.holdfast.platform.Environment;
+import io.holdfast.platform.NodeId;
 import io.holdfast.platform.ScrubCounters;
 import io.holdfast.platform.link.Link;
 import io.holdfast.platform.link.LinkHandler;
@@ -25,6 +25,7 @@ import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps a file of every sealed day that has not been removed, and serves its blocks to peers and operators. */
@@ -63,10 +64,13 @@ public final class ArchiveService {
         directory = new ArchiveDirectory(environment);
         peers = new ArchivePeers(
                 environment.getClock(), matcherIndex, config.matchers().size(), this::serveBlock);
-        BlockSource damagedFile = directory::readBlock;
-        BlockSource source =
-                damagedFile.withFallback(engine.getArchive()::encodeBlock).withFallback(peers::fetchBlock);
-        writer = new ArchiveWriter(environment, directory, source, counters);
+        BlockSource encoder = engine.getArchive()::encodeBlock;
+        writer = new ArchiveWriter(
+                environment,
+                directory,
+                encoder.withFallback(peers::fetchBlock),
+                this::getFileSizeIfBlockIsLost,
+                counters);
         scrubber = new ArchiveScrubber(environment, directory, counters, writer::addFile);
     }
 
@@ -165,12 +169,13 @@ public final class ArchiveService {
         pendingReadCount++;
         long commandId = request.commandId();
         BlockSource file = directory::readBlock;
-        file.withFallback(engine.getArchive()::encodeSessionBlock)
-                .readBlock(BlockAddress.decodeRequest(request), block -> {
-                    pendingReadCount--;
-                    byte[] bytes = block.map(ArchiveBlock::getBytes).orElse(new byte[0]);
-                    OperatorReplies.sendBytes(link, commandId, bytes);
-                });
+        BlockAddress address = BlockAddress.decodeRequest(request);
+        file.withFallback(engine.getArchive()::encodeSessionBlock).readBlock(address, block -> {
+            pendingReadCount--;
+            block.ifPresentOrElse(
+                    found -> OperatorReplies.sendBytes(link, commandId, found.getBytes()),
+                    () -> answerWithoutBlock(link, commandId, address.day()));
+        });
         return true;
     }
 
@@ -193,9 +198,24 @@ public final class ArchiveService {
         }
     }
 
-    private boolean isMissing(DayId day) {
+    /** The cursor of the answer is the size of the day's file. A peer's request shows damage before the scrub does. */
+    private void answerWithoutBlock(Link link, long commandId, DayId day) {
+        OperatorReplies.sendPage(link, commandId, directory.getFileSize(day), new UnsafeBuffer(new byte[0]), 0);
         ArchiveFile file = directory.getFiles().get(day);
-        return (file == null || file.size() == 0) && engine.getArchive().isReclaimed(day.dayNumber());
+        if (file != null && link.getPeer().kind() == NodeId.Kind.MATCHER) {
+            writer.addFile(file);
+        }
+    }
+
+    /** A block of a day that is not reclaimed is never lost, because it can still be computed. */
+    private long getFileSizeIfBlockIsLost(DayId day) {
+        boolean isReclaimed = day.dayNumber() < engine.getArchive().getDays().getArchivedCount()
+                && engine.getArchive().isReclaimed(day.dayNumber());
+        return isReclaimed ? peers.getFileSizeIfBlockIsLost() : 0;
+    }
+
+    private boolean isMissing(DayId day) {
+        return directory.getFileSize(day) == 0 && engine.getArchive().isReclaimed(day.dayNumber());
     }
 
     private void listFiles() {

@@ -10,13 +10,19 @@ import io.holdfast.platform.IoPacer;
 import io.holdfast.platform.ScrubCounters;
 import java.util.Comparator;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Writes the files that are absent or damaged, one paced block at a time, from whichever source has that block. */
+/**
+ * Writes the files that are absent or damaged, one paced block at a time, from whichever source has that block. A block that
+ * every matcher has lost leaves a gap, and the file's job goes on until a copy of it appears.
+ */
 final class ArchiveWriter {
     private static final Logger LOG = LoggerFactory.getLogger(ArchiveWriter.class);
 
@@ -25,10 +31,13 @@ final class ArchiveWriter {
 
     private static final long MISSING_BLOCK_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(500);
     private static final long FAILED_WRITE_DELAY_NS = TimeUnit.SECONDS.toNanos(2);
+    /** A pass skips lost blocks after this many attempts. The limit doubles with each pass, which rewrites the whole file. */
+    private static final int FIRST_ATTEMPT_LIMIT = 8;
 
     private final Clock clock;
     private final ArchiveDirectory directory;
     private final BlockSource source;
+    private final ToLongFunction<DayId> peerFileSizes;
     private final ScrubCounters counters;
     private final IoPacer pacer;
 
@@ -37,7 +46,14 @@ final class ArchiveWriter {
 
     private boolean isBusy;
 
-    ArchiveWriter(Environment environment, ArchiveDirectory directory, BlockSource source, ScrubCounters counters) {
+    /** Once {@code source} has lacked a block, {@code peerFileSizes} gives the size of the peers' largest file, or 0 to wait for the block. */
+    ArchiveWriter(
+            Environment environment,
+            ArchiveDirectory directory,
+            BlockSource source,
+            ToLongFunction<DayId> peerFileSizes,
+            ScrubCounters counters) {
+        this.peerFileSizes = peerFileSizes;
         this.clock = environment.getClock();
         this.directory = directory;
         this.source = source;
@@ -93,28 +109,32 @@ final class ArchiveWriter {
 
     private final class Job {
         final ArchiveFile file;
-        final boolean isRepair;
+        boolean isRepair;
         BlockAddress address;
         boolean hasSpace;
         boolean isBlockMissing;
         long retryNs = Long.MIN_VALUE;
+        long attemptLimit = FIRST_ATTEMPT_LIMIT;
+        // These describe the current pass.
+        long failedAttemptCount;
+        long addedBytes;
+        boolean hasGap;
 
         Job(ArchiveFile file) {
             this.file = file;
             address = BlockAddress.ofFirstBlock(file.day());
-            isRepair = directory.getFiles().containsKey(file.day());
-            if (isRepair) {
-                counters.onDamaged();
-                LOG.warn("Repairing {}, which is corrupt, absent or unreadable", file.getPath());
-            }
+            startPass();
         }
 
         void startStep() {
             isBusy = true;
             if (hasSpace) {
-                source.readBlock(address, block -> {
-                    isBlockMissing = block.isEmpty();
-                    block.ifPresentOrElse(this::writeBlock, () -> endStep(MISSING_BLOCK_DELAY_NS));
+                BlockSource damagedFile = directory::readBlock;
+                damagedFile.withFallback(this::readAbsentBlock).readBlock(address, block -> {
+                    isBlockMissing = false;
+                    block.ifPresentOrElse(
+                            found -> writeBlock(found, address.skipBlock(found), found.isLast()),
+                            this::skipBlockIfLost);
                 });
             } else {
                 directory.checkFreeSpace(file.size(), isSuccessful -> {
@@ -131,13 +151,52 @@ final class ArchiveWriter {
             }
         }
 
-        private void writeBlock(ArchiveBlock block) {
-            pacer.onTransferred(block.getPaddedLength(), clock.getNanoTime());
-            directory.writeBlock(file, address, block, isWritten -> {
-                // After a failed fsync, any earlier block may be lost.
-                address = isWritten ? address.skipBlock(block) : BlockAddress.ofFirstBlock(file.day());
-                hasSpace = isWritten;
-                if (isWritten && block.isLast()) {
+        private void startPass() {
+            address = BlockAddress.ofFirstBlock(file.day());
+            hasSpace = false;
+            failedAttemptCount = 0;
+            addedBytes = 0;
+            hasGap = false;
+            if (!isRepair && directory.getFiles().containsKey(file.day())) {
+                isRepair = true;
+                counters.onDamaged();
+                LOG.warn("Repairing {}, which is corrupt, absent or unreadable", file.getPath());
+            }
+        }
+
+        private void readAbsentBlock(BlockAddress absent, Consumer<Optional<ArchiveBlock>> onRead) {
+            source.readBlock(absent, block -> {
+                addedBytes += block.map(ArchiveBlock::getPaddedLength).orElse(0);
+                onRead.accept(block);
+            });
+        }
+
+        private void skipBlockIfLost() {
+            long peerFileSize = peerFileSizes.applyAsLong(file.day());
+            isBlockMissing = peerFileSize == 0 || ++failedAttemptCount < attemptLimit;
+            if (isBlockMissing) {
+                endStep(MISSING_BLOCK_DELAY_NS);
+                return;
+            }
+            hasGap = true;
+            BlockAddress next = address.skipLostBlock();
+            // The added blocks may have moved those of the damaged file to higher offsets.
+            long ownFileEnd = isRepair ? directory.getFileSize(file.day()) + addedBytes : 0;
+            writeBlock(null, next, next.expectedOffset() >= Math.max(peerFileSize, ownFileEnd));
+        }
+
+        private void writeBlock(@Nullable ArchiveBlock block, BlockAddress next, boolean endsPass) {
+            pacer.onTransferred(next.expectedOffset() - address.expectedOffset(), clock.getNanoTime());
+            boolean endsFile = endsPass && (!hasGap || addedBytes > 0);
+            directory.writeBlock(file, address, block, endsFile, isWritten -> {
+                address = next;
+                if (!isWritten) {
+                    // After a failed fsync, any earlier block may be lost.
+                    startPass();
+                } else if (endsPass && hasGap) {
+                    attemptLimit *= 2;
+                    startPass();
+                } else if (endsPass) {
                     removeJob();
                     LOG.info(
                             "Archived day {} of {} in {} bytes",

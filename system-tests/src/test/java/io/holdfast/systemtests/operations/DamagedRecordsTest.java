@@ -98,19 +98,24 @@ class DamagedRecordsTest {
     }
 
     @Test
+    void keepsEarlierCopyOfLostBlock() throws IOException {
+        ArchiveFile file = reclaimFirstDay();
+        byte[] intactBytes =
+                Files.readAllBytes(cluster.getNodes().getDataDirectory(MATCHER).resolve(file.getPath()));
+        Path target = Files.createDirectory(outputDirectory.resolve("moved"));
+        Files.write(target.resolve(file.getName()), intactBytes);
+        eraseFirstBlocks(file);
+
+        runCommand(cluster, "archive", "move", "--through=2999-01-01", "--to=" + target, "--accept-data-loss")
+                .assertExitCode(0);
+
+        assertThat(target.resolve(file.getName())).hasBinaryContent(intactBytes);
+    }
+
+    @Test
     void copiesOtherBlocksOfDayWithLostBlock() throws IOException {
-        ClusterArchive archive = new ClusterArchive(cluster.getNodes().getClient());
-        for (int closeCount = 0; closeCount < 3; closeCount++) {
-            runCommand(cluster, "close-day").assertExitCode(0);
-            archive.waitForFiles(days -> days);
-        }
-        ArchiveFile file = archive.listDays().getFirst().file();
-        try (FileChannel channel = FileChannel.open(
-                cluster.getNodes().getDataDirectory(MATCHER).resolve(file.getPath()), StandardOpenOption.WRITE)) {
-            // The first block has the sessions, which the state still holds.
-            channel.write(ByteBuffer.allocate(2 * DiskFile.BLOCK_SIZE), 0);
-            channel.force(true);
-        }
+        ArchiveFile file = reclaimFirstDay();
+        eraseFirstBlocks(file);
 
         assertThat(runBackup("backup").assertExitCode(0))
                 .contains("lacks block 1 of " + file.getPath())
@@ -122,6 +127,24 @@ class DamagedRecordsTest {
                 .assertExitCode(0);
         assertThat(Files.size(target.resolve(file.getName())))
                 .isStrictlyBetween((long) DiskFile.BLOCK_SIZE, file.size());
+    }
+
+    private ArchiveFile reclaimFirstDay() {
+        ClusterArchive archive = new ClusterArchive(cluster.getNodes().getClient());
+        for (int closeCount = 0; closeCount < 3; closeCount++) {
+            runCommand(cluster, "close-day").assertExitCode(0);
+            archive.waitForFiles(days -> days);
+        }
+        return archive.listDays().getFirst().file();
+    }
+
+    private void eraseFirstBlocks(ArchiveFile file) throws IOException {
+        try (FileChannel channel = FileChannel.open(
+                cluster.getNodes().getDataDirectory(MATCHER).resolve(file.getPath()), StandardOpenOption.WRITE)) {
+            // The first block has the sessions, which the state still holds.
+            channel.write(ByteBuffer.allocate(2 * DiskFile.BLOCK_SIZE), 0);
+            channel.force(true);
+        }
     }
 
     private CommandRun runBackup(String name) {
