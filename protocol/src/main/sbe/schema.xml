@@ -157,6 +157,7 @@
       <validValue name="ANSWERED" description="The Logon's gateway has released the reply">0</validValue>
       <validValue name="ABANDONED" description="The Logon's gateway will never write the reply">1</validValue>
       <validValue name="DECLINED" description="The Logon contradicts the exact numbers of the session's owner">2</validValue>
+      <validValue name="REPLYING" description="The Logon's gateway writes the reply once it learns of this commit">3</validValue>
     </enum>
     <!-- The state that holdfast status prints. -->
     <enum name="NodeState" encodingType="uint8">
@@ -255,6 +256,9 @@
     <field name="step" id="10" type="LogonStep" sinceVersion="4"/>
     <field name="directoryVersion" id="11" type="int64" sinceVersion="4"
            description="Of the definitions with which the gateway has authenticated the Logon. Not read with the step SINGLE"/>
+    <field name="firstAttemptSeqNum" id="20" type="int64" sinceVersion="4"
+           description="The MsgSeqNum of the first of the failed Logons that directly precede this one, or 0"/>
+    <field name="firstAttemptTimeNs" id="21" type="int64" sinceVersion="4" description="The SendingTime of that Logon"/>
   </sbe:message>
   <sbe:message name="ResolveLogon" id="8" sinceVersion="4">
     <field name="sessionId" id="1" type="int32"/>
@@ -280,6 +284,8 @@
            description="Read only with closesSession. Not 0: an operator asked for the Logout, and cancel-on-disconnect waits this long"/>
     <field name="deliveredSeqNum" id="11" type="int64" sinceVersion="3"
            description="Every stored message through this MsgSeqNum was written to the socket of the broker"/>
+    <field name="outagePhase" id="20" type="int32" sinceVersion="4"
+           description="Rises within an epoch. While it is odd, the owner sends no report beyond reportIndex"/>
     <data name="body" id="8" type="Payload"
            description="Empty for a session message, else a PendingNotice or BusinessReject"/>
   </sbe:message>
@@ -549,6 +555,7 @@
     <field name="cumulativeQuantity" id="10" type="int32"/>
     <field name="leavesQuantity" id="11" type="int32"/>
     <field name="averagePrice" id="12" type="int64"/>
+    <field name="epochFloor" id="40" type="int32" sinceVersion="4" description="That of SessionState. If positive, it is part of the ExecID"/>
     <data name="clOrdId" id="13" type="Text"/>
     <data name="origClOrdId" id="14" type="Text"/>
     <data name="symbol" id="15" type="Text"/>
@@ -714,6 +721,10 @@
     <field name="handoverInboundSeqNum" id="55" type="int64" sinceVersion="4" description="Its MsgSeqNum, or 0 for a reset"/>
     <field name="handoverExpectedSeqNum" id="56" type="int64" sinceVersion="4" description="Its NextExpectedMsgSeqNum, or 0"/>
     <field name="sweepPending" id="59" type="Flag" sinceVersion="4" description="Reports of a mass request are still to come"/>
+    <field name="epochFloor" id="70" type="int32" sinceVersion="4"
+           description="Where the last forced recovery has put the epochs, or 0. It is 0 before cluster version 4"/>
+    <field name="resetRevocable" id="71" type="Flag" sinceVersion="4"
+           description="The next Logon would undo the reset of the provisional one, whose reply must therefore wait"/>
     <data name="appliedSeqNums" id="19" type="Payload" sinceVersion="3"
            description="A bitmap from nextInboundSeqNum on, of the requests whose resend will get no report"/>
   </sbe:message>

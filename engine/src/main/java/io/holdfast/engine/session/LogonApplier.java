@@ -87,7 +87,7 @@ public final class LogonApplier {
             case ANSWERED -> confirmLogon(sessionId, message.logonId());
             case ABANDONED -> abandonLogon(clientId, sessionId, message.logonId());
             case DECLINED -> declineHandover(sessionId, message.logonId());
-            case NULL_VAL, SBE_UNKNOWN -> {}
+            case REPLYING, NULL_VAL, SBE_UNKNOWN -> {}
         }
     }
 
