@@ -93,7 +93,7 @@ public final class LogonService {
     private final Map<SessionEntry, Long> moveTimesNs = new HashMap<>();
     private final LogoutWriter logoutWriter = new LogoutWriter();
     private final FixMessage logonMessage = new FixMessage();
-    private final UnsafeBuffer request = new UnsafeBuffer(new byte[64]);
+    private final UnsafeBuffer request = new UnsafeBuffer(new byte[HEADER_LENGTH + LogonEncoder.BLOCK_LENGTH]);
     private final MessageHeaderEncoder headerEncoder = new MessageHeaderEncoder();
     private final long firstLogonId;
     private long lastLogonId;
