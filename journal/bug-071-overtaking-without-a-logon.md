@@ -1,16 +1,19 @@
-# Open: a held request can be overtaken without a Logon
+# A held request was overtaken without a Logon
 
 **Found by** a model that read the project's history and documents.
 
-**Symptom.** The matchers have a session's second held cancel but not its first, and the gateway is silent for 10 s. The
-outcomes arrive in reverse order. After a gateway crash, a resent request can also be refused a second time, or be answered
-after a later held cancel.
+**Symptom.** The matchers had a session's second held cancel but not its first. The outcomes came in reverse order once the gateway
+was silent for 10 s, another of its sessions logged on, or it restarted without its disk.
 
-**Cause.** The second cancel must be applied once a majority is back, and the first is on no reachable node. Likewise, only
-the crashed gateway knew of the first refusal, and held cancels precede the Logon reply and so any resend.
+**Cause.** A node forwarded all copies of a gateway in one queue. A copy that waited for its predecessor blocked every session behind
+it, so the wait needed a timeout.
 
-**Tried.** Waiting without a limit would keep the order, but lets an order trade although its cancel is at hand. One of the
-two promises must give, so the timeout stays. Two avoidable cases are fixed: [47](bug-047-copy-behind-a-gap.md) and
-[48](bug-048-cancel-of-closed-connection.md). The checkers' exceptions for overtaking were not narrowed.
+**Fix.** The leader defers such a copy, and the node goes on with the other sessions' copies. It keeps its file and repeats the
+pass. Only the session's own Logon ends the wait, and it waits for that pass.
 
-**Tests.** `HeldCopyScenarioTest.keepsTheOrderOfCancelsWhoseGatewayStaysSilent` is expected to fail.
+**Tests.** In `HeldCopyScenarioTest`: `keepsTheOrderOfCancelsWhoseGatewayStaysSilent`,
+`appliesAnotherSessionsCopyAndLogonWithoutReorderingTheCancels` and `keepsTheOrderOfCopiesOnTwoNodesAfterTheirGatewayHasLostItsDisk`.
+`appliesTheCopiesBehindADamagedOneBeforeTheLogonReply` had relied on the timeout, and now logs on.
+
+**Cost.** The second cancel's order can trade until the first cancel or a Logon arrives, like the first cancel's. Two messages
+have a new field. From cluster version 4.

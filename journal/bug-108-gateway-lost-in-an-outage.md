@@ -15,13 +15,16 @@ A model that tested this fix found two faults. With the link between two gateway
 reports and fired after 1.4 s; a matcher now ignores a link that closed before it last refuted a report. And a restarted gateway
 reported nothing; it now counts each peer's silence from its own start.
 
-**Still open.** A leader that has only just started or resumed can trade those orders for up to 0.5 s. It cannot tell that
-case from a network outage, and holding every other broker's requests meanwhile would prolong the outage. The link of a host
-that vanishes closes only after 2 s, which adds to the timeout.
+The orders could still trade in those 0.5 s, or for 3 s if the other gateways had just started. Firing sooner would hit a gateway that
+is only dialing again. So a leader now grants no window after an outage of 1 s or more, while a gateway that serves a session with
+cancel-on-disconnect has not been heard for the timeout. The others treat that as part of the outage. It ends when that gateway
+is heard or its loss is committed. For 250 ms after its own pause, a matcher counts no message, which may be as old as the pause.
 
-**Tests.** `GatewayLossScenarioTest.firesSoonAfterAnOutageInWhichTheGatewayWasLost`, and two cases in which it must not fire.
-`firesBeforeTradingResumesAfterAnOutageInWhichTheGatewayWasLost` and `firesSoonAfterAnOutageAtWhoseEndTheOtherGatewayStarts` are
-expected to fail.
+A request that a matcher had received before the outage still executes first.
+
+**Tests.** `GatewayLossScenarioTest`: `firesBeforeTradingResumesAfterAnOutageInWhichTheGatewayWasLost`,
+`firesBeforeTradingResumesAfterAnOutageAtWhoseEndTheOtherGatewayStarts`, and three cases in which it must not fire.
 
 **Cost.** The message `LostGateway`. A gateway that was cut off from all nodes for the timeout has 0.5 s to return after the
-others, instead of 3 s.
+others, instead of 3 s. An outage in which such a gateway was lost lasts 0.5 to 3 s longer, and a pause of the leader of 3 s or more
+250 ms longer. From cluster version 4.

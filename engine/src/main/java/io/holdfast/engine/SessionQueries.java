@@ -96,6 +96,15 @@ public final class SessionQueries {
         return getState().directory.getSessionCount();
     }
 
+    /** Tells whether a ClientLost for {@code clientId} would fire cancel-on-disconnect for some session. */
+    public boolean servesCancelOnDisconnect(int clientId) {
+        EngineState state = getState();
+        return IntStream.range(0, getSessionCount())
+                .anyMatch(sessionId -> findConnectedClientId(sessionId) == clientId
+                        && state.sessions.isServed(sessionId)
+                        && state.matching.cancelsOnDisconnect(sessionId));
+    }
+
     public int countLoggedOnSessions() {
         return (int) IntStream.range(0, getSessionCount())
                 .filter(getState().sessions::isLoggedOn)

@@ -25,6 +25,7 @@ import io.holdfast.matcher.operator.StatusReporter;
 import io.holdfast.matcher.repair.RecordExchange;
 import io.holdfast.matcher.replica.ChecksumGuard;
 import io.holdfast.matcher.replica.GatewayLiveness;
+import io.holdfast.matcher.replica.GatewayLossGate;
 import io.holdfast.matcher.replica.KnownGateways;
 import io.holdfast.matcher.replica.Proposer;
 import io.holdfast.matcher.replica.Replica;
@@ -62,6 +63,7 @@ final class EngineAgent implements Agent {
     private final LogProxy log;
     private final Proposer proposer;
     private final GatewayLiveness liveness;
+    private final GatewayLossGate lossGate;
     private final ChecksumGuard checksumGuard;
     private final RecordExchange recordExchange;
     private final ArchiveService archive;
@@ -121,6 +123,12 @@ final class EngineAgent implements Agent {
                 connections.replicaDecorator().apply(replica));
         proposer = new Proposer(log, options.logSizes().maxEntryLength(), engine::isVersionServed);
         liveness = new GatewayLiveness(gatewayCount, environment.getClock().getNanoTime());
+        lossGate = new GatewayLossGate(
+                config.matcherSettings().gatewayLostTimeout(),
+                engine,
+                replica,
+                liveness,
+                environment.getClock().getNanoTime());
         recordExchange = new RecordExchange(
                 environment,
                 engine,
@@ -233,6 +241,8 @@ final class EngineAgent implements Agent {
     @Override
     public int doWork(long nowNs) {
         liveness.advanceClock(nowNs);
+        lossGate.pollTimer(nowNs);
+        gatewayOutput.setWindowClosed(lossGate.isClosed());
         incidents.pollStatus(log.getStatus(), nowNs);
         int workCount = log.readEvents();
         workCount += proposer.proposeEntry(replica.getTerm());

@@ -117,6 +117,7 @@ final class ScriptedClient implements Agent, LinkHandler {
     }
 
     private Agent startProcess(Environment environment) {
+        nextStatusNs = environment.getClock().getNanoTime();
         ClusterConfig config = cluster.config.withMaxClusterVersion(cluster.maxClusterVersion);
         transport = new LinkTransport(environment, nodeId, config.createCredentials(nodeId));
         for (int index = 0; index < links.length; index++) {

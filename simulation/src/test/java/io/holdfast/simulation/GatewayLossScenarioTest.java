@@ -3,7 +3,6 @@ package io.holdfast.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.holdfast.config.GatewayConfig;
-import io.holdfast.testsupport.KnownIssue;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -46,13 +45,12 @@ class GatewayLossScenarioTest {
         assertThat(countRestingOrders()).isZero();
     }
 
-    @Test
-    void firesBeforeTradingResumesAfterAnOutageInWhichTheGatewayWasLost() {
-        loseGatewayInOutage(/* areMatchersPaused= */ true);
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void firesBeforeTradingResumesAfterAnOutageInWhichTheGatewayWasLost(boolean areMatchersPaused) {
+        loseGatewayInOutage(areMatchersPaused);
 
-        KnownIssue.expectFailure(
-                "resting orders",
-                () -> assertThat(countRestingOrders()).as("resting orders").isZero());
+        assertNoSellTrades();
     }
 
     @Test
@@ -109,19 +107,14 @@ class GatewayLossScenarioTest {
     }
 
     @Test
-    void firesSoonAfterAnOutageAtWhoseEndTheOtherGatewayStarts() {
+    void firesBeforeTradingResumesAfterAnOutageAtWhoseEndTheOtherGatewayStarts() {
         cluster.members.forEach(member -> member.node.kill());
         gateway.isInService = false;
         venue.runForMs(10_000);
+
         venue.endFaults();
 
-        venue.runForMs(700);
-
-        KnownIssue.expectFailure(
-                "resting orders",
-                () -> assertThat(countRestingOrders()).as("resting orders").isZero());
-        venue.runForMs(2500);
-        assertThat(countRestingOrders()).isZero();
+        assertNoSellTrades();
     }
 
     @Test
@@ -151,6 +144,15 @@ class GatewayLossScenarioTest {
         gateway.isInService = false;
         venue.runForMs(10_000);
         venue.endFaults();
+    }
+
+    private void assertNoSellTrades() {
+        ScriptedBroker seller = venue.getSeller();
+        seller.logOn(true);
+        seller.sendMessage("D", "11=SELL|55=SYM0|54=2|38=1|40=2|44=5|59=3");
+        venue.runForMs(300);
+
+        assertThat(seller.listMessages("11=SELL").getLast()).contains("|150=4|", "|14=0|");
     }
 
     private long countRestingOrders() {

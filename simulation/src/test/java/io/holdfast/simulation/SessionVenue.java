@@ -80,6 +80,10 @@ final class SessionVenue {
         return Integer.parseInt(getField(message, 34));
     }
 
+    ScriptedBroker getSeller() {
+        return seller;
+    }
+
     /** Returns another engine for the broker's session. */
     ScriptedBroker createStandby() {
         return new ScriptedBroker(simulator, plan.createBroker(0));

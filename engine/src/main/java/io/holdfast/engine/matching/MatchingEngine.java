@@ -315,6 +315,10 @@ public final class MatchingEngine {
         }
     }
 
+    public boolean cancelsOnDisconnect(int sessionId) {
+        return state.policies.isDefined(sessionId) && state.policies.cancelsOnDisconnect(sessionId);
+    }
+
     public boolean hasStatusJobs(int sessionId) {
         return sweeps.hasStatusJobs(sessionId);
     }

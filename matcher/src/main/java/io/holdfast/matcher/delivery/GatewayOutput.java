@@ -14,6 +14,7 @@ import io.holdfast.protocol.sbe.NodeState;
 import io.holdfast.protocol.sbe.ReportDecoder;
 import java.util.Arrays;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -49,6 +50,14 @@ public final class GatewayOutput implements Agent {
         FirmLoads loads = new FirmLoads(sessions::getFirmId, sessions::findConnectedClientId, this::broadcastSpread);
         fairRate = new FairRateController(loads, environment.getClock().getNanoTime());
         stateSender = new StateSender(engine, replica, fairRate, limits.getWindowBytes(gatewayCount));
+    }
+
+    /** A gateway without a window behaves as if there were no leader. */
+    public void setWindowClosed(boolean isClosed) {
+        if (stateSender.isWindowClosed() != isClosed) {
+            stateSender.setWindowClosed(isClosed);
+            IntStream.range(0, gateways.length).forEach(this::onClientChanged);
+        }
     }
 
     /** Divides the total window among {@code gatewayCount} gateways. */

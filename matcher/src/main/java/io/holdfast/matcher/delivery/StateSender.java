@@ -27,12 +27,21 @@ final class StateSender {
     private final Replica replica;
     private final FairRateController fairRate;
     private int windowBytes;
+    private boolean isWindowClosed;
 
     StateSender(Engine engine, Replica replica, FairRateController fairRate, int windowBytes) {
         this.fairRate = fairRate;
         this.engine = engine;
         this.replica = replica;
         this.windowBytes = windowBytes;
+    }
+
+    boolean isWindowClosed() {
+        return isWindowClosed;
+    }
+
+    void setWindowClosed(boolean isClosed) {
+        isWindowClosed = isClosed;
     }
 
     void setWindowBytes(int windowBytes) {
@@ -52,7 +61,10 @@ final class StateSender {
                 .clientEpoch(engine.getSessions().getClientEpoch(gateway.clientId))
                 .incarnation(engine.getSessions().getClientIncarnation(gateway.clientId))
                 .lastRequestNumber(engine.getSessions().getLastRequestNumber(gateway.clientId))
-                .windowBytes(engine.getVenue().isVenueDefined() && engine.isVersionServed() ? windowBytes : 0)
+                .windowBytes(
+                        engine.getVenue().isVenueDefined() && engine.isVersionServed() && !isWindowClosed
+                                ? windowBytes
+                                : 0)
                 .firmWorkRate(fairRate.getFirmWorkRate())
                 .directoryVersion(engine.getSessions().getDirectoryVersion())
                 .sequenceLease(engine.getVenue().getSequenceLease())

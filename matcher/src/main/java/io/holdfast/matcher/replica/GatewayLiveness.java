@@ -6,6 +6,7 @@ import io.holdfast.protocol.sbe.GatewayStatusDecoder;
 import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
 import org.agrona.collections.Int2ObjectHashMap;
+import org.agrona.collections.Long2LongHashMap;
 
 /** Tracks when each gateway was last heard, on a clock that stands still while this node is paused. */
 public final class GatewayLiveness {
@@ -14,6 +15,11 @@ public final class GatewayLiveness {
 
     /** An idle loop iterates every 10 ms, so a much longer gap is a pause of this node. */
     private static final long MAX_ITERATION_GAP_NS = TimeUnit.MILLISECONDS.toNanos(50);
+
+    private static final long LONG_PAUSE_NS = TimeUnit.SECONDS.toNanos(1);
+
+    /** For this long after a long pause, a message may be as old as that pause. */
+    private static final long STALE_INPUT_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(250);
 
     private static final long MAX_ROUND_TRIP_NS = TimeUnit.MINUTES.toNanos(1);
 
@@ -25,6 +31,10 @@ public final class GatewayLiveness {
     private GatewaySet gateways = GatewaySet.EMPTY;
     private long runningTimeNs;
     private long lastIterationNs;
+    private long staleInputEndNs;
+
+    /** By gateway: the monotonic time of its last message that was not stale. */
+    private final Long2LongHashMap freshInputTimesNs = new Long2LongHashMap(Long.MIN_VALUE);
 
     public GatewayLiveness(int gatewayCount, long nowNs) {
         lastHeardNs = new long[gatewayCount];
@@ -36,6 +46,9 @@ public final class GatewayLiveness {
 
     public void advanceClock(long nowNs) {
         runningTimeNs += Math.min(nowNs - lastIterationNs, MAX_ITERATION_GAP_NS);
+        if (nowNs - lastIterationNs >= LONG_PAUSE_NS) {
+            staleInputEndNs = runningTimeNs + STALE_INPUT_TIMEOUT_NS;
+        }
         lastIterationNs = nowNs;
     }
 
@@ -55,6 +68,9 @@ public final class GatewayLiveness {
     public void recordMessage(int clientId) {
         trackGateway(clientId);
         lastHeardNs[clientId] = runningTimeNs;
+        if (runningTimeNs >= staleInputEndNs) {
+            freshInputTimesNs.put(clientId, lastIterationNs);
+        }
         getLossReports(clientId).recordMessage(runningTimeNs, lastIterationNs);
     }
 
@@ -109,6 +125,11 @@ public final class GatewayLiveness {
 
     public long getSilenceNs(int clientId) {
         return runningTimeNs - lastHeardNs[clientId];
+    }
+
+    /** Unlike {@link #getSilenceNs}, {@code durationNs} includes this node's pauses and the time before its start. */
+    boolean wasHeardWithin(int clientId, long durationNs) {
+        return freshInputTimesNs.get(clientId) > lastIterationNs - durationNs;
     }
 
     /** Counts every gateway's silence from now. */
