@@ -8,10 +8,12 @@
 
 **Fix:** The command applies it, and from cluster version 4 `NumberedRun` holds it.
 
-**Open:** A day that was numbered before version 4 lacks it in the archive. Deriving it from the preceding notice was
-considered and not built: the status also depends on whether the notice's connection was still open, which the archive
-does not record. The live audit has it for as long as the day is retained.
+**Earlier days:** A day that was numbered before version 4 lacks the status in the archive, and it cannot be derived: a fill has it
+only if the notice's connection was still open, and a Logon numbers the fills after an abrupt disconnect exactly as that connection
+would have. So `PendingStatusCheck` finds the partial fills between a notice and its outcome, and `audit --date` names them and
+exits with 1 after its output. The live audit has the status for as long as the day is retained.
 
-**Test:** `RecordsPropertyTest`. `ArchivedNumbersTest.storesPendingStatusOfDayArchivedUnderVersion3` is expected to fail.
+**Test:** `RecordsPropertyTest`, `PendingStatusCheckTest` and `ArchivedNumbersTest.storesPendingStatusFromVersion4`. On a running
+cluster of 0fc5799f, the command exits with 1 after the bug's steps, and with 0 without the outage.
 
 **Cost:** One byte per `NumberedRun`.

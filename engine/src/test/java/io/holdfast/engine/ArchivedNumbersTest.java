@@ -18,7 +18,6 @@ import io.holdfast.protocol.sbe.NumberedRunDecoder;
 import io.holdfast.protocol.sbe.PendingNoticeEncoder;
 import io.holdfast.protocol.sbe.ResendBatchDecoder;
 import io.holdfast.protocol.sbe.ResendItemDecoder;
-import io.holdfast.testsupport.KnownIssue;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -109,13 +108,10 @@ class ArchivedNumbersTest {
     }
 
     @Test
-    void storesPendingStatusOfDayArchivedUnderVersion3() {
+    void storesPendingStatusFromVersion4() {
         assertThat(archivePendingStatus(ClusterVersion.V4)).isEqualTo((byte) '6');
-        byte pendingStatus = archivePendingStatus(ClusterVersion.V3);
-
-        KnownIssue.expectFailure(
-                "archived pendingStatus",
-                () -> assertThat(pendingStatus).as("archived pendingStatus").isEqualTo((byte) '6'));
+        // A replay must store the bytes that version 3 stored.
+        assertThat(archivePendingStatus(ClusterVersion.V3)).isZero();
     }
 
     /** Archives one report that was sent with 39=6, and returns the pendingStatus of its run. */

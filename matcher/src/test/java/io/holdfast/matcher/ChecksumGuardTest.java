@@ -3,6 +3,7 @@ package io.holdfast.matcher;
 import static io.holdfast.matcher.TestCluster.SECOND_NS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.holdfast.config.StorageSettings;
 import io.holdfast.platform.simulation.SimulatedNode;
 import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.sbe.NodeState;
@@ -14,7 +15,7 @@ import org.junit.jupiter.api.Test;
 /** A shift of the entries' timestamps stands for a release whose replay gives other reports. */
 class ChecksumGuardTest {
     private final InterceptedLog logs = new InterceptedLog();
-    private final TestCluster cluster = new TestCluster(null, logs);
+    private final TestCluster cluster = new TestCluster(null, logs, StorageSettings.DEFAULT, ClusterVersion.V2);
     private final ScriptedGateway gateway = cluster.addRegisteredGateway(0);
     private final int epoch = gateway.logOn(0, 1);
     private final int leader = cluster.waitForLeader();
@@ -29,7 +30,10 @@ class ChecksumGuardTest {
 
     @Test
     void replaysThatAgreeOnlyWithEachOtherStopAndChangeNothing() {
+        cluster.maxClusterVersion = ClusterVersion.LATEST;
         var _ = new ScriptedGateway(cluster, 1);
+        gateway.client.getNode().kill();
+        gateway.client.getNode().start();
         for (int attempt = 0; attempt < 2; attempt++) {
             restartMatchers(1, 0, 1, 2);
             cluster.simulator.runFor(2 * SECOND_NS);

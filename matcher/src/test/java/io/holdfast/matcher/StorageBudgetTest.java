@@ -3,8 +3,11 @@ package io.holdfast.matcher;
 import static io.holdfast.matcher.TestCluster.SECOND_NS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.holdfast.config.StorageSettings;
+import io.holdfast.consensus.raft.RaftLog;
 import io.holdfast.platform.simulation.SimulatedDisk;
 import io.holdfast.platform.simulation.SimulatedNode;
+import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.sbe.BudgetStateDecoder;
 import io.holdfast.protocol.sbe.Flag;
 import io.holdfast.protocol.sbe.Reason;
@@ -23,7 +26,7 @@ class StorageBudgetTest {
     private static final int HEAVY_SESSION = 0;
     private static final int LIGHT_SESSION = TestCluster.SESSION_COUNT - 1;
 
-    private final TestCluster cluster = new TestCluster();
+    private final TestCluster cluster = new TestCluster(null, RaftLog::new, StorageSettings.DEFAULT, ClusterVersion.V2);
     private final ScriptedGateway gateway = cluster.addRegisteredGateway(0);
     private final int leader = cluster.waitForLeader();
     private final SimulatedNode smallNode = cluster.getNode((leader + 1) % TestCluster.MATCHER_COUNT);

@@ -46,7 +46,7 @@ final class TestCluster {
     final ClusterConfig config;
 
     /** Of the processes that start from now on. */
-    int maxClusterVersion = ClusterVersion.LATEST;
+    int maxClusterVersion;
 
     private ClusterConfig startConfig;
     private final MatcherNode[] matchers = new MatcherNode[MATCHER_COUNT];
@@ -61,6 +61,11 @@ final class TestCluster {
     }
 
     TestCluster(TradingDay tradingDay, LogFactory logFactory, StorageSettings storage) {
+        this(tradingDay, logFactory, storage, ClusterVersion.LATEST);
+    }
+
+    TestCluster(TradingDay tradingDay, LogFactory logFactory, StorageSettings storage, int firstClusterVersion) {
+        maxClusterVersion = firstClusterVersion;
         config = createConfig(tradingDay, storage);
         startConfig = config;
         for (int index = 0; index < MATCHER_COUNT; index++) {

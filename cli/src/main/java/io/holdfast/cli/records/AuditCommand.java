@@ -44,6 +44,7 @@ public final class AuditCommand implements Runnable {
 
     private final SessionIdentities sessions = new SessionIdentities();
     private final FailoverIndex failovers = new FailoverIndex();
+    private final PendingStatusCheck pendingStatuses = new PendingStatusCheck();
 
     /** Reads the session's messages in the order sent, as often as it is called. */
     private interface History {
@@ -86,6 +87,7 @@ public final class AuditCommand implements Runnable {
         printMessages(consumer -> histories.forEach(history -> history.readMessages(consumer)));
         Archive.requireComplete(histories.stream().allMatch(ArchivedHistory::isComplete), archivedDate);
         archive.requireWholeDate(archivedDate);
+        pendingStatuses.requireKnownStatuses();
     }
 
     private void printMessages(History history) {
@@ -98,7 +100,9 @@ public final class AuditCommand implements Runnable {
         }
         AtomicBoolean isFound = new AtomicBoolean();
         pass.accept(record -> {
-            if (selector.isSelected(record)) {
+            boolean isSelected = selector.isSelected(record);
+            pendingStatuses.addRecord(record, isSelected);
+            if (isSelected) {
                 isFound.set(true);
                 output.printResult(record.formatFix() + (isExplained ? record.formatRequest() : ""), record.toRow());
             }

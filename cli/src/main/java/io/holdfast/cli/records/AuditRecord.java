@@ -202,11 +202,11 @@ record AuditRecord(SessionIdentities sessions, FailoverIndex failovers, int sess
         return Messages.getTemplateId(message.body(), 0);
     }
 
-    private ReportDecoder wrapReport() {
+    ReportDecoder wrapReport() {
         return new ReportDecoder().wrapAndApplyHeader(message.body(), 0, new MessageHeaderDecoder());
     }
 
-    private PendingNoticeDecoder wrapNotice() {
+    PendingNoticeDecoder wrapNotice() {
         return new PendingNoticeDecoder().wrapAndApplyHeader(message.body(), 0, new MessageHeaderDecoder());
     }
 

@@ -7,6 +7,7 @@ import io.holdfast.cli.CommandException;
 import io.holdfast.engine.archive.ArchiveBlock;
 import io.holdfast.engine.archive.ArchiveFile;
 import io.holdfast.engine.archive.BlockAddress;
+import io.holdfast.engine.archive.BlockFinder;
 import io.holdfast.engine.archive.DayId;
 import io.holdfast.platform.DiskFile;
 import java.io.IOException;
@@ -18,6 +19,7 @@ import java.nio.file.Path;
 import java.time.LocalDate;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
@@ -61,6 +63,22 @@ class DirectoryArchiveTest {
                             .getIndex())
                     .isEqualTo(index);
         }
+    }
+
+    @Test
+    void findsEveryIntactBlockBesideLargeGaps() throws IOException {
+        List<Integer> intactIndexes = List.of(0, 1, 400, 401, 1500, 1999);
+        ByteBuffer content = ByteBuffer.allocate(2000 * DiskFile.BLOCK_SIZE);
+        intactIndexes.forEach(index ->
+                content.put(index * DiskFile.BLOCK_SIZE, createBlock(index).getBytes()));
+        Path path = Files.write(directory.resolve(FIRST_DAY.getName()), content.array());
+
+        BlockFinder finder = new BlockFinder();
+        assertThat(IntStream.range(0, 2000)
+                        .filter(index -> DirectoryArchive.findBlock(
+                                        finder, path, new BlockAddress(FIRST_DAY.day(), index, 0))
+                                .isPresent()))
+                .isEqualTo(intactIndexes);
     }
 
     /** Returns a block of FIRST_DAY with one byte of content, in the format of docs/records.md. */

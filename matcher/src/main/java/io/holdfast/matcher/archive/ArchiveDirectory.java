@@ -37,6 +37,7 @@ final class ArchiveDirectory {
 
     // Only the worker uses these.
     private final BlockFinder finder = new BlockFinder();
+    private final BlockFinder readBackFinder = new BlockFinder();
     private final AlignedBuffer output = new AlignedBuffer();
 
     /** Learns whether an operation has succeeded. */
@@ -88,7 +89,7 @@ final class ArchiveDirectory {
         if (file == null) {
             onRead.accept(Optional.empty());
         } else {
-            worker.submit(new ResultTask<>(() -> findBlock(file.getPath(), address), onRead));
+            worker.submit(new ResultTask<>(() -> findBlock(finder, file.getPath(), address), onRead));
         }
     }
 
@@ -131,11 +132,13 @@ final class ArchiveDirectory {
                     temporary.sync();
                 }
             }
-            if (block != null && findBlock(temporaryPath, address).isEmpty()) {
+            if (block != null
+                    && findBlock(readBackFinder, temporaryPath, address).isEmpty()) {
                 throw createFailure("block " + address.index() + " of " + temporaryPath + " failed its read-back");
             }
             if (endsFile) {
                 disk.renameFile(temporaryPath, file.getPath());
+                finder.clearGaps(file.day());
                 disk.syncDirectory(ArchiveFile.DIRECTORY);
             }
         };
@@ -168,9 +171,9 @@ final class ArchiveDirectory {
         }
     }
 
-    private Optional<ArchiveBlock> findBlock(String path, BlockAddress address) {
+    private Optional<ArchiveBlock> findBlock(BlockFinder blockFinder, String path, BlockAddress address) {
         try (DiskFile file = disk.openExistingDirectFile(path)) {
-            return finder.findBlock(file::read, file.getSize(), address);
+            return blockFinder.findBlock(file::read, file.getSize(), address);
         } catch (UncheckedIOException e) {
             return Optional.empty();
         }
